@@ -49,9 +49,9 @@ Control's replies have no writer to withdraw them. They are only ever written ba
 
 ## What remains
 
-Beside the case above, there are those that only a seal would close. They all take a second fault, while a majority runs without the write:
+Later changes closed the cases in which [a cut heals](a-failed-write-lands-when-a-cut-heals.md), [anybody knows of the failure](a-withdrawal-dies-with-its-writer.md), [even after a blackout](a-failed-write-lands-after-a-blackout.md),
+or [the writer returns first](a-write-lands-late-after-its-writer-restarts.md). What is left is a helper that regains a majority before it meets any copy that knows:
 
-- A copy that holds it restarts while another is away, and so has too few witnesses. That copy was a helper, or its own withdrawal had not reached its disk. This is now closed [if any disk has the withdrawal](a-failed-write-lands-after-a-blackout.md).
-- A helper is cut off with it, and its writer dies before it has [told anybody](a-withdrawal-dies-with-its-writer.md).
-- A new holder is waiting for its refresh when the partition heals. It can then fetch the batch from a helper before the writer's next tick has withdrawn it there, and control's use makes it irrevocable.
-  With five copies in three parts and the old holder killed, that happened in 4 of 10 phases of the tick.
+- If the copies in its reach could be the rest of a majority that saved the write, no design can tell, as shown above. With three copies and the writer away, that is always so.
+- If a majority that lacks the write is in its reach, as it can be on a line of four or five, a seal could drop it. **That has not been tried.** Those copies would have to promise to refuse the write for good, even across a restart or
+  the loss of a disk, since its writer may only be paused. A promise that was forgotten would let a withdrawal undo a write that was then called saved.

@@ -30,6 +30,7 @@ Those that are still open are in the README's known issues.
 - [After a blackout in a reseed, a valve never takes a saved write](a-blackout-in-a-reseed-leaves-the-line-dark.md)
 - [With most ceilings lost, the status advises reconnecting connected copies](status-advises-reconnecting-connected-copies.md)
 - [A failed write lands after a blackout](a-failed-write-lands-after-a-blackout.md)
+- [A write lands late after its writer has restarted](a-write-lands-late-after-its-writer-restarts.md)
 - [A second survivor's write loses to the first one's](a-second-survivor-loses-to-the-first.md)
 - [A reseed that a thief made up outranks a later one](a-thiefs-reseed-outranks-a-later-one.md)
 - [On a line that was once reseeded, a survivor's writes vanish](a-survivors-writes-vanish-on-a-reseeded-line.md)

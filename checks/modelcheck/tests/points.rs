@@ -66,6 +66,7 @@ common::each_rule_is_needed! {
     without_witnesses_for_what_is_set_aside: SetAsideNeedsWitnesses keeps SavedIsNeverLost in LINE;
     without_the_writer_letting_go_first: WriterLetsGoFirst keeps SavedIsNeverLost in WITHDRAWN;
     without_the_disk_saying_so: BindingIsSynced keeps SavedIsNeverLost in WITHDRAWN;
+    without_the_next_life_serving_first: NextLifeServesFirst keeps SavedIsNeverLost in WITHDRAWN;
     without_being_bound_by_a_write_back: WriteBackBinds keeps SavedIsNeverLost in WITHDRAWN;
     without_write_back: WriteBack keeps SavedIsNeverLost in LINE;
     without_a_sync_before_serving: SyncBeforeServing keeps SavedIsNeverLost in NO_BLACKOUT;

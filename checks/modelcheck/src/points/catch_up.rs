@@ -1,7 +1,7 @@
 //! From a restart to Provisional or Serving.
 
 use super::state::{Replica, Standing, State, Version};
-use super::{COLD_START, DROPPED, PROVISIONAL, Points, RECOVERED, Rule, WITNESSES};
+use super::{COLD_START, DROPPED, PROVISIONAL, Points, RECOVERED, Rule, WITHDRAWN_LATE, WITNESSES};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Disks, Guarantee, Observer, Restart};
@@ -33,11 +33,13 @@ impl Points {
             round.restarted.insert(copy);
             round.have_news.insert(copy);
         }
+        state.is_withdrawn |= last.is_writer && !self.keeps(Rule::NextLifeServesFirst);
         let is_bound_on_disk = last.is_bound_on_disk && fate == Disks::Kept;
         state.copies[copy] = Replica {
             standing: Standing::CatchingUp,
             set_aside: disk,
             disk,
+            was_writer: last.is_writer || last.was_writer,
             is_bound_on_disk,
             is_set_aside_bound: is_bound_on_disk,
             is_marked,
@@ -123,6 +125,11 @@ impl Points {
         copy.is_bound = self.withdraws && copy.held > Version::default();
         (copy.is_bound_on_disk, copy.is_set_aside_bound) = (copy.is_bound, false);
         copy.has_bad_disk &= standing < Standing::Serving;
+        if standing == Standing::Serving && std::mem::take(&mut copy.was_writer) {
+            let is_unsaved = copy.shown == Version::default();
+            seen.reach(WITHDRAWN_LATE, is_unsaved);
+            state.is_withdrawn |= is_unsaved;
+        }
         Some(())
     }
 }

@@ -78,6 +78,8 @@ pub enum Rule {
     WriteBackBinds,
     /// A disk that counts toward a write-back says so, and nobody who merges it lets go of the write.
     BindingIsSynced,
+    /// A writer's next life withdraws the write only once it is Serving, and does not show it.
+    NextLifeServesFirst,
 }
 
 /// What can happen. Copies and writes are numbered from 0.
@@ -110,6 +112,7 @@ const ALL_SAVED: &str = "every write is saved";
 const DISCARDED: &str = "a round's end discards an acknowledgement";
 const LET_GO: &str = "a helper lets go of a write that it had synced";
 const DROPPED: &str = "a starting copy lets go of a write that it had set aside";
+const WITHDRAWN_LATE: &str = "a writer's next life withdraws its write";
 const WITNESSES: &str = "a copy catches up from witnesses";
 const COLD_START: &str = "a copy catches up by a cold start";
 const PROVISIONAL: &str = "a copy becomes provisional";
@@ -201,6 +204,7 @@ impl Specification for Points {
         milestones.extend((self.disks >= Disks::Lost).then_some(RECOVERED));
         milestones.extend(self.withdraws.then_some(LET_GO));
         milestones.extend(self.withdraws.then_some(DROPPED));
+        milestones.extend(self.withdraws.then_some(WITHDRAWN_LATE));
         milestones
     }
 

@@ -48,6 +48,8 @@ pub(super) struct Replica {
     pub set_aside: Version,
     /// Whether it is the one that took the write, and has not yet given up.
     pub is_writer: bool,
+    /// Whether an earlier life was, until it is Serving again.
+    pub was_writer: bool,
     /// Whether anyone but the writer may rely on its holding the write.
     pub is_bound: bool,
     /// Whether its disk says so, and whether that of what it has set aside did.

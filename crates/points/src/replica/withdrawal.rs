@@ -182,11 +182,16 @@ impl Withdrawals {
         }
     }
 
-    /// We are Serving, and so have all that was saved.
+    /// We are Serving, and so have all that was saved before we started. What an earlier life of ours took
+    /// and we lack has therefore failed, though that life may not have lasted to say so.
     pub fn discard_set_aside(&mut self, cx: &mut Context, values: &Values) {
         self.bound.clear();
-        if self.take_set_aside().any(|batch| !values.registers().cover(&batch)) {
+        let unsaved = self.take_set_aside().filter(|batch| !values.registers().cover(batch));
+        for Batch { version, .. } in unsaved {
             cx.log.rewrite();
+            if version.writer() == cx.me && !version.is_from(cx.boot) {
+                self.remember(cx, version);
+            }
         }
     }
 }

@@ -124,3 +124,43 @@ fn a_reseed_keeps_a_withdrawn_write_that_a_copy_with_a_sound_disk_has_shown() {
     story.start_all();
     story.end_with_station_at(write.value());
 }
+
+/// With three copies B could not catch up without C, and would find the write there.
+#[test]
+fn a_write_whose_writer_died_before_it_could_fail_is_withdrawn_by_the_writers_next_life() {
+    for (copies, dies_again) in [4, 5].into_iter().flat_map(|n| [(n, false), (n, true)]) {
+        let mut story = line_of(copies);
+        let rest: Vec<_> = story.copies().into_iter().filter(|it| ![B, C].contains(it)).collect();
+        story.stamp_write_at_b();
+        let from_b = story.part(&[B], &rest);
+        story.part(&[C], &rest);
+        story.within(500, |story| story.status(C).pending == 1);
+        story.wait(100);
+        story.part(&[B], &[C]);
+        story.restart(&[B]);
+        story.heal(from_b);
+        story.wait(10_000);
+        if dies_again {
+            story.inject(Fault::PowerCut(B));
+        }
+        story.reconnect();
+        story.wait(3_000);
+        story.start_all();
+        story.end_with_station_at(0.0);
+    }
+}
+
+/// C's acknowledgement completed the majority, and only B knew.
+#[test]
+fn the_writers_next_life_withdraws_no_write_that_it_called_saved() {
+    for copies in [3, 4, 5] {
+        let mut story = line_of(copies);
+        let write = story.stamp_write_at_b();
+        story.the_moment(500, |story| story.world.answer(write).is_some());
+        let others: Vec<_> = story.copies().into_iter().filter(|&it| it != B).collect();
+        story.cut(&[B], &others);
+        story.restart(&[B]);
+        story.reconnect();
+        story.end_with_station_at(write.value());
+    }
+}

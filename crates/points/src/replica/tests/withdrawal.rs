@@ -82,3 +82,22 @@ fn a_provisional_copy_keeps_a_withdrawn_batch_to_which_a_peer_is_bound() {
     state.withdrawals.take(&mut cx, &mut state.pending, B, vec![batch.version]);
     assert!(state.pending.batches().eq([&batch]));
 }
+
+/// Any other writer, and this life, may still be counting acknowledgements.
+#[test]
+fn a_copy_that_begins_to_serve_withdraws_only_what_its_earlier_lives_took_and_did_not_save() {
+    let (mut cx, State { mut values, mut pending, mut withdrawals, .. }) =
+        starting_as(Standing::CatchingUp);
+    let earlier = BootId(cx.boot.0 + 1);
+    let writers = [(A, earlier), (A, earlier), (A, cx.boot), (B, earlier)];
+    let batches = (1..).zip(writers).map(|(counter, (copy, life))| Batch {
+        version: Version::written(counter, copy, life),
+        values: vec![(POINT, 7.0)],
+    });
+    let batches: Vec<_> = batches.collect();
+    batches.iter().for_each(|batch| withdrawals.set_aside(&cx, batch.clone()));
+    pending.learn(&mut cx, &mut values, batches[0].clone());
+    withdrawals.discard_set_aside(&mut cx, &values);
+    let withdrawn = batches.iter().map(|batch| withdrawals.is_known(batch.version));
+    assert!(withdrawn.eq([false, true, false, false]));
+}
