@@ -4,7 +4,7 @@
 
 **Cause.** A starting gateway relied on somebody's memory of the token, or on the copies' clocks.
 
-**Fix.** [Eras](a-lone-gateway-stays-dark-when-its-holder-dies-too.md) rely on neither, and close both for any token that stays in an era. A token that reseeds, or is for a gateway that has just started, still opens a generation.
+**Fix.** [Eras](a-lone-gateway-stays-dark-when-its-holder-dies-too.md) rely on neither, and close both for any token that stays in an era. A token that reseeds, leaves a gateway out, or is for a gateway that has just started, still opens a generation.
 Against those, a gateway now notices files that were put back from a backup: the time of change of its `fence` is then later than the time of modification. It waits as every gateway used to.
 
 **What no design can close.** Take a gateway that has just started from one image, and that hears either a majority alone, or a survivor and the arbiter. The majority would drive it in some epoch *m*, and the survivor in *t*.

@@ -6,7 +6,8 @@
 //! adversary more. The [`token`](crate::token) model has the co-signatures, and so G2.
 //!
 //! There are three voters, whose promises last, as the [`lease`](crate::lease) model shows. All of a
-//! majority's rounds in one era are one epoch here. No survivor remembers anything.
+//! majority's rounds in one era are one epoch here. No survivor remembers anything. Every start needs a
+//! new era here: one that rests on most gateways' word instead is in the `token` model.
 
 use crate::set::{Set, pairs};
 use crate::specification::require;
@@ -27,13 +28,13 @@ pub struct Eras {
     pub eras: u8,
     /// How many tokens the arbiter may grant, at most 2.
     pub tokens: usize,
-    /// What becomes of a token for a gateway that has obeyed nobody since its start.
+    /// What becomes of a token for a gateway that has obeyed nobody since its start, or that leaves one out.
     pub undriven: Undriven,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
 
-/// Such a gateway cannot say what era it has reached, so its token opens a generation.
+/// Nobody can say what era such a gateway has reached, so the token opens a generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Undriven {
     /// There is none.
@@ -53,6 +54,8 @@ pub enum Rule {
     MajorityOfVoters,
     /// A token stays in an era only if its gateways have obeyed since they started.
     DrivenGatewaysOnly,
+    /// And only if it leaves none out.
+    EveryGateway,
     /// It takes their era, and not one that its survivor alone has promised.
     GatewaysEra,
     /// A claimant draws an epoch that the gateways which it hears will obey.
@@ -192,13 +195,17 @@ impl Eras {
         let known = named().map(|gateway| gateway.fence).chain(promised);
         let newest = known.chain(state.tokens.into_iter().flatten()).max()?;
         let place = token as u8 + 1;
-        let stays = named().all(|it| it.is_driven) || !self.keeps(Rule::DrivenGatewaysOnly);
+        let stays = (named().all(|it| it.is_driven) || !self.keeps(Rule::DrivenGatewaysOnly))
+            && (covered.len() == self.gateways || !self.keeps(Rule::EveryGateway));
         require(stays || self.undriven != Undriven::NoToken)?;
         seen.reach(GENERATION, !stays);
-        state.tokens[token] = Some(match stays {
+        let epoch = match stays {
             true => Epoch { place, ..newest },
             false => Epoch { generation: place, era: 0, place },
-        });
+        };
+        // The line's order binds a gateway that is left out too.
+        seen.check(Guarantee::EpochsNeverFall, state.gateways.iter().all(|it| it.obeyed < epoch));
+        state.tokens[token] = Some(epoch);
         covered.iter().for_each(|gateway| state.gateways[gateway].honours.insert(token));
         Some(())
     }

@@ -14,8 +14,13 @@ fn a_lone_gateway_is_driven_by_any_majority_and_its_epoch_never_falls() {
 }
 
 #[test]
-fn so_are_two_though_both_come_back_from_images_or_a_token_leaves_one_out() {
+fn so_are_two_that_both_ask_the_voters_after_coming_back_from_images() {
     common::holds(TWO);
+}
+
+#[test]
+fn a_token_that_leaves_a_gateway_out_is_above_all_that_this_one_obeyed() {
+    common::holds(Eras { undriven: Undriven::NoImageUntilHeard, eras: 1, ..TWO });
 }
 
 #[test]
@@ -32,6 +37,7 @@ common::each_rule_is_needed! {
     without_a_new_era: NewEra keeps EpochsNeverFall in LONE;
     without_a_majority_of_voters: MajorityOfVoters keeps EpochsNeverFall in LONE;
     without_a_generation_for_the_undriven: DrivenGatewaysOnly keeps EpochsNeverFall in LONE;
+    without_a_generation_for_the_left_out: EveryGateway keeps EpochsNeverFall in TWO;
     without_keeping_to_the_gateways_era: GatewaysEra keeps EpochsNeverFall in LONE;
     without_a_claim_that_meets_the_floor: ClaimMeetsFloor keeps OutputReturns in LONE;
 }

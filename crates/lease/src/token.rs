@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, GatewayId, Gateways, Stamp, Timing};
+use baton_model::{CopyId, Epoch, GatewayId, Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::{Statement, Voters};
@@ -37,27 +37,31 @@ pub struct Petition {
     pub newest: Epoch,
     /// A stamp from each gateway that it hears.
     pub stamps: Vec<(GatewayId, Stamp)>,
-    /// Those of them that have obeyed since they started, and so know what era they have reached.
-    /// None is named if the copy knows of a later one.
-    pub driven: Gateways,
-    /// The highest fence among those.
-    pub fence: Epoch,
+    /// The line's highest fence, if every gateway has obeyed since it started and the copy knows of no later
+    /// era. One that has just started may have forgotten an era, and one that is unheard may have reached a new one.
+    pub top_fence: Option<Epoch>,
 }
 
 impl Petition {
+    /// Asks for a token without this gateway, which may then have reached any era.
+    pub fn leave_out(&mut self, gateway: GatewayId) {
+        self.stamps.retain(|&(heard, _)| heard != gateway);
+        self.top_fence = None;
+    }
+
     /// The terms of a token that answers this petition. `None` if the numbers are used up.
     ///
     /// The token leaves out every gateway that has no stamp here, which the arbiter must know to be
     /// physically isolated.
     pub fn terms(&self, tally: Tally, duration: Duration, reseed: bool) -> Option<Terms> {
         let number = tally.number.max(self.generation()).checked_add(1)?;
-        // A gateway that has just started may have forgotten an era, and so may copies with lost disks.
-        let knows_era = !reseed && self.stamps.iter().all(|&(id, _)| self.driven.contains(id));
-        let in_era = self.fence.max(tally.epoch).next_token_for(self.survivor);
+        // Copies with lost disks may have forgotten an era.
+        let fence = self.top_fence.filter(|_| !reseed);
+        let in_era = fence.and_then(|fence| fence.max(tally.epoch).next_token_for(self.survivor));
         (number <= Epoch::LAST_GENERATION).then(|| Terms {
             line: self.line.clone(),
             number,
-            epoch: in_era.filter(|_| knows_era).unwrap_or(Epoch::of_token(number, self.survivor)),
+            epoch: in_era.unwrap_or(Epoch::of_token(number, self.survivor)),
             asked: self.asked,
             stamps: self.stamps.clone(),
             duration,
@@ -67,7 +71,7 @@ impl Petition {
 
     /// The newest generation that it names.
     pub fn generation(&self) -> u32 {
-        self.newest.max(self.fence).generation()
+        self.newest.max(self.top_fence.unwrap_or_default()).generation()
     }
 }
 

@@ -71,7 +71,7 @@ impl Arbiter {
         let (left_out, covered): (Vec<_>, Vec<_>) =
             line.roster().gateway_ids().partition(|gateway| isolated.contains(gateway));
         ensure!(!covered.is_empty(), "a token must cover a gateway: leave fewer out");
-        petition.stamps.retain(|(gateway, _)| covered.contains(gateway));
+        left_out.iter().for_each(|&gateway| petition.leave_out(gateway));
 
         let names = |ids: Vec<GatewayId>| ids.into_iter().map(|id| line.name_of(id).to_owned());
         let is_unheard = |id: &GatewayId| petition.stamps.iter().all(|(heard, _)| heard != id);
@@ -201,16 +201,8 @@ mod tests {
     fn petition(heard: &[u8], newest: Epoch) -> Petition {
         let asked = Stamp::new(BootId(1), LocalTime::default());
         let stamps = heard.iter().map(|&gateway| (GatewayId(gateway), asked)).collect();
-        let (driven, fence) = Default::default();
-        Petition {
-            line: "line-01".into(),
-            survivor: CopyId(1),
-            asked,
-            newest,
-            stamps,
-            driven,
-            fence,
-        }
+        let (line, survivor) = ("line-01".into(), CopyId(1));
+        Petition { line, survivor, asked, newest, stamps, top_fence: None }
     }
 
     fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {
@@ -221,15 +213,23 @@ mod tests {
     #[test]
     fn tokens_stay_in_their_era_until_one_covers_a_gateway_that_has_just_started() {
         let (dir, fence) = (plant(), Epoch(8_201));
-        let for_driven = |driven: u8| {
-            let driven = (0..driven).map(GatewayId).collect();
-            let petition = Petition { driven, fence, ..petition(&[0, 1, 2, 3], fence) };
+        let for_driven = |are_all_driven: bool| {
+            let top_fence = are_all_driven.then_some(fence);
+            let petition = Petition { top_fence, ..petition(&[0, 1, 2, 3], fence) };
             grant(&dir, petition, &[]).unwrap().terms.epoch
         };
-        let [first, second, third, fourth] = [4, 4, 3, 4].map(for_driven);
+        let [first, second, third, fourth] = [true, true, false, true].map(for_driven);
         assert!(fence < first && first < second && second < fence.next_era());
         assert_eq!(third, Epoch::of_token(3, CopyId(1)));
         assert!(third < fourth && fourth < third.next_era() && fourth.is_token());
+    }
+
+    #[test]
+    fn a_token_opens_a_generation_if_the_operator_leaves_out_a_gateway_that_was_heard() {
+        let fence = Epoch(8_201);
+        let petition = Petition { top_fence: Some(fence), ..petition(&[0, 1, 2, 3], fence) };
+        let token = grant(&plant(), petition, &["g4".into()]).unwrap();
+        assert!(token.terms.epoch.opens_generation());
     }
 
     #[test]

@@ -32,7 +32,7 @@ impl Elector {
         let reports = self.detector.audible(now.local).map(|heard| heard.report);
         let driven = reports.clone().filter(Report::has_obeyed).map(|report| report.quote);
         let fence = driven.clone().map(|quote| quote.fence).max().unwrap_or_default();
-        // If we or a gateway that is left out have reached a later era, a token in theirs would not work.
+        let are_all_driven = driven.count() == usize::from(self.out.roster.gateways);
         let is_newest_era = self.newest_epoch() < fence.next_era();
         Petition {
             line: self.out.line_name.clone(),
@@ -40,8 +40,7 @@ impl Elector {
             asked: self.out.stamp(now.local),
             newest: self.newest_epoch().max(self.ceiling.saved().unwrap_or_default()),
             stamps: reports.map(|report| (report.quote.gateway, report.quote.stamp)).collect(),
-            driven: driven.filter(|_| is_newest_era).map(|quote| quote.gateway).collect(),
-            fence,
+            top_fence: (are_all_driven && is_newest_era).then_some(fence),
         }
     }
 

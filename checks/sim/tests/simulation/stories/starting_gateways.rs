@@ -386,3 +386,17 @@ fn a_token_works_though_only_a_gateway_that_it_leaves_out_has_reached_a_new_era(
     story.make_survivor(C);
     story.end();
 }
+
+#[test]
+fn a_token_is_above_an_era_that_only_a_gateway_which_it_leaves_out_knows_of() {
+    let mut story = with_gateways(2);
+    story.part(&[A, B, G2], &[C, G1]);
+    story.restart(&[G2]);
+    story.within(6_000, |story| story.epoch_at(G2) >= Some(Epoch::NONE.next_era()));
+    let obeyed = story.epoch_at(G2);
+    story.kill(&[A, B, G2]);
+    story.wait(2_000);
+    story.make_survivor(C);
+    assert!(story.epoch_at(G1) > obeyed, "the line went back to an older epoch");
+    story.end();
+}
