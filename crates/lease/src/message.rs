@@ -197,9 +197,27 @@ pub enum Start {
     },
     /// It has obeyed a command, so no earlier life obeyed a later epoch.
     Driven,
+    /// It has obeyed nobody, and knows of this token, which a majority's later fence would hide from its holder.
+    AfterToken(Epoch),
 }
 
 impl Start {
+    /// Whether a survivor may have driven an earlier life after this epoch, though the fence does not show it.
+    pub fn doubts(self, epoch: Epoch) -> bool {
+        match self {
+            Self::NeedsEra { is_witnessed, .. } => !is_witnessed,
+            Self::AfterToken(token) => token > epoch,
+            Self::Undriven | Self::Driven => false,
+        }
+    }
+
+    pub(crate) fn after(self, token: Epoch) -> Self {
+        match self {
+            Self::NeedsEra { floor, .. } => Self::NeedsEra { floor, is_witnessed: false },
+            _ => Self::AfterToken(token),
+        }
+    }
+
     pub(crate) fn floor(self) -> Epoch {
         if let Self::NeedsEra { floor, .. } = self { floor } else { Epoch::NONE }
     }

@@ -130,6 +130,9 @@ impl Gate {
         let known = [saved, self.fence, least, generation, recall.newest_token].into_iter();
         let known = known.chain(self.token_out_of_hearing(&recall));
         let token = known.filter(|epoch| epoch.is_token() && *epoch >= saved).max();
+        if let Some(hidden) = token.filter(|&token| token < self.fence && !self.fence.is_token()) {
+            self.start = self.start.after(hidden);
+        }
         let (all, began) =
             (self.out.roster.gateway_ids().collect(), self.out.stamp(LocalTime::default()));
         self.handback = token.map(|token| Handback::new(token, all, began));

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::State;
-use baton_lease::{Quote, Report, Start};
+use baton_lease::{Quote, Report};
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
 use crate::StateId;
@@ -64,6 +64,8 @@ impl Lineage {
             |last: &Self| last.is_approximate || last.is_inherited() && last.in_flight.len() > 1;
         let last = last.filter(|last| !is_in_doubt(last));
         let (anchor, is_approximate) = match last {
+            // This life holds no state, so it has committed none of the steps in flight.
+            Some(last) if last.life == life => (last.anchor, false),
             Some(last) => (last.tip().clone(), false),
             None => (blank, true),
         };
@@ -81,9 +83,8 @@ impl Lineage {
     /// Whether it may still be of use, after this report of the gateway's.
     pub fn outlasts(&self, report: &Report, rival: Epoch) -> bool {
         let Quote { fence, stamp, .. } = report.quote;
-        let is_unwitnessed = matches!(report.start, Start::NeedsEra { is_witnessed: false, .. });
         (fence <= self.epoch || self.reaches(fence, rival))
-            && (stamp.boot() == self.life || !is_unwitnessed)
+            && (stamp.boot() == self.life || !report.start.doubts(self.epoch))
     }
 
     /// Whether it may be of use in this epoch. A gateway with an old disk can have forgotten a
@@ -155,5 +156,30 @@ impl Lineage {
         let stand_alone = self.is_inherited();
         self.in_flight.retain(|step| stand_alone && !is_expired(step));
         self.in_flight.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_control::Section;
+    use baton_model::GatewayId;
+
+    use super::*;
+
+    fn named(epoch: Epoch, cycle: u64) -> Named {
+        let state = Section::new(&baton_model::example(3), GatewayId(0)).blank().into();
+        Named { id: Some(StateId { epoch, cycle }), state, made_at: Some(LocalTime::default()) }
+    }
+
+    #[test]
+    fn a_step_that_a_restarted_gateway_never_committed_does_not_outlive_its_epoch() {
+        let (first, life) = (Epoch(8), BootId(2));
+        let before = Lineage::from_held(first, BootId(1), named(first, 1));
+        let mut lineage = Lineage::after_restart(Some(before), first, life, named(first, 0));
+        lineage.push(named(first, 2), Stamp::new(life, LocalTime::default()));
+        let lineage =
+            Lineage::after_restart(Some(lineage), first.next_era(), life, named(first, 0));
+        assert_eq!(lineage.parent().id, named(first, 1).id);
+        assert!(!lineage.is_approximate);
     }
 }

@@ -15,6 +15,7 @@ mod displays;
 mod dose_interlocks;
 mod doses;
 mod early_votes;
+mod eras_and_tokens;
 mod failed_writes;
 mod forgetting;
 mod half_working_links;

@@ -400,3 +400,41 @@ fn a_token_is_above_an_era_that_only_a_gateway_which_it_leaves_out_knows_of() {
     assert!(story.epoch_at(G1) > obeyed, "the line went back to an older epoch");
     story.end();
 }
+
+#[test]
+fn a_survivor_that_has_restarted_remembers_a_token_that_left_out_the_gateways_siblings() {
+    let mut story = with_gateways(3);
+    story.back_up(G1);
+    story.part(&[A, B], &[C, G1]);
+    let isolated = story.kill(&[G2, G3]);
+    story.wait(3_000);
+    story.make_survivor(C);
+    let (token, down) = (story.epoch(), story.inject_at(&[C, G1], Fault::PowerCut));
+    story.world.damage(G1, Damage::Old);
+    story.reconnect();
+    story.heal([isolated, vec![down[0]]].concat());
+    story.wait(4_000);
+    story.heal(down);
+    story.within(5_000, |story| story.epoch_at(G1).is_some());
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
+    story.end();
+}
+
+#[test]
+fn a_gateway_that_remembers_a_token_gets_no_state_from_before_it_in_a_siblings_new_era() {
+    for phase in (0..100).step_by(20) {
+        let (mut story, token) = after_a_token(2);
+        story.kill(&[C]);
+        let down = story.kill(&[G2]);
+        story.restart_with(G1, Damage::Old);
+        story.reconnect();
+        story.within(6_000, |story| story.epoch_at(G1) > Some(token));
+        let unheard = story.cut(&[G2], &[A, B]);
+        story.wait(phase);
+        story.heal(down);
+        story.wait(2_000);
+        story.heal(unheard);
+        story.within(4_000, |story| story.epoch_at(G2) > Some(token));
+        story.end();
+    }
+}
