@@ -126,6 +126,7 @@ Those that are still open are in the README's known issues.
 - [An epoch falls when everybody who knew of a token has forgotten it](an-image-can-hide-a-generation.md)
 - [A token is below an epoch that a gateway which it leaves out has obeyed](a-token-is-below-a-gateway-that-it-leaves-out.md)
 - [A holder gives a restarted gateway a state from before a token, or one with a stale step](a-holder-gives-back-a-state-from-before-a-token.md)
+- [A gateway that dies as it asks for a new era stops the others for 1.5 s](a-new-era-stops-the-other-gateways.md)
 - [A gateway with a fast clock lets a majority drive beside a survivor](a-fast-gateway-lets-two-copies-drive.md)
 - [A token leaves out a gateway that nobody has isolated](a-token-leaves-out-a-gateway-unasked.md)
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)

@@ -296,7 +296,11 @@ impl Term {
         }
         let asked = self.requests.back().or(self.granted.as_ref());
         let asked = asked.map(|request| &request.certificate.body);
-        self.quoting.quotes(now, is_starting, asked, detector, out)
+        let mut quotes = self.quoting.quotes(now, is_starting, asked, detector, out)?;
+        // A grant for a gateway that needs a later era is of no use, and would hold up that era everywhere.
+        let floor = |quote: &Quote| detector.last_heard(quote.gateway).map(|it| it.report.floor());
+        quotes.retain(|quote| floor(quote) <= Some(self.epoch));
+        Some(quotes)
     }
 
     fn ask(

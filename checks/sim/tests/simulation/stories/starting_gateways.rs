@@ -438,3 +438,22 @@ fn a_gateway_that_remembers_a_token_gets_no_state_from_before_it_in_a_siblings_n
         story.end();
     }
 }
+
+#[test]
+fn a_gateway_that_opens_era_after_era_costs_its_sibling_no_cycle_and_no_state() {
+    for takeover in [Takeover::Fence, Takeover::Wait] {
+        let setup = Setup { gateways: 4, has_logic: true, takeover, ..Setup::default() };
+        let mut story = Story::steady(setup, 0);
+        story.kill(&[C, G3, G4]);
+        story.wait(3_000);
+        story.forget();
+        // More than a ceiling's headroom, with each life ending at another moment of its new era.
+        for life in 0..80 {
+            story.restart(&[G1]);
+            story.wait(1_690 + life * 3);
+        }
+        assert!(story.gap_at(G2) < ms(250), "{takeover:?}: {:?}", story.gap_at(G2));
+        assert!(story.holder_at(G2) == Some(A) && !story.is_approximate(G2));
+        story.end();
+    }
+}
