@@ -111,6 +111,7 @@ Those that are still open are in the README's known issues.
 - [A blink of a remote interlock refuses a dose](a-blink-refuses-a-dose.md)
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
+- [A new line's pumps are tripped at its first start](a-new-lines-first-start-is-approximate.md)
 
 ## An epoch falls, or output is late
 
@@ -203,6 +204,7 @@ Those that are still open are in the README's known issues.
 - [A restarted Sparkplug adapter repeats its `bdSeq`](sparkplug-repeats-its-birth-number.md)
 - [The audit excuses gaps in which output was owed](the-audit-excuses-gaps-that-are-owed.md)
 - [The guides promise shorter gaps than were seen](the-guides-promise-shorter-gaps.md)
+- [After a reseed, a dose is refused though its gateway's log is whole](a-dose-is-refused-beside-a-whole-log.md)
 
 ## Security, crashes and hangs
 

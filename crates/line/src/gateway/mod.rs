@@ -76,6 +76,8 @@ pub struct Gateway {
     round_trip: RoundTrip,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
+    /// Whether it was blank, and nobody knew of an election, when it began to take commands.
+    began_with_the_line: bool,
     is_settled: bool,
     section: Section,
     states: States,
@@ -111,6 +113,7 @@ impl Gateway {
             input_lag: Duration::ZERO,
             round_trip: RoundTrip::new(line.timing.cycle),
             is_blank: fence == Some(Epoch::NONE),
+            began_with_the_line: false,
             is_settled: true,
             states: States::new(section.blank(), in_flight),
             section,
@@ -510,13 +513,21 @@ impl Gateway {
         }
     }
 
-    /// A blank gateway may be new, or have lost all trace of a life. Only the line's first holder is sure to know.
+    /// A blank gateway may be new, or have lost all trace of a life. Only the line's first holder is sure to know,
+    /// unless the gateway has been running since before any election and still holds no state.
     fn is_new(&self, now: LocalTime) -> bool {
-        self.is_blank && self.fence(now) < Epoch::NONE.rounds_later(2)
+        let is_untouched = self.began_with_the_line && self.states.current().is_none();
+        // Restarted copies name no election, but their next one leaves the first era.
+        let end = if is_untouched { Epoch::NONE.next_era() } else { Epoch::NONE.rounds_later(2) };
+        self.is_blank && self.fence(now) < end
     }
 
     fn report(&self, now: LocalTime) -> Report {
-        let report = self.gate.report(now);
+        self.with_actions(self.gate.report(now), now)
+    }
+
+    /// Completes a report of the gate's, which knows nothing of actions.
+    fn with_actions(&self, report: Report, now: LocalTime) -> Report {
         let knows_its_actions = self.verdicts.are_complete(now) && (report.ready || !self.is_blank);
         Report { knows_its_actions, ..report }
     }
@@ -551,7 +562,12 @@ impl Gateway {
     fn drain_gate(&mut self, now: LocalTime) {
         while let Some(effect) = self.gate.poll_effect() {
             let effect = match effect {
-                lease::Effect::Send(to, message) => {
+                lease::Effect::Send(to, mut message) => {
+                    if let lease::Message::Echo(_, report) | lease::Message::Word(_, report) =
+                        &mut message
+                    {
+                        *report = self.with_actions(*report, now);
+                    }
                     GatewayEffect::Send(to, Message::Lease(message))
                 }
                 lease::Effect::Save(fence) => GatewayEffect::SaveFence(fence),
@@ -562,6 +578,7 @@ impl Gateway {
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
                 lease::Effect::Event(lease::Event::Recalled(fence)) => {
+                    self.began_with_the_line = self.is_blank && fence == Epoch::NONE;
                     self.doubt_a_blank_log(now);
                     GatewayEffect::Ready(fence)
                 }

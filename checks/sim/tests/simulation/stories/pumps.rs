@@ -250,6 +250,22 @@ fn a_reseed_alone_stops_no_dose_though_its_gateway_has_restarted() {
 }
 
 #[test]
+fn nor_does_it_at_a_copy_that_has_just_probed_the_gateway() {
+    let mut story = after_a_reseed_that_gave_up_doses();
+    let holder = story.holder_at(G1).unwrap();
+    let standby = story.copies().into_iter().find(|&node| node != holder).unwrap();
+    story.kill(&[holder]);
+    let mut calls = Vec::new();
+    for id in 3..200 {
+        calls.push(story.dose_at(standby, id));
+        story.wait(2);
+    }
+    story.wait(2_000);
+    let refusal = Some(Answer::Failed(Error::Untraceable));
+    assert!(calls.into_iter().all(|call| story.world.answer(call) != refusal));
+}
+
+#[test]
 fn a_lost_log_alone_stops_no_dose() {
     let mut story = Story::of(3, Fence);
     story.world.lose_log(gateway(G1));

@@ -373,6 +373,18 @@ fn a_new_lines_gateways_may_start_one_by_one_without_an_approximate_start() {
 }
 
 #[test]
+fn a_new_line_starts_as_new_though_its_first_election_comes_to_nothing() {
+    let mut story = Story::cold(Setup { has_logic: true, ..Setup::default() });
+    let first = story.until(Path::ElectedVacant);
+    story.kill(&[first]);
+    story.wait(4_000);
+    for gateway in story.gateways() {
+        assert!(story.epoch_at(gateway).is_some() && !story.is_approximate(gateway), "{gateway:?}");
+    }
+    story.end();
+}
+
+#[test]
 fn a_token_works_though_only_a_gateway_that_it_leaves_out_has_reached_a_new_era() {
     let mut story = with_gateways(2);
     story.kill(&[B]);

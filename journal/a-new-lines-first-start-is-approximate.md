@@ -1,0 +1,13 @@
+# A new line's pumps are tripped at its first start
+
+**Showed.** On a starved machine the `control-state` drill failed before its first fault. The new line had started approximately, with its idle automatic pumps tripped and a valve shut that its file opens.
+
+**Cause.** A gateway called itself new only in the first round of epochs. Here the first claim came to nothing, and the first holder had the second round.
+
+**Fix.** A blank gateway that began to take commands before any election stays new until it holds a state or the first era ends, since nobody can have driven its devices.
+
+**Tried.** At first it was enough to have begun in the first round. The simulator then showed one that was restored to a blank image in that round, and whose next holder raised no alarm. So it did after a blackout, in which restarted copies name no election: hence the era's end.
+
+**Test.** `a_new_line_starts_as_new_though_its_first_election_comes_to_nothing`.
+
+**Cost.** None. A gateway that first starts after an election, and is first driven in a later epoch, still starts approximately, since it looks just like one with an image from before its first life.
