@@ -132,6 +132,7 @@ Those that are still open are in the README's known issues.
 - [A token leaves out a gateway that nobody has isolated](a-token-leaves-out-a-gateway-unasked.md)
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
+- [Thousands of trips at once are late, and stop output](thousands-of-trips-are-late.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)
 - [On a very large line, a restarted copy never caught up](a-very-large-line-never-caught-up.md)
 - [A gateway with too many inputs was never driven](a-gateway-with-too-many-inputs-was-never-driven.md)

@@ -13,9 +13,6 @@ made a command of over 64 KiB. A patch of over 48 KiB to a snapshot now waits fo
 `so_do_hundreds_of_alarms_that_each_trip_a_motor`, `so_does_one_write_that_gives_hundreds_of_orders`,
 `trips_that_follow_a_surge_of_alarms_before_it_is_confirmed_make_no_command_too_large`.
 
-**Cost.** Over about a hundred trips in one cycle wait for a state's transfer, a few round trips, even on a sound network.
-
-**Still open,** as `thousands-of-trips-at-once`. With a round trip of 120 ms, 3,900 trips had not happened after 10 s. With 10% loss, 3,900 trips, or
-1,100 that followed as many alarms, now and then stopped output for over 2 s.
+**Cost.** Over about a hundred trips in one cycle waited for a state's transfer, until [patches were deflated](thousands-of-trips-are-late.md).
 
 **Tried.** To make every second surge wait for a new snapshot lengthened the worst gap with 400 motors from 0.8 to 1.3 s.

@@ -58,7 +58,7 @@ impl AlarmState {
 }
 
 /// What has happened since an alarm last ran, if it has had to wait for its turn.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Wait {
     /// When its condition began to hold.
     pub rising_since: Option<Millis>,

@@ -32,15 +32,15 @@ struct Backlog {
 }
 
 impl AlarmQueue {
-    pub fn new(layout: &mut Layout<'_>, blocks: Vec<AlarmBlock>) -> Self {
+    pub fn new(blocks: Vec<AlarmBlock>, layout: &mut Layout<'_>) -> Self {
         let backlog =
             |_| Backlog { timing: layout.cell(), since: layout.cell(), due: layout.cell() };
         let backlogs = blocks.chunks(GROUP).map(backlog).collect();
         Self { blocks: blocks.into(), backlogs, first: layout.cell() }
     }
 
-    pub fn run(&self, scan: &mut Scan<'_>, room_words: usize) {
-        let (room, count) = (scan.room(room_words), self.blocks.len());
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        let (room, count) = (scan.room(), self.blocks.len());
         let first = (scan.get(self.first) as usize).min(count);
         let mut first_to_wait = None;
         for at in (first..count).chain(0..first) {

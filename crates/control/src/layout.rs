@@ -1,6 +1,6 @@
 //! Gives a section's blocks their words in the state, and says where each point is read from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -234,19 +234,6 @@ impl<'a> Layout<'a> {
 
 pub fn behind(line: &Line, actuator: ActuatorId) -> GatewayId {
     line.actuators[actuator.index()].gateway
-}
-
-/// The points that some block tests or follows, behind any gateway.
-pub fn watched_points(line: &Line) -> BTreeSet<PointId> {
-    let motors = line.motors.iter().flat_map(|block| {
-        let feedback = block.confirmation.iter().map(|it| &it.when);
-        block.interlocks.iter().chain(&block.permissives).chain(feedback)
-    });
-    let loops = line.loops.iter().flat_map(|block| &block.tracking).flat_map(|it| &it.when);
-    let stations = line.actuators.iter().flat_map(|actuator| &actuator.interlocks);
-    let alarms = line.alarms.iter().flat_map(|block| block.unless.iter().chain([&block.when]));
-    let tested = motors.chain(loops).chain(stations).chain(alarms).map(|condition| condition.point);
-    tested.chain(line.actuators.iter().filter_map(|actuator| actuator.follows)).collect()
 }
 
 fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {

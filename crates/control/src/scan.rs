@@ -14,10 +14,7 @@ pub type Millis = u64;
 
 /// How many words may change in one step, for each kind of work that can wait for the next. That is
 /// about two datagrams, and enough to raise 28 alarms.
-pub const ROOM_WORDS: usize = 450;
-/// And for the alarms that interlocks may rest on: enough for 500, which is more than a line's usual
-/// actuators. Such a surge goes ahead as a snapshot. With no limit, its command might never fit.
-pub const URGENT_ROOM_WORDS: usize = 8_500;
+const ROOM_WORDS: usize = 450;
 /// A reply changes a setting's rank, value and serial.
 const REPLY_WORDS: usize = 3;
 
@@ -95,8 +92,8 @@ impl Scan<'_> {
     }
 
     /// Room for what is done from here on.
-    pub fn room(&self, words: usize) -> Room {
-        Room { until: self.changed_words + words }
+    pub fn room(&self) -> Room {
+        Room { until: self.changed_words + ROOM_WORDS }
     }
 
     /// The value of any point, if it has a good one.

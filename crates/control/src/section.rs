@@ -8,12 +8,12 @@ use baton_model::{
     Timing,
 };
 
-use crate::alarm::AlarmBlock;
+use crate::alarm::{AlarmBlock, Wait};
 use crate::alarm_queue::AlarmQueue;
-use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind, watched_points};
+use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind};
 use crate::motor::MotorBlock;
 use crate::pid_loop::LoopBlock;
-use crate::scan::{Millis, ROOM_WORDS, Scan, URGENT_ROOM_WORDS, Upset};
+use crate::scan::{Millis, Scan, Upset};
 use crate::state::Cell;
 use crate::station::Station;
 use crate::{AlarmState, Latches, Offer, State, Step, Stepped};
@@ -56,8 +56,9 @@ pub struct Section {
     motors: Box<[MotorBlock]>,
     loops: Box<[LoopBlock]>,
     stations: Box<[Station]>,
-    /// Those that other blocks watch, which a flood of the rest must not hold up, and the rest.
-    alarms: [AlarmQueue; 2],
+    /// Interlocks may rest on these, so they never wait. The line's file limits their number.
+    watched_alarms: Box<[AlarmBlock]>,
+    other_alarms: AlarmQueue,
     /// See [`Scan::orders`].
     orders: Box<[Cell<Millis>]>,
 }
@@ -98,14 +99,12 @@ impl Section {
             behind(line, block.actuator) == gateway && !matches!(block.remote, Some(Remote::Outer))
         });
         let actuators = line.gateways[gateway.index()].actuators.clone();
-        let watched = watched_points(line);
+        let watched = line.watched_alarms();
         let alarms = |layout: &mut Layout<'_>, is_watched: bool| {
-            let ours = line.alarms.iter().zip(0..).filter(|(alarm, _)| {
-                alarm.gateway == gateway
-                    && alarm.points().iter().any(|point| watched.contains(point)) == is_watched
+            let ours = line.alarms.iter().zip(0..).filter(|&(alarm, at)| {
+                alarm.gateway == gateway && watched[usize::from(at)] == is_watched
             });
-            let blocks = ours.map(|(config, at)| AlarmBlock::new(layout, at, config)).collect();
-            AlarmQueue::new(layout, blocks)
+            Vec::from_iter(ours.map(|(config, at)| AlarmBlock::new(layout, at, config)))
         };
         Self {
             gateway,
@@ -115,7 +114,8 @@ impl Section {
             motors: motors.map(|config| MotorBlock::new(layout, config)).collect(),
             loops: outermost.map(|at| LoopBlock::new(layout, at)).collect(),
             stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
-            alarms: [alarms(layout, true), alarms(layout, false)],
+            watched_alarms: alarms(layout, true).into(),
+            other_alarms: AlarmQueue::new(alarms(layout, false), layout),
             orders: line.actuators_of(gateway).iter().map(|_| layout.cell()).collect(),
             words: layout.words as usize,
             busy_words: layout.busy_words(),
@@ -146,10 +146,9 @@ impl Section {
         self.motors.iter().for_each(|block| block.run(&mut scan));
         self.loops.iter().for_each(|block| block.run(&mut scan));
         self.stations.iter().for_each(|block| block.run(&mut scan));
-        let [watched, others] = &self.alarms;
-        watched.run(&mut scan, URGENT_ROOM_WORDS);
-        others.run(&mut scan, ROOM_WORDS);
-        let room = scan.room(ROOM_WORDS);
+        self.watched_alarms.iter().for_each(|block| block.run(&mut scan, Wait::default()));
+        self.other_alarms.run(&mut scan);
+        let room = scan.room();
         self.motors.iter().for_each(|block| block.save_marks(&mut scan, room));
         scan.next
     }
@@ -250,7 +249,7 @@ impl Section {
     }
 
     fn alarm_blocks(&self) -> impl Iterator<Item = &AlarmBlock> {
-        self.alarms.iter().flat_map(|queue| &queue.blocks)
+        self.watched_alarms.iter().chain(&self.other_alarms.blocks)
     }
 
     fn signal_of(&self, point: PointId) -> Option<Signal> {

@@ -1,8 +1,11 @@
 //! All that a section remembers, as a row of words, and the difference between two such rows.
 
+use std::borrow::Cow;
 use std::marker::PhantomData;
 
 use baton_model::{Rank, Serial};
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 /// A section's memory. Its first words are its outputs. All zeros is the state before any step.
@@ -11,7 +14,8 @@ pub struct State(Vec<u64>);
 
 /// What turns one [`State`] into another: runs of words, each with how far the word has moved.
 ///
-/// From one cycle to the next, an output or an integrator moves by two or three bytes' worth.
+/// From one cycle to the next, an output or an integrator moves by two or three bytes' worth. A long patch
+/// is deflated: whatever befalls many blocks at once moves the same words of each by nearly the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patch(Vec<u8>);
 
@@ -75,6 +79,12 @@ words! {
 const SHORTEST_GAP: usize = 3;
 /// In bytes.
 const LONGEST_NUMBER: usize = 10;
+/// A patch of more bytes than this is deflated. The noise of a line's loops, which would gain little, has fewer.
+const LONGEST_PLAIN: usize = 3_000;
+/// What a deflated patch begins with: a run of no words, which no other has.
+const DEFLATED: [u8; 2] = [0, 0];
+/// Of 10. More would take a drive thread much longer, and save little.
+const DEFLATE_LEVEL: u8 = 3;
 
 impl State {
     pub(crate) fn blank(words: usize) -> Self {
@@ -116,13 +126,13 @@ impl State {
             header.into_iter().chain(moves).for_each(|number| write_number(&mut bytes, number));
             done = end;
         }
-        Patch(bytes)
+        Patch::of_runs(bytes)
     }
 
     /// This state with a patch applied, unless the patch is not for a state of this size.
-    pub fn patched(&self, Patch(bytes): &Patch) -> Option<Self> {
-        let mut patched = self.clone();
-        let (mut rest, mut bytes) = (&mut patched.0[..], bytes.iter());
+    pub fn patched(&self, patch: &Patch) -> Option<Self> {
+        let (mut patched, runs) = (self.clone(), patch.runs(self.largest_patch())?);
+        let (mut rest, mut bytes) = (&mut patched.0[..], runs.iter());
         while bytes.len() > 0 {
             let (gap, run) = (read_number(&mut bytes)?, read_number(&mut bytes)?);
             let after_gap = rest.get_mut(usize::try_from(gap).ok()?..)?;
@@ -145,6 +155,20 @@ impl Patch {
     /// Its size on the wire.
     pub fn bytes(&self) -> usize {
         self.0.len()
+    }
+
+    fn of_runs(runs: Vec<u8>) -> Self {
+        let deflated = (runs.len() > LONGEST_PLAIN)
+            .then(|| [&DEFLATED[..], &compress_to_vec(&runs, DEFLATE_LEVEL)].concat());
+        Self(deflated.filter(|deflated| deflated.len() < runs.len()).unwrap_or(runs))
+    }
+
+    /// Its runs, unless they would inflate to more than `most` bytes.
+    fn runs(&self, most: usize) -> Option<Cow<'_, [u8]>> {
+        match self.0.strip_prefix(&DEFLATED) {
+            Some(deflated) => decompress_to_vec_with_limit(deflated, most).ok().map(Cow::Owned),
+            None => Some(Cow::Borrowed(&self.0)),
+        }
     }
 }
 
@@ -190,6 +214,16 @@ mod tests {
             let next = base.scrambled(&mut change);
             assert_eq!(base.patched(&next.since(&base)), Some(next));
         }
+    }
+
+    #[test]
+    fn a_surge_in_many_blocks_is_a_short_patch_that_no_smaller_state_takes() {
+        let (base, mut words) = (State::blank(20_000), (0..20).cycle());
+        let next = base.scrambled(|_| 0x1234_5678 << words.next().unwrap());
+        let patch = next.since(&base);
+        assert!(patch.bytes() < 1_100, "{} bytes", patch.bytes());
+        assert_eq!(base.patched(&patch), Some(next));
+        assert_eq!(State::blank(9).patched(&patch), None);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! A line's configuration, checked and with every name resolved.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -154,6 +155,13 @@ impl Line {
     /// each with a version of its own, beside all the actions that a copy may remember.
     pub const MOST_WRITTEN_POINTS: u64 = 250_000;
 
+    /// Behind one gateway, so many alarms that other blocks watch can change in one cycle, each on a sensor
+    /// of its own, and their trips still come within 2 s on a congested network. Twice as many cannot.
+    pub const MOST_WATCHED_ALARMS: usize = 2_000;
+
+    /// And so many in all. With every one raised, a successor then still has their state within 2 s.
+    pub const MOST_ALARMS: usize = 16_000;
+
     /// One datagram in each cycle from each of four gateways, and one from the holder. It keeps up
     /// with 5,000 changes a second, and has half as much again to make up for loss.
     pub const USUAL_DISPLAY_RATE: u32 = 53_000;
@@ -194,6 +202,21 @@ impl Line {
     /// The actuator of that name.
     pub fn actuator_named(&self, name: &str) -> Option<ActuatorId> {
         self.actuators.iter().position(|a| a.name == name).map(|i| ActuatorId(i as u16))
+    }
+
+    /// For each alarm, whether some block tests or follows it, behind any gateway.
+    pub fn watched_alarms(&self) -> Vec<bool> {
+        let motors = self.motors.iter().flat_map(|block| {
+            let feedback = block.confirmation.iter().map(|it| &it.when);
+            block.interlocks.iter().chain(&block.permissives).chain(feedback)
+        });
+        let loops = self.loops.iter().flat_map(|block| &block.tracking).flat_map(|it| &it.when);
+        let stations = self.actuators.iter().flat_map(|actuator| &actuator.interlocks);
+        let alarms = self.alarms.iter().flat_map(|block| block.unless.iter().chain([&block.when]));
+        let tested = motors.chain(loops).chain(stations).chain(alarms).map(|it| it.point);
+        let followed = self.actuators.iter().filter_map(|actuator| actuator.follows);
+        let watched: BTreeSet<_> = tested.chain(followed).collect();
+        self.alarms.iter().map(|it| it.points().iter().any(|at| watched.contains(at))).collect()
     }
 
     /// The actuators behind one gateway.

@@ -94,3 +94,18 @@ fn no_interlock_waits_when_five_hundred_alarms_with_interlocks_rise_together() {
     rig.run(0.2);
     assert_eq!(rig.outputs(), [0.0; 500]);
 }
+
+#[test]
+fn nor_does_any_when_as_many_rise_as_a_file_may_have() {
+    let most = baton_model::Line::MOST_WATCHED_ALARMS;
+    let mut rig = Rig::unit(&format!(
+        "[[unit]]\nname = 'U{{0001..{most}}}'\ngateways = ['g1']
+         actuators = [{{ name = 'M', safe = 0, rest = 100 }}]
+         alarms = [{{ name = 'XA', when = 'T-S1 > 90', on_delay_s = 0, text = 'Trip' }}]
+         motors = [{{ actuator = 'M', command = 'run', interlocks = ['XA.ACTIVE = 1'] }}]",
+    ));
+    assert_eq!(rig.outputs(), vec![100.0; most]);
+    rig.force("T-S1", 95.0);
+    rig.run(0.2);
+    assert_eq!(rig.outputs(), vec![0.0; most]);
+}

@@ -31,6 +31,7 @@ pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
         gateway.inputs.dedup();
     }
     check_inputs_fit(units, line)?;
+    check_alarms_fit(units, line)?;
     if let [Some(a), Some(b), Some(c), Some(d)] =
         Journal::FAMILIES.map(|name| line.catalog.find(name))
     {
@@ -49,6 +50,31 @@ fn check_inputs_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
             "blocks read {inputs} sensors behind {name}, which do not fit in one scan",
             "keep them to {most}, by spreading the units over more `gateways`"
         );
+    }
+    Ok(())
+}
+
+fn check_alarms_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
+    let mut counts = vec![(0, 0); line.gateways.len()];
+    for (alarm, is_watched) in line.alarms.iter().zip(line.watched_alarms()) {
+        let (all, watched) = &mut counts[alarm.gateway.index()];
+        (*all, *watched) = (*all + 1, *watched + usize::from(is_watched));
+    }
+    for unit in units.iter().filter(|unit| !unit.table.alarms.is_empty()) {
+        let name = &line.gateways[unit.gateway.index()].name;
+        let (all, watched) = counts[unit.gateway.index()];
+        let limits = [
+            (watched, Line::MOST_WATCHED_ALARMS, "that other blocks watch, whose trips"),
+            (all, Line::MOST_ALARMS, "in all, and a takeover"),
+        ];
+        for (count, most, which) in limits {
+            require!(
+                count <= most,
+                &unit.table.name,
+                "{name} has {count} `alarms` {which} could be late in a flood",
+                "keep them to {most}, by spreading the units over more `gateways`"
+            );
+        }
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! A flood of alarms, trips or orders makes no command too large to arrive.
 
+use fastrand::Rng;
+
 use super::*;
 
 const ALARM: &str = "alarms = [{ name = 'XA', when = 'T1-TE > 90', text = 'Upset' }]";
@@ -9,12 +11,17 @@ const INTERLOCKING_ALARM: &str = "actuators = [{ name = 'M', safe = 'hold', rest
     alarms = [{ name = 'XA', when = 'T1-TE > 90', text = 'Upset' }]
     motors = [{ actuator = 'M', command = 'run', interlocks = ['XA.ACTIVE = 1'] }]";
 
-/// A driven line, with so many more units behind G1.
-fn with_units(units: usize, tables: &str, seed: u64) -> Story {
+/// A line with so many more units behind G1.
+fn cold_with_units(units: usize, tables: &str, seed: u64) -> Story {
     let text =
         format!("[[unit]]\nname = 'U{{0001..{units:04}}}'\ngateways = ['g1']\n{tables}\n[[copy]]");
     let amendments = &*vec![("[[copy]]", &*text.leak())].leak();
-    let mut story = Story::seeded(Setup { amendments, ..Setup::default() }, seed);
+    Story::seeded(Setup { amendments, ..Setup::default() }, seed)
+}
+
+/// The same, once it is driven.
+fn with_units(units: usize, tables: &str, seed: u64) -> Story {
+    let mut story = cold_with_units(units, tables, seed);
     story.world.set_sensor("T1-TE", 50.0);
     story.wait(5_000);
     story.forget();
@@ -104,7 +111,35 @@ fn trips_that_follow_a_surge_of_alarms_before_it_is_confirmed_make_no_command_to
 
 #[test]
 fn thousands_of_trips_on_a_slow_network_stop_output_for_under_two_seconds() {
-    baton_known::still_fails("thousands-of-trips-at-once", "output stopped for", || {
-        flood_on_a_slow_network(3_900, MOTOR);
+    flood_on_a_slow_network(3_900, MOTOR);
+}
+
+/// Nothing in the readings repeats, so this is the surge that shrinks least on its way.
+#[test]
+fn as_many_alarms_as_a_file_may_have_trip_their_motors_in_time_each_on_a_noisy_sensor() {
+    const UNITS: usize = baton_model::Line::MOST_WATCHED_ALARMS;
+    const TABLES: &str = "actuators = [{ name = 'M', safe = 'hold', rest = 100 }]
+        sensors = [{ name = 'TE', span = [0, 100] }]
+        alarms = [{ name = 'XA', when = 'TE > 90', on_delay_s = 0, text = 'Upset' }]
+        motors = [{ actuator = 'M', command = 'run', interlocks = ['XA.ACTIVE = 1'] }]";
+    over_seeds(4, |seed| {
+        let (mut story, mut noise) = (cold_with_units(UNITS, TABLES, seed), Rng::with_seed(seed));
+        let mut read_for = |story: &mut Story, cycles, about: f32| {
+            for _ in 0..cycles {
+                for unit in 1..=UNITS {
+                    story.world.set_sensor(&format!("U{unit:04}-TE"), about + 4.0 * noise.f32());
+                }
+                story.wait(100);
+            }
+        };
+        let running =
+            |story: &mut Story| story.outputs(G1).iter().filter(|&&it| it == 100.0).count();
+        read_for(&mut story, 30, 50.0);
+        let networks = [Conditions::LOSSY, Conditions::congested(230_000.0)];
+        story.inject(Fault::Network(networks[seed as usize % 2]));
+        read_for(&mut story, 10, 50.0);
+        assert_eq!(running(&mut story), UNITS);
+        read_for(&mut story, 20, 95.0);
+        assert_eq!(running(&mut story), 0, "seed {seed}");
     });
 }
