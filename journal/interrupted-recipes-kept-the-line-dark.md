@@ -12,4 +12,4 @@
 
 **Tried.** Leaving out only what the source had set aside too left 9 runs of 1,500 over 5 s, since the first copy to take the batches up sent them all again. The worst of those 1,500 is now 2.9 s.
 
-**Still open.** Each batch may have been saved, so each must reach every copy once. With five recipes of 5,000 points that takes up to 5.3 s on this network, and more take longer.
+Each batch may have been saved, so each must still reach every copy once. That is why [few may be pending](many-writes-in-a-blackout.md).

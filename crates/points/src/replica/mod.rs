@@ -10,7 +10,7 @@
 //! | [`values`] | the registers, a survivor's unsaved values, what readers get until our disk has synced, and what control was told |
 //! | [`reseeds`] | nothing: it keeps the log's label up to date with reseeds |
 //! | [`queries`] | writes that wait for their versions to be reserved |
-//! | [`pending`], [`held`] | batches that wait for a majority |
+//! | [`pending`], [`turns`], [`held`] | batches that wait for their turn, and then for a majority |
 //! | [`withdrawal`] | writes that failed |
 //! | [`actions`] | the ledger, and ballots for ids |
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
@@ -46,6 +46,7 @@ mod survivor;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod turns;
 mod unsaved;
 mod unsynced;
 mod validator;
@@ -316,6 +317,9 @@ impl Replica {
         }
         self.queries.flush(&mut self.cx);
         self.reports.set_landmarks(&mut self.cx, &self.state.values);
+        if self.state.pending.has_waiting_writes() {
+            self.propose_reserved();
+        }
         self.quorum_read.note_settled(&self.state);
         self.cx.log.keep_ceiling_above(self.state.values.counter());
         if self.queries.is_idle()

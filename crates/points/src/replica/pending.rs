@@ -14,6 +14,7 @@ use super::context::Context;
 use super::held::Held;
 use super::large::{REMEMBERED, ShownLarge};
 use super::quorum::Quorums;
+use super::turns::Turns;
 use super::values::Values;
 use crate::log::SaveNumber;
 use crate::message::{Part, Revocable};
@@ -37,6 +38,7 @@ pub(super) struct Pending {
     /// From a proposal to its quorum's acknowledgement, so its sync included.
     syncs: RoundTrip,
     quorums: Quorums,
+    turns: Turns,
     shown_large: ShownLarge,
 }
 
@@ -50,8 +52,21 @@ impl Pending {
         if is_brisk { cx.others().collect() } else { self.quorums.choose(cx, silent) }
     }
 
-    /// Begins to save a write whose version has just been reserved.
-    pub fn propose_write(
+    /// Takes writes whose versions have just been reserved, and begins to save all whose turn has come.
+    pub fn propose_writes(
+        &mut self,
+        cx: &mut Context,
+        values: &mut Values,
+        reserved: Vec<(Batch, Ticket)>,
+        quorum: Copies,
+    ) {
+        reserved.into_iter().for_each(|(batch, ticket)| self.turns.join(batch, ticket));
+        while let Some((batch, ticket)) = self.turns.next(|ticket| cx.tickets.is_open(ticket)) {
+            self.propose_write(cx, values, batch, ticket, quorum);
+        }
+    }
+
+    fn propose_write(
         &mut self,
         cx: &mut Context,
         values: &mut Values,
@@ -62,7 +77,10 @@ impl Pending {
         let version = batch.version;
         self.hold(cx, values, batch);
         match self.held.get_mut(&version) {
-            Some(held) => held.propose_write(cx, ticket, quorum, self.syncs),
+            Some(held) => {
+                self.turns.note_begun(held.batch());
+                held.propose_write(cx, ticket, quorum, self.syncs);
+            }
             // A rival has been saved over all of it meanwhile.
             None => cx.answer_write(ticket, Ok(Written { version, saved: true })),
         }
@@ -290,7 +308,12 @@ impl Pending {
     }
 
     fn take(&mut self, version: Version) -> Option<Held> {
-        self.held.remove(&version).inspect(|held| self.weight -= held.batch().weight())
+        let held = self.held.remove(&version)?;
+        self.weight -= held.batch().weight();
+        if held.ticket().is_some() {
+            self.turns.note_ended(held.batch());
+        }
+        Some(held)
     }
 
     /// Lets go of all but streams' eras.
@@ -300,6 +323,7 @@ impl Pending {
         };
         self.versions_where(is_write).into_iter().for_each(|version| drop(self.remove(version)));
         self.shown_large = ShownLarge::default();
+        self.turns.drop_waiting();
     }
 
     pub fn note_shown(&mut self, batch: &Batch) {
@@ -314,7 +338,11 @@ impl Pending {
     }
 
     pub fn weight(&self) -> usize {
-        self.weight
+        self.weight + self.turns.waiting_weight()
+    }
+
+    pub fn has_waiting_writes(&self) -> bool {
+        self.turns.waiting_weight() > 0
     }
 
     pub fn arrivals(&self) -> u64 {

@@ -249,9 +249,7 @@ impl Replica {
         let (now, State { values, pending, .. }) = (cx.now.local, state);
         let reserved = queries.take_reserved(cx, |ticket, it| dated.allows(now, ticket, it));
         let quorum = pending.quorum(cx, queries.silent(cx));
-        for (batch, ticket) in reserved {
-            pending.propose_write(cx, values, batch, ticket, quorum);
-        }
+        pending.propose_writes(cx, values, reserved, quorum);
     }
 
     pub(super) fn finish_if_saved(&mut self, version: Version) {

@@ -150,7 +150,7 @@ impl State {
         let shown = shown.into_iter().map(|(version, values)| Batch { version, values }).collect();
         let is_starting = matches!(pull.scope, Scope::All { .. });
         let is_news = |batch: &&Batch| is_starting && !pull.has_set_aside.contains(&batch.version);
-        let set_aside = self.withdrawals.batches().filter(is_news).cloned().collect();
+        let set_aside = self.withdrawals.first_hand().filter(is_news).cloned().collect();
         records.extend(self.withdrawals.records(&self.pending).filter(|_| is_starting));
         let revocable = self.pending.revocable(cx.now.local);
         let revocable = revocable.filter(|_| pull.scope >= Scope::Pending).collect();
@@ -170,7 +170,7 @@ impl State {
         let saved = saved.iter().flat_map(|it| ours(it).into_iter().chain([Record::Saved(*it)]));
         let saved: Vec<_> = saved.collect();
         self.withdrawals.leave_out_withdrawn(&mut records, &revocable);
-        set_aside.into_iter().for_each(|batch| self.withdrawals.set_aside(cx, batch));
+        set_aside.into_iter().for_each(|batch| self.withdrawals.set_aside_for_peer(cx, batch));
         // Its source showed each batch whole, or later values, so now we do too.
         shown.iter().for_each(|batch| self.pending.note_shown(batch));
         let shown = shown.into_iter().flat_map(|Batch { version, values }| {

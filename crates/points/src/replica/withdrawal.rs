@@ -42,6 +42,8 @@ pub(super) struct Withdrawals {
     set_aside: BTreeMap<Version, Batch>,
     /// The writes to which our disk, or that of any copy that we have merged while starting, is bound.
     bound: BTreeSet<Version>,
+    /// The large ones among those that came from a peer.
+    second_hand: BTreeSet<Version>,
 }
 
 impl Withdrawals {
@@ -59,6 +61,12 @@ impl Withdrawals {
         bound.chain(self.known.iter().filter(matters).copied().map(Record::Withdrawn))
     }
 
+    /// Those that a starting peer gets from us. It asks every disk itself, and would otherwise be
+    /// sent each large batch by all who had fetched it first.
+    pub fn first_hand(&self) -> impl Iterator<Item = &Batch> {
+        self.batches().filter(|batch| !self.second_hand.contains(&batch.version))
+    }
+
     pub fn batch(&self, version: Version) -> Option<&Batch> {
         self.set_aside.get(&version)
     }
@@ -70,6 +78,7 @@ impl Withdrawals {
     }
 
     pub fn take_set_aside(&mut self) -> impl Iterator<Item = Batch> + use<> {
+        self.second_hand.clear();
         std::mem::take(&mut self.set_aside).into_values()
     }
 
@@ -174,6 +183,16 @@ impl Withdrawals {
             cx.log.rewrite();
             cx.effects.report(Event::Withdrew);
         }
+    }
+
+    pub fn set_aside_for_peer(&mut self, cx: &Context, batch: Batch) {
+        if cx.standing < Standing::Serving
+            && batch.is_large()
+            && self.batch(batch.version).is_none()
+        {
+            self.second_hand.insert(batch.version);
+        }
+        self.set_aside(cx, batch);
     }
 
     pub fn set_aside(&mut self, cx: &Context, batch: Batch) {

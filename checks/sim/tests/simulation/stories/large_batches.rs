@@ -106,7 +106,26 @@ fn recipes_that_a_blackout_interrupts_do_not_keep_the_line_dark() {
 
 #[test]
 fn nor_do_more_recipes_than_the_network_carries_in_that_time() {
-    baton_known::still_fails("recipes-in-a-blackout", "dark for too long", || {
-        assert_driven_in_time_after_a_blackout(3, 5_000, 12);
-    });
+    assert_driven_in_time_after_a_blackout(3, 5_000, 12);
+}
+
+#[test]
+fn nor_does_any_number_of_smaller_writes() {
+    assert_driven_in_time_after_a_blackout(30, 500, 6);
+    assert_driven_in_time_after_a_blackout(200, 80, 6);
+}
+
+#[test]
+fn recipes_take_turns_and_a_single_write_waits_for_none() {
+    let mut story = Story::driven(Setup { recipe_points: 2_499, ..Setup::default() });
+    story.inject(Fault::Network(FIVE_MS_APART));
+    let recipe = story.world.writable_points();
+    let recipes = [(); 4].map(|()| story.world.write(copy(B), &recipe));
+    let single = story.world.write(copy(B), &[recipe[0]]);
+    let is_saved =
+        |story: &Story, call| story.world.answer(call).is_some_and(|it| it.saved().is_some());
+    story.within(50, |story| is_saved(story, single));
+    assert!(story.status(B).pending <= 1);
+    story.within(1_000, |story| recipes.iter().all(|&call| is_saved(story, call)));
+    story.end();
 }

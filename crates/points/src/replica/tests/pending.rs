@@ -7,7 +7,7 @@ use crate::replica::tickets::Asker;
 pub(super) fn propose(cx: &mut Context, state: &mut State) -> Version {
     let (batch, ticket) =
         (write(1, A, 7.0), cx.tickets.issue(cx.now.local, Asker::Writer).unwrap());
-    state.pending.propose_write(cx, &mut state.values, batch.clone(), ticket, only(B));
+    state.pending.propose_writes(cx, &mut state.values, vec![(batch.clone(), ticket)], only(B));
     assert_eq!(recipients(cx), [B.into()]);
     batch.version
 }

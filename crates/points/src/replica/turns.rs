@@ -1,0 +1,81 @@
+//! Clients' writes take turns when more come than the network carries.
+//!
+//! Whatever is pending at a blackout may have been saved, so every copy must fetch it before the line is
+//! driven again. A write that waits here is on no disk, and costs nothing then. It already has its version,
+//! so to the other copies it is like one that the network has delayed.
+
+use std::collections::VecDeque;
+
+use crate::registers::Batch;
+use crate::{MAX_BATCH, Ticket};
+
+/// The weight of small writes that may be pending at once: 250 of one point each.
+const SMALL_WEIGHT: usize = 1_250;
+
+/// A large write counts for at least this. Five copies then have no more pending than a pull can
+/// [name](super::large::REMEMBERED), and any beyond those would come again with every snapshot.
+const LEAST_LARGE_WEIGHT: usize = MAX_BATCH / 3;
+
+/// Large and small writes have a lane each, so that no stop waits for a recipe.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Turns {
+    lanes: [Lane; 2],
+}
+
+#[derive(Clone, Debug, Default)]
+struct Lane {
+    waiting: VecDeque<(Batch, Ticket)>,
+    waiting_weight: usize,
+    pending_weight: usize,
+}
+
+impl Turns {
+    pub fn join(&mut self, batch: Batch, ticket: Ticket) {
+        let lane = self.lane_of(&batch);
+        lane.waiting_weight += batch.weight();
+        lane.waiting.push_back((batch, ticket));
+    }
+
+    /// The next write whose turn has come. Those that have failed meanwhile are dropped.
+    pub fn next(&mut self, is_open: impl Fn(Ticket) -> bool) -> Option<(Batch, Ticket)> {
+        let mut lanes = self.lanes.iter_mut().zip([SMALL_WEIGHT, MAX_BATCH]);
+        lanes.find_map(|(lane, most)| {
+            while lane.pop_if(|_, ticket| !is_open(ticket)).is_some() {}
+            let pending = lane.pending_weight;
+            lane.pop_if(|batch, _| pending == 0 || pending + share_of(batch) <= most)
+        })
+    }
+
+    /// A client's write has become pending.
+    pub fn note_begun(&mut self, batch: &Batch) {
+        self.lane_of(batch).pending_weight += share_of(batch);
+    }
+
+    /// And has ceased to be.
+    pub fn note_ended(&mut self, batch: &Batch) {
+        self.lane_of(batch).pending_weight -= share_of(batch);
+    }
+
+    pub fn waiting_weight(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.waiting_weight).sum()
+    }
+
+    pub fn drop_waiting(&mut self) {
+        self.lanes.iter_mut().for_each(|lane| while lane.pop_if(|_, _| true).is_some() {});
+    }
+
+    fn lane_of(&mut self, batch: &Batch) -> &mut Lane {
+        &mut self.lanes[usize::from(batch.is_large())]
+    }
+}
+
+fn share_of(batch: &Batch) -> usize {
+    if batch.is_large() { batch.weight().max(LEAST_LARGE_WEIGHT) } else { batch.weight() }
+}
+
+impl Lane {
+    fn pop_if(&mut self, test: impl FnOnce(&Batch, Ticket) -> bool) -> Option<(Batch, Ticket)> {
+        let first = self.waiting.pop_front_if(|(batch, ticket)| test(batch, *ticket));
+        first.inspect(|(batch, _)| self.waiting_weight -= batch.weight())
+    }
+}
