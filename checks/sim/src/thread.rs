@@ -8,7 +8,9 @@ use baton_audit::Time;
 use baton_lease::{Pass, Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
-use baton_points::{Effect, Heard, KnownPositions, Notice, Publisher, Replica, Request, Ticket};
+use baton_points::{
+    Effect, Heard, KnownPositions, Notice, Publisher, Replica, Request, Scanned, Ticket,
+};
 
 use crate::field::Field;
 use crate::judge::Dose;
@@ -24,7 +26,7 @@ pub(crate) enum Input {
     Points(NodeId, baton_points::Message),
     Notice(Notice),
     Request(Request),
-    Readings(Vec<(PointId, f32)>),
+    Readings(Scanned),
     EpochSaved(Epoch),
     PointsSaved(io::Result<()>),
     HandOver(Option<CopyId>),
@@ -41,7 +43,7 @@ pub(crate) enum Output {
     Driver(DriverEffect),
     Gateway(GatewayEffect),
     Points(Effect),
-    Readings(Vec<(PointId, f32)>),
+    Readings(Scanned),
     Answer(CallId, Answer),
     TakenBySurvivor(CallId),
     TokenRefused(TokenError),
@@ -175,7 +177,7 @@ impl Machine {
                     inputs.oldest = Some(now.local - field.sensors.lag);
                     findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
                     gateway.handle_scan(now, t - Time(0), inputs);
-                    changed
+                    Scanned { changed, needs_room: gateway.needs_room() }
                 });
                 gateway.handle_timeout(now);
                 outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));

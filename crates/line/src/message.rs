@@ -17,8 +17,8 @@ pub enum Message {
     Lease(baton_lease::Message),
     /// From a gateway to the copy that owns its fence.
     Scan(Scan),
-    /// From a gateway to the copies that need no inputs.
-    Beacon(Report),
+    /// From a gateway to the copies that need no inputs, with its [`Scan::in_flight_for`].
+    Beacon(Report, #[serde(deserialize_with = "baton_model::bounded::span")] Duration),
     /// From the holder to a gateway.
     Command(Command),
     /// From any copy to a gateway: how did this action end? The holder adds its epoch, which makes

@@ -45,7 +45,7 @@ pub use ledger::ACTION_RETENTION;
 pub use log::SaveNumber;
 pub use message::Message;
 pub use positions::KnownPositions;
-pub use publisher::Publisher;
+pub use publisher::{Publisher, Scanned};
 pub use record::{Loss, Recovered, Save};
 pub use replica::Replica;
 pub use status::{Status, Waiting};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointId, Roster,
+    BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointId, Roster,
 };
 
 use crate::message::{Message, Part};
@@ -23,6 +23,19 @@ pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() 
 /// A copy sends a report every second, and usually five receipts. Behind a queue it sends fewer, and
 /// then it is its pings that outlast a loss.
 const UNHEARD_AFTER: Duration = Duration::from_millis(1_500);
+
+/// While the leases need the room, only one scan in so many is published, with that share of its bytes.
+/// If there were fewer, the copies would take the gateway for silent, and ask each other.
+const YIELDING_SHARE: u64 = 3;
+
+/// What a gateway's drive thread tells its [`Publisher`] of a scan.
+#[derive(Clone, Debug, Default)]
+pub struct Scanned {
+    /// The readings that changed: all of them in the first.
+    pub changed: Vec<(PointId, f32)>,
+    /// Whether commands are held up, so that the displays must make room.
+    pub needs_room: bool,
+}
 
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
 /// one which returns with an old disk is found out.
@@ -81,12 +94,14 @@ impl Publisher {
         self.positions.poll_save(now.local)
     }
 
-    /// Takes the readings that changed in a scan: all of them in the first. Call it for every
-    /// scan, because one without changes tells the copies that their values are current.
-    pub fn handle_scan(&mut self, now: Now, changed: &[(PointId, f32)]) {
+    /// Call it for every scan, because one without changes tells the copies that their values are current.
+    pub fn handle_scan(&mut self, now: Now, Scanned { changed, needs_room }: &Scanned) {
         self.newest = Mark { era: self.era, tick: self.newest.tick + 1 };
         self.table.record(now.local, self.newest, changed);
-        for copy in self.roster.copy_ids() {
+        let share = if *needs_room { YIELDING_SHARE } else { 1 };
+        self.carousels.iter_mut().for_each(|carousel| carousel.limit_to_one_in(share as isize));
+        let has_turn = |copy: &CopyId| (self.newest.tick + u64::from(copy.0)).is_multiple_of(share);
+        for copy in self.roster.copy_ids().filter(has_turn).collect::<Copies>().iter() {
             let mut parts = self.carousels[copy.index()].turn(now.local, &self.table);
             if !self.outbox.has_met(copy) {
                 self.introduce(copy);
@@ -170,7 +185,7 @@ mod tests {
         [pinging, silent].into_iter().for_each(|copy| _ = publisher.outbox.meet(copy, BootId(2)));
         let now = Now { local: LocalTime::default() + UNHEARD_AFTER, ..Now::default() };
         publisher.handle_sign_of_life(now, pinging);
-        publisher.handle_scan(now, &[]);
+        publisher.handle_scan(now, &Scanned::default());
         let sent = std::iter::from_fn(|| publisher.poll_effect());
         let told = sent.filter(|(_, message)| message.parts.contains(&Part::Unheard));
         assert_eq!(Vec::from_iter(told.map(|(to, _)| to)), [silent]);

@@ -14,6 +14,7 @@ mod keyring;
 mod keys;
 mod link;
 mod origins;
+mod queue_watch;
 mod reliable;
 mod replay;
 mod session;
@@ -27,6 +28,7 @@ pub use keys::{
 };
 pub use link::LinkState;
 pub use origins::{Origin, Origins};
+pub use queue_watch::QueueWatch;
 pub use reliable::{MAX_CARRIED, Packet, Patience, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.

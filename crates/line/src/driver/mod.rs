@@ -158,7 +158,8 @@ impl Driver {
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         match (from, message) {
             (_, Message::Lease(message)) => self.elector.handle_message(now, from, message),
-            (NodeId::Gateway(gateway), Message::Beacon(report)) => {
+            (NodeId::Gateway(gateway), Message::Beacon(report, in_flight_for)) => {
+                self.tasks[gateway.index()].note_in_flight_for(now.local, in_flight_for);
                 let is_driven = report.idle.is_some();
                 if !std::mem::replace(&mut self.is_asked[gateway.index()], true) && is_driven {
                     self.effects.push_back(DriverEffect::Send(from, Message::WantHistory));
@@ -245,10 +246,12 @@ impl Driver {
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
         (self.has_work, self.now) = (false, now.local);
+        // A candidate's questions also ask whether anything has changed, so it waits a third as long.
+        let share = if self.elector.leased_epoch(now.local).is_some() { 1 } else { 3 };
+        self.elector.set_in_flight_for(self.in_flight_for(now.local) / share);
         self.elector.handle_timeout(now);
         self.drain_elector();
         let epoch = self.elector.leased_epoch(now.local);
-        self.elector.set_in_flight_for(epoch.map_or(Duration::ZERO, |it| self.in_flight_for(it)));
         if let Some(epoch) = epoch {
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
@@ -312,7 +315,7 @@ impl Driver {
                 task.answer(now, timing, context, &mut self.transfers).filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
-        let in_flight_for = self.in_flight_for(epoch);
+        let in_flight_for = self.in_flight_for(now);
         let task = &mut self.tasks[gateway.index()];
         if !self.elector.network_is_quiet(now) {
             task.remind(now, timing);
@@ -334,8 +337,9 @@ impl Driver {
     }
 
     /// A queue delays every gateway's commands, and one that has seen a loss speaks for all.
-    fn in_flight_for(&self, epoch: Epoch) -> Duration {
-        self.tasks.iter().filter_map(|it| it.in_flight_for(epoch)).min().unwrap_or_default()
+    fn in_flight_for(&self, now: LocalTime) -> Duration {
+        let spans = self.tasks.iter().filter_map(|it| it.in_flight_for(now, &self.line.timing));
+        spans.min().unwrap_or_default()
     }
 
     fn context(&self, now: LocalTime, epoch: Epoch, gateway: GatewayId) -> Context {

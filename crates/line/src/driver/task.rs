@@ -49,6 +49,8 @@ pub(super) struct Task {
     reminded_at: LocalTime,
     /// The last command that was sent, and when.
     sent: Option<(StateId, LocalTime)>,
+    /// What the gateway last said of the round trip, and when.
+    in_flight_for: Option<(Duration, LocalTime)>,
     clock_bound: ClockBound,
     /// The last snapshot that the gateway sent, until a step from it is committed. An epoch of ours that
     /// has yet to learn that it is over may begin from it too.
@@ -105,6 +107,7 @@ impl Task {
             is_answered: true,
             reminded_at: LocalTime::default(),
             sent: None,
+            in_flight_for: None,
             clock_bound: ClockBound::default(),
             fetched: None,
             lineage: None,
@@ -121,6 +124,7 @@ impl Task {
 
     pub fn handle_scan(&mut self, now: LocalTime, scan: Scan, timing: &Timing) {
         self.clock_bound.check(scan.report.quote.stamp, now, timing);
+        self.note_in_flight_for(now, scan.in_flight_for);
         // Two scans can be sent in one instant, as a gateway wakes.
         let is_overtaken = |(newest, _): &(Scan, _)| {
             scan.report.quote.stamp.precedes(newest.report.quote.stamp)
@@ -292,10 +296,13 @@ impl Task {
         }
     }
 
-    /// For how long its gateway, under this fence, takes a command to be on its way.
-    pub fn in_flight_for(&self, epoch: Epoch) -> Option<Duration> {
-        let (scan, _) = self.scan.as_ref()?;
-        (scan.report.quote.fence == epoch).then_some(scan.in_flight_for)
+    pub fn note_in_flight_for(&mut self, now: LocalTime, span: Duration) {
+        self.in_flight_for = Some((span, now));
+    }
+
+    /// For how long its gateway takes a message to be on its way, if it has said so lately.
+    pub fn in_flight_for(&self, now: LocalTime, timing: &Timing) -> Option<Duration> {
+        self.in_flight_for.filter(|&(_, said)| now - said < timing.lease).map(|(span, _)| span)
     }
 
     /// The command to send, once for each sending of a scan, unless the last is still in flight.

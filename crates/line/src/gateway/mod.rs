@@ -4,6 +4,7 @@ mod actuators;
 mod dose;
 mod history;
 mod inputs;
+mod leeway;
 mod recent;
 mod record;
 mod round_trip;
@@ -29,6 +30,7 @@ use self::dose::Ended;
 use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
+use self::leeway::Leeway;
 pub use self::recent::{LoggedAction, LoggedActions, RecentActions};
 pub use self::record::Record;
 use self::record::Rejections;
@@ -74,6 +76,7 @@ pub struct Gateway {
     inputs: Vec<f32>,
     input_lag: Duration,
     round_trip: RoundTrip,
+    leeway: Leeway,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
     /// Whether it was blank, and nobody knew of an election, when it began to take commands.
@@ -112,6 +115,7 @@ impl Gateway {
             inputs: Vec::new(),
             input_lag: Duration::ZERO,
             round_trip: RoundTrip::new(line.timing.cycle),
+            leeway: Leeway::default(),
             is_blank: fence == Some(Epoch::NONE),
             began_with_the_line: false,
             is_settled: true,
@@ -179,7 +183,8 @@ impl Gateway {
         self.inputs.clone_from(&inputs.readings);
         self.input_lag = inputs.oldest.map(|at| now.local - at).unwrap_or_default();
         self.scan_timer.tick(now.local, wall, !self.gate.is_silent(now));
-        self.scanned = Some(self.gate.handle_scan(now));
+        self.round_trip.note_scan(*self.scanned.insert(self.gate.handle_scan(now)));
+        self.leeway.look(now.local, &self.round_trip, &self.line.timing);
         self.catch_up(now.local);
         self.tell_copies(now, Audience::Everyone);
         if let Some(history) = self.history_keeper.due(now.local) {
@@ -187,6 +192,11 @@ impl Gateway {
                 self.send(copy, Message::HolderHistory(history.clone()));
             }
         }
+    }
+
+    /// Whether, as of the last scan, the displays must leave the network to the leases.
+    pub fn needs_room(&self) -> bool {
+        self.leeway.is_short()
     }
 
     /// Takes a message from a node of this line.
@@ -210,7 +220,7 @@ impl Gateway {
                     self.hand_over(now.local, id);
                 }
                 if is_fence && !self.send_scan(now.local, from) {
-                    self.send(from, Message::Beacon(self.report(now.local)));
+                    self.send_beacon(now.local, from);
                 }
             }
             (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
@@ -278,7 +288,10 @@ impl Gateway {
         let audience = self.gate.handle_timeout(now);
         self.catch_up(now.local);
         self.send_packets(now.local);
+        // Behind a queue the next scan's complaint is soon enough, and any between would only lengthen it.
+        let is_queued = self.round_trip.in_flight_for() > self.line.timing.cycle;
         if let Some(audience) = audience {
+            let audience = if is_queued { Audience::Holder } else { audience };
             self.tell_copies(now, audience);
         }
     }
@@ -486,8 +499,12 @@ impl Gateway {
         let answerer = holder.filter(|&holder| self.send_scan(now.local, holder.into()));
         for copy in copies.filter(|&copy| audience == Audience::Everyone && Some(copy) != answerer)
         {
-            self.send(copy, Message::Beacon(report));
+            self.send_beacon(now.local, copy.into());
         }
+    }
+
+    fn send_beacon(&mut self, now: LocalTime, to: NodeId) {
+        self.send(to, Message::Beacon(self.report(now), self.round_trip.in_flight_for()));
     }
 
     /// Sends the scan, unless it is still on its way or that copy does not own the fence. Says whether it did.

@@ -14,6 +14,9 @@ const LOSSLESS_COMMANDS: u32 = 100;
 /// Its queue may have grown so many times over since the last command went through it.
 const GROWTH: u32 = 2;
 
+/// A link on which commands come sooner than this has room for a takeover, and for all else meanwhile.
+const AMPLE: Duration = Duration::from_millis(20);
+
 /// On a network that does lose, repeats that overlap are what saves a cycle. It takes a round trip of so
 /// many cycles to show that a queue is the greater trouble.
 const QUEUED_CYCLES: u32 = 3;
@@ -26,6 +29,8 @@ pub(super) struct RoundTrip {
     /// How old the last two new commands' scans were. One alone may have waited for a repeat.
     ages: [Duration; 2],
     commands_since_a_loss: u32,
+    /// At the last scan: for how long the oldest that has had no command had waited, if any has had one.
+    unanswered: Option<Duration>,
     /// The last scan that was sent, under which fence, and when.
     sent: Option<(Stamp, Epoch, LocalTime)>,
 }
@@ -33,7 +38,7 @@ pub(super) struct RoundTrip {
 impl RoundTrip {
     pub fn new(cycle: Duration) -> Self {
         let (ages, commands_since_a_loss) = (Default::default(), LOSSLESS_COMMANDS);
-        Self { cycle, newest: None, ages, commands_since_a_loss, sent: None }
+        Self { cycle, newest: None, ages, commands_since_a_loss, unanswered: None, sent: None }
     }
 
     /// A command has come. One that is too late to obey says the most.
@@ -52,11 +57,32 @@ impl RoundTrip {
         self.ages = [age, self.ages[0]];
     }
 
+    /// The shorter and the longer of the last two round trips.
+    pub fn last_two(&self) -> (Duration, Duration) {
+        (self.ages[0].min(self.ages[1]), self.ages[0].max(self.ages[1]))
+    }
+
+    /// Whether a burst might be enough to fill the link.
+    pub fn is_narrow(&self) -> bool {
+        self.last_two().1 >= AMPLE
+    }
+
+    pub fn note_scan(&mut self, scan: Stamp) {
+        let since_answered = self.newest.and_then(|(_, answered)| scan.since(answered));
+        self.unanswered = since_answered.map(|span| span.saturating_sub(self.cycle));
+    }
+
+    pub fn unanswered(&self) -> Option<Duration> {
+        self.unanswered
+    }
+
     /// For how long a repeat would be needless. It is zero where repeats are worth their bytes.
     pub fn in_flight_for(&self) -> Duration {
-        let round_trip = self.ages[0].min(self.ages[1]);
+        let (round_trip, _) = self.last_two();
         if self.commands_since_a_loss >= LOSSLESS_COMMANDS {
-            round_trip * GROWTH
+            // No command times a takeover's own queue, so on a narrow link one is taken to be forming.
+            let is_forming = self.is_narrow() && self.unanswered > Some(self.cycle / 2);
+            (round_trip * GROWTH).max(if is_forming { self.cycle * 3 / 2 } else { Duration::ZERO })
         } else if round_trip >= self.cycle * QUEUED_CYCLES {
             round_trip
         } else {

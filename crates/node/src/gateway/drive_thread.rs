@@ -7,14 +7,14 @@ use std::path::PathBuf;
 
 use baton_files::disk::{DataDir, EpochSaver};
 use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions};
-use baton_model::{BootId, Epoch, GatewayId, Io, Move, Now};
+use baton_model::{BootId, Epoch, GatewayId, Io, Move, Now, PointId};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
 use baton_os::threads::Waker;
+use baton_points::Scanned;
 
 use super::log::{self, Log};
 use super::meter::Meter;
-use super::point_thread::Changed;
 use super::siblings::Siblings;
 use super::uncommanded::uncommanded_for;
 use super::{logged_actions, logged_latches};
@@ -32,7 +32,7 @@ pub struct DriveThread {
     pub data: DataDir,
     pub fence_saver: EpochSaver,
     pub log_dir: PathBuf,
-    pub scans: queue::Sender<Changed>,
+    pub scans: queue::Sender<Scanned>,
     pub siblings: Siblings,
     pub meter: Meter,
     pub telemetry: queue::Sender<Box<Telemetry>>,
@@ -67,7 +67,7 @@ impl DriveThread {
             self.io.retreat(&self.node.line.safe_state(self.me));
             std::thread::sleep(self.node.line.timing.cycle);
             let changed = self.read_sensors(&mut inputs);
-            self.publish(changed);
+            self.publish(Scanned { changed, needs_room: false });
         }
     }
 
@@ -116,7 +116,7 @@ impl DriveThread {
                     gateway.handle_scan(now, wall, inputs);
                 })?;
                 self.siblings.ping(self.clock.now().local, &mut self.transport);
-                self.publish(changed);
+                self.publish(Scanned { changed, needs_room: life.gateway.needs_room() });
             }
             // The I/O may have settled, if only because a closing window withdrew its writes.
             self.decide(life, |_, _| {})?;
@@ -158,7 +158,7 @@ impl DriveThread {
         Ok(())
     }
 
-    fn read_sensors(&mut self, inputs: &mut Inputs) -> Changed {
+    fn read_sensors(&mut self, inputs: &mut Inputs) -> Vec<(PointId, f32)> {
         let mut changed = Vec::new();
         self.io.scan(&mut changed);
         inputs.update(&changed);
@@ -167,7 +167,7 @@ impl DriveThread {
     }
 
     /// Ends a scan.
-    fn publish(&mut self, changed: Changed) {
+    fn publish(&mut self, scanned: Scanned) {
         self.node.heartbeat.beat();
         let (now, keys) = (self.clock.now().local, self.transport.editions());
         if let Some(telemetry) = self.meter.report(now, keys, self.siblings.blocked()) {
@@ -179,7 +179,7 @@ impl DriveThread {
             }));
             self.telemetry.flush();
         }
-        self.scans.send(changed);
+        self.scans.send(scanned);
         self.scans.flush();
     }
 }

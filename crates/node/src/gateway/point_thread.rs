@@ -5,16 +5,20 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_files::disk::{KeptFile, PositionsFile};
-use baton_model::{LocalTime, PointId, Roster};
+use baton_model::{LocalTime, Roster};
 use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
-use baton_points::Publisher;
+use baton_points::{Publisher, Scanned};
 
 use crate::queue;
 use crate::transport::{Adoption, Payload, Telemetry, Transport};
 
-/// The readings that changed in one scan.
-pub type Changed = Vec<(PointId, f32)>;
+impl queue::Merge for Scanned {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        self.needs_room = next.needs_room;
+        self.changed.merge(next.changed).map(|changed| Self { changed, ..next })
+    }
+}
 
 pub struct PointThread {
     pub publisher: Publisher,
@@ -22,7 +26,7 @@ pub struct PointThread {
     pub log_probe: Option<KeptFile>,
     pub transport: Transport,
     pub adoption: Adoption,
-    pub scans: queue::Receiver<Changed>,
+    pub scans: queue::Receiver<Scanned>,
     pub roster: Roster,
     pub telemetry: queue::Receiver<Box<Telemetry>>,
     /// What the copies were last told.

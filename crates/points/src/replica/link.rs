@@ -37,6 +37,7 @@ pub(super) struct Link {
     congestion: Congestion,
     /// From a tick until its messages have been taken.
     has_just_ticked: bool,
+    is_odd_tick: bool,
     /// No retry is due before this.
     next_retry: Option<LocalTime>,
 }
@@ -52,11 +53,12 @@ impl Link {
     pub fn new(roster: Roster, boot: BootId) -> Self {
         Self {
             outbox: Outbox::new(roster, boot),
-            reliable: ReliableTransport::default(),
+            reliable: ReliableTransport::paced(),
             withheld: VecDeque::new(),
             round_trip: RoundTrip::default(),
             congestion: Congestion::default(),
             has_just_ticked: false,
+            is_odd_tick: false,
             next_retry: None,
         }
     }
@@ -182,7 +184,8 @@ impl Link {
         self.round_trip
     }
 
-    pub fn sample_round_trip(&mut self, round_trip: Duration) {
+    pub fn sample_round_trip(&mut self, now: LocalTime, peer: CopyId, round_trip: Duration) {
+        self.reliable.note_round_trip(now, peer.into(), round_trip);
         self.round_trip.sample(round_trip);
     }
 
@@ -199,7 +202,13 @@ impl Link {
     /// `heartbeats` is the round trip that they show.
     pub fn tick(&mut self, heartbeats: Option<Duration>) {
         self.has_just_ticked = true;
+        self.is_odd_tick = !self.is_odd_tick;
         self.congestion.note_round_trip(heartbeats);
+    }
+
+    /// On a small line heartbeats are much of the traffic, so while a queue may stand every other is left out.
+    pub fn spares_heartbeats(&self) -> bool {
+        self.is_odd_tick && self.congestion.has_queue()
     }
 
     pub fn wake_at(&mut self, at: LocalTime) {

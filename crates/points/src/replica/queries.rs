@@ -143,7 +143,8 @@ impl Queries {
             return;
         }
         values.raise_counter(counter);
-        cx.link.sample_round_trip(cx.uptime().saturating_sub(Duration::from_micros(query)));
+        let round_trip = cx.uptime().saturating_sub(Duration::from_micros(query));
+        cx.link.sample_round_trip(cx.now.local, from, round_trip);
         // Only a copy's first answer can outbid a write, and only until a majority has answered.
         // Rivals could otherwise outbid each other for ever.
         let settled = self.answered_by_majority(cx, cx.is_caught_up());
@@ -224,6 +225,7 @@ impl Queries {
         if !self.is_idle() {
             if self.retry.fire(cx.now.local, cx.link.congestion().grace()) {
                 self.begin_query(cx, cx.others().collect());
+                self.retry.wait_at_least(cx.now.local, cx.link.round_trip().timeout());
             }
             cx.link.wake_at(self.retry.at());
         }

@@ -226,7 +226,8 @@ impl Replica {
         state.note_age(cx);
         state.actions.sweep_ledger(cx);
         self.survivor.tick(cx, state, &self.pulls);
-        for peer in cx.others() {
+        let is_due = !cx.link.spares_heartbeats();
+        for peer in cx.others().filter(|_| is_due) {
             let link = &self.cx.link;
             self.send_heartbeat(
                 peer,

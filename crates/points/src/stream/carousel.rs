@@ -16,6 +16,8 @@ pub(crate) struct Carousel {
     stream: usize,
     bytes_per_receipt: isize,
     bytes_per_turn: isize,
+    /// It sends only one in so many of those, while leases need the room.
+    share: isize,
     receipt: Receipt,
     receipt_came: LocalTime,
     /// The bytes that are paid for. A page is at least a block, and may leave a debt.
@@ -38,6 +40,7 @@ impl Carousel {
             stream,
             bytes_per_receipt,
             bytes_per_turn,
+            share: 1,
             receipt: Receipt::default(),
             receipt_came: LocalTime::default(),
             credit: 0,
@@ -52,6 +55,10 @@ impl Carousel {
         self.receipt.relayed
     }
 
+    pub fn limit_to_one_in(&mut self, share: isize) {
+        self.share = share;
+    }
+
     /// Returns the answer, if the receipt asks for one at once.
     pub fn take_receipt(&mut self, now: LocalTime, table: &Table, receipt: Receipt) -> Vec<Part> {
         let most = self.bytes_per_receipt * SAVED_RECEIPTS + self.bytes_per_turn;
@@ -60,12 +67,12 @@ impl Carousel {
         self.is_keeping_up = receipt.is_routine() && receipt.stalest() > self.receipt.stalest();
         (self.receipt, self.credit) = (receipt, most.min(self.credit + paid));
         self.receipt_came = now;
-        let question = self.receipt.question;
+        let question = self.receipt.question.filter(|_| self.share == 1);
         question.map_or(Vec::new(), |_| self.spend(now, table, paid, question))
     }
 
     pub fn turn(&mut self, now: LocalTime, table: &Table) -> Vec<Part> {
-        self.spend(now, table, self.bytes_per_turn, None)
+        self.spend(now, table, self.bytes_per_turn / self.share, None)
     }
 
     fn spend(

@@ -3,12 +3,12 @@
 //! A message that travels as [fragments](crate::Endpoint::send) is lost with any one of them: at
 //! 10% loss, one of 24 kB gets through once in nine tries. This sends again only what was lost.
 //!
-//! Its share of the network is fixed and not estimated. A node has [`WINDOW`] pieces on their way at
-//! most, and one more for each peer, however many messages wait. So it is as quick as a healthy network
-//! allows, slows down as a queue grows, and cannot fill a queue that the leases share.
+//! A node has [`WINDOW`] pieces on their way at most, and one more for each peer, however many messages
+//! wait. On a slow link even those would hold up the leases, so what no output waits for is [paced](pace).
 
 mod incoming;
 mod outgoing;
+mod pace;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::incoming::Incoming;
 use self::outgoing::Outgoing;
+use self::pace::Pace;
 
 /// The bytes of a message in one piece, which leaves room in a datagram for a plane's own header.
 const PIECE_BYTES: usize = 1_024;
@@ -90,6 +91,7 @@ pub struct ReliableTransport<Subject> {
     incoming: BTreeMap<NodeId, Incoming>,
     messages: u64,
     patience: Patience,
+    pace: Option<Pace>,
 }
 
 impl<Subject> Default for ReliableTransport<Subject> {
@@ -99,11 +101,17 @@ impl<Subject> Default for ReliableTransport<Subject> {
             incoming: BTreeMap::new(),
             messages: 0,
             patience: Patience::default(),
+            pace: None,
         }
     }
 }
 
 impl<Subject: PartialEq> ReliableTransport<Subject> {
+    /// One that takes only what room the network has to spare, and leaves no queue in it.
+    pub fn paced() -> Self {
+        Self { pace: Some(Pace::default()), ..Self::default() }
+    }
+
     /// Begins to send a message, unless one on this subject is on its way to that peer or has only
     /// just arrived. `bytes` is called only if it is needed.
     pub fn send(
@@ -115,8 +123,15 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     ) {
         if !self.has_in_hand(to, &subject) {
             self.messages += 1;
-            self.outgoing.entry(to).or_default().begin(now, self.messages, subject, bytes());
+            let known = self.pace.as_ref().and_then(|pace| pace.round_trip(now));
+            let outgoing = self.outgoing.entry(to).or_insert_with(|| Outgoing::new(known));
+            outgoing.begin(now, self.messages, subject, bytes());
         }
+    }
+
+    /// Takes a round trip that other messages have shown, so that even the first pieces allow for a queue.
+    pub fn note_round_trip(&mut self, now: LocalTime, peer: NodeId, round_trip: Duration) {
+        self.pace.iter_mut().for_each(|pace| _ = pace.note_round_trip(now, peer, round_trip));
     }
 
     /// Says when pieces are taken for lost from now on.
@@ -174,7 +189,13 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         match content {
             Content::Piece(piece) => self.incoming.entry(from).or_default().take(now, piece),
             Content::Receipt(receipt) => {
-                self.outgoing.get_mut(&from)?.take(now, &receipt);
+                let round_trip = self.outgoing.get_mut(&from)?.take(now, &receipt)?;
+                self.pace.as_mut()?.note_receipt(
+                    now,
+                    from,
+                    round_trip,
+                    WINDOW + self.outgoing.len(),
+                );
                 None
             }
         }
@@ -184,11 +205,13 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     pub fn handle_timeout(&mut self, now: LocalTime) {
         self.outgoing.retain(|_, outgoing| outgoing.expire(now, self.patience));
         self.incoming.retain(|_, incoming| incoming.expire(now));
+        self.pace.iter_mut().for_each(|pace| pace.handle_timeout(now, self.outgoing.is_empty()));
     }
 
-    /// When a piece will be taken for lost.
+    /// When a piece will be taken for lost, or a rest will end.
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.outgoing.values().filter_map(|outgoing| outgoing.deadline(self.patience)).min()
+        let losses = self.outgoing.values().filter_map(|outgoing| outgoing.deadline(self.patience));
+        losses.chain(self.pace.as_ref().and_then(Pace::deadline)).min()
     }
 
     /// The next packet to send.
@@ -198,17 +221,26 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         if let Some((to, receipt)) = receipt {
             return Some((to, Packet(Content::Receipt(receipt))));
         }
-        let (to, message) = self.next_in_turn()?;
+        let (to, message) = self.next_in_turn(now)?;
         let piece = self.outgoing.get_mut(&to)?.next_piece(now, message)?;
+        self.pace.iter_mut().for_each(|pace| pace.note_sent(now));
         Some((to, Packet(Content::Piece(piece))))
     }
 
-    /// Each peer's oldest message always moves, so that none starves. The window goes to whichever
+    /// Each peer's oldest message comes first, so that none starves. The window goes to whichever
     /// has least left, so that a short message does not wait for a long one, and so that a message to
     /// several peers reaches the first of them as soon as it can.
-    fn next_in_turn(&self) -> Option<(NodeId, u64)> {
+    fn next_in_turn(&self, now: LocalTime) -> Option<(NodeId, u64)> {
         let peers = || self.outgoing.iter();
-        peers().find_map(|(&to, outgoing)| Some((to, outgoing.oldest_if_idle()?))).or_else(|| {
+        let awaited =
+            peers().filter(|(_, peer)| !peer.is_silent()).flat_map(|(_, it)| it.sendings());
+        if self.pace.as_ref().is_some_and(|pace| !pace.has_room(now, awaited)) {
+            return None;
+        }
+        let spares_the_silent = self.pace.as_ref().is_some_and(|pace| pace.spares_the_silent(now));
+        let able = peers().filter(|(_, peer)| !(spares_the_silent && peer.is_silent()));
+        let idle = able.filter_map(|(&to, it)| Some((it.last_sent(), it.oldest_if_idle()?, to)));
+        idle.min().map(|(_, message, to)| (to, message)).or_else(|| {
             let beyond_the_first = peers().map(|(_, peer)| peer.in_flight().saturating_sub(1));
             if beyond_the_first.sum::<usize>() >= WINDOW {
                 return None;

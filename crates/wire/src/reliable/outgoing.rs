@@ -25,6 +25,7 @@ pub(super) struct Outgoing<Subject> {
     round_trip: Duration,
     /// When the last receipt came, or when we began to wait for one.
     answered: LocalTime,
+    last_sent: LocalTime,
     /// How many whole waits have passed without a receipt. After the first it gets one piece at a time,
     /// so that a dead peer does not keep the window from the others.
     silent_waits: u32,
@@ -40,20 +41,20 @@ struct Message<Subject> {
     unsent: BTreeSet<u32>,
 }
 
-impl<Subject> Default for Outgoing<Subject> {
-    fn default() -> Self {
+impl<Subject: PartialEq> Outgoing<Subject> {
+    /// `round_trip` is what other messages have lately taken, if that is known.
+    pub fn new(round_trip: Option<Duration>) -> Self {
         Self {
             messages: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             delivered: Vec::new(),
-            round_trip: FIRST_ROUND_TRIP,
+            round_trip: round_trip.unwrap_or_default().max(FIRST_ROUND_TRIP),
             answered: LocalTime::default(),
+            last_sent: LocalTime::default(),
             silent_waits: 0,
         }
     }
-}
 
-impl<Subject: PartialEq> Outgoing<Subject> {
     pub fn begin(&mut self, now: LocalTime, number: u64, subject: Subject, bytes: Vec<u8>) {
         if self.messages.len() >= MAX_MESSAGES || bytes.len() > MAX_CARRIED {
             return;
@@ -78,11 +79,12 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.messages.retain(|_, message| !is_unwanted(&message.subject));
     }
 
-    pub fn take(&mut self, now: LocalTime, receipt: &Receipt) {
+    /// Returns the round trip that the receipt shows.
+    pub fn take(&mut self, now: LocalTime, receipt: &Receipt) -> Option<Duration> {
         let has_come = |index| index < receipt.first_missing || receipt.latest.contains(&index);
         self.in_flight.retain(|&(number, index), _| number != receipt.message || !has_come(index));
         (self.answered, self.silent_waits) = (now, 0);
-        let Some(message) = self.messages.get_mut(&receipt.message) else { return };
+        let message = self.messages.get_mut(&receipt.message)?;
         let sample = (now - message.began).saturating_sub(Duration::from_micros(receipt.sent_us));
         self.round_trip = (self.round_trip * 3 + sample.min(GIVE_UP_AFTER / 2)) / 4;
         for pieces in [&mut message.missing, &mut message.unsent] {
@@ -93,6 +95,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
             let whole = self.messages.remove(&receipt.message);
             self.delivered.extend(whole.map(|whole| (whole.subject, now)));
         }
+        Some(sample)
     }
 
     /// Takes the pieces that are overdue for lost, and says whether anything is left to remember.
@@ -128,8 +131,17 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         }
     }
 
-    fn is_silent(&self) -> bool {
+    pub fn last_sent(&self) -> LocalTime {
+        self.last_sent
+    }
+
+    pub fn is_silent(&self) -> bool {
         self.silent_waits > 0
+    }
+
+    /// When each piece in flight was sent.
+    pub fn sendings(&self) -> impl Iterator<Item = LocalTime> {
+        self.in_flight.values().copied()
     }
 
     pub fn in_flight(&self) -> usize {
@@ -154,6 +166,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         let message = self.messages.get_mut(&number)?;
         let index = message.unsent.pop_first()?;
         self.in_flight.insert((number, index), now);
+        self.last_sent = now;
         let bytes = message.bytes.chunks(PIECE_BYTES).nth(index as usize).unwrap_or_default();
         Some(Piece {
             message: number,

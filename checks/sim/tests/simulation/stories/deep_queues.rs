@@ -67,19 +67,65 @@ fn a_takeover_does_not_fill_the_queue_that_it_must_pass() {
     assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "{gaps:?}");
 }
 
-/// The point plane makes room only once the round trip is 400 ms, and commands are refused at 500.
-/// That befalls three restarts in four, and one recipe in fifteen.
 #[test]
 fn a_recipe_or_a_restart_does_not_fill_the_queue() {
-    baton_known::still_fails("a-burst-fills-a-deep-queue", "output stopped for", || {
-        let gaps = over_seeds(12, |seed| {
-            let recipe = Setup { recipe_points: 1_199, encodes: false, ..Setup::default() };
-            let mut small = on_a_link_of_its_own(recipe, seed);
-            small.world.write(copy(B), &small.world.writable_points());
-            let mut full = behind_a_deep_queue(4, 200, seed);
-            full.restart(&[full.owner()]);
-            [small, full].map(|mut story| story.darkest_of(&story.gateways()))
-        });
-        assert!(gaps.iter().flatten().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?}");
+    let gaps = over_seeds(12, |seed| {
+        let recipe = Setup { recipe_points: 1_199, encodes: false, ..Setup::default() };
+        let mut small = on_a_link_of_its_own(recipe, seed);
+        small.world.write(copy(B), &small.world.writable_points());
+        let mut full = behind_a_deep_queue(4, 200, seed);
+        full.restart(&[full.owner()]);
+        [small, full].map(|mut story| story.darkest_of(&story.gateways()))
     });
+    assert!(gaps.iter().flatten().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?}");
+}
+
+/// The longest gaps after an upset on a small line, whose link is so slow that a takeover is a burst too.
+/// It first gets over the link's arrival, during which it would refuse writes and keep its displays quiet.
+fn assert_small_line_bears(upset: impl Fn(&mut Story) + Sync) {
+    let gaps = over_seeds(12, |seed| {
+        let copies = 3 + 2 * (seed % 2) as u8;
+        let setup = Setup { copies, recipe_points: 1_199, encodes: false, ..Setup::default() };
+        let mut story = on_a_link_of_its_own(setup, seed);
+        story.wait(8_000);
+        upset(&mut story);
+        story.darkest_of(&story.gateways())
+    });
+    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?}");
+}
+
+#[test]
+fn a_small_line_bears_a_recipe() {
+    assert_small_line_bears(|story| _ = story.world.write(copy(B), &story.world.writable_points()));
+}
+
+#[test]
+fn a_small_line_bears_the_death_or_the_restart_of_its_holder() {
+    assert_small_line_bears(|story| _ = story.kill(&[story.owner()]));
+    assert_small_line_bears(|story| story.restart(&[story.owner()]));
+}
+
+#[test]
+fn a_flood_of_sensors_and_a_recipe_at_every_copy_cost_a_full_line_no_takeover() {
+    over_seeds(3, |seed| {
+        let mut story = behind_a_deep_queue(4, 200, seed);
+        story.forget();
+        story.world.set_changes_per_scan(1_250);
+        for at in story.copies() {
+            story.world.write(copy(at), &story.world.writable_points());
+        }
+        story.wait(6_000);
+        assert!(story.elections() == 0 && story.gap() < ms(1_000), "{:?}", story.gap());
+        story.end();
+    });
+}
+
+#[test]
+fn a_copy_still_fetches_every_sensor_through_the_room_that_is_left() {
+    let mut story = behind_a_deep_queue(4, 200, 0);
+    let (owner, sensors) = (story.owner(), story.sensors());
+    story.restart(&[owner]);
+    story.wait(12_000);
+    let readings = story.world.look(copy(owner), &sensors).unwrap();
+    assert!(readings.iter().all(|it| it.quality == baton_points::Quality::Good));
 }

@@ -12,7 +12,8 @@ fn a_report_of_an_idleness_that_leaves_no_room_to_add_to_is_not_decoded() {
     let mut story = Story::driven(Setup::default());
     let (seen, reports) = std::sync::mpsc::channel();
     story.world.forge(move |plane, bytes| {
-        if let (Plane::Lease, Ok(Message::Beacon(report))) = (plane, postcard::from_bytes(bytes)) {
+        if let (Plane::Lease, Ok(Message::Beacon(report, _))) = (plane, postcard::from_bytes(bytes))
+        {
             seen.send(report).unwrap();
         }
     });
@@ -34,11 +35,11 @@ fn the_line_can_still_move_after_a_node_has_claimed_the_highest_epoch() {
         let mut lies = 0..20;
         story.world.forge(move |plane, bytes| {
             if plane == Plane::Lease
-                && let Ok(Message::Beacon(mut report)) = postcard::from_bytes(bytes)
+                && let Ok(Message::Beacon(mut report, span)) = postcard::from_bytes(bytes)
                 && lies.next().is_some()
             {
                 report.quote.fence = epoch;
-                *bytes = postcard::to_stdvec(&Message::Beacon(report)).unwrap();
+                *bytes = postcard::to_stdvec(&Message::Beacon(report, span)).unwrap();
             }
         });
         story.wait(300);

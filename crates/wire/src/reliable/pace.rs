@@ -1,0 +1,113 @@
+//! How many pieces a node may have on their way, if they are to leave no queue.
+//!
+//! A fixed window will not do. Leases do not slow down for it, so it sits in the queue for as long as the
+//! link's *spare* capacity takes to carry it. Even one piece can be too much, so a sender also rests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_model::{LocalTime, NodeId};
+
+use crate::QueueWatch;
+
+/// After a pause, nothing is known of the network.
+const FIRST_WINDOW: f64 = 2.0;
+/// The least that a receipt adds to the window, however near its round trip is to a queue's.
+const LEAST_GROWTH: f64 = 0.1;
+
+/// Jitter delays some pieces, and a queue all. So a round trip is the shortest of so many, if they are so recent.
+const SAMPLES: (usize, Duration) = (3, Duration::from_millis(200));
+
+/// With a fifth of a link free, a queue takes so many times its share of the round trip to drain.
+const RESTS_PER_DELAY: u32 = 3;
+/// Its peers must not think that the sender has given up.
+const LONGEST_REST: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Debug)]
+pub(super) struct Pace {
+    window: f64,
+    rests_until: Option<LocalTime>,
+    /// How many pieces have gone since the last receipt from anybody, and when the last did.
+    unanswered: (usize, LocalTime),
+    paths: BTreeMap<NodeId, Path>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Path {
+    watch: QueueWatch,
+    samples: VecDeque<(LocalTime, Duration)>,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        let (unanswered, paths) = Default::default();
+        Self { window: FIRST_WINDOW, rests_until: None, unanswered, paths }
+    }
+}
+
+impl Pace {
+    /// Learns from a receipt. The transport never has more than `most` pieces on their way.
+    pub fn note_receipt(&mut self, now: LocalTime, from: NodeId, sample: Duration, most: usize) {
+        self.unanswered.0 = 0;
+        let watch = self.note_round_trip(now, from, sample);
+        if !watch.has_queue() {
+            let growth = (1.0 - sample.div_duration_f64(watch.limit())).max(LEAST_GROWTH);
+            self.window = (self.window + growth).min(most as f64);
+        }
+    }
+
+    /// Learns from any answer, and returns what that path now shows.
+    pub fn note_round_trip(
+        &mut self,
+        now: LocalTime,
+        from: NodeId,
+        sample: Duration,
+    ) -> QueueWatch {
+        let Path { watch, samples } = self.paths.entry(from).or_default();
+        samples.push_front((now, sample));
+        samples.truncate(SAMPLES.0);
+        let recent = samples.iter().filter(|&&(at, _)| now - at < SAMPLES.1);
+        let round_trip = recent.map(|&(_, took)| took).fold(sample, Duration::min);
+        watch.note(now, round_trip);
+        if watch.has_queue() {
+            let rest =
+                (round_trip.saturating_sub(watch.limit()) * RESTS_PER_DELAY).min(LONGEST_REST);
+            (self.window, self.rests_until) = (1.0, Some(now + rest));
+        }
+        *watch
+    }
+
+    /// The longest of the round trips that have just been seen, since one queue may hold them all.
+    pub fn round_trip(&self, now: LocalTime) -> Option<Duration> {
+        let latest = self.paths.values().filter_map(|path| path.samples.front());
+        latest.filter(|&&(at, _)| now - at < SAMPLES.1).map(|it| it.1.min(LONGEST_REST)).max()
+    }
+
+    /// Whether one more piece may join those that were sent at these times. A peer that was slow and is
+    /// now dead is long awaited, and must not keep the window from the others for as long.
+    pub fn has_room(&self, now: LocalTime, in_flight: impl Iterator<Item = LocalTime>) -> bool {
+        let recent = in_flight.filter(|&sent| now - sent < LONGEST_REST);
+        self.rests_until.is_none() && recent.count() < self.window as usize
+    }
+
+    pub fn note_sent(&mut self, now: LocalTime) {
+        self.unanswered = (self.unanswered.0 + 1, now);
+    }
+
+    /// If a whole window has had no receipt, it is probably in a queue. Silent peers are then seldom tried.
+    pub fn spares_the_silent(&self, now: LocalTime) -> bool {
+        let (count, last) = self.unanswered;
+        count > self.window as usize && now - last < LONGEST_REST
+    }
+
+    pub fn handle_timeout(&mut self, now: LocalTime, is_idle: bool) {
+        self.rests_until.take_if(|until| now >= *until);
+        if is_idle && self.rests_until.is_none() {
+            (self.window, self.unanswered.0) = (FIRST_WINDOW, 0);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.rests_until
+    }
+}
