@@ -1,5 +1,7 @@
 # A recipe or a restart fills a deep queue
 
+**Partly open:** see the end.
+
 **Showed.** After [the lease plane's repeats were mended](a-line-never-leaves-its-own-queue.md), the storm was given deep queues with a quarter more than each line's own healthy traffic, and G4 was judged on them.
 12 of 3,000 seeds failed, and 6 of 1,500 with a state of real size, all of them behind such a queue. On a line of full size whose sensors change little, a holder that restarted at once left gaps of up to 3.3 s.
 On a small line, a recipe of 2,400 points left gaps of 2.4 to 6.8 s.
@@ -29,3 +31,8 @@ On one that also loses nothing, a takeover begins about 0.2 s later. A large wri
 Taking it for a queue only when it had just grown past 250 ms brought the restarts to 1.9 s at most. But a distance of 240 ms crosses that line again and again, and its displays were stale for 28 s, so that was undone.
 Counting only a round trip below 50 ms as short spared the displays, and left 28 of 36 restarts late. In the one that was traced, the successor's states and repeats added to the queue, and standbys that had timed no answer yet probed every 33 ms. Letting the gateways hold back their repeats from 200 ms changed nothing.
 At first a piece counted against the window until its wait ran out. A peer that had been paused and was then cut off kept the window from the others for 7 s (seed 964), so a piece now counts for 400 ms at most.
+
+**Still open.** The storm can now have such a link (`--hazards OwnLink`), with G4 judged on it. After these fixes 20 of 422 seeds were still late, and 9 of 150 with a state of real size. Its lines have few displays to give up,
+and links of about 1 Mbit/s or less. Those seeds were not traced one by one. In the stories that were, what remained is the lease plane's own probes and complaints, the heartbeats, and the queries of writes that all copies take at once:
+five recipes at once on a line of two loops were late in 1 seed of 30, and that line's link, by arriving all at once, stopped it for 2.5 s in one seed.
+`output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill` is expected to fail. The storm's other deep queue carries 50 kB/s whatever the line needs, and so stays excused.

@@ -46,6 +46,10 @@ impl Clients {
         }
     }
 
+    pub fn busiest(world: &World, dice: Dice) -> Self {
+        Self { write_pause: ms(60), dose_pause: ms(600), ..Self::new(world, dice) }
+    }
+
     pub fn next_time(&self) -> Time {
         self.agenda.next_time()
     }

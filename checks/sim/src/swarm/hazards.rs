@@ -8,8 +8,9 @@ use baton_audit::Time;
 use baton_model::{CopyId, GatewayId};
 
 use super::dice::Dice;
+use super::healthy_rate;
 use crate::agenda::Agenda;
-use crate::{Conditions, Device, Fault, FaultId, Setup, World, ms};
+use crate::{Conditions, Device, Fault, FaultId, Queue, Setup, World, ms};
 
 /// About what a healthy line of the standard load sends, in bytes a second.
 const HEALTHY_RATE: f64 = 200_000.0;
@@ -49,6 +50,8 @@ pub enum Hazard {
     Watchdogs,
     /// Some writes are slow, some are lost, and some land after their gateway has given them up.
     LateWrites,
+    /// The line has a link of its own, with a deep buffer and a quarter more than it needs in health.
+    OwnLink,
 }
 
 impl Hazard {
@@ -64,7 +67,7 @@ impl Hazard {
 
     /// A seed has these only if they are asked for, and then always. They would tell every recorded
     /// seed's story anew.
-    pub const ON_REQUEST: &[Self] = &[Self::Watchdogs, Self::LateWrites];
+    pub const ON_REQUEST: &[Self] = &[Self::Watchdogs, Self::LateWrites, Self::OwnLink];
 
     /// Whether a seed has it, when it is switched on.
     pub fn is_in(self, seed: u64) -> bool {
@@ -78,7 +81,7 @@ impl Hazard {
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
-            Self::Watchdogs | Self::LateWrites => 1,
+            Self::Watchdogs | Self::LateWrites | Self::OwnLink => 1,
         }
     }
 }
@@ -151,6 +154,7 @@ impl Hazards {
             match task {
                 Task::Heal(id) => world.heal(id),
                 Task::Strike(Hazard::Watchdogs) => self.fit_watchdogs(world),
+                Task::Strike(Hazard::OwnLink) => self.narrow_the_link(world),
                 Task::Strike(hazard) => {
                     let pause = match hazard {
                         Hazard::NamedNetworks => self.spoil_network(world),
@@ -158,7 +162,7 @@ impl Hazards {
                         Hazard::LargeBatches => self.write_recipe(world),
                         Hazard::Logic => self.give_order(world),
                         Hazard::LateWrites => self.delay_write(world),
-                        Hazard::Noise | Hazard::RealState | Hazard::Watchdogs => {
+                        Hazard::Noise | Hazard::RealState | Hazard::Watchdogs | Hazard::OwnLink => {
                             unreachable!("it stays")
                         }
                     };
@@ -166,6 +170,13 @@ impl Hazards {
                 }
             }
         }
+    }
+
+    /// Only the line itself could fill this queue, so output is owed behind it.
+    fn narrow_the_link(&mut self, world: &mut World) {
+        let rate = healthy_rate(world.setup.clone(), self.dice.seed()) * 1.25;
+        let queue = Some(Queue { rate, others: 0.0, depth: ms(1_500) });
+        world.inject(Fault::Network(Conditions { queue, has_room: true, ..Conditions::HEALTHY }));
     }
 
     fn fit_watchdogs(&mut self, world: &mut World) {

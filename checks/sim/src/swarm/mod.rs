@@ -19,7 +19,7 @@ use self::dice::Dice;
 pub use self::hazards::Hazard;
 use self::hazards::Hazards;
 use self::nemesis::Nemesis;
-use crate::{Detail, Setup, Verdict, World, ms};
+use crate::{Detail, Plane, Setup, Verdict, World, ms};
 
 /// Checking every point after every step doubles a seed's time, so only one in this many does.
 const SCRUTINY_RARITY: u64 = 4;
@@ -63,6 +63,21 @@ fn draw_setup(dice: &mut Dice) -> Setup {
         encodes: dice.one_in(8),
         ..Setup::default()
     }
+}
+
+/// The bytes a second that such a line sends when nothing fails, and its clients are at their busiest.
+fn healthy_rate(setup: Setup, seed: u64) -> f64 {
+    let mut world = World::new(Setup { scrutinises: false, ..setup }, seed, Detail::Nothing);
+    let traffic_in = |world: &mut World, span| {
+        let (end, mut clients) = (world.now() + span, Clients::busiest(world, Dice::new(seed)));
+        while world.now() < end {
+            world.run_to(clients.next_time().min(end), &[]);
+            clients.act(world);
+        }
+        (world.take_traffic(Plane::Lease) + world.take_traffic(Plane::Points)).rate(span)
+    };
+    traffic_in(&mut world, ms(4_000));
+    traffic_in(&mut world, ms(5_000))
 }
 
 fn storm(world: &mut World, nemesis: &mut Nemesis, hazards: &mut Hazards, dice: &mut Dice) {

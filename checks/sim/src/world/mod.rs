@@ -38,7 +38,7 @@ pub struct World {
     pub(crate) line: Arc<Line>,
     pub(crate) tanks: Vec<Tank>,
     pub(crate) judge: Judge,
-    setup: Setup,
+    pub(crate) setup: Setup,
     now: Time,
     rng: Rng,
     agenda: Agenda<Event>,

@@ -19,8 +19,14 @@ fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
 
 #[test]
 fn machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to() {
-    let hazards = [&[Hazard::Flapping, Hazard::Logic], Hazard::ON_REQUEST].concat();
-    run_all(0..300, &hazards);
+    run_all(0..300, &[Hazard::Flapping, Hazard::Logic, Hazard::Watchdogs, Hazard::LateWrites]);
+}
+
+#[test]
+fn output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill() {
+    baton_known::still_fails("a-burst-fills-a-deep-queue", "accepted no computed command", || {
+        run_all(0..200, &[Hazard::OwnLink]);
+    });
 }
 
 #[test]
