@@ -7,6 +7,7 @@ On the congested network it took up to 2.3 s if the fence or the commands could 
 
 **Fix.** A candidate first has a probe of full size answered by an echo of full size, so such a standby costs only its turn. On the congested network, with two of them, the median is 1.3 s, and 1 run of 1,000 was late, by 16 ms.
 With one narrow link among four gateways none of 500 was, nor on the lossy network. A holder that lacks a state falls silent after three cycles, unless the network is slow.
+A campaign that loss had started once proved a link 26 ms before it narrowed and the holder died, and output took 3.4 s. So the links are proved again when the suspicion turns from lost gateways to a failed holder.
 
 **Test.** `a_standby_that_gets_no_state_gives_way_in_time_on_a_congested_network`, `…_on_a_busy_network`, and `standbys_that_could_not_drive_every_gateway_are_not_even_elected_on_a_bad_network`.
 

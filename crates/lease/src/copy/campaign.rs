@@ -92,7 +92,11 @@ impl Campaign {
         }
     }
 
+    /// Loss on one link often starts a campaign. What that has proved is from before the holder failed.
     pub fn update(&mut self, suspicion: Suspicion) {
+        if (self.suspicion.cause, suspicion.cause) == (Cause::GatewaysLost, Cause::HolderFailed) {
+            *self.links = Links::new(self.began);
+        }
         self.suspicion = suspicion;
     }
 
