@@ -27,6 +27,8 @@ pub enum Rule {
     WaitOnCopysClock,
     /// The first of them quotes a stamp from after its last signature.
     FirstQuotesLaterStamp,
+    /// A new holder goes on from the last one's count only if it quotes a stamp from after that was made.
+    CountsFollowEachOther,
     /// Its disk keeps the token's epoch until the wait is over.
     DiskKeepsToken,
     /// It waits too if it learns of a generation that its disk does not know.
@@ -48,6 +50,8 @@ pub enum Step {
     FenceFar,
     /// The new holder asks for a lease.
     Ask,
+    /// Another copy, or another life, takes over. It asked as early as the last one's first request.
+    Succeed,
     /// A command under that lease reaches the near gateway.
     Command,
     /// That gateway restarts with this disk, and is told the majority's epoch.
@@ -79,14 +83,17 @@ enum Saved {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Wait {
     knows_survivor: bool,
-    /// The age of the first request that it saw, on the holder's clock.
+    /// The age of the first request that it saw of this holder, on its clock, and the count by then.
     first: Option<u32>,
+    /// The longest time that it has counted.
+    counted: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Lease {
     age: u32,
     quotes_later_stamp: bool,
+    follows_count: bool,
     shows_far_fenced: bool,
 }
 
@@ -109,7 +116,11 @@ impl Handback {
         if !lease.quotes_later_stamp && self.keeps(Rule::FirstQuotesLaterStamp) {
             return false;
         }
-        let has_waited = wait.first.get_or_insert(lease.age).saturating_sub(lease.age) >= LEASE;
+        let goes_on = lease.follows_count || !self.keeps(Rule::CountsFollowEachOther);
+        let first = wait.first.max(Some(lease.age + if goes_on { wait.counted } else { 0 }));
+        let passed = first.unwrap_or_default().saturating_sub(lease.age);
+        (wait.first, wait.counted) = (first, wait.counted.max(passed));
+        let has_waited = passed >= LEASE;
         seen.reach(WAITED, has_waited);
         has_waited || !self.keeps(Rule::WaitOnCopysClock)
     }
@@ -118,6 +129,7 @@ impl Handback {
         let lease = state.lease?;
         state.is_near_fenced = true;
         state.wait.take_if(|wait| self.is_over(wait, lease, seen));
+        state.lease = Some(Lease { follows_count: false, ..lease });
         state.has_obeyed_majority |= state.wait.is_none();
         let is_kept = state.wait.is_some() && self.keeps(Rule::DiskKeepsToken);
         state.saved = if is_kept { Saved::Token } else { Saved::Majority };
@@ -134,7 +146,7 @@ impl Handback {
             Saved::Majority => false,
         };
         let knows_survivor = state.saved == Saved::Token;
-        state.wait = waits.then_some(Wait { knows_survivor, first: None });
+        state.wait = waits.then_some(Wait { knows_survivor, first: None, counted: 0 });
         (state.is_near_fenced, state.lease) = (true, None);
     }
 }
@@ -150,7 +162,8 @@ impl Specification for Handback {
     fn steps(&self) -> Vec<Step> {
         use Step::*;
         let restarts = self.disks.cases().map(Restart);
-        [Tick, Cosign, ObeySurvivor, FenceFar, Ask, Command].into_iter().chain(restarts).collect()
+        let others = [Tick, Cosign, ObeySurvivor, FenceFar, Ask, Succeed, Command];
+        others.into_iter().chain(restarts).collect()
     }
 
     fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
@@ -165,7 +178,7 @@ impl Specification for Handback {
                 require(!state.is_near_fenced)?;
                 state.survivors_lease = LEASE * (TICK - MARGIN) / (TICK + MARGIN);
                 state.saved = Saved::Token;
-                state.wait = Some(Wait { knows_survivor: true, first: None });
+                state.wait = Some(Wait { knows_survivor: true, first: None, counted: 0 });
                 state.lease.iter_mut().for_each(|lease| lease.quotes_later_stamp = false);
             }
             Step::ObeySurvivor => {
@@ -176,7 +189,13 @@ impl Specification for Handback {
             Step::FenceFar => state.is_far_fenced = true,
             Step::Ask => {
                 let shows_far_fenced = state.is_far_fenced;
-                state.lease = Some(Lease { age: 0, quotes_later_stamp: true, shows_far_fenced });
+                let (quotes_later_stamp, follows_count) = (true, true);
+                state.lease =
+                    Some(Lease { age: 0, quotes_later_stamp, follows_count, shows_far_fenced });
+            }
+            Step::Succeed => {
+                let age = state.wait.as_mut()?.first.take()?;
+                state.lease = Some(Lease { age, follows_count: false, ..state.lease? });
             }
             Step::Command => self.command(state, seen)?,
             Step::Restart(disk) => self.restart(state, disk),

@@ -56,9 +56,9 @@ impl Gate {
 
     /// Whether a survivor may still be driving on our signature, so that this lease must wait.
     pub(super) fn token_stands(&mut self, now: Now, lease: &Lease) -> bool {
-        let span = self.out.timing.lease;
+        let (stamp, span) = (self.out.stamp(now.local), self.out.timing.lease);
         let is_majority = !lease.epoch.is_token();
-        if is_majority && self.handback.take_if(|it| it.is_over(lease, span)).is_some() {
+        if is_majority && self.handback.take_if(|it| it.is_over(stamp, lease, span)).is_some() {
             self.save_fence();
         }
         is_majority && self.handback.is_some() || self.cosigned.forbid(now.patient, lease)
