@@ -6,14 +6,11 @@
 
 **Fix.** It no longer matters whether the client waits, only whether there is something newer to lose. The adapter tells the copy when the write was sent, by the client's own timestamps. It says so on the copy's clock, so a freeze of the adapter cannot make it look younger.
 A write whose version is not reserved within 50 ms of that is held (`points/src/replica/dated.rs`). Every write that begins after the reservation outranks it, and a quorum read then shows every one that was saved before. If one of its points has changed since it was sent, it is refused.
-No message between nodes has changed, and a write is only delayed or dropped before it is proposed, as when its client hangs up.
+A write is only delayed or dropped before it is proposed, as when its client hangs up. That first missed [a newer write that is still being saved](an-opc-ua-write-set-free-during-a-save.md).
 
 **Test.** `a_write_given_up_sooner_than_its_request_says_is_not_made`, `a_write_given_up_at_once_at_a_frozen_adapter_or_copy_is_not_made`, and those in `points/src/replica/tests/dated.rs`.
 
-**Cost.** A slow write takes a round trip more, and holds up those behind it at its copy for as long. It is refused if anyone has written the same point meanwhile. A client whose clock has stepped back has all its writes taken for slow, for a while. One new HTTP header, `baton-sent-us`.
+**Cost.** A slow write takes a round trip more, and holds up those behind it at its copy for as long. It is refused if anyone has written the same point meanwhile. A client whose clock has stepped back, or is over 0.1% slow, has its writes taken for up to a second older than they are, for as long as it stays connected or a quarter of an hour for each second of the step. One new HTTP header, `baton-sent-us`.
 
 **Still open.** `an-undated-opc-ua-write-lands-late`. The standard lets a client leave its timestamps out. Take two runs of such a client. In one it sends 11, which the network holds, and then saves 22 elsewhere. In the other it saves 22 elsewhere, and then sends 11.
 Every node receives the same bytes at the same times, and the point must end as 22 in the first and 11 in the second. Waiting shows nothing more. The network may hold a request for any time, so the only safe refusal is of every write to a point that was ever written through another copy.
-
-One case is narrowed and not closed, for any client that gives up in under a second: the first write is set free while the newer is being saved, after that has its version and before it has reached the majority that the quorum read asks. The two are then in flight together, and either may win.
-To close it, a reservation would have to shut out lower versions, so that writes at different copies would fail each other. That was not built.

@@ -12,6 +12,7 @@ pub mod drift;
 pub mod ending;
 pub mod eras;
 pub mod handback;
+pub mod held_up;
 pub mod lease;
 pub mod lineage;
 pub mod order;

@@ -114,8 +114,8 @@ pub enum Error {
     /// Its client went away before it had a version.
     #[error("the client gave up waiting; nothing was changed")]
     Abandoned,
-    /// It was held up, and would replace a newer value.
-    #[error("the point has been written again since this write was sent; nothing was changed")]
+    /// It was held up, and might replace a newer value.
+    #[error("the point may have been written again since this write was sent; nothing was changed")]
     Overtaken,
     /// The action is new, and cannot be given a deadline without its gateway's stamp.
     #[error("the actuator's gateway is not heard; the action was not started")]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::Entry;
 use crate::record::{Label, Record, Reseeds};
-use crate::registers::Batch;
+use crate::registers::{Batch, Footprint};
 use crate::stream::{Delivery, Mark, Receipt};
 use crate::{Landmarks, Standing, Version};
 
@@ -110,6 +110,27 @@ pub(crate) enum Part {
 
     /// From a gateway, with every scan: I have not heard you for a while.
     Unheard,
+
+    /// For writes that were held up on their way: raise your counter, and say how far your own have come.
+    Enquiry(Box<Enquiry>),
+    /// The answer, from a copy that has caught up.
+    Ended(Ended),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Enquiry {
+    /// The highest of those writes' versions.
+    pub version: Version,
+    /// The points of them all.
+    pub points: Footprint,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ended {
+    /// The sender has answered each of its clients' writes of those points that has a lower version.
+    pub below: Version,
+    /// For each copy, how long ago it last queried the sender.
+    pub queried_ago: Vec<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

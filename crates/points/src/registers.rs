@@ -20,7 +20,33 @@ pub(crate) struct Batch {
 /// The most values that are sure to fit in one datagram.
 const MOST_IN_A_DATAGRAM: usize = 90;
 
+/// Some registers, in a size that fits a datagram. Two that share none may still seem to meet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Footprint([u64; Self::WORDS]);
+
+impl Footprint {
+    const WORDS: usize = 16;
+
+    pub fn meets(&self, other: &Self) -> bool {
+        self.0.iter().zip(other.0).any(|(ours, theirs)| ours & theirs != 0)
+    }
+}
+
+impl FromIterator<Register> for Footprint {
+    fn from_iter<I: IntoIterator<Item = Register>>(registers: I) -> Self {
+        let mut words = [0; Self::WORDS];
+        for Register(at) in registers {
+            words[(at / u64::BITS) as usize % Self::WORDS] |= 1 << (at % u64::BITS);
+        }
+        Self(words)
+    }
+}
+
 impl Batch {
+    pub fn footprint(&self) -> Footprint {
+        self.values.iter().map(|&(register, _)| register).collect()
+    }
+
     pub fn is_large(&self) -> bool {
         self.values.len() > MOST_IN_A_DATAGRAM
     }

@@ -1,8 +1,9 @@
 //! Writes that say when their client sent them, since it may give one up without hanging up.
 //!
 //! Such a client may by now have saved a newer value, which a write that was held up would replace.
-//! So that write reserves its version, which every later one outranks, and then waits for a quorum
-//! read, which shows every earlier one that is saved. It is refused if any of its points has changed.
+//! So that write reserves its version, which every later one outranks. It waits for the earlier ones to
+//! [end](super::rivals), and then for a quorum read, which shows those that are saved. It is refused if
+//! any of its points has changed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,9 @@ use super::context::Context;
 use super::pulls::Pulls;
 use super::queries::Queries;
 use super::quorum_read::QuorumRead;
+use super::rivals::{Outranked, Rivals};
 use super::state::State;
+use crate::message::Enquiry;
 use crate::registers::Register;
 use crate::{Error, Ticket, Version};
 
@@ -107,13 +110,42 @@ impl DatedWrites {
         }
     }
 
+    /// The writes that have their versions and may not go on, in order.
+    fn held(&self, cx: &Context, queries: &Queries) -> Vec<(Ticket, Version)> {
+        if self.writes.is_empty() {
+            return Vec::new();
+        }
+        let is_held = |&(ticket, version): &_| !self.allows(cx.now.local, ticket, version);
+        queries.reserved(cx).filter(is_held).collect()
+    }
+
+    /// Has the others asked about their writes, for as long as any of ours is held that awaits no quorum read.
+    pub fn enquire(&self, cx: &mut Context, queries: &Queries, rivals: &mut Rivals) {
+        let last = self.held(cx, queries).pop().filter(|last| !self.in_question.contains(last));
+        // The answers also serve writes before that one, which may yet come to be held.
+        let points = || self.writes.values().flat_map(|write| &write.registers).copied().collect();
+        rivals.enquire(cx, last.map(|(_, version)| Enquiry { version, points: points() }));
+    }
+
     /// Begins a quorum read for the writes that now wait for nothing else, unless one is under way.
-    pub fn ask(&mut self, cx: &mut Context, state: &State, queries: &Queries, pulls: &mut Pulls) {
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        queries: &mut Queries,
+        rivals: &Rivals,
+        pulls: &mut Pulls,
+    ) {
         if !self.in_question.is_empty() {
             return;
         }
-        let is_held = |&(ticket, version): &_| !self.allows(cx.now.local, ticket, version);
-        self.in_question = queries.reserved(cx).filter(is_held).collect();
+        for (ticket, version) in self.held(cx, queries) {
+            match rivals.outranked_by(cx, version, self.writes[&ticket].doubtful_from) {
+                Outranked::Ended => self.in_question.push((ticket, version)),
+                Outranked::Awaited => break,
+                Outranked::Unknown => queries.abandon(cx, ticket, Error::Overtaken),
+            }
+        }
         if !self.in_question.is_empty() {
             self.quorum_read.begin(pulls);
             pulls.pull_from_all(cx, state);

@@ -26,7 +26,7 @@ const LEFT_TO_WRITER: Duration = Duration::from_millis(2_500);
 const OVERDUE_AFTER: Duration = Duration::from_millis(1_500);
 
 /// A writer that has been unheard for three heartbeats may be dead.
-const WRITER_SILENCE: Duration = TICK.saturating_mul(3);
+pub(super) const WRITER_SILENCE: Duration = TICK.saturating_mul(3);
 
 #[derive(Clone, Debug)]
 pub(super) struct Held {

@@ -15,6 +15,7 @@
 //! | [`actions`] | the ledger, and ballots for ids |
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
+//! | [`rivals`] | how far the writes at other copies have come |
 //! | [`dated`] | writes whose clients may have given them up unseen |
 //! | [`streams`] | measured and computed values |
 //! | [`reports`] | what the gateways were told, and which have answered |
@@ -39,6 +40,7 @@ mod quorum_read;
 mod reads;
 mod reports;
 mod reseeds;
+mod rivals;
 mod routes;
 mod state;
 mod streams;
@@ -71,6 +73,7 @@ use self::queries::Queries;
 use self::quorum_read::QuorumRead;
 use self::reads::Reader;
 use self::reports::Reports;
+use self::rivals::Rivals;
 use self::state::State;
 use self::streams::Streams;
 use self::survivor::Survivor;
@@ -94,6 +97,7 @@ pub struct Replica {
     cx: Context,
     state: State,
     queries: Queries,
+    rivals: Rivals,
     dated: DatedWrites,
     pulls: Pulls,
     streams: Streams,
@@ -129,6 +133,7 @@ impl Replica {
             dated: DatedWrites::new(values.registers().len()),
             state: State::new(values, seed),
             queries: Queries::new(roster),
+            rivals: Rivals::new(roster, now.local),
             pulls: Pulls::new(roster, now.local),
             streams,
             reports: Reports::new(roster),
@@ -298,6 +303,8 @@ impl Replica {
             let Self { cx, state, .. } = self;
             cx.link.cancel_wake_up();
             self.queries.retry(cx);
+            self.dated.enquire(cx, &self.queries, &mut self.rivals);
+            self.rivals.retry(cx);
             state.pending.retry(cx, &mut state.values);
             state.actions.retry(cx);
             self.pulls.retry(cx);

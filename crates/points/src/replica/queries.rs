@@ -54,10 +54,21 @@ pub(super) fn answer(
     query: u64,
     reserve: u64,
 ) {
+    let answer = Part::Counter { query, counter: values.counter() };
+    reserve_and_answer(cx, values, from, reserve, answer);
+}
+
+/// Raises our counter, and sends the answer once no restart can lower that again.
+pub(super) fn reserve_and_answer(
+    cx: &mut Context,
+    values: &mut Values,
+    from: CopyId,
+    reserve: u64,
+    answer: Part,
+) {
     if !cx.is_caught_up() {
         return;
     }
-    let answer = Part::Counter { query, counter: values.counter() };
     values.raise_counter(reserve);
     if cx.log.has_synced_ceiling(reserve) {
         cx.link.send(from, answer);
@@ -166,6 +177,11 @@ impl Queries {
         for write in self.waiting.range_mut(first..) {
             (write.query, write.batch.version) = (self.query, values.next_version(cx));
         }
+    }
+
+    /// Every write that is here.
+    pub fn waiting(&self) -> impl Iterator<Item = (Ticket, &Batch)> {
+        self.waiting.iter().map(|write| (write.ticket, &write.batch))
     }
 
     /// The writes whose versions a majority has reserved, in order.

@@ -119,9 +119,17 @@ impl Replica {
         let (cx, State { values, pending, withdrawals, actions }) = (&mut self.cx, &mut self.state);
         match part {
             // A write, in the order of its steps.
-            Part::Query { query, reserve } => queries::answer(cx, values, from, query, reserve),
+            Part::Query { query, reserve } => {
+                self.rivals.note_query(cx.now.local, from);
+                queries::answer(cx, values, from, query, reserve);
+            }
             Part::Counter { query, counter } => {
                 self.queries.take_counter(cx, values, from, query, counter);
+                self.propose_reserved();
+            }
+            Part::Enquiry(enquiry) => self.rivals.answer(cx, values, &self.queries, from, *enquiry),
+            Part::Ended(answer) => {
+                self.rivals.take_answer(cx.now.local, from, &answer);
                 self.propose_reserved();
             }
             // The withdrawal has overtaken it.
@@ -244,11 +252,13 @@ impl Replica {
     }
 
     pub(super) fn propose_reserved(&mut self) {
-        let Self { cx, state, queries, dated, pulls, .. } = self;
+        let Self { cx, state, queries, rivals, dated, pulls, .. } = self;
         dated.judge(cx, state, queries);
-        dated.ask(cx, state, queries, pulls);
+        dated.ask(cx, state, queries, rivals, pulls);
+        dated.enquire(cx, queries, rivals);
         let (now, State { values, pending, .. }) = (cx.now.local, state);
         let reserved = queries.take_reserved(cx, |ticket, it| dated.allows(now, ticket, it));
+        rivals.note_reserved(cx, &reserved);
         let quorum = pending.quorum(cx, queries.silent(cx));
         pending.propose_writes(cx, values, reserved, quorum);
     }

@@ -34,6 +34,7 @@ impl Validator {
             Part::Query { reserve: counter, .. } | Part::Counter { counter, .. } => {
                 self.believes_counter(cx, *counter)
             }
+            Part::Enquiry(enquiry) => self.believes_counter(cx, enquiry.version.major),
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(cx, values, batch),
             Part::Snapshot(snapshot) => {
                 let mut batches = snapshot.shown.iter().chain(&snapshot.set_aside);
