@@ -270,6 +270,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
     plant.site.wait_for_health("no_output");
     plant.site.ok("arbiter request plant --line 1 --survivor c");
     plant.site.ok("arbiter sign plant request.json --yes");
+    let token: Value = read_json(&plant.site.path("token.json"), "a token").unwrap();
     for (path, calls) in document["paths"].as_object().unwrap() {
         let body = match path.as_str() {
             "/v1/read" | "/v1/watch" => continue,
@@ -277,9 +278,12 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/actions/{id}" => json!(dose(100)),
             "/v1/handover" => json!({ "to": "b" }),
             "/v1/adapters/{kind}" => json!({ "life": 1, "ready": true }),
-            "/v1/arbiter/token" => read_json(&plant.site.path("token.json"), "a token").unwrap(),
-            // Only a gateway that waits for one can be given a pass.
-            "/v1/arbiter/pass" => continue,
+            "/v1/arbiter/token" => token.clone(),
+            "/v1/arbiter/pass" => {
+                let (line, stamp) = (&token["terms"]["line"], &token["terms"]["asked"]);
+                let terms = json!({ "line": line, "gateway": 0, "stamp": stamp, "fence": 0 });
+                json!({ "terms": terms, "signature": token["signature"] })
+            }
             _ if calls.as_object().unwrap().keys().eq(["get"]) => continue,
             _ => panic!("this test does not know {path}"),
         };
