@@ -53,7 +53,10 @@ impl Credentials {
             format!("{} has no lines: run this where `baton init` ran", dir.display())
         })?;
         lock.try_lock().context("another command is changing this plant's credentials")?;
-        Ok(Self { dir: dir.into(), manifest: Manifest::load(dir)?, distribute, _lock: lock })
+        let manifest = Manifest::load(dir)?;
+        let mut credentials = Self { dir: dir.into(), manifest, distribute, _lock: lock };
+        credentials.finish_replacing_own_token()?;
+        Ok(credentials)
     }
 
     /// The plant's processes.

@@ -1,6 +1,7 @@
 //! Revoking a bearer token, which is done only when every copy says so.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -95,14 +96,28 @@ impl Credentials {
     pub(super) fn replace_own_token(&mut self, name: &str) -> Result<()> {
         // A plant that an earlier release made needs them from now on.
         self.note_realms()?;
-        let token = provision::new_api_token();
+        files::write_json(&self.next_token_path(), &(name, provision::new_api_token()))?;
+        self.finish_replacing_own_token()
+    }
+
+    /// Until every line's file and the manifest have the new token, commands are refused somewhere.
+    /// So it is first put where the next command finds it, if this one is cut short.
+    pub(super) fn finish_replacing_own_token(&mut self) -> Result<()> {
+        let path = self.next_token_path();
+        if !path.exists() {
+            return Ok(());
+        }
+        let (name, token): (String, String) = files::read_json(&path, "a name and a token")?;
         let grant = Grant::new(&token, Role::Engineer, None);
-        let changed = self.set_grant(&self.manifest.lines(), name, Some(&grant));
-        // Even if it has not reached every line's file, some now know only the new one.
+        self.set_grant(&self.manifest.lines(), &name, Some(&grant))?;
         self.manifest.token = token;
         self.manifest.renew_console_link(&self.dir)?;
         self.manifest.save(&self.dir)?;
-        changed
+        Ok(fs::remove_file(path)?)
+    }
+
+    fn next_token_path(&self) -> PathBuf {
+        self.dir.join("next-token.json")
     }
 
     fn unconfirmed(&self) -> Result<Unconfirmed> {

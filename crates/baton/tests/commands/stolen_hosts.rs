@@ -6,7 +6,9 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use baton_admin::client::{CopyClient, Endpoint, Error, WatchRequest};
+use baton_admin::credentials::Credentials;
 use baton_admin::manifest::ProcessId;
+use baton_files::layout::PlantDir;
 
 use crate::harness::{Plant, RECIPE, block_on, eventually, id, peer};
 
@@ -124,4 +126,25 @@ fn after_a_theft_each_token_is_replaced_by_one_with_the_same_rights() {
         [[true, false], [true; 2], [true; 2]]
     );
     assert_eq!(site.json("token list"), rights);
+}
+
+#[test]
+fn a_command_that_is_cut_short_while_it_replaces_its_own_token_locks_no_later_one_out() {
+    let plant = Plant::start("--lines 2");
+    let (site, old) = (&plant.site, plant.site.manifest().token);
+    // It stops at the second line's file, when the first line's has changed.
+    let (lines, mut credentials) =
+        (["line-01"], Credentials::open(&site.path("plant"), None).unwrap());
+    let (file, aside) =
+        (PlantDir::new(site.path("plant")).line("line-02").api_tokens(), site.path("aside"));
+    fs::rename(&file, &aside).unwrap();
+    block_on(credentials.revoke_token(&lines, "engineer")).unwrap_err();
+    drop(credentials);
+    fs::rename(aside, file).unwrap();
+
+    site.ok("rotate --after-theft --patience 20s");
+    for line in ["line-01", "line-02"] {
+        let opens = |token: &str| is_accepted(&showing(&plant, line, "b", token));
+        assert_eq!([&old, &site.manifest().token].map(|token| opens(token)), [false, true]);
+    }
 }
