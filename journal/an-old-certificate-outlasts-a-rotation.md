@@ -11,4 +11,4 @@ With `--line` the authority stays, as the arbiter's key does, and the command sa
 
 **Test.** `after_rotations_an_old_authority_still_serves_and_the_new_one_refuses_a_stolen_key`, with `curl`, and `nothing_else_that_a_host_has_had_outlasts_a_rotation`.
 
-**Cost.** Up to four more certificates in a handshake. Clients need the new file within four rotations. An authority of an earlier release allows no chain, so other clients than ours need it at once after the first. We rotated such a plant twice by hand: its commands and adapters carried on, and `curl` needed the new file.
+**Cost.** Up to four more certificates in a handshake. Clients need the new file within four rotations. An authority of an earlier release allows no chain, so it is [replaced only by the second rotation](a-rotation-shuts-clients-out.md), or after a theft. We rotated such a plant twice by hand: its commands and adapters carried on, and `curl` needed the new file.

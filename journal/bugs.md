@@ -53,6 +53,7 @@ Those that are still open are in the README's known issues.
 - [A large write that waited at a frozen copy overwrote a newer one](large-write-outlasts-a-freeze.md)
 - [An OPC UA write that was given up overwrites one that was saved later](abandoned-opc-ua-write-lands-later.md)
 - [An OPC UA write that was given up at once overwrites one that was saved later](a-hasty-opc-ua-client-is-overwritten.md)
+- [An OPC UA write that is set free while a newer one is being saved overwrites it](an-opc-ua-write-set-free-during-a-save.md)
 - [A new plant never started on hosts that had run one of the same name](a-new-plant-never-started-on-used-hosts.md)
 - [Listing the copies in another order left the line dark](reordered-copies-left-the-line-dark.md)
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
@@ -216,6 +217,8 @@ Those that are still open are in the README's known issues.
 - [One line's host learned a token that opened every line](one-host-opens-every-line.md)
 - [A token that a stolen host has seen still works after a rotation](a-whole-token-outlasts-a-rotation.md)
 - [Browsers and other programs trust a stolen certificate after a rotation](an-old-certificate-outlasts-a-rotation.md)
+- [A rotation replaced the authority unasked, or shut out an older plant's clients](a-rotation-shuts-clients-out.md)
+- [A command that was cut short left the next ones without a token](a-cut-short-command-loses-its-token.md)
 - [An old disk's adapter token read recipes after a rotation](rotation-leaves-the-adapters-token.md)
 - [Rotating a plant's only line replaced the arbiter's key unasked](rotating-one-line-replaces-the-arbiter.md)
 - [A rotation reported new keys, and left the old ones](rotation-keeps-a-stolen-key.md)

@@ -17,6 +17,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{self, ServerConfig};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix;
 
 /// The longest that every browser allows a private authority's servers. The authority lasts as long.
 pub const CERTIFICATE_LIFE: Duration = Duration::from_hours(24 * (825 - BACKDATED_DAYS));
@@ -63,6 +64,12 @@ impl Authority {
         Ok(key.serialize_pem() + &lineage.concat())
     }
 
+    /// Whether this is a certificate of its own, and not a predecessor's.
+    pub fn is_subject_of(&self, pem: &str) -> Result<bool> {
+        let key = parse(pem)?.tbs_certificate.subject_public_key_info.subject_public_key;
+        Ok(key.raw_bytes() == self.issuer.key().public_key_raw())
+    }
+
     /// The PEM of its own certificate. Whoever trusts that trusts it for servers at these addresses, and
     /// for no other address or name, so that its key cannot be used to pose as a bank.
     pub fn certificate(&self, addresses: impl Iterator<Item = IpAddr>) -> Result<String> {
@@ -94,8 +101,17 @@ impl Authority {
 
 /// When the first certificate in a PEM text expires.
 pub fn expiry(pem: &str) -> Result<SystemTime> {
-    let certificate = Certificate::from_der(&CertificateDer::from_pem_slice(pem.as_bytes())?)?;
-    Ok(certificate.tbs_certificate.validity.not_after.to_system_time())
+    Ok(parse(pem)?.tbs_certificate.validity.not_after.to_system_time())
+}
+
+/// Whether a client that trusts this certificate follows it to a successor. Earlier releases forbade that.
+pub fn allows_successors(pem: &str) -> Result<bool> {
+    let constraints = parse(pem)?.tbs_certificate.get::<pkix::BasicConstraints>()?;
+    Ok(constraints.is_none_or(|(_, it)| it.path_len_constraint.is_none()))
+}
+
+fn parse(pem: &str) -> Result<Certificate> {
+    Ok(Certificate::from_der(&CertificateDer::from_pem_slice(pem.as_bytes())?)?)
 }
 
 /// When the first certificate in a PEM text began to be valid, in seconds since 1970.

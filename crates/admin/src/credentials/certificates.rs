@@ -3,13 +3,33 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use baton_files::layout::PlantDir;
 use baton_files::{provision, tls};
 
-use super::Credentials;
+use super::{Credentials, Extent};
 use crate::files;
 use crate::manifest::Process;
+
+/// What a rotation does to the plant's authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Succession {
+    /// Nothing.
+    None,
+    /// It is replaced, and vouches for the new one.
+    Seamless,
+    /// Its clients would follow it to no other, so it stays, and gets a certificate that allows that.
+    Prepared,
+    /// It is replaced although they will not.
+    Abrupt,
+}
+
+impl Succession {
+    /// Whether the authority gets a new key.
+    pub fn replaces(self) -> bool {
+        matches!(self, Self::Seamless | Self::Abrupt)
+    }
+}
 
 impl Credentials {
     /// Gives the authority a new certificate, and the copies of these lines too. The authority keeps its
@@ -24,9 +44,30 @@ impl Credentials {
         self.distribute()
     }
 
-    /// Gives the copies of these lines new certificates, from a new authority if that is all of them.
-    pub(super) fn replace_certificates(&mut self, lines: &[&str]) -> Result<()> {
-        if self.is_whole_plant(lines) {
+    /// What a rotation that began now would do.
+    pub(super) fn succession(&self, extent: Extent) -> Result<Succession> {
+        if extent == Extent::Lines || !self.is_authority() {
+            return Ok(Succession::None);
+        }
+        Ok(match (tls::allows_successors(&self.authority_pem()?)?, extent) {
+            (true, _) => Succession::Seamless,
+            (false, Extent::AfterTheft) => Succession::Abrupt,
+            (false, _) => Succession::Prepared,
+        })
+    }
+
+    /// Without the authority's key, the certificates are someone else's to renew.
+    pub(super) fn is_authority(&self) -> bool {
+        PlantDir::new(&self.dir).authority_key().exists()
+    }
+
+    /// Gives the copies of these lines new certificates, which must be all if the authority is replaced.
+    pub(super) fn replace_certificates(
+        &mut self,
+        lines: &[&str],
+        succession: Succession,
+    ) -> Result<()> {
+        if succession.replaces() {
             let plant = PlantDir::new(&self.dir);
             let successor = provision::authority(&plant)?.successor()?;
             files::write_private(&plant.authority_key(), successor.as_bytes())?;
@@ -34,10 +75,15 @@ impl Credentials {
         self.certify_copies_of(lines)
     }
 
+    /// Comes last, so that a rotation which is run again does not take it for one that clients have.
+    pub(super) fn prepare_succession(&self) -> Result<()> {
+        certify_authority(&self.dir, &self.manifest.processes).map(drop)
+    }
+
     /// Has our own commands refuse every certificate that these lines' copies had before their present
-    /// one. If that is all of them, `authority.pem` then makes any client do so.
+    /// one. If the authority has been replaced, `authority.pem` then makes any client do so.
     pub(super) fn retire_certificates(&mut self, lines: &[&str]) -> Result<()> {
-        if self.is_whole_plant(lines) {
+        if self.is_whole_plant(lines) && self.is_authority_half_replaced()? {
             let pem = certify_authority(&self.dir, &self.manifest.processes)?;
             let trusted = self.manifest.processes.iter_mut().flat_map(|it| &mut it.authority);
             trusted.for_each(|authority| authority.clone_from(&pem));
@@ -50,6 +96,18 @@ impl Credentials {
         }
         self.list_in_shares()?;
         self.manifest.save(&self.dir)
+    }
+
+    /// The manifest is the last to be told.
+    fn is_authority_half_replaced(&self) -> Result<bool> {
+        let authority = provision::authority(&PlantDir::new(&self.dir))?;
+        let mut trusted = self.manifest.processes.iter().flat_map(|it| &it.authority);
+        trusted.try_fold(false, |any, pem| Ok(any || !authority.is_subject_of(pem)?))
+    }
+
+    fn authority_pem(&self) -> Result<String> {
+        let path = PlantDir::new(&self.dir).authority();
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
     fn is_whole_plant(&self, lines: &[&str]) -> bool {

@@ -21,9 +21,10 @@ use baton_files::layout::{LineDir, PlantDir};
 
 pub use baton_files::tls::{CERTIFICATE_LIFE, PREDECESSORS};
 pub use baton_files::tokens::{Grant, Role};
+pub use certificates::Succession;
 pub(crate) use certificates::certify;
 pub use reissue::Reissued;
-pub use rotation::Step;
+pub use rotation::{Extent, Step};
 
 use crate::files;
 use crate::init::is_split;

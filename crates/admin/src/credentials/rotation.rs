@@ -15,13 +15,24 @@ use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use super::{Credentials, POLL};
+use super::{Credentials, POLL, Succession};
 use crate::client::{LineClient, Link};
 use crate::files;
 use crate::manifest::Process;
 
 /// Longer than any lease, so that none that an old key signed is still in use.
 const LEASES_RUN_OUT: Duration = Duration::from_secs(3);
+
+/// What a rotation replaces, beside its lines' secrets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// Nothing.
+    Lines,
+    /// The arbiter's key and the authority, if their keys are here.
+    Plant,
+    /// The same, whatever that costs the plant's clients.
+    AfterTheft,
+}
 
 /// The steps of a rotation, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,18 +56,19 @@ impl Step {
 }
 
 impl Credentials {
-    /// Gives every node and adapter of these lines a new secret, and if asked the arbiter too, provided
-    /// that its key is here. It waits up to `patience` for the nodes to take each step.
+    /// Gives every node and adapter of these lines a new secret. It waits up to `patience` for the
+    /// nodes to take each step.
     ///
     /// A rotation that was interrupted is finished first. Its keys may have been stolen since, so
     /// they are then replaced like any others.
     pub async fn rotate(
         &mut self,
         lines: &[&str],
-        with_arbiter: bool,
+        extent: Extent,
         patience: Duration,
         tell: impl Fn(Step),
-    ) -> Result<()> {
+    ) -> Result<Succession> {
+        let succession = self.succession(extent)?;
         let unfinished = self.unfinished_rotations(lines)?;
         let unfinished: Vec<_> = unfinished.iter().map(String::as_str).collect();
         let all = Vec::from_iter(BTreeSet::from_iter([lines, &unfinished].concat()));
@@ -64,14 +76,18 @@ impl Credentials {
         all.iter().try_for_each(|line| self.publish_keys(line, &self.public_keys(line)?))?;
         self.distribute()?;
         self.wait_for_nodes(&all, patience).await?;
-        self.take_remaining_steps(&unfinished, patience, &tell).await?;
+        self.take_remaining_steps(&unfinished, Succession::None, patience, &tell).await?;
 
-        if with_arbiter && PlantDir::new(&self.dir).arbiter_key().exists() {
+        if extent != Extent::Lines && PlantDir::new(&self.dir).arbiter_key().exists() {
             let next = provision::new_arbiter_key().to_text();
             files::write_private(&self.next_arbiter_path(), next.as_bytes())?;
         }
-        self.take_remaining_steps(lines, patience, &tell).await?;
-        self.replace_adapters_tokens(lines).await
+        self.take_remaining_steps(lines, succession, patience, &tell).await?;
+        self.replace_adapters_tokens(lines).await?;
+        if succession == Succession::Prepared {
+            self.prepare_succession()?;
+        }
+        Ok(succession)
     }
 
     /// The lines that must finish a rotation before these can begin one. While the arbiter's key
@@ -92,6 +108,7 @@ impl Credentials {
     async fn take_remaining_steps(
         &mut self,
         lines: &[&str],
+        succession: Succession,
         patience: Duration,
         tell: impl Fn(Step),
     ) -> Result<()> {
@@ -106,7 +123,7 @@ impl Credentials {
             tell(step);
             match step {
                 Step::Trust => due.iter().try_for_each(|line| self.trust(line, arbiter))?,
-                Step::Switch => self.switch(&due)?,
+                Step::Switch => self.switch(&due, succession)?,
                 Step::Retire => {
                     sleep(LEASES_RUN_OUT).await;
                     if self.is_authority() {
@@ -140,10 +157,10 @@ impl Credentials {
         self.publish_keys(line, &PublicKeys { also: Some(new.into()), ..old })
     }
 
-    fn switch(&mut self, lines: &[&str]) -> Result<()> {
+    fn switch(&mut self, lines: &[&str], succession: Succession) -> Result<()> {
         self.switch_arbiter()?;
         if self.is_authority() {
-            self.replace_certificates(lines)?;
+            self.replace_certificates(lines, succession)?;
         }
         // The console's link was sealed with a key that is about to go.
         self.manifest.renew_console_link(&self.dir)?;
@@ -154,11 +171,6 @@ impl Credentials {
             self.publish_keys(line, &PublicKeys { also: Some(old.into()), ..*new })
         })?;
         self.note_realms()
-    }
-
-    /// Without the authority's key, the certificates are someone else's to renew.
-    fn is_authority(&self) -> bool {
-        PlantDir::new(&self.dir).authority_key().exists()
     }
 
     fn retire(&self, line: &str) -> Result<()> {

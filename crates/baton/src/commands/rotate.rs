@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use baton_admin::credentials::{Credentials, PREDECESSORS, Reissued, Step};
+use anyhow::{Result, bail};
+use baton_admin::credentials::{Extent, PREDECESSORS, Reissued, Step, Succession};
 use serde_json::{Map, json};
 
 use crate::block_on;
@@ -26,11 +26,14 @@ pub struct Args {
 }
 
 pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitCode> {
-    let with_arbiter = target.is_whole_plant();
-    ensure!(
-        with_arbiter || !after_theft,
-        "tokens and the authority belong to the whole plant: leave out --line"
-    );
+    let extent = match (target.is_whole_plant(), after_theft) {
+        (false, false) => Extent::Lines,
+        (false, true) => {
+            bail!("tokens and the authority belong to the whole plant: leave out --line")
+        }
+        (true, false) => Extent::Plant,
+        (true, true) => Extent::AfterTheft,
+    };
     let (mut credentials, lines) = target.open()?;
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
     if credentials.needs_distributing() {
@@ -40,10 +43,8 @@ pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitC
         print::warning("an earlier rotation was interrupted; it is finished first");
     }
     let old_arbiter = credentials.public_keys(lines[0])?.arbiter;
-    let old_authority = authority(&credentials);
-    block_on(credentials.rotate(&lines, with_arbiter, patience, tell))?;
+    let succession = block_on(credentials.rotate(&lines, extent, patience, tell))?;
     let is_arbiter_new = credentials.public_keys(lines[0])?.arbiter != old_arbiter;
-    let is_authority_new = authority(&credentials) != old_authority;
     let reissued = after_theft.then(|| credentials.reissue_tokens()).transpose()?;
     // New tokens are shown even if some host is out of reach, since there is no second chance.
     let confirmed = match after_theft {
@@ -59,33 +60,36 @@ pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitC
         false => "The arbiter's is as it was.",
     };
     let lines = count(lines.len(), "line", "lines");
-    let authority = old_authority.map(|_| of_authority(is_authority_new)).unwrap_or_default();
+    let has_tls = credentials.manifest().processes.iter().any(|it| it.authority.is_some());
+    let authority = if has_tls { of_authority(succession) } else { String::new() };
     let tokens = of_tokens(reissued.as_deref());
     let text = format!("Every node of {lines} has a new key. {arbiter}\n{authority}{tokens}");
     let report = json!({
         "editions": editions,
         "arbiter_replaced": is_arbiter_new,
-        "authority_replaced": is_authority_new,
+        "authority_replaced": succession.replaces(),
         "new_tokens": reissued,
     });
     format.report(&report, text)?;
     confirmed.map(|()| ExitCode::SUCCESS)
 }
 
-fn authority(credentials: &Credentials) -> Option<String> {
-    credentials.manifest().processes.iter().find_map(|process| process.authority.clone())
-}
-
-fn of_authority(is_new: bool) -> String {
-    match is_new {
-        true => format!(
-            "Give browsers and other clients the new authority.pem. With the old one they still \
-             accept old certificates. They can connect with it through {PREDECESSORS} rotations, or \
-             no more if an earlier release made it.\n"
-        ),
-        false => {
+fn of_authority(succession: Succession) -> String {
+    const HAND_OUT: &str = "Give browsers and other clients the new authority.pem";
+    match succession {
+        Succession::None => {
             "The authority is as it was, so other clients still accept old certificates.\n".into()
         }
+        Succession::Seamless => format!(
+            "{HAND_OUT}. With the old one they still accept old certificates, and can connect for \
+             {} more rotations at most.\n",
+            PREDECESSORS - 1
+        ),
+        Succession::Prepared => format!(
+            "An earlier release made the authority, so it keeps its key this once, and other \
+             clients still accept old certificates. {HAND_OUT} before the next rotation.\n"
+        ),
+        Succession::Abrupt => format!("{HAND_OUT}. They cannot connect until they have it.\n"),
     }
 }
 

@@ -13,6 +13,12 @@ fn run(site: &Site, program: &str, arguments: &str) -> (bool, String) {
     (output.status.success(), text([output.stdout, output.stderr].concat()))
 }
 
+/// Whether `curl` gets an answer from copy c, if it trusts this file.
+fn is_served(plant: &Plant, authority: &str) -> bool {
+    let ask = format!("-sSf --noproxy * --cacert {authority} https://{}/", plant.socket("c"));
+    run(&plant.site, "curl", &ask).0
+}
+
 /// Signs a certificate as a thief with the authority's key would, and verifies it.
 fn verify_forged(site: &Site, subject: &str, names: &str) -> (bool, String) {
     let key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout forged.key";
@@ -77,10 +83,7 @@ fn after_a_renewal_clients_with_the_old_certificate_or_the_new_are_served() {
 fn after_rotations_an_old_authority_still_serves_and_the_new_one_refuses_a_stolen_key() {
     let plant = Plant::start("--tls");
     let (site, path) = (&plant.site, |name: &str| plant.site.path("plant").join(name));
-    let is_served = |authority: &str| {
-        let ask = format!("-sSf --noproxy * --cacert {authority} https://{}/", plant.socket("c"));
-        run(site, "curl", &ask).0
-    };
+    let is_served = |authority: &str| is_served(&plant, authority);
     let mut stolen = Vec::new();
     for kept in ["first.pem", "second.pem"] {
         fs::copy(path("authority.pem"), path(kept)).unwrap();
@@ -94,4 +97,43 @@ fn after_rotations_an_old_authority_still_serves_and_the_new_one_refuses_a_stole
     plant.restart(&["c"]);
     eventually(|| is_served("second.pem").then_some(()).ok_or("the thief".into()));
     assert!(!is_served("authority.pem"), "the stolen key is still trusted");
+}
+
+#[test]
+fn rotating_the_only_line_by_name_leaves_the_authority() {
+    let plant = Plant::start("--tls");
+    let files =
+        || ["key", "pem"].map(|it| fs::read(plant.site.path(&format!("plant/authority.{it}"))));
+    let before = files().map(Result::unwrap);
+    let report = plant.site.json("rotate --line 1");
+    assert!(files().map(Result::unwrap) == before && report["authority_replaced"] == false);
+}
+
+/// Its `authority.pem`, of which there is a copy in `old.pem`, allows no authority below it.
+fn with_an_earlier_releases_authority() -> Plant {
+    let plant = Plant::start("--tls");
+    let path = |name: &str| plant.site.path("plant").join(name);
+    fs::write(path("limit"), "basicConstraints=critical,CA:TRUE,pathlen:0").unwrap();
+    let limit = "x509 -in authority.pem -signkey authority.key -extfile limit -out old.pem";
+    let (is_made, said) = run(&plant.site, "openssl", limit);
+    assert!(is_made, "{said}");
+    fs::copy(path("old.pem"), path("authority.pem")).unwrap();
+    plant
+}
+
+#[test]
+fn an_earlier_releases_authority_goes_on_serving_until_its_clients_could_get_a_new_one() {
+    let plant = with_an_earlier_releases_authority();
+    assert!(plant.site.ok("rotate").contains("before the next rotation"));
+    assert!(is_served(&plant, "old.pem"));
+    fs::copy(plant.site.path("plant/authority.pem"), plant.site.path("plant/new.pem")).unwrap();
+    assert_eq!(plant.site.json("rotate")["authority_replaced"], true);
+    assert!(is_served(&plant, "new.pem"));
+}
+
+#[test]
+fn after_a_theft_an_earlier_releases_authority_is_replaced_at_once() {
+    let plant = with_an_earlier_releases_authority();
+    assert!(plant.site.ok("rotate --after-theft").contains("cannot connect until"));
+    assert_eq!(["old.pem", "authority.pem"].map(|file| is_served(&plant, file)), [false, true]);
 }
