@@ -12,7 +12,9 @@ use crate::transport::messages::MOST_NODES;
 const TOKENS: usize = 64;
 
 /// Monitored items: enough for ten subscribers to a whole line.
-pub const ITEMS: Quota = Quota { own: 2000, most: MOST_NODES + 200_000, common: 500_000 };
+const ITEMS: Quota = Quota { own: 2000, most: MOST_NODES + SPARE_ITEMS, common: 500_000 };
+/// What all tokens together may have of those, beyond a whole line each.
+const SPARE_ITEMS: usize = 200_000;
 /// Places in their queues, after the first of each.
 pub const PLACES: Quota = Quota { own: 2000, most: 1_000_000, common: 1_200_000 };
 /// The [weight](crate::weights) of requests that have yet to be answered: two of the largest reads.
@@ -24,6 +26,14 @@ pub const UNFINISHED: Quota =
 pub const REFERENCES: Quota = Quota { own: 1000, most: 200_000, common: 250_000 };
 /// Changes that are kept until they are acknowledged. Old ones make way, so this is split evenly.
 pub const KEPT_CHANGES: usize = 300_000;
+
+/// All the items that a token may have on a line of so many points, while each of the others has so many.
+pub fn most_items(points: usize, others: &[usize]) -> usize {
+    let beyond_a_line =
+        Quota { own: points.max(MOST_NODES), most: usize::MAX, common: SPARE_ITEMS };
+    let limit = |quota: Quota| quota.limit(others.iter().copied());
+    limit(ITEMS.with_room_for(points)).min(limit(beyond_a_line))
+}
 
 #[derive(Clone, Copy)]
 pub struct Quota {
@@ -52,7 +62,7 @@ impl Quota {
     }
 
     /// The same quota, with room for one token to have this much.
-    pub fn with_room_for(self, wanted: usize) -> Self {
+    fn with_room_for(self, wanted: usize) -> Self {
         Self { most: self.most.max(wanted), common: self.common.max(wanted), ..self }
     }
 
@@ -88,6 +98,16 @@ mod tests {
         let bytes: usize = QUOTAS.iter().map(|&(quota, bytes)| most(quota) * bytes).sum();
         let mib = (bytes + KEPT_CHANGES * BYTES_OF_A_CHANGE) >> 20;
         assert!(mib as u64 + 100 <= crate::MEMORY_MIB, "they may take {mib} MiB");
+    }
+
+    #[test]
+    fn three_tokens_that_take_every_item_that_they_can_leave_two_others_a_whole_line_each() {
+        const POINTS: usize = 50_000;
+        let mut taken = Vec::new();
+        for wanted in [usize::MAX, usize::MAX, usize::MAX, POINTS, POINTS] {
+            taken.push(most_items(POINTS, &taken).min(wanted));
+        }
+        assert_eq!(taken[3..], [POINTS; 2]);
     }
 
     #[test]

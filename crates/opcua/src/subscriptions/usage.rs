@@ -4,7 +4,7 @@ use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 
 use super::item::Item;
-use crate::quotas::{ITEMS, PLACES};
+use crate::quotas::{PLACES, most_items};
 
 /// For all anonymous sessions together, which have only the server's own state to watch.
 pub const ANONYMOUS: Usage = Usage { items: 4096, places: 4096 };
@@ -43,8 +43,7 @@ impl Usage {
     /// All that a token may have, on a line of so many points and while the others have what they have.
     pub fn limit(points: usize, others: impl Iterator<Item = Self>) -> Self {
         let (items, places): (Vec<_>, Vec<_>) = others.map(|it| (it.items, it.places)).unzip();
-        let items = ITEMS.with_room_for(points).limit(items.into_iter());
-        Self { items, places: PLACES.limit(places.into_iter()) }
+        Self { items: most_items(points, &items), places: PLACES.limit(places.into_iter()) }
     }
 
     pub fn beyond(self, other: Self) -> Self {
