@@ -65,6 +65,15 @@ pub struct ClientClock {
     /// The latest request, and its delay.
     last: Option<(Sighting, Duration)>,
     has_fractions: bool,
+    coarse: CoarseClock,
+}
+
+/// A client's clock that has so far shown only whole seconds.
+#[derive(Default)]
+struct CoarseClock {
+    quickest: Option<Sighting>,
+    last: Option<Sighting>,
+    has_run: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -107,7 +116,10 @@ impl Upload {
         let earliest = self.last_chunk.checked_sub(self.longest_wait.max(delay))?;
         let likeliest = match clock.can_date(stamp) {
             true => self.began.checked_sub(delay.max(clock.possible_delay))?,
-            false => self.began.min(earliest + TICK),
+            false => match clock.coarse.longest_delay(self.began, stamp) {
+                Some(longest) => self.began.checked_sub(longest)?.min(earliest + TICK),
+                None => self.began.min(earliest + TICK),
+            },
         };
         Some(Sent { earliest, likeliest })
     }
@@ -156,6 +168,23 @@ impl ClientClock {
         let first = self.late.filter(|&first| this.later_than(first).abs() < JITTER);
         self.late = (delay >= JITTER).then(|| first.unwrap_or(this));
         self.late.is_some_and(|first| this.at - first.at >= SETTLING)
+    }
+}
+
+impl CoarseClock {
+    /// The most by which this request can have been delayed. That is too rough to refuse it by, and will
+    /// do to look for a newer write. A clock that has never moved says nothing.
+    fn longest_delay(&mut self, at: Instant, stamp: DateTime) -> Option<Duration> {
+        let this = Some(Sighting { at, stamp }).filter(|_| !stamp.is_null())?;
+        let step = self.last.replace(this).map_or(0.0, |last| this.stamped_after(last));
+        self.has_run |= step > 0.0;
+        let quickest = self.quickest.filter(|_| step >= -REORDERING);
+        let delay = quickest.map_or(0.0, |quickest| this.later_than(quickest));
+        if delay <= 0.0 {
+            self.quickest = Some(this);
+        }
+        // The quickest may itself have been sent at the very end of its second.
+        self.has_run.then(|| Duration::from_secs_f64(delay.max(0.0) + 1.0))
     }
 }
 
@@ -233,6 +262,23 @@ mod tests {
             ((start + ms(at) - sent.likeliest).as_millis() + 50) / 100
         });
         assert_eq!(ages, [0, 3, 3, 3, 3]);
+    }
+
+    #[test]
+    fn a_clock_that_counts_whole_seconds_makes_no_request_seem_younger_than_it_is() {
+        let (mut clock, start) = (ClientClock::default(), Instant::now() + ms(10_000));
+        let mut age = |sent: u64, at| {
+            let stamp = DateTime::ymd(2020, 1, 1).as_chrono() + ms(sent / 1000 * 1000);
+            let upload = Upload::with_chunk(None, start + ms(at), start + ms(at));
+            let sent = upload.sent(&mut clock, stamp.into()).unwrap();
+            assert_eq!(sent.earliest, start + ms(at), "its age alone would have it refused");
+            (start + ms(at) - sent.likeliest).as_millis() as u64
+        };
+        assert_eq!(age(900, 900), 0, "it may be a clock that stands still");
+        for (sent, delay) in [(1950, 0), (1960, 400), (3000, 0), (3100, 30_000), (40_500, 0)] {
+            let age = age(sent, sent + delay);
+            assert!((delay..=delay + 2000).contains(&age), "{age} ms, for a delay of {delay}");
+        }
     }
 
     #[test]
