@@ -43,7 +43,10 @@ pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitC
         print::warning("an earlier rotation was interrupted; it is finished first");
     }
     let old_arbiter = credentials.public_keys(lines[0])?.arbiter;
-    let succession = block_on(credentials.rotate(&lines, extent, patience, tell))?;
+    let succession = match block_on(credentials.rotate(&lines, extent, patience, tell)) {
+        Err(error) if after_theft => return Err(error.context("what was stolen may still work")),
+        rotated => rotated?,
+    };
     let is_arbiter_new = credentials.public_keys(lines[0])?.arbiter != old_arbiter;
     let reissued = after_theft.then(|| credentials.reissue_tokens()).transpose()?;
     // New tokens are shown even if some host is out of reach, since there is no second chance.

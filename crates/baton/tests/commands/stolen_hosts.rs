@@ -148,3 +148,12 @@ fn a_command_that_is_cut_short_while_it_replaces_its_own_token_locks_no_later_on
         assert_eq!([&old, &site.manifest().token].map(|token| opens(token)), [false, true]);
     }
 }
+
+#[test]
+fn after_a_theft_a_rotation_that_lacks_a_node_says_that_the_theft_is_not_undone() {
+    let plant = Plant::start("");
+    plant.kill(&["c"]);
+    for complaint in ["what was stolen may still work", "c must be running"] {
+        plant.site.fails("rotate --after-theft --patience 2s", complaint);
+    }
+}
