@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import contextlib
-import functools
 import json
 import logging
 import random
@@ -406,7 +405,7 @@ async def mangle(copy, token, rng, until, sent):
 
 async def flood():
     """Strangers hold a thousand connections and send noise, while users read all and send nonsense."""
-    copy, rng, until = plant.holder(), random.Random(1), time.monotonic() + 10
+    copy, rng = plant.holder(), random.Random(1)
     session = await connected(copy)
     names = [entry["name"] for entry in plant.http(copy, "/v1/catalog")["points"]]
     nodes, held = [point(session, name) for name in names[:2000]], []
@@ -428,12 +427,17 @@ async def flood():
 
     attacks = [idle, noise, lambda: session.read_values(nodes)] * 4
     sent = collections.Counter()
-    attacks += [functools.partial(mangle, copy, token, rng, until, sent) for token in (TOKEN, None)] * 2
-    flooding = asyncio.gather(*map(repeat, attacks))
+    attacks += [lambda token=token: mangle(copy, token, rng, until, sent) for token in (TOKEN, None)] * 2
     writes = 0
-    while not flooding.done():
-        writes += 1
-        await point(session).write_value(writes % 100)
+    # On a busy host, this program needs more than one round to open that many connections.
+    for _ in range(6):
+        until = time.monotonic() + 10
+        flooding = asyncio.gather(*map(repeat, attacks))
+        while not flooding.done():
+            writes += 1
+            await point(session).write_value(writes % 100)
+        if len(held) > 128:
+            break
     assert len(held) > 128, "there was no flood"
     assert sent[TOKEN] and sent[None], "a user or a stranger sent no mangled request"
     assert await point(await connected(copy)).read_value() == writes % 100
