@@ -6,8 +6,8 @@
 
 **Fix.** The rest of a majority must second it, each from the gateway's reports and by its own clock.
 
-If a whole majority's clocks stand still, every node sees just what it sees in a quick restart. Only a wait for the arbiter in every restart beside a dead copy would close that. It is in the README's known issues.
+If a whole majority's clocks stand still, every node sees just what it sees in a quick restart. So a gateway whose disk may be an image [no longer takes their word](an-image-can-hide-a-generation.md).
 
-**Test.** `a_holder_whose_clock_stood_still_through_a_token_cannot_vouch_for_a_gateway`, and the `vouching` model. `nor_can_a_whole_majority_whose_clocks_stood_still` is expected to fail.
+**Test.** `a_holder_whose_clock_stood_still_through_a_token_cannot_vouch_for_a_gateway`, and the `vouching` model. Also `nor_can_a_whole_majority_whose_clocks_stood_still`.
 
 **Cost.** One more kind of answer in protocol 7. A gateway that the holder alone could hear no longer starts on that one's word.

@@ -4,14 +4,14 @@
 
 **Cause.** It came of [the wait that kept an epoch from falling after a token](an-epoch-falls-after-a-token.md). A token leapt above anything that a majority could draw, so a starting gateway had to find somebody who would remember one.
 
-**Fix.** [Eras](../docs/protocol.md#eras). A token sits at the top of its gateways' era, and a gateway that few can remind obeys only the next. A majority is then enough for any gateway with a sound disk.
+**Fix.** [Eras](../docs/protocol.md#eras). A token sits at the top of its gateways' era, and a gateway that few can remind obeys only the next. A majority is then enough for any gateway that knows its disk to be sound, which [after a reboot it cannot](an-image-can-hide-a-generation.md).
 The models `eras`, `lineage` and `token` came first. The design is simpler than the one that we began with, in three ways:
 
 - The gateway learns its floor from a majority's answers, so a claim need not name its life.
 - An era is 1,024 rounds, far inside a ceiling's headroom. So the layout of epochs stays, old disks need no change, and no voter syncs.
 - A token for a gateway that has not been driven since its start still opens a generation. So a token's own epoch can never fall, and no gateway must sync an era before it obeys. [That leaves one case](an-image-can-hide-a-generation.md).
 
-The wait for every copy, its patience and a provisional line's guess have gone, but for a gateway that knows its files to be restored. The holder's word that a restart was too quick for a token stays, and now decides only whether its last state is exact.
+The wait for every copy has gone, but for a gateway whose disk may be an image. The holder's word that a restart was too quick for a token stays, and now decides only whether its last state is exact.
 
 **Tried.** At first the holder kept its state through any new era. The simulator's judge showed it giving a state from before a token to a restored gateway, unannounced.
 And it kept it if its pre-vote had met no rival. A first `lineage` model broke that in 8 steps: a claim that leaps outranks a rival who was elected meanwhile. Voters now name the rival with their promise, which replaced the rule of heirs.

@@ -13,6 +13,6 @@ The epoch can still fall if the survivor's disk is rolled back too, and no sibli
 That is a trade. Nearly every real image is found, so waiting would close most of what is left, and the epoch can now fall though the line knows its witness to be unsound. But that takes a token and two restored nodes, and the survivor has stopped by then.
 Waiting would cost every such line its output for one restored disk. The two runs look the same to every node, so no rule gives both.
 
-**Test.** `a_lone_gateway_with_an_old_disk_is_driven_above_its_token_without_the_survivor`; `a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token`.
+**Test.** `a_lone_gateway_with_an_old_disk_waits_for_the_survivor`; `a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token`.
 
 **Cost.** Availability: a line's only gateway that was off for over a second waits for `baton arbiter admit` while a copy is away, or has an empty disk and has not heard it since. A very prompt token waits for up to 2 s. The holder's word rests on clocks within the margin.

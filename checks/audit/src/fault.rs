@@ -50,6 +50,8 @@ pub struct Fault {
 pub enum FaultKind {
     /// The node was not running: killed, without power, or ended by itself. It starts at `until`.
     Down(Name),
+    /// The node's machine booted afresh while it was down.
+    Rebooted(Name),
     /// The node was paused, or at least the thread that drives was.
     Stalled(Name),
     /// The node was asked to give up the line, by a handover or a signal.

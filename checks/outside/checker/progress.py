@@ -107,7 +107,7 @@ class Conditions:
         return [gateway for gateway in self.record.gateways if any(talk(gateway, copy) for copy in electable)]
 
     def _is_alone(self, gateway, last_obeyed, t):
-        """A gateway whose data was restored needs most gateways or every copy, and every node if it has lost it, or the arbiter."""
+        """A gateway that was rebooted or restored needs most gateways or every copy, and every node if it has lost its data, or the arbiter."""
         record, started = self.record, self.record.world.started(gateway, t)
         if started <= last_obeyed or any(a.gateway == gateway and started < a.begun and a.ended < t for a in record.all("admit")):
             return False
@@ -124,7 +124,10 @@ class Conditions:
         sound = [g for g in gateways if not self._has_forgotten(g, t)]
         disk = record.last_spoiling(gateway, t)
         is_restored = bool(disk) and disk.t > last_obeyed
-        return is_restored and not copies_vouch and (len(sound) == 1 or 2 * len(sound) <= len(record.gateways))
+        is_rebooted = any(boot.node == gateway and last_obeyed < boot.t <= t for boot in record.all("boot"))
+        may_guess = len(record.gateways) == 1 and record.restart != "strict"
+        is_in_doubt = is_restored or is_rebooted and not may_guess
+        return is_in_doubt and not copies_vouch and (len(sound) == 1 or 2 * len(sound) <= len(record.gateways))
 
     def _has_forgotten(self, node, t):
         """A gateway's spoiled disk counts until it obeys, unless it is only old. A copy's counts until the line is whole."""

@@ -22,8 +22,9 @@ def faults(name, line, lives, outages, statuses):
     history = list(changes([Event(dawn, dawn, "kill", nodes), *events, Event(dusk, dusk, "kill", nodes)]))
     disks = [{"kind": "disk", "t": disk.t, "node": disk.node, "how": disk.how, "log": "lost"}
              for life in lives for disk in life.all("disk", name)]
+    boots = [{"kind": "boot", "t": start.t, "node": start.node} for life in lives for start in life.all("start", name)]
     deaths = [death for life in lives for death in unasked_ends(name, life, outages) if death["t"] < line["ended"]]
-    return history + disks + deaths + list(recoveries(line, history, statuses))
+    return history + disks + boots + deaths + list(recoveries(line, history, statuses))
 
 
 def starts_and_ends(name, life):

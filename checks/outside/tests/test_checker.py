@@ -96,6 +96,9 @@ class Checker(unittest.TestCase):
         self.assertEqual(verdict("g2", "g3", "a", more=restored), [False, True])
         self.assertEqual(verdict("g2", "g3", more=restored), [True, False])
         self.assertEqual(verdict("g3", "a", more=restored), [True, False])
+        rebooted = [{"kind": "boot", "t": 20_950 * MS, "node": "g1"}]
+        self.assertEqual(verdict("g2", "g3", "a", more=rebooted), [False, True])
+        self.assertEqual(verdict("g3", "a", more=rebooted), [True, False])
         lost, admitted = emptied(19_900, "g1"), {"kind": "admit", "begun": 20_100 * MS, "ended": 20_200 * MS, "gateway": "g1", "code": 0}
         self.assertEqual(verdict("a", more=[lost]), [False, True])
         self.assertEqual(verdict(more=[lost]), [True, False])

@@ -17,7 +17,7 @@ pub enum Damage {
     Corrupt,
     /// The file with its ceiling or fence is gone, and nothing else.
     NoEpoch,
-    /// It is as it was at a backup.
+    /// It is as it was at a backup. Such an image of a whole disk comes with a reboot.
     Old,
 }
 
@@ -31,6 +31,8 @@ pub(crate) struct DataDir {
     pub was_damaged: bool,
     /// Whether the fence's file shows that it came from a backup, as it does until it is next written.
     pub looks_restored: bool,
+    /// Whether that file was last written in this boot of the machine, and shows no sign of an image.
+    pub is_sealed: bool,
     backups: Vec<(Option<Epoch>, MemoryDisk, KnownPositions)>,
     store: Option<Store<Handle>>,
     /// Whether the point log waits for the epoch's file to be removed.
@@ -55,6 +57,7 @@ impl DataDir {
             positions_in_flight: None,
             was_damaged: false,
             looks_restored: false,
+            is_sealed: true,
             backups: Vec::new(),
             store: None,
             epoch_is_condemned: false,
@@ -82,6 +85,7 @@ impl DataDir {
     pub fn finish_epoch(&mut self) -> Option<Epoch> {
         self.epoch = self.epoch.max(self.epoch_in_flight);
         self.looks_restored &= self.epoch_in_flight.is_none();
+        self.is_sealed |= self.epoch_in_flight.is_some();
         self.epoch_in_flight.take()
     }
 
@@ -114,6 +118,7 @@ impl DataDir {
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng) {
+        self.is_sealed = false;
         self.points.borrow_mut().lose_power(rng.u64(..));
     }
 
@@ -134,7 +139,7 @@ impl DataDir {
     }
 
     pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
-        self.was_damaged = true;
+        (self.was_damaged, self.is_sealed) = (true, false);
         let mut points = self.points.borrow_mut();
         match damage {
             Damage::Empty => (self.epoch, *points, self.positions) = Default::default(),

@@ -249,8 +249,8 @@ impl Report {
 pub struct Awaited {
     /// Whether it found no fence on its disk, and so needs them all.
     pub has_forgotten: bool,
-    /// Whether its files were put back from a backup, so that it needs most gateways or every copy.
-    pub is_restored: bool,
+    /// Whether its files may be an image, so that it needs most gateways or every copy.
+    pub doubts_disk: bool,
     /// The copies that have not answered.
     pub copies: Copies,
     /// The gateways that have not or, if it has a fence, that have none to confirm it with.

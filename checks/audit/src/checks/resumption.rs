@@ -149,9 +149,10 @@ impl<'a> Chance<'a> {
         (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
 
-    /// A starting gateway with a sound disk needs only the majority that is to drive it. If it hears none
+    /// A gateway that restarts on a sound disk, within one boot of its machine, needs only the majority that is to drive it. If it hears none
     /// of its siblings it may have a lease to wait out, so that majority must have come through its own start.
-    /// For G1's sake, one that has lost its disk must hear from every node. A node that has lost its own may be no help.
+    /// For G1's sake, one that has rebooted must hear from most gateways or from every copy, and a strict line's
+    /// only gateway is not "most". One that has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
@@ -165,18 +166,34 @@ impl<'a> Chance<'a> {
             self.are_linked(gateway, copy)
                 && self.conditions.was_caught_up(copy, self.from, self.until)
         };
-        if !self.may_be_blank(gateway) {
+        let is_blank = self.may_be_blank(gateway);
+        let may_guess = gateways.len() == 1 && !self.run.is_strict;
+        if !is_blank && (may_guess || !self.may_be_unsealed(gateway)) {
             return gateways.len() == 1
                 || siblings().any(sibling_answers)
                 || copies.iter().filter(|copy| copy_answers(copy)).count() >= self.run.majority();
         }
-        let may_have_forgotten = |copy| self.may_be_blank(copy) || self.may_be_unreminded(copy);
-        let has_source = !copies.iter().any(may_have_forgotten)
-            || !siblings().all(|sibling| self.may_be_blank(sibling));
-        self.is_calm_for(gateway)
-            && siblings().all(sibling_answers)
-            && copies.iter().all(copy_answers)
-            && has_source
+        let copies_answer = copies.iter().all(copy_answers);
+        let copies_vouch = copies_answer && !copies.iter().any(|copy| self.may_be_blank(copy));
+        let sound = || siblings().filter(|sibling| !self.may_be_blank(sibling));
+        let is_enough = if is_blank {
+            let copies_recall = copies_vouch && !copies.iter().any(|c| self.may_be_unreminded(c));
+            let has_source = copies_recall || sound().next().is_some();
+            siblings().all(sibling_answers) && copies_answer && has_source
+        } else {
+            let heard = 1 + sound().filter(|sibling| sibling_answers(sibling)).count();
+            copies_vouch || heard > 1 && 2 * heard > gateways.len()
+        };
+        self.is_calm_for(gateway) && is_enough
+    }
+
+    /// Whether a gateway may not have saved its fence since its machine last booted.
+    fn may_be_unsealed(&self, gateway: &Name) -> bool {
+        let reboots = self.conditions.faults.iter().filter(|fault| {
+            matches!(&fault.what, FaultKind::Rebooted(of) if of == gateway)
+                && fault.from < self.until
+        });
+        reboots.map(|fault| fault.from).max().is_some_and(|t| !self.is_made_good(gateway, t))
     }
 
     /// A gateway that has just started has no state. Unless its holder has kept it, control must not

@@ -297,7 +297,7 @@ fn no_takeover_is_owed_that_would_leave_dark_a_gateway_that_is_being_driven() {
 }
 
 #[test]
-fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it() {
+fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it_unless_it_has_rebooted() {
     let never_driven = |absent: &[&str], cut_off: &[&str]| {
         let mut story = Story::watched(9000);
         story.0.run.as_mut().unwrap().gateways.push("g3".into());
@@ -311,6 +311,15 @@ fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it() {
     never_driven(&["c"], &["g1", "g2", "b"]).keeps(G1);
     never_driven(&["c"], &["g1"]).breaks(&[G4]);
     never_driven(&[], &["g1", "g2"]).breaks(&[G4]);
+
+    let rebooted = |absent, cut_off| {
+        let mut story = never_driven(absent, cut_off);
+        story.fault(0..1, FaultKind::Rebooted("g3".into()));
+        story
+    };
+    rebooted(&["c"], &["g1", "g2"]).keeps(G1);
+    rebooted(&["c"], &["g1"]).breaks(&[G4]);
+    rebooted(&[], &["g1", "g2"]).breaks(&[G4]);
 }
 
 #[test]

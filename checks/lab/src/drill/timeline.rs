@@ -161,6 +161,7 @@ fn describe(what: &FaultKind) -> Option<(&Name, &'static str, String)> {
         FaultKind::ClockRate { node, percent } => (node, "mild", format!("clock {percent:+}%")),
         FaultKind::ClockStep { node, ms } => (node, "mild", format!("clock step {ms:+} ms")),
         FaultKind::Token { survivor, .. } => (survivor, "mild", "token".into()),
+        FaultKind::Rebooted(node) => (node, "mild", "rebooted".into()),
         FaultKind::Network { .. } | FaultKind::Points(_) | FaultKind::Other(_) => return None,
     })
 }

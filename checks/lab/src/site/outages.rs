@@ -127,7 +127,9 @@ impl Outage {
                 lasting(FaultKind::Cut { from: struck.clone(), to: spared.clone() }),
                 lasting(FaultKind::Cut { from: spared, to: struck }),
             ],
-            Harm::PowerCut => down.collect(),
+            Harm::PowerCut => {
+                down.chain(struck.iter().cloned().map(FaultKind::Rebooted).map(lasting)).collect()
+            }
             Harm::Replaced => {
                 // Only then is it sure that an answer from the node comes from its next life.
                 let gone = from + Duration::from_millis(slack_ms);

@@ -146,6 +146,10 @@ impl Judge {
         self.outages.insert(node, outage);
     }
 
+    pub fn node_rebooted(&mut self, t: Time, node: NodeId) {
+        self.record_fault(t, t, FaultKind::Rebooted(self.name(node)));
+    }
+
     pub fn node_started(&mut self, t: Time, node: NodeId, boot: BootId) {
         if let Some(outage) = self.outages.remove(&node) {
             self.fault_ends(t, outage);
@@ -275,20 +279,17 @@ impl Judge {
             damage.max_by_key(|&damage| damage == Damage::Old)
         };
         let gateways = self.line.roster().gateways;
+        let guesses = gateways == 1 && self.line.restart == Restart::Provisional;
         let names_one_of_two = gateways == 2 && self.left_out.iter().any(|&(of, _)| of == token);
         let survivor = worst(&|node| node == token.owner().into());
         match worst(&|node| matches!(node, NodeId::Gateway(_))) {
             Some(Damage::Old) => {
-                names_one_of_two || token.opens_generation() && survivor == Some(Damage::Old)
+                names_one_of_two
+                    || token.opens_generation() && (guesses || survivor == Some(Damage::Old))
             }
             Some(_) => names_one_of_two && survivor.is_some(),
             None => false,
         }
-    }
-
-    /// Whether a token has opened a generation that no majority has entered yet.
-    pub fn has_unentered_generation(&self) -> bool {
-        self.lost_since_token.keys().any(|token| token.opens_generation())
     }
 
     pub fn is_beyond_assumptions(&self) -> bool {

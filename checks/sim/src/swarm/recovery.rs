@@ -122,11 +122,19 @@ fn admit_where_needed(world: &mut World, copies: &[CopyId], gateways: &[GatewayI
     let roster = world.line.roster();
     let are_all = copies.len() == usize::from(roster.copies)
         && gateways.len() == usize::from(roster.gateways);
+    let sound = gateways.iter().filter(|&&gateway| world.epoch_on_disk(gateway.into()).is_some());
+    let is_lone_and_strict = roster.gateways == 1 && world.line.restart == Restart::Strict;
+    let are_enough = match is_lone_and_strict {
+        true => are_all,
+        false => 2 * sound.count() > roster.gateways.into(),
+    };
     for &gateway in gateways {
         let Some(awaited) = world.awaited_by(gateway, copies[0]) else { continue };
         let have_all_answered = awaited.copies.is_empty() && awaited.gateways.is_empty();
-        let is_needed =
-            (awaited.has_forgotten || awaited.is_restored) && (have_all_answered || !are_all);
+        let is_needed = match awaited.has_forgotten {
+            true => have_all_answered || !are_all,
+            false => !world.is_sealed(gateway) && (have_all_answered || !are_enough),
+        };
         if is_needed {
             world.admit(copies[0], gateway);
         }

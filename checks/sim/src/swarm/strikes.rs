@@ -224,12 +224,8 @@ impl Nemesis {
     fn damage(&mut self, world: &mut World, victim: NodeId, damage: Damage) {
         let span = if self.dice.one_in(2) { self.span() } else { self.dice.up_to(ms(50)) };
         self.inject(world, Fault::PowerCut(victim), span);
-        // An image that nobody can notice would be `an-image-hides-a-generation`.
-        let must_show = damage == Damage::Old && world.judge.has_unentered_generation();
-        match victim {
-            _ if !world.judge.may_damage(victim, damage) => {}
-            NodeId::Gateway(gateway) if must_show => world.restore_files(gateway),
-            _ => world.damage(victim, damage),
+        if world.judge.may_damage(victim, damage) {
+            world.damage(victim, damage);
         }
         if let NodeId::Gateway(gateway) = victim {
             self.within(world, span + ms(5_000), Task::SignPass(gateway));

@@ -22,6 +22,7 @@ impl World {
                 let at = self.position(node);
                 self.stop(at);
                 self.hosts[at].disk.lose_power(&mut self.rng);
+                self.judge.node_rebooted(self.now, node);
             }
             Fault::Terminate(copy) => self.hand(copy.index(), Plane::Lease, self.now, Input::Leave),
             _ => {}
@@ -116,6 +117,13 @@ impl World {
         self.hosts[at].disk.looks_restored = true;
     }
 
+    /// Rolls a gateway's volume back with no reboot, which leaves no sign at all.
+    pub fn restore_snapshot(&mut self, gateway: GatewayId) {
+        self.damage(gateway.into(), Damage::Old);
+        let at = self.position(gateway);
+        self.hosts[at].disk.is_sealed = true;
+    }
+
     /// Makes a node's clocks jump forward, or back if `millis` is negative.
     pub fn step_clock(&mut self, node: NodeId, millis: i64) {
         trace!(self, Story, Some(node), "CLOCK steps {millis} ms");
@@ -173,6 +181,11 @@ impl World {
     /// Whether a node's disk has been damaged at any time.
     pub(crate) fn has_had_damage(&self, node: NodeId) -> bool {
         self.hosts[self.position(node)].disk.was_damaged
+    }
+
+    /// Whether a gateway's fence shows that it is no image.
+    pub(crate) fn is_sealed(&self, gateway: GatewayId) -> bool {
+        self.hosts[self.position(gateway)].disk.is_sealed
     }
 
     /// Whether a gateway has lost its disk, and has yet to save that it has heard a copy caught up.

@@ -107,6 +107,8 @@ impl Host {
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
                 if self.disk.looks_restored {
                     gateway.handle_restored();
+                } else if !self.disk.is_sealed {
+                    gateway.handle_unsealed();
                 }
                 let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
                 gateway.handle_logged_actions(now, actions);

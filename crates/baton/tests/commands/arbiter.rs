@@ -371,7 +371,7 @@ fn a_gateway_that_has_forgotten_a_token_waits_for_all_who_could_remember() {
 }
 
 #[test]
-fn beside_a_dead_machine_only_a_gateway_whose_files_were_put_back_needs_the_arbiter() {
+fn beside_a_dead_machine_only_a_gateway_that_was_rebooted_or_restored_needs_the_arbiter() {
     let plant = Plant::start("");
     let last_epoch = || plant.commands("g1").last().map_or(Epoch::NONE, |&(epoch, _)| Epoch(epoch));
     let wait_for = |least: Epoch| {
@@ -383,19 +383,26 @@ fn beside_a_dead_machine_only_a_gateway_whose_files_were_put_back_needs_the_arbi
     plant.restart(&["g1"]);
     wait_for(floor);
 
-    plant.kill(&["g1"]);
-    let (before, fence) = (plant.commands("g1").len(), plant.process("g1").data.join("fence"));
-    let fence = fs::File::options().write(true).open(fence).unwrap();
-    fence.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
-    plant.restart(&["g1"]);
-    eventually(|| {
-        let status = text(plant.site.output("status").stdout);
-        let says = "gateway g1 was restored from a backup, and needs most gateways or every copy, but lacks c";
-        status.contains(says).then_some(()).ok_or(status)
-    });
-    assert_eq!(plant.commands("g1").len(), before);
-    plant.site.ok("arbiter admit plant --line line-01 --gateway g1");
-    eventually(|| (plant.commands("g1").len() > before).then_some(()).ok_or("a command".into()));
+    // The first changes the boot that the seal names.
+    for script in
+        ["sed -i s/^./x/ fence.seal", "cp fence image; cp image fence", "touch -d @0 fence"]
+    {
+        plant.kill(&["g1"]);
+        let (before, data) = (plant.commands("g1").len(), plant.process("g1").data.clone());
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-ec", script]).current_dir(data).status().unwrap().success());
+        plant.restart(&["g1"]);
+        eventually(|| {
+            let status = text(plant.site.output("status").stdout);
+            let says = "gateway g1 was rebooted or restored, and needs most gateways or every copy, but lacks c";
+            status.contains(says).then_some(()).ok_or(status)
+        });
+        assert_eq!(plant.commands("g1").len(), before, "{script}");
+        plant.site.ok("arbiter admit plant --line line-01 --gateway g1");
+        eventually(|| {
+            (plant.commands("g1").len() > before).then_some(()).ok_or("a command".into())
+        });
+    }
 }
 
 #[test]

@@ -19,6 +19,11 @@ pub fn read(path: &Path) -> Option<String> {
 
 /// Whenever the power fails, the file holds the old text or the new. On `Ok` it holds the new.
 pub fn replace(path: &Path, text: &str) -> io::Result<()> {
+    replace_and(path, text, || ())
+}
+
+/// [`replace`], which calls `on_written` as soon as the file has changed, before the wait for the disk.
+pub fn replace_and(path: &Path, text: &str, on_written: impl Fn()) -> io::Result<()> {
     let draft = path.with_extension("new");
     let (mut file, contents) = (File::create(&draft)?, with_checksum(text));
     file.write_all(contents.as_bytes())?;
@@ -26,6 +31,7 @@ pub fn replace(path: &Path, text: &str) -> io::Result<()> {
     fs::rename(draft, path)?;
     // This changes no byte. It makes a write the last thing that was done to the file.
     file.write_all_at(&contents.as_bytes()[..1], 0)?;
+    on_written();
     sync_entry(path)
 }
 
@@ -36,18 +42,19 @@ pub fn was_put_back(path: &Path) -> bool {
         .is_ok_and(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
 }
 
-/// Like [`replace`] for a file that is safely on the disk already, at a fraction of the work.
+/// Like [`replace_and`] for a file that is safely on the disk already, at a fraction of the work.
 ///
 /// A disk writes a sector whole or not at all. One that breaks that rule leaves a bad checksum.
-pub fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+pub fn overwrite(path: &Path, text: &str, on_written: impl Fn()) -> io::Result<()> {
     let contents = with_checksum(text);
     let fits = |file: &File| {
         contents.len() <= SECTOR && file.metadata().is_ok_and(|m| m.len() == contents.len() as u64)
     };
     let Some(mut file) = File::options().write(true).open(path).ok().filter(fits) else {
-        return replace(path, text);
+        return replace_and(path, text, on_written);
     };
     file.write_all(contents.as_bytes())?;
+    on_written();
     file.sync_data()
 }
 
@@ -73,8 +80,9 @@ mod tests {
     fn a_file_that_was_given_its_old_time_back_is_told_from_one_that_we_wrote() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("fence");
-        for write in [replace, overwrite] {
-            write(&path, "g1 08").unwrap();
+        let nothing = || ();
+        for write in [replace_and, overwrite] {
+            write(&path, "g1 08", nothing).unwrap();
             assert!(!was_put_back(&path));
             let file = File::options().write(true).open(&path).unwrap();
             let written = file.metadata().unwrap().modified().unwrap();
@@ -88,7 +96,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("fence");
         let inode_with = |text| {
-            overwrite(&path, text).unwrap();
+            overwrite(&path, text, || ()).unwrap();
             assert_eq!(read(&path).as_deref(), Some(text));
             fs::metadata(&path).unwrap().ino()
         };

@@ -10,7 +10,7 @@ use baton_os::retry::once_released;
 use baton_points::{Disk, FileDisk, Store};
 use baton_wire::{Origin, Origins};
 
-use super::{EpochFile, OriginsFile, positions_file, sync_entry};
+use super::{EpochFile, OriginsFile, positions_file, seal, sync_entry};
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]
@@ -47,10 +47,12 @@ impl DataDir {
             lock => lock.with_context(|| format!("cannot open the data directory {shown}"))?,
         };
         check_owner(&path, line, node)?;
+        let epoch_file = EpochFile::new(&path, line, node);
+        seal::break_if_moved(epoch_file.path()).with_context(|| cannot_use(&path))?;
         if line.predates_identities {
             adopt(&path, line, node).with_context(|| format!("cannot adopt {shown}"))?;
         }
-        Ok(Self { epoch_file: EpochFile::new(&path, line, node), path, _lock: lock })
+        Ok(Self { epoch_file, path, _lock: lock })
     }
 
     /// Says whether the node would refuse the directory, without taking it.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use baton_model::{Epoch, Foreign, Line, NodeId, Owner};
 
-use super::checked;
+use super::{checked, seal};
 
 const CEILING: &str = "ceiling";
 const FENCE: &str = "fence";
@@ -42,15 +42,27 @@ impl EpochFile {
         checked::was_put_back(&self.path)
     }
 
+    /// Whether this is a fence that was last written in this boot of the machine, and not put back since.
+    pub fn is_sealed(&self) -> bool {
+        seal::is_intact(&self.path)
+    }
+
+    /// A copy's old disk is found out by other means.
+    fn seal(&self) {
+        if self.path.ends_with(FENCE) {
+            seal::renew(&self.path);
+        }
+    }
+
     /// Replaces the epoch, and syncs it.
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
-        checked::replace(&self.path, &self.text(epoch))
+        checked::replace_and(&self.path, &self.text(epoch), || self.seal())
     }
 
     /// The same, if the last change to the file was a save that we saw succeed. Every gateway does
     /// this at a takeover, and new files would hold up the writes that share their disks.
     pub fn save_again(&self, epoch: Epoch) -> io::Result<()> {
-        checked::overwrite(&self.path, &self.text(epoch))
+        checked::overwrite(&self.path, &self.text(epoch), || self.seal())
     }
 
     /// Every epoch takes the same room.

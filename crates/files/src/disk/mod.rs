@@ -7,6 +7,7 @@ mod epoch_saver;
 mod kept_file;
 mod origins_file;
 mod positions_file;
+mod seal;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -21,6 +22,7 @@ pub use epoch_saver::{EpochSaver, Forgotten};
 pub use kept_file::KeptFile;
 pub use origins_file::OriginsFile;
 pub use positions_file::PositionsFile;
+pub use seal::host_boot;
 
 /// The mode of a file that only its owner may read.
 pub const SECRET: u32 = 0o600;

@@ -8,7 +8,7 @@ mod pulse;
 mod start;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, SanityLimit, Stamp, Takeover,
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit, Stamp, Takeover,
 };
 
 pub use self::admit::{Admission, Proof, Rejection};
@@ -30,8 +30,10 @@ pub struct Gate {
     sanity_limit: SanityLimit,
     /// Present until the newest epoch is known. Nothing is obeyed meanwhile.
     recall: Option<Recall>,
-    /// Whether our files are known to have been put back from a backup.
-    is_restored: bool,
+    /// Whether our files may be an image.
+    doubts_disk: bool,
+    /// Whether we take an unsealed disk on trust, as the only gateway of a provisional line does.
+    may_guess: bool,
     start: Start,
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
@@ -96,7 +98,8 @@ impl Gate {
             sanity_limit: SanityLimit::new(saved_fence.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             recall: Some(Recall::new(now, line.timing.lease)),
-            is_restored: false,
+            doubts_disk: false,
+            may_guess: line.gateways.len() == 1 && line.restart == Restart::Provisional,
             start: Start::Undriven,
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
@@ -180,7 +183,13 @@ impl Gate {
 
     /// The fence on the disk was put back from a backup. Call this before any other input.
     pub fn handle_restored(&mut self) {
-        self.is_restored = true;
+        self.doubts_disk = true;
+    }
+
+    /// Nothing shows that the fence on the disk is not an image, as after any reboot. Call this before
+    /// any other input.
+    pub fn handle_unsealed(&mut self) {
+        self.doubts_disk |= !self.may_guess;
     }
 
     /// The fence of a [`Effect::Save`] is on disk.

@@ -5,7 +5,7 @@
 //! gateways nor every copy can remind hears a majority of voters, and obeys only an era after all that they name.
 //!
 //! That does not pass a token which has opened a generation. It was saved by its survivor, by each
-//! gateway that it named, and by the arbiter, and a gateway that knows its disk to be bad waits for them.
+//! gateway that it named, and by the arbiter, and a gateway waits for them unless it knows that its disk is no image.
 
 use baton_model::{Epoch, LocalTime, Now, Roster};
 
@@ -56,7 +56,7 @@ impl Gate {
         };
         Awaited {
             has_forgotten,
-            is_restored: self.is_restored && !has_forgotten,
+            doubts_disk: self.doubts_disk && !has_forgotten,
             copies: copies.filter(|&copy| recall.answer_of(copy).is_none()).collect(),
             gateways: siblings.filter(is_awaited).collect(),
         }
@@ -67,16 +67,14 @@ impl Gate {
         let (roster, absent) = (self.out.roster, self.awaited(recall));
         let has_asked = |times| recall.asked_for(now) >= self.out.timing.retry * times;
         let has_heard_all = self.has_heard_all(recall, absent);
-        let has_waited = has_heard_all || has_asked(ASKS_BEFORE_MOST_WILL_DO);
         let most_confirm =
             roster.gateways > 1 && 2 * absent.gateways.len() < roster.gateways.into();
+        let all_confirm = most_confirm && absent.gateways.is_empty() && has_asked(1);
+        let has_waited = has_heard_all || all_confirm || has_asked(ASKS_BEFORE_MOST_WILL_DO);
         let has_sources = match absent {
             Awaited { has_forgotten: true, .. } => has_heard_all,
-            Awaited { is_restored: true, .. } => most_confirm || self.do_copies_vouch(recall),
-            _ if most_confirm => {
-                let all_confirm = absent.gateways.is_empty() && has_asked(1);
-                return (has_waited || all_confirm).then_some(Start::Undriven);
-            }
+            Awaited { doubts_disk: true, .. } => most_confirm || self.do_copies_vouch(recall),
+            _ if most_confirm => return has_waited.then_some(Start::Undriven),
             _ => true,
         };
         let has_majority = usize::from(roster.copies) - absent.copies.len() >= roster.majority();
@@ -116,7 +114,9 @@ impl Gate {
         if promised == Epoch::NONE || all_recall || is_new_line {
             return Start::Undriven;
         }
-        let is_witnessed = self.has_heard_a_fence(recall) || was_just_driven(recall, roster);
+        // No machine is rebooted or restored that quickly, so their clocks must have stood still.
+        let was_quick = !self.doubts_disk && was_just_driven(recall, roster);
+        let is_witnessed = self.has_heard_a_fence(recall) || was_quick;
         Start::NeedsEra { floor: promised.next_era(), is_witnessed }
     }
 

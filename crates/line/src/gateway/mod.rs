@@ -144,6 +144,11 @@ impl Gateway {
         self.gate.handle_restored();
     }
 
+    /// Nothing shows that the fence on the disk is not an image. Call this before any other input.
+    pub fn handle_unsealed(&mut self) {
+        self.gate.handle_unsealed();
+    }
+
     /// The log is sure that these were the latches of the last command that was obeyed.
     pub fn handle_logged_latches(&mut self, latches: Latches) {
         self.actuators.latches = Some(latches);

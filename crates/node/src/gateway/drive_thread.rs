@@ -84,6 +84,8 @@ impl DriveThread {
         let mut gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
         if self.data.epoch_file.looks_restored() {
             gateway.handle_restored();
+        } else if !self.data.epoch_file.is_sealed() {
+            gateway.handle_unsealed();
         }
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);

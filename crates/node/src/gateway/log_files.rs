@@ -101,13 +101,11 @@ pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
 /// Tells this very file, in this life of the machine, from a copy of it and from what a power cut
 /// leaves of it. Either of those may lack its last records.
 pub fn mark_of(file: &File) -> Option<String> {
-    // The units' sandbox hides the kernel's file, so systemd passes its value on.
-    let host = std::env::var("BATON_HOST_BOOT").ok();
-    let host = host.or_else(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").ok())?;
+    let host = baton_files::disk::host_boot()?;
     let metadata = file.metadata().ok()?;
     // An inode's number is used again, but not every file system keeps a time of birth.
     let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    Some(format!("{}-{}-{}", host.trim(), metadata.ino(), born.unwrap_or_default().as_nanos()))
+    Some(format!("{host}-{}-{}", metadata.ino(), born.unwrap_or_default().as_nanos()))
 }
 
 /// What a file's [mark](mark_of) says of its end.

@@ -67,7 +67,7 @@ fn the_clock_of_a_gateways_last_life_shortens_no_promise_made_for_this_one() {
     let mut story = on_the_lease_plane(Story::driven(Setup::default()));
     story.wait(5_000);
     story.part(&[B, C], &[G1]);
-    story.restart(&[G1]);
+    story.respawn(G1);
     story.wait(4_000);
     assert_eq!(story.holder_at(G1), Some(A));
     story.part(&[A, G1], &[B, C, G2]);

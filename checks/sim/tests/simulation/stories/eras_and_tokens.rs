@@ -96,14 +96,15 @@ impl Run {
     }
 
     fn restart(&mut self, node: NodeId) {
-        self.story.inject(Fault::PowerCut(node));
+        let stop = self.dice.choice([Fault::Kill, Fault::PowerCut]).unwrap();
+        self.story.inject(stop(node));
         let damage =
             self.dice.choice([None, None, Some(Damage::Empty), Some(Damage::Old)]).unwrap();
-        // An image that nobody can notice would be `an-image-hides-a-generation`.
-        let must_show = self.last_token.generation() > 0;
+        // After a generation that would be `a-snapshot-hides-a-token`.
+        let is_snapshot = self.last_token.generation() == 0 && self.dice.bool();
         match (node, damage.filter(|&damage| self.may_damage(node, damage))) {
-            (NodeId::Gateway(gateway), Some(Damage::Old)) if must_show => {
-                self.story.world.restore_files(gateway);
+            (NodeId::Gateway(gateway), Some(Damage::Old)) if is_snapshot => {
+                self.story.world.restore_snapshot(gateway);
             }
             (_, Some(damage)) => self.story.world.damage(node, damage),
             (_, None) => {}
@@ -139,11 +140,11 @@ impl Run {
         self.story.world.present(copy(survivor), token);
     }
 
-    /// A gateway that has lost its disk may need the arbiter.
+    /// A gateway that has lost its disk, or doubts it, may need the arbiter.
     fn expect_output(&mut self) {
         for node in self.story.gateways() {
             let awaited = self.story.world.awaited_by(gateway(node), copy(A));
-            if awaited.is_some_and(|it| it.has_forgotten || it.is_restored) {
+            if awaited.is_some_and(|it| it.has_forgotten || it.doubts_disk) {
                 self.story.world.admit(copy(A), gateway(node));
             }
         }

@@ -1,7 +1,6 @@
 //! A gateway may have forgotten a token of which the majority never heard.
 //!
-//! These tokens open generations, so that no new era outranks them, and an old disk at G1 is one that
-//! it can tell was restored. `starting_gateways.rs` has the other tokens, and the images that nobody notices.
+//! These tokens open generations, so that no new era outranks them. `starting_gateways.rs` has the other tokens.
 
 use baton_lease::Awaited;
 
@@ -42,10 +41,7 @@ impl Blackout {
     }
 
     fn damage(mut self, node: NodeId, damage: Damage) -> Self {
-        match (node, damage) {
-            (G1, Damage::Old) => self.story.world.restore_files(gateway(G1)),
-            _ => self.story.world.damage(node, damage),
-        }
+        self.story.world.damage(node, damage);
         self
     }
 
@@ -269,7 +265,7 @@ fn no_one_dead_node_keeps_a_gateway_with_a_sound_disk_dark() {
         for dead in [C, G2].into_iter().take(gateways.into()) {
             let mut story = Story::driven(Setup { gateways, ..Setup::default() });
             story.kill(&[dead]);
-            story.restart(&[G1]);
+            story.respawn(G1);
             story.wait(4_000);
             assert!(story.epoch_at(G1).is_some(), "{gateways} gateways, {dead:?} dead");
             story.end();

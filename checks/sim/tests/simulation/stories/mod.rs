@@ -231,10 +231,16 @@ impl Story {
         self.world.grant(terms)
     }
 
-    /// Restarts a gateway from a backup of its files, which it can tell from its own.
-    fn restart_from_files(&mut self, node: NodeId) {
-        let down = self.inject(Fault::PowerCut(node));
-        self.world.restore_files(gateway(node));
+    /// Restarts a node's process, and not its machine.
+    fn respawn(&mut self, node: NodeId) {
+        let down = self.kill(&[node]);
+        self.heal(down);
+    }
+
+    /// The same for a gateway, on a snapshot of its volume that it cannot tell from its own disk.
+    fn respawn_on_a_snapshot(&mut self, node: NodeId) {
+        let down = self.kill(&[node]);
+        self.world.restore_snapshot(gateway(node));
         self.heal(down);
     }
 

@@ -83,7 +83,7 @@ fn nor_does_one_that_is_restored_and_hears_nobody_who_knows_of_the_token() {
         story.wait(1_000 + phase);
         story.part(&[C, G2], &[A, B, G1]);
         story.inject(Fault::ClockRate(G1, 400));
-        story.restart_with(G1, Damage::Old);
+        story.respawn_on_a_snapshot(G1);
         story.heal(away);
         story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
         story.wait(2_000);

@@ -146,7 +146,7 @@ fn a_claimant_quotes_a_forgotten_fence(stops_after: u64) {
     story.wait(stops_after);
     let stopped = story.inject(Fault::ClockRate(C, -100));
     story.part(&[C], &[G1]);
-    story.restart(&[G1]);
+    story.respawn(G1);
     story.part(&[B], &[G1, G2]);
     story.heal([quiet, a_from_b].concat());
     story.wait(3_000);

@@ -44,22 +44,30 @@ fn goes_on_above_unaided(mut story: Story, token: Epoch) {
 }
 
 #[test]
-fn a_lone_gateway_with_an_old_disk_is_driven_above_its_token_without_the_survivor() {
+fn a_lone_gateway_with_an_old_disk_waits_for_the_survivor() {
+    let (mut story, token) = after_a_token(1);
+    let absent = story.kill(&[C]);
+    story.restart_with(G1, Damage::Old);
+    waits_and_then_goes_on_above(story, token, absent);
+}
+
+#[test]
+fn a_lone_gateway_on_a_snapshot_is_driven_above_its_token_without_the_survivor() {
     let (mut story, token) = after_a_token(1);
     story.kill(&[C]);
-    story.restart_with(G1, Damage::Old);
+    story.respawn_on_a_snapshot(G1);
     goes_on_above_unaided(story, token);
 }
 
 #[test]
 fn a_lone_gateway_whose_files_were_restored_waits_for_the_survivor() {
     let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
-    let absent = story.kill(&[C]);
-    story.restart_from_files(G1);
+    let (absent, down) = (story.kill(&[C]), story.kill(&[G1]));
+    story.world.restore_files(gateway(G1));
+    story.heal(down);
     waits_and_then_goes_on_above(story, token, absent);
 }
 
-/// A and B see exactly what they see when G1 only restarts beside a dead C, and then owe it output.
 #[test]
 fn an_image_of_a_whole_disk_hides_no_token_for_a_gateway_that_had_just_started() {
     let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
@@ -67,14 +75,48 @@ fn an_image_of_a_whole_disk_hides_no_token_for_a_gateway_that_had_just_started()
     story.restart_with(G1, Damage::Old);
     story.reconnect();
     story.wait(5_000);
-    baton_known::still_fails("an-image-hides-a-generation", "the epoch fell", || {
+    assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
+}
+
+#[test]
+fn nor_does_an_image_that_is_still_in_doubt_when_its_process_restarts() {
+    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
+    let absent = story.kill(&[C]);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.wait(5_000);
+    story.respawn(G1);
+    waits_and_then_goes_on_above(story, token, absent);
+}
+
+/// A and B see exactly what they see when G1's process restarts beside a dead C, and then owe it output.
+#[test]
+fn nor_does_a_snapshot_that_is_mounted_with_no_reboot() {
+    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
+    story.kill(&[C]);
+    story.respawn_on_a_snapshot(G1);
+    story.reconnect();
+    story.wait(5_000);
+    baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
+        assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
+    });
+}
+
+#[test]
+fn nor_do_images_of_both_the_gateway_and_the_survivor() {
+    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
+    story.restart_with(C, Damage::Old);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.wait(10_000);
+    baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
         assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
     });
 }
 
 #[test]
 fn a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token() {
-    for phase in (0..300).step_by(50) {
+    for (phase, is_seen) in (0..300).step_by(50).flat_map(|it| [(it, true), (it, false)]) {
         let mut story = with_gateways(1);
         story.back_up(G1);
         story.wait(phase);
@@ -85,10 +127,14 @@ fn a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token() 
         let token = story.token_for(C, ms(60_000));
         story.world.present(copy(C), token);
         story.within(3_000, |story| story.epoch().is_token());
-        let token = story.epoch();
-        story.kill(&[C]);
-        story.restart_with(G1, Damage::Old);
-        goes_on_above_unaided(story, token);
+        let (token, absent) = (story.epoch(), story.kill(&[C]));
+        if is_seen {
+            story.restart_with(G1, Damage::Old);
+            waits_and_then_goes_on_above(story, token, absent);
+        } else {
+            story.respawn_on_a_snapshot(G1);
+            goes_on_above_unaided(story, token);
+        }
     }
 }
 
@@ -97,7 +143,7 @@ fn a_blank_sibling_does_not_confirm_an_old_disk() {
     let (mut story, token) = after_a_token_for_restarted(&[G1], 3);
     let absent = story.kill(&[C, G3]);
     let down = story.inject_at(&[G1, G2], Fault::PowerCut);
-    story.world.restore_files(gateway(G1));
+    story.world.damage(G1, Damage::Old);
     story.world.damage(G2, Damage::Empty);
     story.heal(down);
     waits_and_then_goes_on_above(story, token, absent);
@@ -110,7 +156,7 @@ fn a_gateway_that_restarts_at_once_beside_dead_nodes_is_driven_before_its_safe_s
         story.kill(dead);
         story.wait(3_000);
         story.forget();
-        story.restart(&[G1]);
+        story.respawn(G1);
         story.within(2_200, |story| story.commands(G1).next().is_some());
         assert_eq!(story.count(|record| matches!(record, Record::SafeState)), 0);
         story.end();
@@ -129,10 +175,10 @@ fn a_gateway_that_every_copy_vouches_for_is_driven_before_its_safe_state() {
 }
 
 /// The nodes are dead, and G1 is off for too long for its holder to vouch for it.
-fn after_a_slow_restart(gateways: u8, dead: &[NodeId]) -> Story {
+fn after_a_slow_restart(gateways: u8, dead: &[NodeId], stop: fn(NodeId) -> Fault) -> Story {
     let mut story = with_gateways(gateways);
     story.kill(dead);
-    let down = story.kill(&[G1]);
+    let down = story.inject(stop(G1));
     story.wait(5_000);
     story.heal(down);
     story.wait(10_000);
@@ -142,10 +188,7 @@ fn after_a_slow_restart(gateways: u8, dead: &[NodeId]) -> Story {
 #[test]
 fn the_arbiter_admits_a_gateway_that_nobody_can_vouch_for() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2])] {
-        let mut story = with_gateways(gateways);
-        story.kill(dead);
-        story.restart_from_files(G1);
-        story.wait(10_000);
+        let mut story = after_a_slow_restart(gateways, dead, Fault::PowerCut);
         assert_eq!(story.epoch_at(G1), None);
         story.world.admit(copy(A), gateway(G1));
         story.within(2_000, |story| story.epoch_at(G1).is_some());
@@ -156,17 +199,42 @@ fn the_arbiter_admits_a_gateway_that_nobody_can_vouch_for() {
 #[test]
 fn a_majority_drives_a_gateway_that_returns_beside_a_dead_machine() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
-        let story = after_a_slow_restart(gateways, dead);
+        let story = after_a_slow_restart(gateways, dead, Fault::Kill);
         assert!(story.epoch_at(G1).is_some(), "it stays dark");
         story.end();
     }
 }
 
 #[test]
+fn so_it_does_after_a_reboot() {
+    for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
+        let story = after_a_slow_restart(gateways, dead, Fault::PowerCut);
+        baton_known::still_fails(
+            "a-gateway-stays-dark-beside-a-dead-copy",
+            "it stays dark",
+            || {
+                assert!(story.epoch_at(G1).is_some(), "it stays dark");
+            },
+        );
+    }
+}
+
+#[test]
+fn a_gateway_that_has_been_driven_since_its_reboot_trusts_its_disk_again() {
+    let mut story = with_gateways(1);
+    story.restart(&[G1]);
+    story.wait(3_000);
+    story.kill(&[story.owner()]);
+    story.respawn(G1);
+    story.within(5_000, |story| story.epoch_at(G1).is_some());
+    story.end();
+}
+
+#[test]
 fn a_majority_drives_a_lone_gateway_that_restarts_at_once_as_its_holder_dies() {
     let mut story = with_gateways(1);
     let absent = story.kill(&[story.owner()]);
-    story.restart(&[G1]);
+    story.respawn(G1);
     story.wait(5_000);
     assert!(story.epoch_at(G1).is_some(), "it stays dark");
     story.heal(absent);
@@ -250,7 +318,10 @@ fn so_it_does_if_the_gateways_files_were_restored_with_the_copy() {
 
 /// C drives under a token while A and B are cut off, and the `frozen` ones stand still with their
 /// clocks. Then C dies and G1 is restored. They wake as it ends its silence.
-fn after_a_token_that_took_no_time_for(frozen: &[NodeId]) -> (Story, Epoch) {
+fn after_a_token_that_took_no_time_for(
+    frozen: &[NodeId],
+    restore: fn(&mut Story, NodeId),
+) -> (Story, Epoch, Vec<FaultId>) {
     let mut story = with_gateways(1);
     story.back_up(G1);
     story.part(&[A, B], &[C, G1]);
@@ -258,23 +329,35 @@ fn after_a_token_that_took_no_time_for(frozen: &[NodeId]) -> (Story, Epoch) {
     let clocks = story.inject_at(frozen, |node| Fault::ClockRate(node, -100));
     story.wait(3_000);
     story.make_survivor(C);
-    let token = story.epoch();
-    story.kill(&[C]);
-    story.restart_with(G1, Damage::Old);
+    let (token, absent) = (story.epoch(), story.kill(&[C]));
+    restore(&mut story, G1);
     story.wait(1_500);
     story.heal([clocks, stalls].concat());
-    (story, token)
+    (story, token, absent)
+}
+
+fn from_an_image(story: &mut Story, node: NodeId) {
+    story.restart_with(node, Damage::Old);
 }
 
 #[test]
 fn a_holder_whose_clock_stood_still_through_a_token_cannot_vouch_for_a_gateway() {
-    let (story, token) = after_a_token_that_took_no_time_for(&[A]);
+    let (story, token, absent) = after_a_token_that_took_no_time_for(&[A], from_an_image);
+    waits_and_then_goes_on_above(story, token, absent);
+    let (story, token, _) = after_a_token_that_took_no_time_for(&[A], Story::respawn_on_a_snapshot);
     goes_on_above_unaided(story, token);
 }
 
 #[test]
-fn an_epoch_does_not_fall_though_a_whole_majoritys_clocks_stood_still() {
-    let (mut story, token) = after_a_token_that_took_no_time_for(&[A, B]);
+fn nor_can_a_whole_majority_whose_clocks_stood_still() {
+    let (story, token, absent) = after_a_token_that_took_no_time_for(&[A, B], from_an_image);
+    waits_and_then_goes_on_above(story, token, absent);
+}
+
+#[test]
+fn an_epoch_does_not_fall_on_a_snapshot_though_a_whole_majoritys_clocks_stood_still() {
+    let (mut story, token, _) =
+        after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_a_snapshot);
     story.reconnect();
     story.wait(5_000);
     assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
@@ -282,8 +365,9 @@ fn an_epoch_does_not_fall_though_a_whole_majoritys_clocks_stood_still() {
 
 #[test]
 fn nor_does_control_go_on_unannounced_from_before_the_token() {
-    let (story, token) = after_a_token_that_took_no_time_for(&[A, B]);
-    baton_known::still_fails("a-frozen-majority-keeps-an-old-state", "and forgets", || {
+    let (story, token, _) =
+        after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_a_snapshot);
+    baton_known::still_fails("a-snapshot-hides-a-token", "and forgets", || {
         goes_on_above_unaided(story, token)
     });
 }
@@ -316,7 +400,7 @@ fn any_one_node_comes_back_unaided_on_any_disk_while_the_others_run() {
 #[test]
 fn a_lone_gateway_that_starts_together_with_an_emptied_copy_needs_no_arbiter() {
     let mut story = with_gateways(1);
-    let down = story.inject_at(&[C, G1], Fault::PowerCut);
+    let down = story.kill(&[C, G1]);
     story.world.damage(C, Damage::Empty);
     story.wait(4_000);
     story.heal(down);
@@ -352,7 +436,7 @@ fn a_new_era_costs_a_sibling_no_cycle_and_no_gateway_its_state_though_every_disk
 fn a_lone_gateway_that_restarts_at_once_beside_a_dead_standby_gets_its_state_back() {
     let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
     story.kill(&[C]);
-    story.restart(&[G1]);
+    story.respawn(G1);
     story.wait(2_200);
     assert!(story.epoch_at(G1).is_some() && !story.is_approximate(G1));
     story.end();
@@ -389,7 +473,7 @@ fn a_token_works_though_only_a_gateway_that_it_leaves_out_has_reached_a_new_era(
     let mut story = with_gateways(2);
     story.kill(&[B]);
     let away = story.part(&[G1], &[A, C, G2]);
-    story.restart(&[G2]);
+    story.respawn(G2);
     story.within(5_000, |story| story.epoch_at(G2) >= Some(Epoch::NONE.next_era()));
     story.wait(200);
     story.kill(&[A, G2]);
@@ -403,7 +487,7 @@ fn a_token_works_though_only_a_gateway_that_it_leaves_out_has_reached_a_new_era(
 fn a_token_is_above_an_era_that_only_a_gateway_which_it_leaves_out_knows_of() {
     let mut story = with_gateways(2);
     story.part(&[A, B, G2], &[C, G1]);
-    story.restart(&[G2]);
+    story.respawn(G2);
     story.within(6_000, |story| story.epoch_at(G2) >= Some(Epoch::NONE.next_era()));
     let obeyed = story.epoch_at(G2);
     story.kill(&[A, B, G2]);
@@ -438,7 +522,7 @@ fn a_gateway_that_remembers_a_token_gets_no_state_from_before_it_in_a_siblings_n
         let (mut story, token) = after_a_token(2);
         story.kill(&[C]);
         let down = story.kill(&[G2]);
-        story.restart_with(G1, Damage::Old);
+        story.respawn_on_a_snapshot(G1);
         story.reconnect();
         story.within(6_000, |story| story.epoch_at(G1) > Some(token));
         let unheard = story.cut(&[G2], &[A, B]);
@@ -461,7 +545,7 @@ fn a_gateway_that_opens_era_after_era_costs_its_sibling_no_cycle_and_no_state() 
         story.forget();
         // More than a ceiling's headroom, with each life ending at another moment of its new era.
         for life in 0..80 {
-            story.restart(&[G1]);
+            story.respawn(G1);
             story.wait(1_690 + life * 3);
         }
         assert!(story.gap_at(G2) < ms(250), "{takeover:?}: {:?}", story.gap_at(G2));

@@ -123,7 +123,7 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
     // All who know of the token are gone, and the majority that returns never heard of it.
     story.inject_at(&[C, G3], Fault::Kill);
     let down = story.inject(Fault::Kill(G2));
-    story.restart_from_files(G1);
+    story.restart_with(G1, Damage::Old);
     story.heal(away);
     story.wait(6_000);
     assert_eq!(story.epoch_at(G1), None);
@@ -138,7 +138,7 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
 fn of_two_gateways_with_one_disk_between_them_the_blank_one_waits_to_be_admitted() {
     let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
     story.inject_at(&[C, G3], Fault::Kill);
-    story.restart(&[G1]);
+    story.respawn(G1);
     story.restart_with(G2, Damage::Empty);
     story.wait(4_000);
     assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_none());

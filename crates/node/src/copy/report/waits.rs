@@ -317,18 +317,18 @@ fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
             format!("has lost its memory, and waits for {absent} to say what the newest epoch is"),
             format!("start or reconnect them, or {admit}"),
         ),
-        _ if !awaited.is_restored => (
+        _ if !awaited.doubts_disk => (
             "is starting, and needs most gateways or most copies".to_owned()
                 + &if absent.is_empty() { String::new() } else { format!(", but lacks {absent}") },
             "if this lasts, start or reconnect them".into(),
         ),
         (false, true) => (
-            "was restored from a backup, and a copy has lost its memory: only the arbiter can confirm the newest epoch"
+            "was rebooted or restored, and a copy has lost its memory: only the arbiter can confirm the newest epoch"
                 .into(),
             admit,
         ),
         (false, false) => (
-            format!("was restored from a backup, and needs {needed}, but lacks {absent}"),
+            format!("was rebooted or restored, and needs {needed}, but lacks {absent}"),
             format!("if this lasts, start or reconnect them, or {admit}"),
         ),
     };
