@@ -24,4 +24,4 @@ Every answer that the gateway gets, before and after, is the same in both, and M
 Only the device can close this, by latching its trip.
 
 The same fix narrows `a-late-write-moves-machinery-again`: of all the writes during a dose or a motor's run, only the first now says "on" (`a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time`).
-If that one is held up and lands later, nothing that the gateway sends can call it back. Not to repeat it would lose a dose or a start at every lost request, and it would still land when nobody wants it.
+[That one is no longer repeated](a-late-write-opens-a-dose-twice.md) for a dose.

@@ -107,6 +107,9 @@ pub struct Move<T> {
     pub earliest: T,
     /// When it was first known to stand here.
     pub latest: T,
+    /// The last write to it that may yet land, before this move or since: its value, and when that
+    /// became clear. It went unacknowledged, and no reading has shown it to have arrived.
+    pub stray: Option<(f32, T)>,
 }
 
 /// Whether an output stands at its safe value.

@@ -160,6 +160,10 @@ impl Knowledge {
 
     pub fn note_failed(&mut self, position: usize, value: f32) {
         self.attempted.insert(position, value);
+        // It would change nothing, so no read-back can show that it has landed.
+        if self.value(position) == Some(value) {
+            self.note_stray(position, value);
+        }
     }
 
     /// The next read-back is to tell the gateway that this output has moved without its orders.
@@ -181,12 +185,16 @@ impl Knowledge {
             let explains = |value: &f32| self.explains(at, *value, found);
             // A write may have started a motor, and the watchdog have stopped it again.
             let may_be_undone = may_have_tripped && self.safe(at).is_some() && attempted.is_some();
-            if let Some(value) = attempted.filter(explains) {
+            let landed = attempted.filter(explains);
+            if let Some(value) = landed {
                 self.note_move(at, value, self.seen_at);
             } else if self.value(at).filter(explains).is_none() || may_be_undone {
                 let value = self.safe(at).filter(|_| self.is_safe(at, found)).unwrap_or(found);
                 self.note_move(at, value, self.seen_at);
                 self.note_upset(at);
+            }
+            if let Some(value) = attempted.filter(|_| landed.is_none()) {
+                self.note_stray(at, value);
             }
         }
         self.seen_at = began;
@@ -208,10 +216,15 @@ impl Knowledge {
         self.certainty
     }
 
+    fn note_stray(&mut self, position: usize, value: f32) {
+        self.outputs.entry(position).and_modify(|it| it.last_move.stray = Some((value, moment())));
+    }
+
     fn note_move(&mut self, position: usize, value: f32, earliest: Deadline) {
         // Nobody has seen where it stood before.
         let upset_at = self.outputs.get(&position).map_or(self.read_backs + 1, |it| it.upset_at);
-        let last_move = Move { value, earliest, latest: moment() };
+        let stray = self.outputs.get(&position).and_then(|it| it.last_move.stray);
+        let last_move = Move { value, earliest, latest: moment(), stray };
         self.outputs.insert(position, Output { last_move, upset_at });
         if !self.is_running(position) {
             self.seen_running.remove(&position);

@@ -422,3 +422,22 @@ fn neither_write_of_a_dose_waits_for_the_rest_of_a_poll() {
     read(&mut device, &mut || io.retreat(&[(1, 0.0)]));
     assert_eq!([opening, written(&mut device).0], [(10, 80), (10, 0)]);
 }
+
+#[test]
+fn a_failed_write_is_a_stray_unless_the_read_back_shows_that_it_has_made_its_move() {
+    for (stood, shown, stray) in [(37, 37, Some(40.0)), (37, 40, None), (40, 40, Some(40.0))] {
+        let (mut io, listener) = gateway(AMPLE);
+        let mut device = accept(&mut io, &listener, stood);
+        io.permit(Some(deadline_in(AMPLE * 2)));
+        io.write(&[40.0, 0.0]);
+        show_valve(&mut device, stood);
+        assert_eq!(written(&mut device).0, (0, 40));
+        drop(device);
+        until(|| io.is_settled());
+        let mut device = accept(&mut io, &listener, shown);
+        io.retreat(&[(0, 0.0)]);
+        written(&mut device).1(&mut device);
+        until(|| stands_at(&io, 0, 0.0));
+        assert_eq!(io.last_move(0).unwrap().stray.map(|(value, _)| value), stray);
+    }
+}

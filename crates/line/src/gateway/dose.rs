@@ -13,7 +13,7 @@ use super::timekeepers::Timekeepers;
 /// slow device take as long, and it bounds the error whatever the line's cycle.
 const ON_TIME: Duration = Duration::from_millis(200);
 /// An opening that has not reached the device after this long is given up, as is one that is late
-/// by the dose's whole time. It is room for one lost request or one takeover.
+/// by the dose's whole time. It is room for one takeover, or one lost request ahead of it.
 const OPEN_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -26,6 +26,8 @@ pub(super) struct Dose {
     closed: Option<Move<LocalTime>>,
     /// Whether its device has been out of reach, or was found elsewhere.
     pub is_lost: bool,
+    /// Whether a write that opens it may yet land, even after its end.
+    has_stray: bool,
     pub timekeepers: Timekeepers,
     /// Whether the log calls it done, by our clock alone. It then waits for nothing but a copy's word.
     pub is_logged: bool,
@@ -60,6 +62,7 @@ impl Dose {
             ending,
             closed,
             is_lost: false,
+            has_stray: false,
             timekeepers,
             is_logged: false,
         }
@@ -83,9 +86,10 @@ impl Dose {
         self.is_held().then_some(until)
     }
 
-    /// Whether something other than the gateway has ended it, or may have.
+    /// Whether something other than the gateway has ended it, or may have. An opening that has gone
+    /// astray ends it too: with a second one the valve could open twice.
     pub fn is_broken(&self) -> bool {
-        self.is_lost || self.closed.is_some()
+        self.is_lost || self.closed.is_some() || self.has_stray && self.opened.is_none()
     }
 
     /// Takes the actuator's last move. `rest` is where it belongs when the dose is over.
@@ -96,6 +100,8 @@ impl Dose {
             latest: last.latest.max(time),
             ..last
         };
+        let is_ours = |(value, at)| value == self.action.value && at >= self.accepted_at;
+        self.has_stray |= self.closed.is_none() && last.stray.is_some_and(is_ours);
         let is_open = last.value == self.action.value;
         self.closed = self.closed.or(match (self.opened, self.ending) {
             (Some(_), _) if !is_open => Some(last),
@@ -150,6 +156,7 @@ impl Dose {
             None if !lost.is_zero() => (most, Some(Cut::Late)),
             None if least + ON_TIME < self.action.duration => (least, Some(Cut::DeviceLost)),
             None if most > self.action.duration + ON_TIME => (most, Some(Cut::Late)),
+            None if self.has_stray => (most, Some(Cut::DeviceLost)),
             None => (most, None),
         }
     }

@@ -136,9 +136,10 @@ impl DriveThread {
         let (t, now) = (host_time(), self.clock.now());
         life.gateway.handle_settled(now, self.io.is_settled());
         life.gateway.handle_moves(now, |position| {
-            let Move { value, earliest, latest } = self.io.last_move(position)?;
+            let Move { value, earliest, latest, stray } = self.io.last_move(position)?;
             let [earliest, latest] = [earliest, latest].map(|at| self.clock.time_of(at));
-            Some(Move { value, earliest, latest })
+            let stray = stray.map(|(value, at)| (value, self.clock.time_of(at)));
+            Some(Move { value, earliest, latest, stray })
         });
         input(&mut life.gateway, now);
         while let Some(effect) = life.gateway.poll_effect() {

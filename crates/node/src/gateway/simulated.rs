@@ -69,7 +69,7 @@ impl Io for Simulated {
 
 fn move_now(value: f32) -> Move<Deadline> {
     let now = moment();
-    Move { value, earliest: now, latest: now }
+    Move { value, earliest: now, latest: now, stray: None }
 }
 
 #[cfg(test)]

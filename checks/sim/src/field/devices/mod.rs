@@ -245,7 +245,7 @@ impl Devices {
         let attempted = self.attempted.remove(&position);
         let landed = attempted.filter(|&(attempted, _)| attempted == value);
         if let Some((_, earliest)) = landed {
-            self.last_moves[position] = Move { value, earliest, latest: now };
+            self.last_moves[position] = Move { value, earliest, latest: now, stray: None };
         }
         // A write that was given up may have started a motor, and the watchdog have stopped it again.
         let may_be_undone = attempted != landed && self.has_tripped[Device::of(position) as usize];
@@ -255,6 +255,9 @@ impl Devices {
             self.known[position] = value;
         }
         self.put(now, position, value);
+        if let Some((value, _)) = attempted.filter(|_| landed.is_none()) {
+            self.last_moves[position].stray = Some((value, now));
+        }
         Found { position, value, has_moved }
     }
 
@@ -292,5 +295,5 @@ impl Devices {
 }
 
 fn moved(value: f32, at: LocalTime) -> Move<LocalTime> {
-    Move { value, earliest: at, latest: at }
+    Move { value, earliest: at, latest: at, stray: None }
 }

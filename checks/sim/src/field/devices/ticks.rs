@@ -106,7 +106,8 @@ impl Devices {
         for (position, value) in moves {
             self.set(position, value, Mover::Gateway);
             if self.last_moves[position].value != value {
-                self.last_moves[position] = Move { value, earliest: sent, latest: now };
+                self.last_moves[position] =
+                    Move { value, earliest: sent, latest: now, stray: None };
             }
         }
         self.send_waiting_retreats(now);

@@ -161,20 +161,46 @@ fn a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time() {
     }
 }
 
-#[test]
-fn nor_does_the_very_write_that_opened_it_if_that_was_given_up_and_repeated() {
+/// A dose whose opening takes so long, and how the pump stands in each millisecond of the next five seconds.
+fn dose_with_a_slow_opening(delay: Duration) -> (Story, Vec<bool>) {
     let mut story = Story::of(3, Takeover::Fence);
     story.wait_until_after_a_command(10);
-    // It lands between two commands.
-    story.delay_next_write(ms(2_030));
+    story.delay_next_write(delay);
     story.dose_at(B, 1);
-    story.within(600, |story| story.pump() == 100.0);
-    story.within(1_200, |story| story.pump() == 0.0);
-    still_fails("a-late-write-moves-machinery-again", "opened twice", || {
-        for _ in 0..2_000 {
-            story.wait(1);
-            assert_eq!(story.pump(), 0.0, "the valve has opened twice");
+    let is_open = |_| {
+        story.wait(1);
+        story.pump() > 0.0
+    };
+    let trace = (0..5_000).map(is_open).collect();
+    (story, trace)
+}
+
+#[test]
+fn a_dose_opens_its_valve_once_at_most_and_is_done_only_if_its_opening_was_seen_to_land() {
+    for delay in (0..2_500).step_by(30).map(ms).chain([NEVER]) {
+        let (mut story, trace) = dose_with_a_slow_opening(delay);
+        let pulses: Vec<_> = trace.split(|is_open| !is_open).filter(|it| !it.is_empty()).collect();
+        assert!(pulses.len() <= 1, "after {delay:?} the valve has opened twice");
+        let open_ms = pulses.concat().len();
+        match story.doses_and_outcome(1).1 {
+            Some(Outcome::Done) => assert!((800..=1_200).contains(&open_ms), "{delay:?}"),
+            // One that the read-back shows to have landed is held for the dose's time.
+            Some(Outcome::Cut { why: Cut::DeviceLost, ran }) if delay > ms(200) => {
+                let longest = if ran.is_zero() { 110 } else { 1_000 };
+                assert!(open_ms <= longest, "after {delay:?} it was open for {open_ms} ms");
+            }
+            outcome => panic!("{outcome:?} after {delay:?}"),
         }
+        story.end();
+    }
+}
+
+#[test]
+fn an_opening_that_was_given_up_never_moves_the_valve() {
+    // It lands between two commands.
+    let (_, trace) = dose_with_a_slow_opening(ms(2_030));
+    still_fails("a-late-write-moves-machinery-again", "has opened", || {
+        assert!(!trace[2_000..].contains(&true), "the valve has opened after its dose was cut");
     });
 }
 

@@ -80,3 +80,13 @@ fn a_dose_whose_device_does_not_take_its_end_is_cut_and_is_ended_when_it_does() 
         rig.wait_for_output(DOSE, 0);
     }
 }
+
+#[test]
+fn a_dose_whose_opening_goes_unanswered_is_cut_and_not_opened_by_a_second_write() {
+    let rig = Rig::idle();
+    rig.rack.reply_once(|request| request.writes(DOSE) > Some(0), Reply::Ignore, Reply::Serve);
+    block_on(rig.plant.client("a").act("dose", &request(3_000))).unwrap();
+    assert_eq!(rig.cut(3_000), (Cut::DeviceLost, 0));
+    rig.wait_for_cycles(5);
+    assert_eq!(rig.rack.openings(DOSE), 0);
+}

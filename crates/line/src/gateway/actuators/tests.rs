@@ -31,7 +31,9 @@ fn dosing(millis: u64) -> Actuators {
 
 impl Actuators {
     fn pump_moved(&mut self, value: f32, earliest: u64, latest: u64) {
-        self.note_moves(|_| Some(Move { value, earliest: at(earliest), latest: at(latest) }));
+        self.note_moves(|_| {
+            Some(Move { value, earliest: at(earliest), latest: at(latest), stray: None })
+        });
     }
 
     fn verdict(&mut self, now: u64) -> Option<(u128, Option<Cut>)> {
@@ -61,6 +63,19 @@ fn a_dose_is_timed_from_its_opening_and_judged_by_its_closing() {
         assert_eq!((actuators.verdict(1_300), actuators.is_free(at(0), 1)), (None, Some(false)));
         actuators.pump_moved(0.0, closed.0, closed.1);
         assert_eq!(actuators.verdict(closed.1), Some(verdict));
+    }
+}
+
+#[test]
+fn a_dose_runs_its_time_but_is_not_done_while_a_write_that_kept_it_open_may_yet_land() {
+    for (strayed, cut) in [(80.0, Some(Cut::DeviceLost)), (0.0, None)] {
+        let mut actuators = dosing(1_000);
+        let stray = Some((strayed, at(500)));
+        actuators.note_moves(|_| Some(Move { value: 80.0, earliest: at(0), latest: at(0), stray }));
+        assert_eq!(actuators.end_actions(at(999)), []);
+        assert_eq!(actuators.end_actions(at(1_000)), [(1, 0.0)]);
+        actuators.pump_moved(0.0, 1_000, 1_000);
+        assert_eq!(actuators.verdict(1_000), Some((1_000, cut)));
     }
 }
 
@@ -102,7 +117,7 @@ fn a_pause_in_the_commands_after_the_read_back_adds_nothing_to_that_time() {
         let mut actuators = driven(80.0);
         actuators.find(at(4_000), &valve(50.0, false));
         let upsets = actuators.upsets();
-        let last_move = Move { value: stands, earliest: at(0), latest: at(0) };
+        let last_move = Move { value: stands, earliest: at(0), latest: at(0), stray: None };
         actuators.give_up_overdue(at(now), |_| Some(last_move));
         assert_eq!((actuators.outputs()[0], actuators.upsets() > upsets), (output, output != 80.0));
     }
