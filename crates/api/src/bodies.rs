@@ -344,7 +344,7 @@ pub struct ActionAnswer {
     /// With `cut`: for how long the gateway is sure to have held it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ran_ms: Option<u64>,
-    /// With `cut`: `interlock`, `safe_state`, `device_lost`, `gateway_restart` or `late`.
+    /// With `cut`: `interlock`, `safe_state`, `device_lost`, `gateway_restart`, `late` or `clocks_disagree`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub why: Option<baton_model::Cut>,

@@ -52,7 +52,7 @@ pub enum Outcome {
     Running,
     /// It was ended early or late, or its end was not seen.
     Cut {
-        /// For how long the gateway saw it held. With [`Cut::Late`], the longest that it can have run.
+        /// For how long the gateway saw it held. With [`Cut::Late`] or [`Cut::ClocksDisagree`], the longest that it can have run.
         ran: Duration,
         /// What ended it.
         why: Cut,
@@ -82,4 +82,6 @@ pub enum Cut {
     Interlock,
     /// Its end reached the device late, because the gateway stalled or the device was slow.
     Late,
+    /// It was on time by its gateway's clock, but not by a copy's, and too few others tell which is right.
+    ClocksDisagree,
 }

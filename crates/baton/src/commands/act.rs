@@ -94,6 +94,9 @@ fn explain(cut: Cut) -> &'static str {
         Cut::SafeState => "commands stopped, and the outputs went to their safe state",
         Cut::DeviceLost => "its device was lost, so check the process for how much went in",
         Cut::Late => "it was ended late, so check the process for how much went in",
+        Cut::ClocksDisagree => {
+            "the nodes' clocks disagree on its time, so check the process for how much went in"
+        }
         Cut::GatewayRestart => "its gateway stopped, so check the process for how much went in",
     }
 }

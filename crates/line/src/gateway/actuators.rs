@@ -235,7 +235,7 @@ impl Actuators {
         let is_interlocked = self.interlocked.contains(&(position as u16));
         let may_clear =
             actuator.has_distant_interlocks && !self.forced.contains(&(position as u16));
-        let is_busy = self.doses.iter().any(|dose| dose.position == position && !dose.is_logged);
+        let is_busy = self.doses.iter().any(|dose| dose.position == position && !dose.is_logged());
         if is_interlocked && !may_clear || is_busy || actuator.is_lost {
             return Some(false);
         }
@@ -280,7 +280,7 @@ impl Actuators {
         over.filter_map(|dose| dose.verdict(now)).collect()
     }
 
-    /// Those that have ended on time by our clock, and have just waited too long for a copy's.
+    /// Those that have ended on time by our clock, and have waited too long for the copies', if the log lacks what is known.
     pub fn take_unconfirmed(&mut self, now: LocalTime) -> Vec<Ended> {
         self.doses.iter_mut().filter_map(|dose| dose.take_interim_verdict(now)).collect()
     }

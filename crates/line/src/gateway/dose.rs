@@ -29,8 +29,8 @@ pub(super) struct Dose {
     /// Whether a write that opens it may yet land, even after its end.
     has_stray: bool,
     pub timekeepers: Timekeepers,
-    /// Whether the log calls it done, by our clock alone. It then waits for nothing but a copy's word.
-    pub is_logged: bool,
+    /// What the log says of its end so far. It then waits for nothing but the copies' word.
+    logged: Option<(Duration, Option<Cut>)>,
 }
 
 /// The gateway has ordered the actuator back.
@@ -64,7 +64,7 @@ impl Dose {
             is_lost: false,
             has_stray: false,
             timekeepers,
-            is_logged: false,
+            logged: None,
         }
     }
 
@@ -76,6 +76,11 @@ impl Dose {
     /// Whether the actuator is still to be held at the action's value.
     pub fn is_held(&self) -> bool {
         self.ending.is_none()
+    }
+
+    /// Whether the log has an end for it, so that its actuator is free.
+    pub fn is_logged(&self) -> bool {
+        self.logged.is_some()
     }
 
     /// When to order the actuator back, unless that has been done.
@@ -117,15 +122,21 @@ impl Dose {
         self.ending = Some(Ending { at: now, cut });
     }
 
-    /// The last word. It is `done` only once a copy's clock has agreed.
+    /// The last word. It is `done` only once a copy's clock has agreed. If one has not, the others
+    /// get their time to bear it out.
     pub fn verdict(&self, now: LocalTime) -> Option<Ended> {
-        self.outcome(now).filter(|ended| ended.cut.is_some() || self.timekeepers.have_spoken())
+        self.outcome(now).filter(|ended| match ended.cut {
+            None => self.timekeepers.have_spoken(),
+            Some(Cut::ClocksDisagree) => self.timekeepers.have_had_their_say(now),
+            Some(_) => true,
+        })
     }
 
     /// What to log while no copy answers, so that a restart does not take the dose for one that it has cut.
     pub fn take_interim_verdict(&mut self, now: LocalTime) -> Option<Ended> {
-        let is_due = !self.is_logged && self.timekeepers.are_overdue(now);
-        self.outcome(now).filter(|_| is_due).inspect(|_| self.is_logged = true)
+        let ended = self.outcome(now).filter(|_| self.timekeepers.are_overdue(now))?;
+        let is_news = self.logged.is_none_or(|(_, cut)| cut != ended.cut);
+        is_news.then_some(ended).inspect(|ended| self.logged = Some((ended.ran, ended.cut)))
     }
 
     /// How it seems to have ended, once the device has closed or there is no hope of seeing that.
@@ -137,7 +148,7 @@ impl Dose {
             (Some(opened), None) if self.is_lost => (now - opened.earliest, Some(Cut::DeviceLost)),
             (Some(_), None) => return None,
         };
-        let is_logged = self.is_logged && cut.is_none();
+        let is_logged = self.logged == Some((ran, cut));
         Some(Ended { action: self.action.clone(), ran, cut, is_logged })
     }
 
@@ -149,13 +160,16 @@ impl Dose {
     ) -> (Duration, Option<Cut>) {
         let lost = self.timekeepers.lost_by_any();
         let least = closed.earliest - opened.latest + lost;
-        let most = closed.latest.max(ending.at) - opened.earliest + lost;
+        let most_by_our_clock = closed.latest.max(ending.at) - opened.earliest;
+        let (most, is_late) =
+            (most_by_our_clock + lost, most_by_our_clock > self.action.duration + ON_TIME);
         match ending.cut {
             Some(cut) => (least, Some(cut)),
             // The clock may have stood still for longer than the copies can prove.
-            None if !lost.is_zero() => (most, Some(Cut::Late)),
+            None if self.timekeepers.prove_a_freeze() => (most, Some(Cut::Late)),
             None if least + ON_TIME < self.action.duration => (least, Some(Cut::DeviceLost)),
-            None if most > self.action.duration + ON_TIME => (most, Some(Cut::Late)),
+            None if is_late => (most, Some(Cut::Late)),
+            None if !lost.is_zero() => (most, Some(Cut::ClocksDisagree)),
             None if self.has_stray => (most, Some(Cut::DeviceLost)),
             None => (most, None),
         }

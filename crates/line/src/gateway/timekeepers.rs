@@ -40,11 +40,19 @@ pub(super) struct Timekeepers {
     /// The first question after the closing, and when it was asked.
     last_question: Option<(Stamp, LocalTime)>,
     is_answered: bool,
+    /// When one of them first contradicted our clock.
+    disputed_at: Option<LocalTime>,
 }
 
 impl Timekeepers {
     pub fn new(now: LocalTime) -> Self {
-        Self { witnesses: BTreeMap::new(), ask_at: now, last_question: None, is_answered: false }
+        Self {
+            witnesses: BTreeMap::new(),
+            ask_at: now,
+            last_question: None,
+            is_answered: false,
+            disputed_at: None,
+        }
     }
 
     /// Whether to ask the copies now, under this stamp.
@@ -64,6 +72,7 @@ impl Timekeepers {
         let witness = self.witnesses.entry(said.copy).or_default();
         if let Some(lost) = witness.bound.lost(now, said.theirs, timing) {
             witness.lost = witness.lost.max(lost);
+            self.disputed_at = self.disputed_at.or((!lost.is_zero()).then_some(now));
             self.is_answered |= self.last_question.is_some_and(|(it, _)| !said.ours.precedes(it));
         }
         witness.bound.learn(said.theirs, now - age, timing);
@@ -81,9 +90,19 @@ impl Timekeepers {
         lost.get(lost.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
+    /// Whether that is proven. One clock against ours proves nothing.
+    pub fn prove_a_freeze(&self) -> bool {
+        self.witnesses.len() > 1 && !self.lost_by_most().is_zero()
+    }
+
     /// Whether a dose that has closed has nothing more to learn from them.
     pub fn have_spoken(&self) -> bool {
         self.is_answered || self.witnesses.is_empty()
+    }
+
+    /// Whether the others have had time to bear out one that has contradicted our clock.
+    pub fn have_had_their_say(&self, now: LocalTime) -> bool {
+        self.are_overdue(now) && self.disputed_at.is_none_or(|at| now - at >= PATIENCE)
     }
 
     /// Whether they have kept it waiting for so long that they may be out of reach.

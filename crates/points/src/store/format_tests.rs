@@ -145,5 +145,5 @@ fn format_5_has_these_variants_and_no_more() {
     let one_register = [1];
     assert_eq!(variants::<Names>(&one_register), 4);
     assert_eq!([variants::<Record>(&[]), variants::<Entry>(&[]), variants::<Loss>(&[])], [7, 2, 4]);
-    assert_eq!([variants::<Outcome>(&[]), variants::<Cut>(&[])], [7, 5]);
+    assert_eq!([variants::<Outcome>(&[]), variants::<Cut>(&[])], [7, 6]);
 }

@@ -315,9 +315,12 @@ fn outcome_of_a_frozen_dose(copies: &[NodeId], after: u64) -> Option<Outcome> {
 
 #[test]
 fn one_copys_clock_shows_the_freeze_even_at_the_very_end_of_the_dose() {
-    for (copies, after) in [(&[][..], 10), (&[], 995), (&[A, B], 500)] {
+    for (copies, after, reason) in
+        [(&[][..], 10, Cut::Late), (&[], 995, Cut::Late), (&[A, B], 500, Cut::ClocksDisagree)]
+    {
         let outcome = outcome_of_a_frozen_dose(copies, after);
-        let Some(Outcome::Cut { ran, why: Cut::Late }) = outcome else { panic!("{outcome:?}") };
+        let Some(Outcome::Cut { ran, why }) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(why, reason);
         assert!(ran > ms(1_600), "over a fifth less than the freeze: {ran:?}");
     }
 }
@@ -378,6 +381,29 @@ fn one_copy_whose_clock_jumps_does_not_shorten_a_dose() {
     story.world.step_clock(C, 5_000);
     story.wait(880);
     assert_eq!(story.pump(), 100.0);
+}
+
+#[test]
+fn one_copy_whose_clock_jumps_does_not_have_a_sound_dose_called_late() {
+    for (node, after) in [A, B, C].into_iter().flat_map(|node| [(node, 100), (node, 995)]) {
+        let mut story = Story::of(3, Fence);
+        story.begin_dose();
+        story.wait(after);
+        story.world.step_clock(node, 500);
+        story.wait(3_000);
+        let outcome = story.doses_and_outcome(1).1;
+        let is_true =
+            matches!(outcome, Some(Outcome::Done | Outcome::Cut { why: Cut::ClocksDisagree, .. }));
+        assert!(is_true, "{outcome:?} after a jump at {node:?}");
+    }
+}
+
+#[test]
+fn a_freeze_at_the_end_of_a_dose_is_seen_by_the_one_clock_that_ran_on_whoever_answers_first() {
+    let outcomes = [[A, B], [A, C], [B, C]].map(|copies| outcome_of_a_frozen_dose(&copies, 995));
+    still_fails("a-frozen-gateway-overdoses-unawares", "is called done", || {
+        assert!(!outcomes.contains(&Some(Outcome::Done)), "an overdose is called done");
+    });
 }
 
 #[test]
