@@ -203,6 +203,7 @@ Those that are still open are in the README's known issues.
 - [A dose of 6 s that ran for 3 s is reported done](a-cut-dose-is-reported-done.md)
 - [A frozen gateway calls an overdose done](a-frozen-gateway-calls-an-overdose-done.md)
 - [One copy's clock has a sound dose called late](one-clock-has-a-sound-dose-called-late.md)
+- [The audit passes a done that the log has overruled](the-audit-passes-an-overruled-done.md)
 - [A line whose device ignores writes is healthy](unanswered-writes-look-healthy.md)
 - [A long dose turns unknown while it runs](running-dose-turns-unknown.md)
 - [The guide says that a watchdog trips more motors than it does](watchdog-trips-only-its-own-motors.md)

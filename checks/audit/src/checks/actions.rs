@@ -26,6 +26,18 @@ struct Story<'a> {
     acceptances: Vec<Acceptance<'a>>,
     /// The answers that the logged ends bear out.
     ends: Vec<ActionAnswer>,
+    /// The life that logged the last of them.
+    ended_in: Option<&'a Name>,
+}
+
+impl<'a> Story<'a> {
+    /// A life may overrule the end that it has logged, but only if it has told nobody. A later life may have lost it.
+    fn note_end(&mut self, end: ActionAnswer, life: Option<&'a Name>) {
+        if std::mem::replace(&mut self.ended_in, life) == life {
+            self.ends.pop();
+        }
+        self.ends.push(end);
+    }
 }
 
 pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
@@ -62,8 +74,13 @@ fn stories(records: &Records) -> BTreeMap<&Name, Story<'_>> {
         stories.entry(&action.id).or_default().attempts.push(action);
     }
     for (gateway, log) in &records.logs {
+        let mut life = None;
         for record in &log.records {
             let (id, end) = match &record.event {
+                LogEvent::Start { boot, .. } => {
+                    life = Some(boot);
+                    continue;
+                }
                 LogEvent::Action { id, actuator, value, duration_ms, .. } => {
                     stories.entry(id).or_default().acceptances.push(Acceptance {
                         gateway,
@@ -79,7 +96,7 @@ fn stories(records: &Records) -> BTreeMap<&Name, Story<'_>> {
                 LogEvent::ActionCut { id, ran_ms } => (id, ActionAnswer::Cut { ran_ms: *ran_ms }),
                 _ => continue,
             };
-            stories.entry(id).or_default().ends.push(end);
+            stories.entry(id).or_default().note_end(end, life);
         }
     }
     stories.values_mut().for_each(|story| story.acceptances.sort_by_key(|ran| ran.t));

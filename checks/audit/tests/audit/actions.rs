@@ -89,6 +89,22 @@ fn a_client_is_told_how_its_action_ended() {
 }
 
 #[test]
+fn a_client_is_not_told_done_for_an_action_that_the_same_life_then_logs_as_cut() {
+    let overruled = |told| {
+        let mut story = line();
+        story
+            .ask(100, Some(Running))
+            .run(150, 50.0)
+            .log("g1", 160, LogEvent::ActionDone { id: "dose".into() })
+            .log("g1", 170, LogEvent::ActionCut { id: "dose".into(), ran_ms: 4 })
+            .ask(300, Some(told));
+        story
+    };
+    overruled(Cut { ran_ms: 4 }).keeps(G8);
+    overruled(Done).breaks(&[G8]);
+}
+
+#[test]
 fn a_reseed_is_no_excuse_for_running_an_action_again() {
     let mut story = line();
     let reseed = FaultKind::Token { survivor: "a".into(), without: vec![], reseed: true };
