@@ -16,10 +16,13 @@ state goes back to that. Its first value claims nothing, so an upgrade keeps eve
 **Cost.** A fifth written point for each alarm, so a flood is worked off at 280 alarms a second, not 350. An acknowledgement or a shelf that was carried
 out just as the state was lost could be taken back.
 
-**Fix of that.** A gateway logs each `.TAKEN` that is not 0 with the command that changes it, [as it does trips](an-idle-pumps-trip-is-lost.md), and an approximate start prefers the log's word to the saved one. It costs a field in the log, and up to 900 bytes in a starting gateway's scan
+**Fix of that.** A gateway logs each `.TAKEN` that is not 0 with the command that changes it, [as it does trips](an-idle-pumps-trip-is-lost.md), and an approximate start prefers the log's word to the saved one. It costs a field in the log, and about a byte for each such alarm in a starting gateway's scan
 (`an_acknowledgement_or_a_shelf_that_was_carried_out_stands_though_control_could_not_save_that`, `but_not_for_an_alarm_that_has_been_raised_again_since`, `its_alarms_are_found_though_they_last_changed_in_an_earlier_cycle_or_file`).
+
+At first the log gave up while over 128 alarms stood. Now it holds only the changes, and the scan packs them, so a line's 50,000 fit
+(`a_scan_carries_all_of_a_lines_alarms_unless_its_inputs_leave_no_room`, and on real processes `after_a_blackout_the_gateways_log_says_which_acknowledgements_stand_among_many_alarms`, which edits the log to make it differ from the saved points).
 
 **Still open,** as `an-acknowledgement-can-be-taken-back`. Take two runs in which an acknowledgement is saved and every node then loses its memory. In one, control had carried it out. In the other the alarm
 had cleared and been raised again, so control had refused it. If neither reply was saved, and the gateway's log has lost its end, every disk is the same. To keep it in both hides an alarm that nobody has seen, so both ask again.
 Control cannot wait for its reply to be saved, since it never waits for a disk.
-The log is of no help either while over 128 of a gateway's alarms are shelved or unacknowledged. That is a limit, not a proof: the largest scan that a file allows has room for no more.
+The log is of no help either if the alarms do not fit in the scan, where each input takes the room of four of them. With 15,000 inputs some 4,000 fit. That is a limit, not a proof.

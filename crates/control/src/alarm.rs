@@ -157,8 +157,8 @@ impl AlarmBlock {
     /// The last value of `.TAKEN` in the state that was lost, if the gateway's log is sure of it.
     fn logged(&self, scan: &Scan<'_>) -> Option<f64> {
         let alarms = scan.step.sample.readback.as_ref()?.latches.as_ref()?.alarms.as_ref()?;
-        let found = alarms.iter().find(|&&(number, _)| number == self.number);
-        Some(found.map_or(0.0, |&(_, taken)| taken.into()))
+        let found = alarms.binary_search_by_key(&self.number, |&(number, _)| number);
+        Some(found.map_or(0.0, |at| alarms[at].1.into()))
     }
 
     pub fn latch_to_log(&self, state: &State) -> Option<(u16, f32)> {

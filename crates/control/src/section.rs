@@ -180,10 +180,11 @@ impl Section {
     /// What its gateway is to log of `state`, for an approximate start.
     pub fn latches(&self, state: &State) -> Latches {
         let alarms = self.alarm_blocks().filter_map(|block| block.latch_to_log(state));
-        let alarms: Vec<_> = alarms.take(Latches::MOST_ALARMS + 1).collect();
+        let mut alarms: Vec<_> = alarms.collect();
+        alarms.sort_by_key(|&(number, _)| number);
         Latches {
             trips: self.motors.iter().filter_map(|block| block.trip_to_log(state)).collect(),
-            alarms: Some(alarms).filter(|alarms| alarms.len() <= Latches::MOST_ALARMS),
+            alarms: Some(alarms),
         }
     }
 

@@ -43,13 +43,51 @@ pub struct Latches {
     /// The motors with automatic control that are tripped, by position, each with its `.TRIP`.
     pub trips: Vec<(u16, u8)>,
     /// The alarms that are shelved or await an acknowledgement, by their position among the line's,
-    /// each with its `.TAKEN`. `None` if they are too many, or not known.
+    /// in order, each with its `.TAKEN`. `None` if they are not known.
+    #[serde(with = "packed")]
     pub alarms: Option<Vec<(u16, f32)>>,
 }
 
-impl Latches {
-    /// A starting gateway sends them with its scan, and the largest scan has room for no more.
-    pub const MOST_ALARMS: usize = 128;
+/// A flood leaves thousands of alarms with one value, and a starting gateway sends them with each scan.
+/// So each value goes once, with the steps from one of its alarms to the next: about a byte for each.
+mod packed {
+    use std::collections::BTreeMap;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    type Alarms = Option<Vec<(u16, f32)>>;
+    /// By the bits of the value.
+    type Steps = BTreeMap<u32, Vec<u16>>;
+
+    pub fn serialize<S: Serializer>(alarms: &Alarms, to: S) -> Result<S::Ok, S::Error> {
+        alarms.as_deref().map(pack).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Alarms, D::Error> {
+        Ok(Option::deserialize(from)?.map(unpack))
+    }
+
+    fn pack(alarms: &[(u16, f32)]) -> Steps {
+        let (mut steps, mut last) = (Steps::new(), BTreeMap::new());
+        for &(number, taken) in alarms {
+            let before = last.insert(taken.to_bits(), number).unwrap_or(0);
+            steps.entry(taken.to_bits()).or_default().push(number.wrapping_sub(before));
+        }
+        steps
+    }
+
+    fn unpack(steps: Steps) -> Vec<(u16, f32)> {
+        let mut alarms = Vec::new();
+        for (taken, steps) in steps {
+            let mut number = 0_u16;
+            for step in steps {
+                number = number.wrapping_add(step);
+                alarms.push((number, f32::from_bits(taken)));
+            }
+        }
+        alarms.sort_by_key(|&(number, _)| number);
+        alarms
+    }
 }
 
 /// A value from behind another gateway.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use baton_control::{Patch, Sample};
+use baton_control::{Latches, Patch, Sample};
 use baton_lease::{Cause, Padding, Proof, Report};
-use baton_model::{Action, ActionId, BootId, Epoch, Loops, Outcome, Stamp};
+use baton_model::{Action, ActionId, BootId, Epoch, GatewayConfig, Loops, Outcome, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,20 @@ pub struct Command {
     pub computed: Option<Computed>,
 }
 
+impl Scan {
+    /// What the largest scan that a file allows has left for its alarms.
+    const BYTES_FOR_ALARMS: usize = 900;
+
+    /// Leaves out the alarms if this gateway's scan has no room for them, since it could then never be sent.
+    pub(crate) fn fit(latches: Latches, gateway: &GatewayConfig) -> Latches {
+        let spare_inputs = gateway.most_inputs().saturating_sub(gateway.inputs.len());
+        let room = Self::BYTES_FOR_ALARMS + spare_inputs * size_of::<f32>();
+        let alone = Latches { trips: Vec::new(), alarms: latches.alarms };
+        let fits = postcard::to_stdvec(&alone).is_ok_and(|bytes| bytes.len() <= room);
+        Latches { trips: latches.trips, alarms: alone.alarms.filter(|_| fits) }
+    }
+}
+
 impl Command {
     /// The name of the state that it brings.
     pub fn id(&self) -> StateId {
@@ -143,13 +157,26 @@ pub struct Computed {
 
 #[cfg(test)]
 mod tests {
-    use baton_control::{Latches, Readback};
+    use baton_control::Readback;
     use baton_model::LocalTime;
 
     use super::*;
 
     /// More than the rest of a scan takes.
     const BESIDE_THE_SAMPLE: usize = 512;
+
+    #[test]
+    fn a_scan_carries_all_of_a_lines_alarms_unless_its_inputs_leave_no_room() {
+        let taken = |at| if at % 100 == 7 { f32::from(at % 3) + 0.5 } else { -1.0 };
+        let alarms = Some((0..50_000).map(|at| (at, taken(at))).collect());
+        let latches = Latches { trips: vec![(1, 2)], alarms };
+        let mut gateway = baton_model::example(3).gateways.remove(0);
+        let sent = postcard::to_stdvec(&Scan::fit(latches.clone(), &gateway)).unwrap();
+        assert!(postcard::from_bytes::<Latches>(&sent).unwrap() == latches);
+
+        gateway.inputs = vec![gateway.inputs[0]; gateway.most_inputs()];
+        assert_eq!(Scan::fit(latches, &gateway), Latches { trips: vec![(1, 2)], alarms: None });
+    }
 
     #[test]
     fn the_largest_scan_that_a_file_allows_fits_in_a_message_even_after_an_upset() {
@@ -168,7 +195,9 @@ mod tests {
                     safe: all(),
                     latches: Some(Box::new(Latches {
                         trips: all().into_iter().map(|at| (at, u8::MAX)).collect(),
-                        alarms: Some(vec![(u16::MAX, 1.0); Latches::MOST_ALARMS]),
+                        alarms: Some(
+                            (0..Scan::BYTES_FOR_ALARMS as u16).map(|at| (at, -1.0)).collect(),
+                        ),
                     })),
                 }),
                 is_new: false,

@@ -1,5 +1,6 @@
 //! What operators and control have decided outlives the processes that knew it.
 
+use std::fs;
 use std::time::SystemTime;
 
 use baton_admin::client::Overview;
@@ -9,7 +10,7 @@ use baton_control::panel::Panel;
 use baton_model::Line;
 use serde_json::Value;
 
-use crate::harness::{Plant, block_on, eventually};
+use crate::harness::{Plant, Site, block_on, eventually, files_under};
 
 const COPIES: [&str; 3] = ["a", "b", "c"];
 
@@ -114,6 +115,52 @@ fn modes_latches_ramps_acknowledgements_and_shelves_survive_a_takeover_and_a_res
     wait_for(&plant, &[("R03-XV405.TRIP", 2.0), ("R03-XV405.CMD", 0.0), ("R03-XA405.ACKED", 0.0)]);
     assert_eq!(positions(&plant, "R03-XV405").last(), Some(&0.0));
     plant.assert_audit_is_clean();
+}
+
+/// A line whose one gateway has so many alarms, all of them raised.
+fn flooded(alarms: usize) -> Plant {
+    let site = Site::new();
+    let [a, b, c, g1] = [1, 2, 3, 4].map(|host| site.address(host));
+    let alarm = |n| format!("{{ name = 'A{n}', when = 'S < 99', text = 'Low' }}");
+    let list = (1..=alarms).map(alarm).collect::<Vec<_>>().join(", ");
+    let file = format!(
+        "name = 'line-01'
+        copy = [{{ name = 'a', address = '{a}' }}, {{ name = 'b', address = '{b}' }}, {{ name = 'c', address = '{c}' }}]
+        gateway = [{{ name = 'g1', address = '{g1}', simulate = true }}]
+        [[unit]]
+        name = 'T'
+        gateways = ['g1']
+        sensors = [{{ name = 'S', span = [0, 100] }}]
+        actuators = [{{ name = 'V', safe = 0 }}]
+        alarms = [{list}]"
+    );
+    fs::write(site.path("flood.toml"), file).unwrap();
+    site.ok("init plant --from flood.toml");
+    let plant = Plant::run(site);
+    eventually(|| {
+        let answer = plant.site.json("get T-A*.TAKEN");
+        let points = answer["points"].as_object().unwrap().values();
+        let raised = points.filter(|point| point["value"] == -1.0).count();
+        (raised == alarms).then_some(()).ok_or(format!("more alarms than {raised}"))
+    });
+    plant
+}
+
+#[test]
+fn after_a_blackout_the_gateways_log_says_which_acknowledgements_stand_among_many_alarms() {
+    let (plant, nodes) = (flooded(300), ["g1", "a", "b", "c"]);
+    plant.site.ok("set T-A200.ACKED=1 T-A300.ACKED=1");
+    wait_for(&plant, &[("T-A200.TAKEN", 0.0), ("T-A300.TAKEN", 0.0)]);
+    let cycles = plant.cycles("g1").len();
+    eventually(|| (plant.cycles("g1").len() > cycles + 5).then_some(()).ok_or("cycles".into()));
+    plant.kill(&nodes);
+    // The saved points are alike for both, so only the log can tell them apart.
+    for file in files_under(plant.process("g1").log.as_ref().unwrap()) {
+        let log = fs::read_to_string(&file).unwrap();
+        fs::write(file, log.replace(r#""T-A300":0.0"#, r#""T-A300":-1.0"#)).unwrap();
+    }
+    plant.restart(&nodes);
+    wait_for(&plant, &[("T-A300.ACKED", 0.0), ("T-A200.ACKED", 1.0), ("T-A100.ACKED", 0.0)]);
 }
 
 #[test]

@@ -151,7 +151,8 @@ impl Gateway {
 
     /// The log is sure that these were the latches of the last command that was obeyed.
     pub fn handle_logged_latches(&mut self, latches: Latches) {
-        self.actuators.latches = Some(latches);
+        let config = &self.line.gateways[self.me.index()];
+        self.actuators.latches = Some(Scan::fit(latches, config));
     }
 
     /// The log of earlier lives shows these actions.

@@ -123,7 +123,7 @@ impl LogFile {
         let file = log_files::create_next(dir)?;
         let start = start(&file);
         let syncs = sync_in_background(dir.into(), file.try_clone()?);
-        let mut file = Self { file, begun: t, length: 0, syncs, latches: Writer::new() };
+        let mut file = Self { file, begun: t, length: 0, syncs, latches: Writer::default() };
         file.append(t, start)?;
         log_files::mark_newest(dir);
         tidy_in_background(dir.into());

@@ -14,36 +14,39 @@ use super::log_files::{self, Mark};
 pub struct Fields {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     tripped: BTreeMap<String, u8>,
-    /// Only when they have changed, since alarms can stand for days. Each file begins with none.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    alarms: Option<Alarms>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Alarms {
-    /// `None` while they are too many.
-    taken: Option<BTreeMap<String, f32>>,
+    /// Only those that have changed, since thousands can stand for days. Each file begins with all at 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    taken: BTreeMap<String, f32>,
 }
 
 /// Knows what one file says of the alarms so far.
+#[derive(Default)]
 pub struct Writer {
-    alarms: Option<Vec<(u16, f32)>>,
+    alarms: Vec<(u16, f32)>,
 }
 
 impl Writer {
-    pub fn new() -> Self {
-        Self { alarms: Some(Vec::new()) }
-    }
-
     pub fn fields(&mut self, latches: &Latches, line: &Line, me: GatewayId) -> Fields {
         let motor =
             |&(at, trip): &(u16, u8)| (line.actuators_of(me)[usize::from(at)].name.clone(), trip);
-        let alarm = |&(at, taken): &(u16, f32)| (line.alarms[usize::from(at)].name.clone(), taken);
-        let alarms = (self.alarms != latches.alarms).then(|| {
-            self.alarms.clone_from(&latches.alarms);
-            Alarms { taken: self.alarms.as_ref().map(|all| all.iter().map(alarm).collect()) }
-        });
-        Fields { tripped: latches.trips.iter().map(motor).collect(), alarms }
+        let alarm = |(at, taken): (u16, f32)| (line.alarms[usize::from(at)].name.clone(), taken);
+        let changes = self.changes(latches.alarms.as_deref().unwrap_or_default());
+        Fields {
+            tripped: latches.trips.iter().map(motor).collect(),
+            taken: changes.into_iter().map(alarm).collect(),
+        }
+    }
+
+    fn changes(&mut self, alarms: &[(u16, f32)]) -> BTreeMap<u16, f32> {
+        if self.alarms == alarms {
+            return BTreeMap::new();
+        }
+        let before = BTreeMap::from_iter(std::mem::replace(&mut self.alarms, alarms.into()));
+        let cleared = before.keys().map(|&at| (at, 0.0));
+        let mut changes: BTreeMap<_, _> = cleared.collect();
+        changes.extend(alarms.iter().copied());
+        changes.retain(|at, taken| before.get(at) != Some(taken));
+        changes
     }
 }
 
@@ -64,16 +67,18 @@ fn of_file(file: &[u8], line: &Line, me: GatewayId) -> Option<Latches> {
         #[serde(flatten)]
         fields: Fields,
     }
-    let records = file.rsplit(|&b| b == b'\n').flat_map(serde_json::from_slice::<Logged>);
-    let mut cycles = records.filter(|logged| logged.kind == "cycle").map(|logged| logged.fields);
-    let Fields { tripped, alarms } = cycles.next()?;
-    let alarms = alarms.or_else(|| cycles.find_map(|fields| fields.alarms));
-    let taken = alarms.map_or(Some(BTreeMap::new()), |alarms| alarms.taken);
+    let records = file.split(|&b| b == b'\n').flat_map(serde_json::from_slice::<Logged>);
+    let cycles = records.filter(|logged| logged.kind == "cycle").map(|logged| logged.fields);
+    let Fields { tripped, mut taken } = cycles.reduce(|mut so_far, next| {
+        so_far.taken.extend(next.taken);
+        Fields { tripped: next.tripped, taken: so_far.taken }
+    })?;
+    taken.retain(|_, taken| *taken != 0.0);
     let motors = line.actuators_of(me).iter().map(|actuator| &actuator.name);
     let alarms = line.alarms.iter().map(|alarm| &alarm.name);
     Some(Latches {
         trips: by_position(motors, &tripped),
-        alarms: taken.map(|it| by_position(alarms, &it)),
+        alarms: Some(by_position(alarms, &taken)),
     })
 }
 
@@ -111,7 +116,10 @@ mod tests {
             gateways = ['g']
             sensors = [{ name = 'S', span = [0, 100] }]
             actuators = [{ name = 'M{1..2}', safe = 0 }]
-            alarms = [{ name = 'A', when = 'S > 40', text = 'High' }]";
+            alarms = [
+              { name = 'A', when = 'S > 40', text = 'High' },
+              { name = 'B', when = 'S > 60', text = 'Very high' },
+            ]";
         Line::parse("line.toml", TEXT).unwrap()
     }
 
@@ -160,8 +168,9 @@ mod tests {
 
     #[test]
     fn its_alarms_are_found_though_they_last_changed_in_an_earlier_cycle_or_file() {
-        let lists = [Some(vec![]), Some(vec![(0, -1.0)]), Some(vec![(0, 0.1)]), None];
-        let all = lists.map(|alarms| Latches { trips: Vec::new(), alarms });
+        let lists =
+            [vec![], vec![(0, -1.0)], vec![(0, 0.1)], vec![(1, -1.0)], vec![(0, 0.1), (1, -1.0)]];
+        let all = lists.map(|alarms| Latches { trips: Vec::new(), alarms: Some(alarms) });
         for (first, last) in all.iter().flat_map(|first| all.iter().map(move |it| (first, it))) {
             for minutes in [0, 6] {
                 let dir = tempfile::tempdir().unwrap();
