@@ -19,6 +19,9 @@ And a loop's output seldom stands still, so it would have closed little.
 (`a_device_with_no_heartbeat_is_written_to_though_all_its_outputs_are_on`). And an output that came on though its write was answered with an exception counted as out of reach for as long as it ran, since no later write
 cleared that. It is now written until one is taken (`an_output_that_came_on_though_its_write_was_refused_is_written_until_that_is_taken`).
 
+**And one that the first of those fixes brought.** The output that was written for the watchdog could be a dose that had just opened and now read as shut, which passes for a device that is slow to show a write. After a reset of the device
+that opened it twice. Only one that has been seen running is written now (`a_dose_that_reads_as_shut_is_not_the_output_that_is_written_for_the_watchdog`). Such a device gets no write until it shows its last one.
+
 **Still open,** as `a-write-can-undo-a-watchdog`, for modulating outputs and that one. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
 Every answer that the gateway gets, before and after, is the same in both, and Modbus has no write that depends on what it replaces. To look again only moves the instant, and to refuse is never to move a valve.
 Only the device can close this, by latching its trip.

@@ -113,6 +113,10 @@ impl Knowledge {
         self.is_running(position) && self.value(position) == Some(value)
     }
 
+    pub fn is_seen_running(&self, position: usize) -> bool {
+        self.seen_running.contains(&position)
+    }
+
     pub fn is_astray(&self, position: usize) -> bool {
         self.astray.contains(&position)
     }

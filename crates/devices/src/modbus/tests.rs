@@ -441,3 +441,28 @@ fn a_failed_write_is_a_stray_unless_the_read_back_shows_that_it_has_made_its_mov
         assert_eq!(io.last_move(0).unwrap().stray.map(|(value, _)| value), stray);
     }
 }
+
+#[test]
+fn a_dose_that_reads_as_shut_is_not_the_output_that_is_written_for_the_watchdog() {
+    let (mut io, listener) =
+        amended(AMPLE, |line| _ = line.gateways[0].devices[0].outputs.remove(0));
+    io.scan(&mut Vec::new());
+    let mut device = listener.accept().unwrap().0;
+    let show_shut = |device: &mut TcpStream| {
+        let look = request(device);
+        answer(device, &look, &[READ_HOLDING, 2, 0, 0]);
+    };
+    show_shut(&mut device);
+    until_found(&mut io);
+    io.permit(Some(deadline_in(AMPLE * 2)));
+    io.write(&[0.0, 80.0]);
+    written(&mut device).1(&mut device);
+    io.write(&[0.0, 80.0]);
+    show_shut(&mut device);
+    device.set_nonblocking(true).unwrap();
+    until(|| {
+        let mut next = [0; 8];
+        assert!(device.peek(&mut next).is_err() || next[7] != WRITE_HOLDING, "it is opened again");
+        io.is_settled()
+    });
+}

@@ -74,7 +74,8 @@ impl Link {
     }
 
     /// One that stays on is left out, unless only a write can put it right or show that it is in reach.
-    /// With no heartbeat the watchdog may be one that only writes feed, so some output is always written.
+    /// With no heartbeat the watchdog may be one that only writes feed, so one output is written all the same.
+    /// It must have been seen running: one that has yet to show its start may have been stopped again.
     fn due_for_a_write(&self, values: &[f32]) -> Vec<(usize, Channel)> {
         let outputs = self.device.outputs.iter().copied();
         let is_due = |&(at, channel): &(usize, Channel)| {
@@ -84,7 +85,8 @@ impl Link {
         };
         let mut due: Vec<_> = outputs.clone().filter(is_due).collect();
         if due.is_empty() && self.device.heartbeat.is_none() {
-            due.extend(outputs.min_by_key(|(at, _)| self.dosed.contains(at)));
+            let running = outputs.filter(|&(at, _)| self.knowledge.is_seen_running(at));
+            due.extend(running.min_by_key(|(at, _)| self.dosed.contains(at)));
         }
         due
     }
