@@ -31,4 +31,20 @@ The HTTP target runs a real line in its own process and talks TCP to it, so hype
 | disks | a fault of the target: two lives had one id, so a write had the version of a doctored record | after 2,600 cases |
 | Modbus, HTTP | only faults of the targets themselves: timers that Tokio had no chance to free, and a SIGPIPE | |
 
-[The guide](../docs/security.md#checks) has the totals. All figures here are from a machine that was shared, and usually had more threads running than cores.
+## After protocol 8 and format 5
+Every target ran for about ten minutes before eras came, which found [one bug](a-made-up-answer-ends-a-copy.md). These ran again as the messages and files went on changing, and found nothing.
+The last two minutes of the first four were on code that had eras, deflated patches and the enquiries of held-up writes.
+
+| Target | Minutes | Cases |
+|---|---|---|
+| `lease_messages` | 14 | 722,912 |
+| `point_messages` | 14 | 664,488 |
+| `disks` | 14 | 15,065,996 |
+| `gateway_logs` | 14 | 8,262,289 |
+| `datagrams` | 9 | 1,530,681 |
+| `tokens` | 5 | 4,200,521 |
+| `configuration` | 4 | 551,416 |
+| `http` | 4 | 727,563 |
+| `keys` | 4 | 1,726,725 |
+
+[The guide](../docs/security.md#checks) has the totals of the full runs. All figures here are from a machine that was shared, and usually had more threads running than cores.
