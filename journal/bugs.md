@@ -130,6 +130,7 @@ Those that are still open are in the README's known issues.
 - [A token is below an epoch that a gateway which it leaves out has obeyed](a-token-is-below-a-gateway-that-it-leaves-out.md)
 - [A holder gives a restarted gateway a state from before a token, or one with a stale step](a-holder-gives-back-a-state-from-before-a-token.md)
 - [A gateway that dies as it asks for a new era stops the others for 1.5 s](a-new-era-stops-the-other-gateways.md)
+- [A starting gateway waits out a lease, though every copy can answer it](a-gateway-waits-out-a-lease-for-nothing.md)
 - [A gateway with a fast clock lets a majority drive beside a survivor](a-fast-gateway-lets-two-copies-drive.md)
 - [A token leaves out a gateway that nobody has isolated](a-token-leaves-out-a-gateway-unasked.md)
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)

@@ -17,6 +17,8 @@ pub(crate) struct Recall {
     silent_until: PatientTime,
     next_ask: LocalTime,
     answers: BTreeMap<NodeId, (Memory, LocalTime)>,
+    /// When a source last answered that had not before.
+    pub grew_at: LocalTime,
     /// The newest token that any answer has named, for a gateway.
     pub newest_token: Epoch,
 }
@@ -27,6 +29,7 @@ impl Recall {
             silent_until: now.patient + silence,
             next_ask: now.local,
             answers: BTreeMap::new(),
+            grew_at: now.local,
             newest_token: Epoch::NONE,
         }
     }
@@ -64,7 +67,8 @@ impl Recall {
     pub fn hear(&mut self, now: Now, source: NodeId, memory: Memory) {
         let is_news = !self.is_live(source) || matches!(memory, Memory::Reseed(_));
         if is_news && !self.is_silent(now) {
-            self.answers.insert(source, (memory, now.local));
+            let is_first = self.answers.insert(source, (memory, now.local)).is_none();
+            self.grew_at = if is_first { now.local } else { self.grew_at };
         }
     }
 

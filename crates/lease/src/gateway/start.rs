@@ -23,7 +23,8 @@ impl Gate {
         let Some(recall) = &mut self.recall else { return };
         let others = self.out.roster.node_ids().filter(|&node| node != self.me.into());
         recall.ask(now, others, &mut self.out);
-        if let Some(start) = self.recall.as_ref().and_then(|recall| self.start_on(now, recall)) {
+        if let Some(start) = self.recall.as_ref().and_then(|recall| self.settled_start(now, recall))
+        {
             self.start = start;
             self.end_recall(Epoch::NONE);
         }
@@ -60,6 +61,13 @@ impl Gate {
             copies: copies.filter(|&copy| recall.answer_of(copy).is_none()).collect(),
             gateways: siblings.filter(is_awaited).collect(),
         }
+    }
+
+    /// When a link comes back, the last copies' answers are just behind the majority's, and spare us a lease.
+    fn settled_start(&self, now: Now, recall: &Recall) -> Option<Start> {
+        let may_hear_more = now.local - recall.grew_at < self.out.timing.retry / 2;
+        self.start_on(now, recall)
+            .filter(|&start| !may_hear_more || self.token_out_of_hearing(start, recall).is_none())
     }
 
     /// How we start, if these answers are enough.
@@ -128,7 +136,7 @@ impl Gate {
         let saved = self.saved_fence.unwrap_or_default();
         let generation = Epoch::of_generation(self.fence.generation());
         let known = [saved, self.fence, least, generation, recall.newest_token].into_iter();
-        let known = known.chain(self.token_out_of_hearing(&recall));
+        let known = known.chain(self.token_out_of_hearing(self.start, &recall));
         let token = known.filter(|epoch| epoch.is_token() && *epoch >= saved).max();
         if let Some(hidden) = token.filter(|&token| token < self.fence && !self.fence.is_token()) {
             self.start = self.start.after(hidden);
@@ -141,8 +149,8 @@ impl Gate {
     }
 
     /// The last that we can have forgotten, if an absent copy may be driving an absent sibling under it.
-    fn token_out_of_hearing(&self, recall: &Recall) -> Option<Epoch> {
-        let Start::NeedsEra { floor, is_witnessed: false } = self.start else { return None };
+    fn token_out_of_hearing(&self, start: Start, recall: &Recall) -> Option<Epoch> {
+        let Start::NeedsEra { floor, is_witnessed: false } = start else { return None };
         let Awaited { copies, gateways, .. } = self.awaited(recall);
         (!copies.is_empty() && !gateways.is_empty()).then(|| floor.round_before())
     }

@@ -553,3 +553,30 @@ fn a_gateway_that_opens_era_after_era_costs_its_sibling_no_cycle_and_no_state() 
         story.end();
     }
 }
+
+#[test]
+fn a_starting_gateway_that_regains_every_copy_at_once_waits_out_no_lease() {
+    let mut story = with_gateways(2);
+    story.kill(&[G2]);
+    let (cut_off, down) = (story.part(&[G1], &[A, B, C]), story.kill(&[G1]));
+    story.heal(down);
+    story.wait(5_000);
+    story.heal(cut_off);
+    story.within(700, |story| story.epoch_at(G1).is_some());
+    story.end();
+}
+
+#[test]
+fn nor_is_output_late_if_a_copy_is_dead_and_its_sibling_is_lost_just_then() {
+    let mut story = with_gateways(2);
+    story.kill(&[C]);
+    let (cut_off, down) = (story.part(&[G1], &[A, B, G2]), story.kill(&[G1]));
+    story.heal(down);
+    story.wait(5_000);
+    story.kill(&[G2]);
+    story.heal(cut_off);
+    let took = story.within(3_500, |story| story.epoch_at(G1).is_some());
+    baton_known::still_fails("a-gateway-on-its-own-starts-late", "output was late", || {
+        assert!(took <= ms(2_000), "output was late");
+    });
+}
