@@ -213,3 +213,22 @@ fn a_restart_does_not_put_off_the_safe_state() {
     story.wait(1_500);
     assert!(!story.motor_runs(), "it still runs over 4 s after the last command");
 }
+
+#[test]
+fn a_motor_found_stopped_stays_off_though_its_gateway_restarts_twice_and_then_loses_its_device() {
+    let mut story = Story::with_a_running_motor();
+    story.kill(&[G1]);
+    story.within(1_010, |story| !story.motor_runs());
+    story.start_all();
+    story.wait(300);
+    story.restart(&[G1]);
+    story.wait(500);
+    let away = story.inject(Fault::DeviceLost(gateway(G1), Device::Pump));
+    story.wait(2_000);
+    story.heal(away);
+    story.wait(500);
+    let runs = story.motor_runs();
+    still_fails("a-stopped-motor-restarts-after-two-restarts", "no order", || {
+        assert!(!runs, "it has started with no order");
+    });
+}
