@@ -58,6 +58,9 @@ struct Actuator {
     is_upset: bool,
     was_safe: bool,
     is_lost: bool,
+    /// Whether its device was lost before control had answered a read-back. Control does not go by
+    /// the read-back of a lost device, unless that is of the safe state, so it must be told again.
+    is_untold: bool,
 }
 
 impl Actuators {
@@ -78,6 +81,7 @@ impl Actuators {
             is_upset: true,
             was_safe: false,
             is_lost: false,
+            is_untold: false,
         });
         Self {
             each: each.collect(),
@@ -169,7 +173,11 @@ impl Actuators {
     }
 
     pub fn lose(&mut self, positions: &[usize]) {
-        positions.iter().for_each(|&position| self.each[position].is_lost = true);
+        for &position in positions {
+            let actuator = &mut self.each[position];
+            actuator.is_lost = true;
+            actuator.is_untold |= actuator.is_upset && !actuator.was_safe;
+        }
         self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
     }
 
@@ -182,6 +190,7 @@ impl Actuators {
         let mut is_upset = has_tripped;
         for &Found { position, value, has_moved } in found {
             let actuator = &mut self.each[position];
+            let has_moved = std::mem::take(&mut actuator.is_untold) || has_moved;
             // A command that never arrived is given again, but not past the deadline of an order.
             let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline
                 && (value - actuator.commanded).abs() > ROUNDING;

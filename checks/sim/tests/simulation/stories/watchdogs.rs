@@ -65,6 +65,43 @@ fn a_motor_that_its_watchdog_has_stopped_stays_off_until_it_is_given_a_new_order
 }
 
 #[test]
+fn a_motor_that_a_starting_gateway_has_found_off_stays_off_though_its_device_is_then_lost() {
+    let mut story = Story::with_a_running_motor();
+    story.kill(&[G1]);
+    story.within(1_010, |story| !story.motor_runs());
+    story.start_all();
+    story.wait(150);
+    // The life that saw the watchdog's trip has told nobody.
+    story.restart(&[G1]);
+    story.wait(300);
+    // It is away for the first commands, and back within the deadline of an order.
+    let lost = story.inject(Fault::DeviceLost(gateway(G1), Device::Pump));
+    story.wait(2_500);
+    story.heal(lost);
+    story.wait(1_000);
+    assert!(!story.motor_runs(), "it has started with no order");
+    story.order(B, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
+    story.within(500, |story| story.motor_runs());
+    story.end();
+}
+
+#[test]
+fn nor_does_one_start_that_was_found_switched_off_by_hand_while_no_copy_could_hear_of_it() {
+    let mut story = Story::with_a_running_motor();
+    story.part(&[G1], &[A, B, C]);
+    story.find_at_g1(Device::Pump, &[(MOTOR, 0.0)]);
+    story.wait(150);
+    let lost = story.inject(Fault::DeviceLost(gateway(G1), Device::Pump));
+    story.wait(150);
+    story.reconnect();
+    story.wait(400);
+    story.heal(lost);
+    story.wait(2_000);
+    assert!(!story.motor_runs(), "it has started with no order");
+    story.end();
+}
+
+#[test]
 fn a_motor_runs_on_through_a_silence_that_is_shorter_than_its_watchdog() {
     for silence in silences() {
         let mut story = Story::with_a_running_motor();

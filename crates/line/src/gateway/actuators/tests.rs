@@ -103,6 +103,27 @@ fn a_device_that_comes_back_as_it_was_left_upsets_nothing() {
 }
 
 #[test]
+fn a_read_back_whose_device_was_lost_before_the_next_command_is_told_again_when_that_returns() {
+    for is_commanded_meanwhile in [true, false] {
+        let mut actuators = driven(61.0);
+        actuators.find(at(100), &valve(20.0, true));
+        actuators.lose(&[0]);
+        if is_commanded_meanwhile {
+            actuators.command(at(200), at(200), vec![61.0, 0.0], Vec::new(), &[]);
+        }
+        let upsets = actuators.upsets();
+        actuators.find(at(300), &valve(20.0, false));
+        assert_eq!(actuators.upsets(), upsets + 1, "a command on its way would still count");
+        assert_eq!(actuators.readback().unwrap().outputs[0], 20.0);
+
+        actuators.command(at(400), at(400), vec![20.0, 0.0], Vec::new(), &[]);
+        actuators.lose(&[0]);
+        actuators.find(at(500), &valve(20.0, false));
+        assert_eq!(actuators.readback(), None);
+    }
+}
+
+#[test]
 fn a_command_that_never_arrived_stands_only_for_as_long_as_an_order_would() {
     for (now, output) in [(4_999, 80.0), (5_000, 50.0)] {
         let mut actuators = driven(80.0);
