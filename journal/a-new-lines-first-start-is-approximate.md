@@ -8,6 +8,9 @@
 
 **Tried.** At first it was enough to have begun in the first round. The simulator then showed one that was restored to a blank image in that round, and whose next holder raised no alarm. So it did after a blackout, in which restarted copies name no election: hence the era's end.
 
-**Test.** `a_new_line_starts_as_new_though_its_first_election_comes_to_nothing`.
+**Test.** `a_new_line_starts_as_new_though_its_first_election_comes_to_nothing`; `gateways_on_images_from_before_their_first_lives_do_not_start_as_new`.
+
+**What remains.** Gateways on sealed snapshots from before their first lives confirm each other with no copy's word, and so pass for new: at first for one round, and with this fix for the whole first era (`a-snapshot-passes-for-a-new-line`; `nor_do_those_on_such_snapshots` is expected to fail).
+They see just what a new line's gateways see when they start before its copies and the first election fails. To doubt both would bring this bug back.
 
 **Cost.** None. A gateway that first starts after an election, and is first driven in a later epoch, still starts approximately, since it looks just like one with an image from before its first life.

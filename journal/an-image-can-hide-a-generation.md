@@ -27,3 +27,7 @@ Expected to fail: `so_it_does_after_a_reboot`; `nor_does_a_snapshot_that_is_moun
 
 **Cost.** A reboot beside a dead copy waits, as it did before eras, and now also if it takes under a second. So does the next start after a `chown`, an upgrade, or a kill in the instant between a write of the fence and its seal.
 A rebooted gateway needs a majority to answer even when its siblings do, and opens an era unless every copy has heard it at work. The `fence` keeps its format.
+
+**That is a step back from a12e9b08** in two places: the quick reboot, and the reboot out of most copies' reach. The first rested on clocks that may have stood still, and the second on siblings that may be images too. We chose a wait that says why over an epoch that falls.
+Five stories that passed there with a power cut now pass only with a restart of the process. With the power cut they are expected to fail: `so_is_one_that_reboots_at_once`; `nor_one_that_has_rebooted`; `only_the_blank_one_waits_after_a_reboot_too`; `nor_does_that_of_its_life_before_a_reboot`; `nor_does_a_fence_from_before_its_reboot`.
+So is `and_one_that_reboots_as_its_holder_dies`, which failed there too. The audit owes no output in these cases, so only those stories hold them.

@@ -64,12 +64,21 @@ fn voters_that_hear_a_slow_gateway_but_cannot_fence_it_still_outwait_it() {
 
 #[test]
 fn the_clock_of_a_gateways_last_life_shortens_no_promise_made_for_this_one() {
+    a_gateway_restarts_out_of_the_voters_reach(Fault::Kill);
+}
+
+#[test]
+fn nor_does_that_of_its_life_before_a_reboot() {
+    still_stays_dark_after_a_reboot(a_gateway_restarts_out_of_the_voters_reach);
+}
+
+fn a_gateway_restarts_out_of_the_voters_reach(stop: Stop) {
     let mut story = on_the_lease_plane(Story::driven(Setup::default()));
     story.wait(5_000);
     story.part(&[B, C], &[G1]);
-    story.respawn(G1);
+    story.restart_by(stop, G1);
     story.wait(4_000);
-    assert_eq!(story.holder_at(G1), Some(A));
+    assert_eq!(story.holder_at(G1), Some(A), "it stays dark");
     story.part(&[A, G1], &[B, C, G2]);
     story.wait(2_000);
     ends_with_a_successor_at_g2(story);

@@ -263,14 +263,28 @@ fn a_pass_whose_epoch_was_altered_does_nothing() {
 fn no_one_dead_node_keeps_a_gateway_with_a_sound_disk_dark() {
     for gateways in 1..=4 {
         for dead in [C, G2].into_iter().take(gateways.into()) {
-            let mut story = Story::driven(Setup { gateways, ..Setup::default() });
-            story.kill(&[dead]);
-            story.respawn(G1);
-            story.wait(4_000);
-            assert!(story.epoch_at(G1).is_some(), "{gateways} gateways, {dead:?} dead");
-            story.end();
+            a_gateway_restarts_beside(dead, gateways, Fault::Kill);
         }
     }
+}
+
+#[test]
+fn nor_one_that_has_rebooted() {
+    still_stays_dark_after_a_reboot(|stop| a_gateway_restarts_beside(C, 1, stop));
+    for gateways in 2..=4 {
+        for dead in [C, G2] {
+            a_gateway_restarts_beside(dead, gateways, Fault::PowerCut);
+        }
+    }
+}
+
+fn a_gateway_restarts_beside(dead: NodeId, gateways: u8, stop: Stop) {
+    let mut story = Story::driven(Setup { gateways, ..Setup::default() });
+    story.kill(&[dead]);
+    story.restart_by(stop, G1);
+    story.wait(4_000);
+    assert!(story.epoch_at(G1).is_some(), "it stays dark: {gateways} gateways, {dead:?} dead");
+    story.end();
 }
 
 #[test]

@@ -97,6 +97,16 @@ fn provisional(setup: Setup) -> Setup {
     Setup { restart: Restart::Provisional, ..setup }
 }
 
+/// How a node goes down: its process alone, or its whole machine.
+type Stop = fn(NodeId) -> Fault;
+
+/// Tells a story in which a gateway ought to be driven again after its machine has rebooted.
+fn still_stays_dark_after_a_reboot(story: impl FnOnce(Stop)) {
+    baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "it stays dark", || {
+        story(Fault::PowerCut)
+    });
+}
+
 struct Story {
     world: World,
     /// The plane whose links are cut and clogged, if not both.
@@ -231,10 +241,14 @@ impl Story {
         self.world.grant(terms)
     }
 
+    fn restart_by(&mut self, stop: Stop, node: NodeId) {
+        let down = self.inject(stop(node));
+        self.heal(down);
+    }
+
     /// Restarts a node's process, and not its machine.
     fn respawn(&mut self, node: NodeId) {
-        let down = self.kill(&[node]);
-        self.heal(down);
+        self.restart_by(Fault::Kill, node);
     }
 
     /// The same for a gateway, on a snapshot of its volume that it cannot tell from its own disk.

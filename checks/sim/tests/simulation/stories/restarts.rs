@@ -129,11 +129,20 @@ fn no_epoch_is_promised_that_a_blackout_could_make_the_voters_forget() {
 
 #[test]
 fn a_fence_from_a_gateways_last_life_releases_no_promise_made_for_this_one() {
-    // That life's last report is worth quoting only if C stopped soon after hearing it.
-    (110..210).step_by(20).for_each(a_claimant_quotes_a_forgotten_fence);
+    claimants_quote_forgotten_fences(Fault::Kill);
 }
 
-fn a_claimant_quotes_a_forgotten_fence(stops_after: u64) {
+#[test]
+fn nor_does_a_fence_from_before_its_reboot() {
+    still_stays_dark_after_a_reboot(claimants_quote_forgotten_fences);
+}
+
+fn claimants_quote_forgotten_fences(stop: Stop) {
+    // That life's last report is worth quoting only if C stopped soon after hearing it.
+    (110..210).step_by(20).for_each(|after| a_claimant_quotes_a_forgotten_fence(stop, after));
+}
+
+fn a_claimant_quotes_a_forgotten_fence(stop: Stop, stops_after: u64) {
     let mut story = on_the_lease_plane(Story::driven(Setup::default()));
     let (a_from_b, c_from_both) = (story.part(&[A], &[B]), story.part(&[A, B], &[C]));
     story.wait(2_000);
@@ -146,11 +155,11 @@ fn a_claimant_quotes_a_forgotten_fence(stops_after: u64) {
     story.wait(stops_after);
     let stopped = story.inject(Fault::ClockRate(C, -100));
     story.part(&[C], &[G1]);
-    story.respawn(G1);
+    story.restart_by(stop, G1);
     story.part(&[B], &[G1, G2]);
     story.heal([quiet, a_from_b].concat());
     story.wait(3_000);
-    assert_eq!(story.holder_at(G1), Some(A));
+    assert_eq!(story.holder_at(G1), Some(A), "it stays dark");
 
     // C takes the line, quoting that old fence, while A still drives G1.
     assert_eq!(story.until(Path::Voted), B);

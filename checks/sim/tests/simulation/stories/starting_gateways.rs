@@ -152,15 +152,29 @@ fn a_blank_sibling_does_not_confirm_an_old_disk() {
 #[test]
 fn a_gateway_that_restarts_at_once_beside_dead_nodes_is_driven_before_its_safe_state() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[G2]), (2, &[C, G2]), (4, &[C, G3, G4])] {
-        let mut story = with_gateways(gateways);
-        story.kill(dead);
-        story.wait(3_000);
-        story.forget();
-        story.respawn(G1);
-        story.within(2_200, |story| story.commands(G1).next().is_some());
-        assert_eq!(story.count(|record| matches!(record, Record::SafeState)), 0);
-        story.end();
+        restarts_at_once_beside(dead, gateways, Fault::Kill);
     }
+}
+
+#[test]
+fn so_is_one_that_reboots_at_once() {
+    restarts_at_once_beside(&[G2], 2, Fault::PowerCut);
+    for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
+        baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "did not come", || {
+            restarts_at_once_beside(dead, gateways, Fault::PowerCut)
+        });
+    }
+}
+
+fn restarts_at_once_beside(dead: &[NodeId], gateways: u8, stop: Stop) {
+    let mut story = with_gateways(gateways);
+    story.kill(dead);
+    story.wait(3_000);
+    story.forget();
+    story.restart_by(stop, G1);
+    story.within(2_200, |story| story.commands(G1).next().is_some());
+    assert_eq!(story.count(|record| matches!(record, Record::SafeState)), 0);
+    story.end();
 }
 
 #[test]
@@ -175,7 +189,7 @@ fn a_gateway_that_every_copy_vouches_for_is_driven_before_its_safe_state() {
 }
 
 /// The nodes are dead, and G1 is off for too long for its holder to vouch for it.
-fn after_a_slow_restart(gateways: u8, dead: &[NodeId], stop: fn(NodeId) -> Fault) -> Story {
+fn after_a_slow_restart(gateways: u8, dead: &[NodeId], stop: Stop) -> Story {
     let mut story = with_gateways(gateways);
     story.kill(dead);
     let down = story.inject(stop(G1));
@@ -208,14 +222,10 @@ fn a_majority_drives_a_gateway_that_returns_beside_a_dead_machine() {
 #[test]
 fn so_it_does_after_a_reboot() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
-        let story = after_a_slow_restart(gateways, dead, Fault::PowerCut);
-        baton_known::still_fails(
-            "a-gateway-stays-dark-beside-a-dead-copy",
-            "it stays dark",
-            || {
-                assert!(story.epoch_at(G1).is_some(), "it stays dark");
-            },
-        );
+        still_stays_dark_after_a_reboot(|stop| {
+            let story = after_a_slow_restart(gateways, dead, stop);
+            assert!(story.epoch_at(G1).is_some(), "it stays dark");
+        });
     }
 }
 
@@ -232,9 +242,18 @@ fn a_gateway_that_has_been_driven_since_its_reboot_trusts_its_disk_again() {
 
 #[test]
 fn a_majority_drives_a_lone_gateway_that_restarts_at_once_as_its_holder_dies() {
+    restarts_at_once_as_its_holder_dies(Fault::Kill);
+}
+
+#[test]
+fn and_one_that_reboots_as_its_holder_dies() {
+    still_stays_dark_after_a_reboot(restarts_at_once_as_its_holder_dies);
+}
+
+fn restarts_at_once_as_its_holder_dies(stop: Stop) {
     let mut story = with_gateways(1);
     let absent = story.kill(&[story.owner()]);
-    story.respawn(G1);
+    story.restart_by(stop, G1);
     story.wait(5_000);
     assert!(story.epoch_at(G1).is_some(), "it stays dark");
     story.heal(absent);
@@ -466,6 +485,42 @@ fn a_new_line_starts_as_new_though_its_first_election_comes_to_nothing() {
         assert!(story.epoch_at(gateway).is_some() && !story.is_approximate(gateway), "{gateway:?}");
     }
     story.end();
+}
+
+/// A young line's gateways go back to before their first lives and start out of the copies' reach,
+/// while each copy in turn restarts and loses control's state.
+fn after_losing_every_trace_of_a_life(restore: fn(&mut Story, NodeId)) -> Story {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    let away = story.part(&[A, B, C], &[G1, G2]);
+    for node in [G1, G2] {
+        let down = story.kill(&[node]);
+        story.world.lose_log(gateway(node));
+        restore(&mut story, node);
+        story.heal(down);
+    }
+    for node in [A, B, C] {
+        story.restart(&[node]);
+        story.wait(6_000);
+    }
+    story.heal(away);
+    story.wait(6_000);
+    assert!(story.epoch_at(G1).is_some());
+    story
+}
+
+#[test]
+fn gateways_on_images_from_before_their_first_lives_do_not_start_as_new() {
+    let story = after_losing_every_trace_of_a_life(from_an_image);
+    assert!(story.is_approximate(G1));
+    story.end();
+}
+
+#[test]
+fn nor_do_those_on_such_snapshots() {
+    let story = after_losing_every_trace_of_a_life(Story::respawn_on_a_snapshot);
+    baton_known::still_fails("a-snapshot-passes-for-a-new-line", "it raises no alarm", || {
+        assert!(story.is_approximate(G1), "it raises no alarm");
+    });
 }
 
 #[test]

@@ -136,12 +136,22 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
 
 #[test]
 fn of_two_gateways_with_one_disk_between_them_the_blank_one_waits_to_be_admitted() {
+    one_gateway_restarts_and_one_is_emptied(Fault::Kill);
+}
+
+#[test]
+fn only_the_blank_one_waits_after_a_reboot_too() {
+    still_stays_dark_after_a_reboot(one_gateway_restarts_and_one_is_emptied);
+}
+
+fn one_gateway_restarts_and_one_is_emptied(stop: Stop) {
     let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
     story.inject_at(&[C, G3], Fault::Kill);
-    story.respawn(G1);
+    story.restart_by(stop, G1);
     story.restart_with(G2, Damage::Empty);
     story.wait(4_000);
-    assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_none());
+    assert!(story.epoch_at(G1).is_some(), "it stays dark");
+    assert!(story.epoch_at(G2).is_none());
     story.world.admit(copy(A), gateway(G2));
     story.wait(500);
     assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_some());
