@@ -10,6 +10,7 @@ The device came back as the gateway had last seen it, so nothing was reported, a
 The motor trips, as one that was found off.
 
 **Test.** `a_motor_that_a_starting_gateway_has_found_off_stays_off_though_its_device_is_then_lost`, `nor_does_one_start_that_was_found_switched_off_by_hand_while_no_copy_could_hear_of_it`,
-`a_read_back_whose_device_was_lost_before_the_next_command_is_told_again_when_that_returns`. Both stories failed before the fix.
+`a_motor_found_stopped_stays_off_though_its_gateway_restarts_twice_and_then_loses_its_device`,
+`a_read_back_whose_device_was_lost_before_the_next_command_is_told_again_when_that_returns`. The three stories failed before the fix. The seed, replayed with only the fix added, passes.
 
 **Cost.** When such a device returns, a command that is on its way is not obeyed, so the gateway's outputs may hold for one more cycle.

@@ -93,7 +93,6 @@ Those that are still open are in the README's known issues.
 - [A pump restarts after a trip that the gateway's clock did not show](pump-restarts-after-an-unseen-trip.md)
 - [A write starts again what a watchdog has just stopped](a-write-undoes-a-watchdog.md)
 - [A late write opens a dose's valve twice, and the dose is done](a-late-write-opens-a-dose-twice.md)
-- [A stopped motor starts again after its gateway restarts twice](a-stopped-motor-restarts-after-two-restarts.md)
 - [A pump restarts when its gateway returns just before the watchdog trips](pump-restarts-after-a-reconnection.md)
 - [A dose opens its valve again after the watchdog has closed it](dose-opens-twice.md)
 - [A valve that its watchdog closed is reopened with no command](stale-correction-reopens-a-valve.md)

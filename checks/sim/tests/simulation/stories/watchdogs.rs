@@ -265,7 +265,5 @@ fn a_motor_found_stopped_stays_off_though_its_gateway_restarts_twice_and_then_lo
     story.heal(away);
     story.wait(500);
     let runs = story.motor_runs();
-    still_fails("a-stopped-motor-restarts-after-two-restarts", "no order", || {
-        assert!(!runs, "it has started with no order");
-    });
+    assert!(!runs, "it has started with no order");
 }
