@@ -15,6 +15,8 @@ No other node can tell them apart, so in neither may another copy drive before t
 One cannot be sent ahead, to be obeyed later: only that gateway's clock could time it, and [a gateway's clock may be fast](a-fast-gateway-lets-two-copies-drive.md). Stopping is no way out, since output has stopped already.
 A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy holder's lease. A spell on only one link could be bypassed through another node, which was not built: it would take a signature on every command.
 
-**Test.** `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late`, which is expected to fail.
+**Test.** Three are expected to fail. `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late` has a spell of 350 ms on the saturated network, which still makes 5 of 400 runs late.
+`nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional` has the congested network's own spells after a restarting standby's silence, and one that is placed there. Neither allows a late run.
+`nor_does_a_spell_that_takes_all_that_the_wait_leaves` is the case that no design closes.
 
 **Cost.** None.

@@ -56,9 +56,33 @@ fn a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gatew
     assert!(late.len() <= 3, "{late:?}");
 }
 
-/// The spell begins before any command may be sent, and lasts until the 2 s are over, wherever the last one fell.
+/// This is the spell that the stories above meet now and then. It makes one run in 80 late, so if 120
+/// seeds happen to have none, more are tried.
 #[test]
 fn a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late() {
+    let wait_with = |seed| {
+        let mut story =
+            line(Conditions::SATURATED, Setup { gateways: 4, ..Setup::default() }, seed);
+        story.inject_at(&[story.owner(), G4], Fault::PowerCut);
+        story.forget();
+        story.until(Path::Leased);
+        let spell = story.cut(&story.copies(), &[G1]);
+        story.wait(350);
+        story.heal(spell);
+        story.wait(1_000);
+        story.longest_wait_at(G1)
+    };
+    baton_known::still_fails("loss-after-a-waited-lease", "late: ", || {
+        for first in (0..2_400).step_by(120) {
+            let late = late_of(120, |seed| wait_with(first + seed));
+            assert!(late.is_empty(), "late: {late:?}, counting seeds from {first}");
+        }
+    });
+}
+
+/// The spell begins before any command may be sent, and lasts until the 2 s are over, wherever the last one fell.
+#[test]
+fn nor_does_a_spell_that_takes_all_that_the_wait_leaves() {
     let mut story = line(Conditions::SATURATED, Setup { gateways: 4, ..Setup::default() }, 0);
     story.inject_at(&[story.owner(), G4], Fault::PowerCut);
     story.forget();
@@ -103,8 +127,8 @@ fn a_standby_whose_disk_hangs_still_votes_after_a_thousand_takeovers() {
     assert!(story.darkest_of(&[G1, G2]) < G4_LIMIT);
 }
 
-/// The holder dies just after a standby has restarted. Any `dead` gateways are the last ones.
-fn holder_dies_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) -> Duration {
+/// The holder has died, just after a standby restarted.
+fn death_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) -> Story {
     let more_loops = LOOPS_OF_A_REAL_STATE;
     let setup = Setup { gateways: 4, more_loops, restart, ..Setup::default() };
     let mut story = line(Conditions::congested(HEALTHY_RATE), setup, seed);
@@ -116,7 +140,12 @@ fn holder_dies_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) ->
     story.restart(&[story.next_after(holder)]);
     story.wait(seed % 100);
     story.inject(Fault::PowerCut(holder));
-    story.darkest_of(&[G1, G2, G3, G4][..4 - dead.len()])
+    story
+}
+
+/// Any `dead` gateways are the last ones.
+fn holder_dies_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) -> Duration {
+    death_beside_a_restart(restart, dead, seed).darkest_of(&[G1, G2, G3, G4][..4 - dead.len()])
 }
 
 /// The wait for the gateways' word leaves a third of the 2 s, which a long spell of loss can use up.
@@ -176,8 +205,21 @@ fn a_long_spell_of_loss_as_a_standby_restarts_does_not_make_a_takeover_late() {
 }
 
 /// The standby's silence leaves a fifth of the 2 s, which a long spell of loss uses up once in 400 runs.
+/// One more run is given such a spell, so that no draws can hide it.
 #[test]
 fn nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional() {
     let late = late_of(120, |seed| holder_dies_beside_a_restart(Restart::Provisional, &[G4], seed));
-    assert!(late.len() <= 2, "{late:?} are late");
+    assert!(late.len() <= 2, "{late:?} are more than spells of loss explain");
+
+    let mut story = death_beside_a_restart(Restart::Provisional, &[G4], 0);
+    story.forget();
+    story.until(Path::Leased);
+    let spell = story.cut(&story.copies(), &[G1]);
+    story.wait(550);
+    story.heal(spell);
+    story.wait(1_000);
+    baton_known::still_fails("loss-after-a-waited-lease", "are late", || {
+        assert!(late.is_empty(), "{late:?} are late");
+        assert!(story.longest_wait_at(G1) < G4_LIMIT, "commands are late after the spell");
+    });
 }
