@@ -152,6 +152,7 @@ Those that are still open are in the README's known issues.
 - [A slow gateway starves the rest](a-slow-gateway-starves-the-rest.md)
 - [A copy on a slow link takes the line back](a-slow-link-takes-the-line-back.md)
 - [A holder that goes deaf together with a gateway is replaced late](a-deaf-holder-with-a-gateway-is-replaced-late.md)
+- [A claimant that goes deaf keeps its successor waiting](a-deaf-claimant-binds-its-voters.md)
 - [A worse claimant holds up a better one](a-worse-claimant-holds-up-a-better-one.md)
 - [A standby whose disk hangs stops voting](a-standby-whose-disk-hangs-stops-voting.md)
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)

@@ -224,6 +224,19 @@ impl Term {
         self.requests.iter().find(lacks_votes).is_some_and(|oldest| now - oldest.at >= patience)
     }
 
+    /// Whether the majority's votes have stopped coming, while a request that could still be used lacks
+    /// them. A claimant may have a long wait ahead, and each new request would add to its successor's.
+    fn has_gone_deaf(&self, now: LocalTime, out: &Outbox) -> bool {
+        let (votes, needed) = (self.votes_at.iter().flatten(), self.voters.needed);
+        let is_recent = |&&at: &&LocalTime| now - at < out.timing.cycle * figures::DOWN_CYCLES;
+        let is_open = |it: &Request| {
+            it.certificate.signature_count() < needed && now - it.at < out.timing.usable_lease()
+        };
+        votes.clone().count() >= needed
+            && votes.filter(is_recent).count() < needed
+            && self.requests.back().is_some_and(is_open)
+    }
+
     /// Whether to ask for a lease ahead of the next renewal.
     fn cannot_wait(
         &self,
@@ -243,7 +256,8 @@ impl Term {
             lease.quote_of_life(fresh).is_some_and(|old| fresh.stamp.since(old.stamp) > Some(stale))
         };
         if is_starting {
-            meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
+            let is_due = age >= out.timing.cycle && !self.has_gone_deaf(now, out);
+            meets_newcomer || is_due || has_just_fenced(lease, quotes)
         } else {
             let is_deaf = self.is_unanswered(now, figures::DEAF_TIMEOUTS, detector, out);
             (meets_newcomer || meets(&is_back) && !is_deaf)

@@ -114,6 +114,29 @@ fn a_claimant_that_reaches_half_the_gateways_does_not_hold_up_one_that_reaches_a
     assert_eq!(late, []);
 }
 
+/// It has its votes, and waits out its predecessor's lease. The other copies still hear it, but only G4 hears them.
+#[test]
+fn a_claimant_that_goes_deaf_while_it_waits_does_not_hold_up_its_successor() {
+    let late = late_of(24, |seed| {
+        let setup = Setup { copies: 5, gateways: 4, takeover: Takeover::Wait, ..Setup::default() };
+        let mut story = line(Conditions::HEALTHY, setup, seed);
+        let holder = story.owner();
+        let claimant = story.next_after(holder);
+        let deaf = [holder, claimant, G1, G2, G3];
+        let mut rest = story.nodes();
+        rest.retain(|node| !deaf.contains(node));
+        story.inject_at(&rest, |node| Fault::ClockRate(node, -10));
+        story.kill(&[holder]);
+        story.forget();
+        story.within(1_000, |story| story.was_elected(claimant));
+        story.wait(10);
+        story.cut(&rest, &deaf);
+        story.forget();
+        story.within(3_000, |story| story.commands(G4).next().is_some())
+    });
+    assert_eq!(late, []);
+}
+
 #[test]
 fn a_standby_whose_disk_hangs_still_votes_after_a_thousand_takeovers() {
     let mut story = Story::driven(Setup { encodes: false, ..Setup::default() });
