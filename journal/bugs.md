@@ -146,6 +146,7 @@ Those that are still open are in the README's known issues.
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
 - [Recipes that a blackout interrupted kept the line dark](interrupted-recipes-kept-the-line-dark.md)
+- [A stream of recipes holds up a gateway that has no state](recipes-hold-up-a-gateway-without-a-state.md)
 - [Many writes in flight at a blackout keep the line dark](many-writes-in-a-blackout.md)
 - [Each new holder waits for a token afresh](each-new-holder-waits-for-a-token-afresh.md)
 - [A standby that cannot drive is elected for ever](a-standby-that-cannot-drive-is-elected-for-ever.md)

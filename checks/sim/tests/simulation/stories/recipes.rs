@@ -203,3 +203,31 @@ fn a_copy_that_lags_every_peer_pulls_a_recipe_from_only_one() {
     assert!(extra < 2 * RECIPE * VALUE_BYTES, "{extra} bytes");
     story.end();
 }
+
+/// G2 has restarted and A has died, so there is no state, and control must start from the saved settings.
+#[test]
+fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder() {
+    let waits = over_seeds(12, |seed| {
+        let setup = Setup { copies: 5, recipe_points: 2_499, encodes: false, ..Setup::default() };
+        let mut story = Story::steady(setup, seed);
+        story.inject(Fault::Network(Conditions::congested(HEALTHY_RATE)));
+        story.wait(2_000);
+        let cuts = [story.cut(&[B], &[A, C, D, E, G1, G2]), story.cut(&[G2], &[A, C, D, E])];
+        story.restart(&[G2]);
+        let write_recipes = |story: &mut Story| {
+            for writer in [B, C, D, E].into_iter().cycle().take(10) {
+                story.write_recipe_at(writer, 5_000);
+                story.wait(300);
+            }
+        };
+        write_recipes(&mut story);
+        story.kill(&[A]);
+        story.heal(cuts.concat());
+        story.forget();
+        write_recipes(&mut story);
+        story.commands(G2).next().map_or(story.world.now(), |(t, _)| t) - story.since
+    });
+    baton_known::still_fails("recipes-hold-up-a-gateway-without-a-state", "it is late", || {
+        assert!(waits.iter().all(|&wait| wait < ms(2_000)), "it is late: {waits:?}");
+    });
+}
