@@ -5,8 +5,11 @@
 //! may command any gateway at any moment, and a token needs no co-signature. Both only give the
 //! adversary more. The [`token`](crate::token) model has the co-signatures, and so G2.
 //!
-//! There are three voters, whose promises last, as the [`lease`](crate::lease) model shows. All of a
-//! majority's rounds in one era are one epoch here. No survivor remembers anything. Every start needs a
+//! There are three voters, whose promises last. The [`lease`](crate::lease) model shows that only of an
+//! epoch that has driven: a starting copy backs a claim without promising it. So a token in an era that
+//! has only been fenced is no safer than one that opens a generation.
+//!
+//! All of a majority's rounds in one era are one epoch. No survivor remembers anything. Every start needs a
 //! new era here: one that rests on most gateways' word instead is in the `token` model.
 
 use crate::set::{Set, pairs};
