@@ -148,6 +148,7 @@ Those that are still open are in the README's known issues.
 - [Recipes that a blackout interrupted kept the line dark](interrupted-recipes-kept-the-line-dark.md)
 - [A stream of recipes holds up a gateway that has no state](recipes-hold-up-a-gateway-without-a-state.md)
 - [Many writes in flight at a blackout keep the line dark](many-writes-in-a-blackout.md)
+- [Slow disks fail writes that take turns](slow-disks-fail-writes-that-take-turns.md)
 - [Each new holder waits for a token afresh](each-new-holder-waits-for-a-token-afresh.md)
 - [A standby that cannot drive is elected for ever](a-standby-that-cannot-drive-is-elected-for-ever.md)
 - [A slow gateway starves the rest](a-slow-gateway-starves-the-rest.md)

@@ -7,10 +7,12 @@ and with 200 batches of 80 points up to 17 s.
 
 **Fix.** Clients' writes take turns (`Turns`). A copy has at most three large writes pending, of about 5,000 values together, and 250 small writes or 1,250 of their values. The rest wait in memory, with their versions reserved, and are on no disk.
 Large and small have a lane each, so that a stop does not wait for a recipe. A starting copy also passes on only those large batches that were on its own disk, since its peers ask every disk themselves.
-The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each. With the blackout a second into three recipes at each copy, when some are saved and not yet everywhere, the median was 3.2 s and the worst 5.3.
+The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each.
 
 **Test.** `nor_do_more_recipes_than_the_network_carries_in_that_time`, `nor_does_any_number_of_smaller_writes`, `recipes_take_turns_and_a_single_write_waits_for_none`.
 
-**Cost.** One copy saves at most 250 single writes, three large ones, or one recipe of the largest size, for each sync and round trip. That was not measured on real disks.
+**Cost.** One copy saves at most 250 single writes, three large ones, or one recipe of the largest size, for each sync and round trip. That was not measured on real disks, and [slow ones needed an exception](slow-disks-fail-writes-that-take-turns.md).
 
 **Tried.** With a limit on values alone, thirty batches of 500 at each copy still took up to 5.5 s: a pull names only sixteen, and the rest came again with every snapshot.
+
+**Still open** (`recipes-in-a-blackout`). With the blackout a second into three recipes at each copy, when some are saved and not yet everywhere, 3 runs of 240 took 5.1 to 5.3 s, where 5 are allowed. Turns bound only what is pending. No fix for the rest has been tried.

@@ -72,6 +72,11 @@ impl RoundTrip {
         self.mean < LEAST_HEDGE
     }
 
+    /// Whether it is so short that the network is neither congested nor far.
+    pub fn is_short(self) -> bool {
+        self.timeout() == TIMEOUT.0
+    }
+
     /// When to ask the other copies too.
     pub fn hedge(self) -> Duration {
         (self.mean * 2).clamp(LEAST_HEDGE, TIMEOUT.1)

@@ -60,8 +60,10 @@ impl Pending {
         reserved: Vec<(Batch, Ticket)>,
         quorum: Copies,
     ) {
-        reserved.into_iter().for_each(|(batch, ticket)| self.turns.join(batch, ticket));
-        while let Some((batch, ticket)) = self.turns.next(|ticket| cx.tickets.is_open(ticket)) {
+        reserved
+            .into_iter()
+            .for_each(|(batch, ticket)| self.turns.join(cx.now.local, batch, ticket));
+        while let Some((batch, ticket)) = self.turns.next(cx) {
             self.propose_write(cx, values, batch, ticket, quorum);
         }
     }

@@ -5,7 +5,11 @@
 //! so to the other copies it is like one that the network has delayed.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use baton_model::LocalTime;
+
+use super::context::Context;
 use crate::registers::Batch;
 use crate::{MAX_BATCH, Ticket};
 
@@ -16,6 +20,10 @@ const SMALL_WEIGHT: usize = 1_250;
 /// [name](super::large::REMEMBERED), and any beyond those would come again with every snapshot.
 const LEAST_LARGE_WEIGHT: usize = MAX_BATCH / 3;
 
+/// If the network is quick, a write that has waited so long is behind slow disks. One sync serves any number
+/// of writes, so it goes out of turn, with two thirds of its time left.
+const LONGEST_WAIT_FOR_DISKS: Duration = Duration::from_millis(500);
+
 /// Large and small writes have a lane each, so that no stop waits for a recipe.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Turns {
@@ -24,25 +32,37 @@ pub(super) struct Turns {
 
 #[derive(Clone, Debug, Default)]
 struct Lane {
-    waiting: VecDeque<(Batch, Ticket)>,
+    waiting: VecDeque<Waiting>,
     waiting_weight: usize,
     pending_weight: usize,
 }
 
+#[derive(Clone, Debug)]
+struct Waiting {
+    batch: Batch,
+    ticket: Ticket,
+    since: LocalTime,
+}
+
 impl Turns {
-    pub fn join(&mut self, batch: Batch, ticket: Ticket) {
+    pub fn join(&mut self, now: LocalTime, batch: Batch, ticket: Ticket) {
         let lane = self.lane_of(&batch);
         lane.waiting_weight += batch.weight();
-        lane.waiting.push_back((batch, ticket));
+        lane.waiting.push_back(Waiting { batch, ticket, since: now });
     }
 
     /// The next write whose turn has come. Those that have failed meanwhile are dropped.
-    pub fn next(&mut self, is_open: impl Fn(Ticket) -> bool) -> Option<(Batch, Ticket)> {
+    pub fn next(&mut self, cx: &Context) -> Option<(Batch, Ticket)> {
+        let is_behind_disks = |write: &Waiting| {
+            cx.now.local - write.since >= LONGEST_WAIT_FOR_DISKS && cx.link.round_trip().is_short()
+        };
         let mut lanes = self.lanes.iter_mut().zip([SMALL_WEIGHT, MAX_BATCH]);
         lanes.find_map(|(lane, most)| {
-            while lane.pop_if(|_, ticket| !is_open(ticket)).is_some() {}
+            while lane.pop_if(|write| !cx.tickets.is_open(write.ticket)).is_some() {}
             let pending = lane.pending_weight;
-            lane.pop_if(|batch, _| pending == 0 || pending + share_of(batch) <= most)
+            lane.pop_if(|write| {
+                pending == 0 || pending + share_of(&write.batch) <= most || is_behind_disks(write)
+            })
         })
     }
 
@@ -61,7 +81,7 @@ impl Turns {
     }
 
     pub fn drop_waiting(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| while lane.pop_if(|_, _| true).is_some() {});
+        self.lanes.iter_mut().for_each(|lane| while lane.pop_if(|_| true).is_some() {});
     }
 
     fn lane_of(&mut self, batch: &Batch) -> &mut Lane {
@@ -74,8 +94,9 @@ fn share_of(batch: &Batch) -> usize {
 }
 
 impl Lane {
-    fn pop_if(&mut self, test: impl FnOnce(&Batch, Ticket) -> bool) -> Option<(Batch, Ticket)> {
-        let first = self.waiting.pop_front_if(|(batch, ticket)| test(batch, *ticket));
-        first.inspect(|(batch, _)| self.waiting_weight -= batch.weight())
+    fn pop_if(&mut self, test: impl FnOnce(&Waiting) -> bool) -> Option<(Batch, Ticket)> {
+        let Waiting { batch, ticket, .. } = self.waiting.pop_front_if(|first| test(first))?;
+        self.waiting_weight -= batch.weight();
+        Some((batch, ticket))
     }
 }

@@ -74,28 +74,35 @@ fn an_empty_disk_refills_under_a_storm_of_large_batches() {
     assert!(storm.lasts(15_000, |story| story.status(C).standing == Standing::Serving));
 }
 
-/// Every copy of five is writing so many recipes of so many points when the power fails.
+/// Starting gateways get two leases, and then the promised 2 s begin.
+const LONGEST_DARKNESS: Duration = ms(5_000);
+
+/// The power fails so long after every copy of five began so many recipes of so many points.
+fn darkness_after(millis: u64, recipes: usize, points: u32, seed: u64) -> Duration {
+    let recipe_points = points / 2 - 1;
+    let setup = Setup { copies: 5, recipe_points, encodes: false, ..Setup::default() };
+    let mut story = Story::seeded(setup, seed);
+    story.wait(3_000);
+    story.inject(Fault::Network(Conditions::congested(230_000.0)));
+    story.wait(3_000);
+    let recipe = story.world.writable_points();
+    for at in story.copies().repeat(recipes) {
+        story.world.write(copy(at), &recipe);
+    }
+    story.wait(millis);
+    story.restart(&story.nodes());
+    let started = story.world.now();
+    story.wait(300);
+    story.within(30_000, |story| [G1, G2].iter().all(|&at| story.holder_at(at).is_some()));
+    story.world.now() - started
+}
+
 fn assert_driven_in_time_after_a_blackout(recipes: usize, points: u32, seeds: u64) {
-    let darkness = over_seeds(seeds, |seed| {
-        let recipe_points = points / 2 - 1;
-        let setup = Setup { copies: 5, recipe_points, encodes: false, ..Setup::default() };
-        let mut story = Story::seeded(setup, seed);
-        story.wait(3_000);
-        story.inject(Fault::Network(Conditions::congested(230_000.0)));
-        story.wait(3_000);
-        let recipe = story.world.writable_points();
-        for at in story.copies().repeat(recipes) {
-            story.world.write(copy(at), &recipe);
-        }
-        story.wait(300);
-        story.restart(&story.nodes());
-        let started = story.world.now();
-        story.wait(300);
-        story.within(30_000, |story| [G1, G2].iter().all(|&at| story.holder_at(at).is_some()));
-        story.world.now() - started
-    });
-    // Starting gateways get two leases, and then the promised 2 s begin.
-    assert!(darkness.iter().all(|&dark| dark < ms(5_000)), "dark for too long: {darkness:?}");
+    let darkness = over_seeds(seeds, |seed| darkness_after(300, recipes, points, seed));
+    assert!(
+        darkness.iter().all(|&dark| dark < LONGEST_DARKNESS),
+        "dark for too long: {darkness:?}"
+    );
 }
 
 #[test]
@@ -113,6 +120,32 @@ fn nor_do_more_recipes_than_the_network_carries_in_that_time() {
 fn nor_does_any_number_of_smaller_writes() {
     assert_driven_in_time_after_a_blackout(30, 500, 6);
     assert_driven_in_time_after_a_blackout(200, 80, 6);
+}
+
+/// Few seeds are late. The first of these is, until the stories are drawn anew.
+#[test]
+fn nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy() {
+    baton_known::still_fails("recipes-in-a-blackout", "dark for too long", || {
+        for seed in 93..3_000 {
+            let dark = darkness_after(1_000, 3, 5_000, seed);
+            assert!(dark < LONGEST_DARKNESS, "dark for too long: {dark:?} with seed {seed}");
+        }
+    });
+}
+
+#[test]
+fn many_clients_writes_are_all_saved_on_slow_disks() {
+    for (clients, points) in [(64, 100), (300, 50)] {
+        let mut story = Story::driven(Setup { sync_time: ms(150), ..with_recipes() });
+        story.inject(Fault::Network(FIVE_MS_APART));
+        let recipe = story.world.writable_points();
+        let calls =
+            Vec::from_iter((0..clients).map(|_| story.world.write(copy(B), &recipe[..points])));
+        story.wait(2_000);
+        let is_saved =
+            |&call: &CallId| story.world.answer(call).is_some_and(|it| it.saved().is_some());
+        assert_eq!(calls.into_iter().filter(is_saved).count(), clients);
+    }
 }
 
 #[test]
