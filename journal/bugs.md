@@ -217,6 +217,7 @@ Those that are still open are in the README's known issues.
 - [The audit excuses gaps in which output was owed](the-audit-excuses-gaps-that-are-owed.md)
 - [The guides promise shorter gaps than were seen](the-guides-promise-shorter-gaps.md)
 - [After a reseed, a dose is refused though its gateway's log is whole](a-dose-is-refused-beside-a-whole-log.md)
+- [A line is `healthy` while a slow disk keeps a copy stale](healthy-beside-a-slow-disk.md)
 
 ## Security, crashes and hangs
 

@@ -419,7 +419,7 @@ impl Replica {
             points: cx.line.catalog.len(),
             cut_off: cx.peers.is_cut_off(now.local),
             age: cx.peers.level_age(now.local),
-            is_stale: state.written_age(cx, now.local) >= reads::STALE_AFTER,
+            is_stale: state.shown_age(cx, now.local) >= reads::STALE_AFTER,
             peers: cx.peers.public_standings(cx.now.local).collect(),
             unheard_by: self.reports.unheard_by(now.local),
             loss: cx.log.label.loss(),

@@ -97,6 +97,12 @@ impl State {
         cx.peers.written_age(now, self.pending.doubt(cx, now))
     }
 
+    /// The same for readers, who are given no value that our disk lacks.
+    pub fn shown_age(&self, cx: &Context, now: LocalTime) -> Duration {
+        let held_back = self.values.unsynced.oldest().map(|current_at| now - current_at);
+        self.written_age(cx, now).max(held_back.unwrap_or_default())
+    }
+
     /// Dates what readers will be given while newer values wait for our disk.
     pub fn note_age(&mut self, cx: &Context) {
         let now = cx.now.local;

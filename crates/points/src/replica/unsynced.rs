@@ -27,6 +27,8 @@ pub(super) struct Unsynced {
 struct Group {
     save: SaveNumber,
     before: BTreeMap<Register, Before>,
+    /// The earliest of their times.
+    current_at: LocalTime,
 }
 
 /// What readers are still given of a point.
@@ -59,6 +61,7 @@ impl Unsynced {
         let before = Before { version, value, unsaved, current_at: self.current_at };
         if let Some(group) = self.groups.back_mut() {
             group.before.entry(at).or_insert(before);
+            group.current_at = group.current_at.min(self.current_at);
         }
     }
 
@@ -70,8 +73,9 @@ impl Unsynced {
             let next = &mut self.groups[0].before;
             next.iter().for_each(|(&at, &before)| _ = failed.before.entry(at).or_insert(before));
             *next = failed.before;
+            self.groups[0].current_at = self.groups[0].current_at.min(failed.current_at);
         }
-        self.groups.push_back(Group { save, before: BTreeMap::new() });
+        self.groups.push_back(Group { save, before: BTreeMap::new(), current_at: self.current_at });
     }
 
     pub fn release_synced(&mut self, log: &Log) {
@@ -80,6 +84,11 @@ impl Unsynced {
 
     pub fn before(&self, at: Register) -> Option<Before> {
         self.groups.iter().find_map(|group| group.before.get(&at).copied())
+    }
+
+    /// When the oldest value that readers are still given was last known to be current.
+    pub fn oldest(&self) -> Option<LocalTime> {
+        self.groups.iter().map(|group| group.current_at).min()
     }
 
     /// The save after which readers have all that is here now, if they lack anything.

@@ -110,3 +110,25 @@ fn a_copy_that_gets_only_short_datagrams_from_a_gateway_finds_something_amiss() 
         assert!(is_amiss, "it finds nothing amiss");
     });
 }
+
+#[test]
+fn a_copy_whose_slow_disk_holds_saved_writes_back_says_that_it_is_stale() {
+    let mut story = Story::serving(with_points(10));
+    let mut stale_reads = 0;
+    // No sync takes a second, but a write that just misses one waits for the next too.
+    for _ in 0..4 {
+        let stall = story.inject(Fault::DiskStall(C));
+        for _ in 0..9 {
+            story.save(A);
+            story.wait(90);
+            if story.shown(C).1 == Quality::Stale {
+                stale_reads += 1;
+                assert!(story.status(C).is_stale, "it reads stale, and says nothing");
+            }
+        }
+        story.heal(stall);
+        story.world.run_to(story.world.now() + Duration::from_micros(1_200), &[]);
+    }
+    assert!(stale_reads > 0);
+    story.within(1_000, |story| !story.status(C).is_stale);
+}
