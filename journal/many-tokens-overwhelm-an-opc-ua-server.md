@@ -13,3 +13,4 @@ The forty readers were run once by hand, on a busy host: all 40 of the operator'
 At first two tokens could take every item, which left a third no room for a whole line. What a token has beyond a whole line now comes out of 200,000 that all share, as it did before: `three_tokens_that_take_every_item_that_they_can_leave_two_others_a_whole_line_each`.
 
 **Cost.** A token is no longer sure of room for a whole line: the server cannot tell who is greedy from who is large, so the first to come are served. Busy clients are slower beside each other.
+So `four_such_tokens_leave_another_a_whole_line` is expected to fail. To take items back from the greediest token has not been tried.

@@ -111,6 +111,19 @@ mod tests {
     }
 
     #[test]
+    fn four_such_tokens_leave_another_a_whole_line() {
+        const POINTS: usize = 50_000;
+        let mut taken = Vec::new();
+        for _ in 0..4 {
+            taken.push(most_items(POINTS, &taken));
+        }
+        let room = most_items(POINTS, &taken);
+        baton_known::still_fails("greedy-tokens-crowd-an-opc-ua-server", "room for only", || {
+            assert!(room >= POINTS, "it has room for only {room} items");
+        });
+    }
+
+    #[test]
     fn a_token_has_its_own_whatever_the_others_take_and_more_beside_only_one_of_them() {
         for (quota, _) in QUOTAS {
             let taken = taken(quota, TOKENS, usize::MAX);
