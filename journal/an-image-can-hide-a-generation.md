@@ -4,7 +4,7 @@
 
 **Cause.** A starting gateway relied on somebody's memory of the token, or on the copies' clocks.
 
-**Fix.** [Eras](a-lone-gateway-stays-dark-when-its-holder-dies-too.md) rely on neither, and close both for any token that stays in an era. A token that reseeds, leaves a gateway out, or is for a gateway that has just started, still opens a generation.
+**Fix.** [Eras](a-lone-gateway-stays-dark-when-its-holder-dies-too.md) rely on neither, and close both for a token that stays in an era, with the two exceptions below. A token that reseeds, leaves a gateway out, or is for a gateway that has just started, still opens a generation.
 Against those, a gateway goes by eras only with evidence that its disk is no image. An image of a whole disk needs a reboot, and whatever puts a file back changes its inode or its time of change.
 So each write of the `fence` is followed by an unsynced `fence.seal`, which names the boot and both of those. A gateway whose seal does not fit, or whose directory was renamed into place, waits for most gateways, every copy or the arbiter. The fence that it then saves is sealed again.
 It does not take a majority's word that its restart was too quick for a token, since no machine reboots in a second. That closes the case of the clocks that stood still.
@@ -19,11 +19,15 @@ To wait is no way out. Each side sees exactly what it sees when there was no ima
 So a gateway that cannot tell must either wait where output is promised, or risk a fall. After a reboot it waits (`a-gateway-stays-dark-beside-a-dead-copy`).
 Within one boot it goes on, so a snapshot of its volume that is mounted with no reboot still passes (`a-snapshot-hides-a-token`). So does the original directory, if it was set aside and brought back by renaming one above it. Evidence kept off the volume, as in `/run`, could close those, and was not built.
 
-A line's only gateway that was restored still takes the word of a copy whose own image was found old. Eras make that safe for every token but one that opened a generation (`a-token-is-forgotten-by-all`).
+A line's only gateway that was restored still takes the word of a copy whose own image was found old. Eras make that safe for every token but one that opened a generation, or whose era was only fenced (`a-token-is-forgotten-by-all`).
 To refuse it would keep a line dark, with every node up, whenever one machine with a copy and the gateway is restored from its backup. See `so_it_does_if_the_gateways_files_were_restored_with_the_copy`.
 
+**Two gaps in eras,** for which no fix has been tried. Gateways that trust their disks take most gateways' word and open no era, so snapshots of most of them hide any token.
+And a starting copy backs a claim without promising it. If that claim opens an era and is cut short once it has fenced, a majority may never have heard of the era, and a token in it is no safer than one that opens a generation.
+
 **Test.** `an_image_of_a_whole_disk_hides_no_token_for_a_gateway_that_had_just_started`; `nor_can_a_whole_majority_whose_clocks_stood_still`; `a_reboot_and_each_way_of_putting_files_back_break_it`; `beside_a_dead_machine_only_a_gateway_that_was_rebooted_or_restored_needs_the_arbiter`.
-Expected to fail: `so_it_does_after_a_reboot`; `nor_does_a_snapshot_that_is_mounted_with_no_reboot`; `nor_does_control_go_on_unannounced_from_before_the_token`; `nor_do_images_of_both_the_gateway_and_the_survivor`.
+Expected to fail: `so_it_does_after_a_reboot`; `nor_does_a_snapshot_that_is_mounted_with_no_reboot`; `nor_does_control_go_on_unannounced_from_before_the_token`; `nor_do_images_of_both_the_gateway_and_the_survivor`;
+`two_gateways_on_images_do_not_confirm_each_other`; `nor_do_two_on_snapshots`; `a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced`.
 
 **Cost.** A reboot beside a dead copy waits, as it did before eras, and now also if it takes under a second. So does the next start after a `chown`, an upgrade, or a kill in the instant between a write of the fence and its seal.
 A rebooted gateway needs a majority to answer even when its siblings do, and opens an era unless every copy has heard it at work. The `fence` keeps its format.

@@ -9,3 +9,7 @@
 **Test.** `many_clients_writes_are_all_saved_on_slow_disks`.
 
 **Cost.** Such writes still take 0.5 s longer than they did without turns, and get no exception on a slower network. On a quick one a blackout can again find 40,000 values pending at a copy. That was not measured.
+
+**Still open** (`slow-disks-far-apart-fail-writes`). In simulation, 64 clients each wrote 100 points at one moment. With a round trip of 24 ms, 11 failed if a sync took up to 100 ms, and 26 if 150. With one of 50 ms, 4 failed at 50 ms, 22 at 100 and 37 at 150.
+Of 32 clients, 4 failed in that last case alone. With turns switched off, none failed in any of these. No fix has been tried: it would have to tell a long link from a congested one.
+Expected to fail: `so_they_are_where_the_copies_are_far_apart`.

@@ -133,19 +133,35 @@ fn nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy() {
     });
 }
 
+/// How many are saved, if so many clients write so many points each at one moment.
+fn saved_of(story: &mut Story, clients: usize, points: usize) -> usize {
+    let recipe = story.world.writable_points();
+    let calls = Vec::from_iter((0..clients).map(|_| story.world.write(copy(B), &recipe[..points])));
+    story.wait(2_000);
+    let is_saved = |&call: &CallId| story.world.answer(call).is_some_and(|it| it.saved().is_some());
+    calls.into_iter().filter(is_saved).count()
+}
+
 #[test]
 fn many_clients_writes_are_all_saved_on_slow_disks() {
     for (clients, points) in [(64, 100), (300, 50)] {
         let mut story = Story::driven(Setup { sync_time: ms(150), ..with_recipes() });
         story.inject(Fault::Network(FIVE_MS_APART));
-        let recipe = story.world.writable_points();
-        let calls =
-            Vec::from_iter((0..clients).map(|_| story.world.write(copy(B), &recipe[..points])));
-        story.wait(2_000);
-        let is_saved =
-            |&call: &CallId| story.world.answer(call).is_some_and(|it| it.saved().is_some());
-        assert_eq!(calls.into_iter().filter(is_saved).count(), clients);
+        assert_eq!(saved_of(&mut story, clients, points), clients);
     }
+}
+
+#[test]
+fn so_they_are_where_the_copies_are_far_apart() {
+    let mut story = Story::driven(Setup { sync_time: ms(150), ..with_recipes() });
+    story.inject(Fault::Network(Conditions { latency: ms(25), ..Conditions::HEALTHY }));
+    // It takes the copies a while to learn the round trip.
+    story.wait(2_000);
+    (0..10).for_each(|_| _ = story.save(B));
+    let saved = saved_of(&mut story, 64, BATCH);
+    baton_known::still_fails("slow-disks-far-apart-fail-writes", "have failed", || {
+        assert_eq!(saved, 64, "some writes have failed");
+    });
 }
 
 #[test]

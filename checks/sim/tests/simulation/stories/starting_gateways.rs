@@ -16,14 +16,24 @@ fn after_a_token(gateways: u8) -> (Story, Epoch) {
 /// The same, with a token that opens a generation if any gateway has `restarted` before it.
 fn after_a_token_for_restarted(restarted: &[NodeId], gateways: u8) -> (Story, Epoch) {
     let mut story = with_gateways(gateways);
-    story.part(&[A, B], &story.nodes()[2..]);
-    story.restart(restarted);
-    story.wait(2_000);
-    story.back_up(C);
-    story.back_up(G1);
-    story.make_survivor(C);
-    let token = story.epoch();
+    let token = story.drive_under_a_hidden_token(restarted);
     (story, token)
+}
+
+impl Story {
+    fn drive_under_a_hidden_token(&mut self, restarted: &[NodeId]) -> Epoch {
+        self.part(&[A, B], &self.nodes()[2..]);
+        self.restart(restarted);
+        self.wait(2_000);
+        self.back_up(C);
+        self.back_up(G1);
+        self.make_survivor(C);
+        self.epoch()
+    }
+}
+
+fn has_not_fallen(story: &Story, token: Epoch) {
+    assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
 }
 
 fn waits_and_then_goes_on_above(mut story: Story, token: Epoch, absent: Vec<FaultId>) {
@@ -111,6 +121,83 @@ fn nor_do_images_of_both_the_gateway_and_the_survivor() {
     story.wait(10_000);
     baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
         assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
+    });
+}
+
+/// C dies, and G1 and G2 go back to disks from before its token, which opens a generation if any gateway has `restarted`.
+fn after_two_gateways_forget(
+    restarted: &[NodeId],
+    restore: fn(&mut Story, NodeId),
+) -> (Story, Epoch) {
+    let mut story = with_gateways(2);
+    story.back_up(G2);
+    let token = story.drive_under_a_hidden_token(restarted);
+    story.kill(&[C]);
+    restore(&mut story, G1);
+    restore(&mut story, G2);
+    story.reconnect();
+    story.wait(5_000);
+    (story, token)
+}
+
+#[test]
+fn two_gateways_on_images_do_not_confirm_each_other() {
+    let (story, token) = after_two_gateways_forget(&[], from_an_image);
+    assert!(story.epoch_at(G1) > Some(token));
+    let (story, token) = after_two_gateways_forget(&[G1], from_an_image);
+    baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
+        has_not_fallen(&story, token)
+    });
+}
+
+#[test]
+fn nor_do_two_on_snapshots() {
+    let (story, token) = after_two_gateways_forget(&[], Story::respawn_on_a_snapshot);
+    assert_eq!(token.generation(), 0);
+    baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
+        has_not_fallen(&story, token)
+    });
+}
+
+/// Hands the line on until the next election must open an era, and returns its holder.
+fn use_up_the_era(story: &mut Story) -> NodeId {
+    loop {
+        let holder = story.holder_at(G1).expect("the line is driven");
+        if story.epoch().rounds_later(1).is_token() {
+            return holder;
+        }
+        let away = story.part(&[holder], &[G1]);
+        story.within(5_000, |story| story.holder_at(G1).is_some_and(|it| it != holder));
+        story.heal(away);
+        story.wait(1_200);
+    }
+}
+
+#[test]
+fn a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced() {
+    let mut story = with_gateways(1);
+    story.back_up(G1);
+    let holder = use_up_the_era(&mut story);
+    let [claimant, backer] = match holder {
+        A => [B, C],
+        B => [A, C],
+        _ => [A, B],
+    };
+    // A starting copy backs the claim without promising it, so only the claimant knows the new era.
+    story.respawn(backer);
+    story.wait(300);
+    story.part(&[holder], &[claimant, backer, G1]);
+    story.until(Path::FenceSent);
+    story.part(&[backer], &[claimant, G1]);
+    story.make_survivor(claimant);
+    let token = story.epoch();
+    assert_eq!(token.generation(), 0);
+    story.kill(&[claimant]);
+    story.respawn_on_a_snapshot(G1);
+    story.reconnect();
+    story.wait(8_000);
+    baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
+        has_not_fallen(&story, token)
     });
 }
 

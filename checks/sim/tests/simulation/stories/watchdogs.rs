@@ -102,6 +102,24 @@ fn nor_does_one_start_that_was_found_switched_off_by_hand_while_no_copy_could_he
 }
 
 #[test]
+fn a_device_that_keeps_coming_and_going_as_its_gateway_starts_stops_no_other() {
+    let mut story = Story::with_a_running_motor();
+    story.inject(Fault::Network(Conditions { latency: ms(110), ..Conditions::HEALTHY }));
+    story.wait(3_000);
+    story.respawn(G1);
+    story.wait(150);
+    for _ in 0..40 {
+        let lost = story.inject(Fault::DeviceLost(gateway(G1), Device::Valves));
+        story.wait(100);
+        story.heal(lost);
+        story.wait(100);
+    }
+    still_fails("a-flapping-device-stops-the-others", "has stopped", || {
+        assert!(story.motor_runs(), "a sound device's motor has stopped");
+    });
+}
+
+#[test]
 fn a_motor_runs_on_through_a_silence_that_is_shorter_than_its_watchdog() {
     for silence in silences() {
         let mut story = Story::with_a_running_motor();
