@@ -9,7 +9,7 @@ The `points` model holds with this, and loses a saved write in 9 steps if the di
 
 **Tried.** At first a withdrawal that came in a snapshot was only noted. A provisional helper then passed it back, which counted as having heard it, and kept the write. `so_it_does_on_a_provisional_line` caught that.
 
-A second reader found two ways in which the first version dropped a write that a write-back had saved. A reseed dropped it too, though the disks that were bound may be the lost ones, and a copy with a sound disk then read an older value than before.
+In two ways the first version also dropped a write that a write-back had saved. A reseed dropped it too, though the disks that were bound may be the lost ones, and a copy with a sound disk then read an older value than before.
 And a provisional copy let go of it when the withdrawal came, and could serve without it. A reseed now drops nothing, and a copy that is not yet serving keeps whatever a peer is bound to. Neither touched a write whose client was told "saved".
 
 **Test.** `a_failed_write_stays_failed_when_a_blackout_ends_the_cut`. `a_withdrawn_write_that_a_write_back_has_saved_outlasts_a_blackout_and_a_lost_disk`,
