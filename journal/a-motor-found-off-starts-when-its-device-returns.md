@@ -15,6 +15,4 @@ The motor trips, as one that was found off.
 
 **Cost.** When such a device returns, a command that is on its way is not obeyed, so the gateway's outputs may hold for one more cycle.
 
-**Still open** (`a-flapping-device-stops-the-others`). Each return is a new unanswered read-back, so a device that is lost again within a round trip keeps that up. In simulation, after a restart, one that returned every 200 ms cost half the cycles at a round trip of 120 ms.
-At 220 ms no command was obeyed until the safe state, which ended it. Without this fix no cycle was held. It stays, since a safe stop is better than a motor that starts. No other fix has been tried.
-Expected to fail: `a_device_that_keeps_coming_and_going_as_its_gateway_starts_stops_no_other`.
+At first each return cost that again: see [a device that comes and goes](a-flapping-device-stops-the-others.md).

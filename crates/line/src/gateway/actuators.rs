@@ -61,6 +61,9 @@ struct Actuator {
     /// Whether its device was lost before control had answered a read-back. Control does not go by
     /// the read-back of a lost device, unless that is of the safe state, so it must be told again.
     is_untold: bool,
+    /// Whether it is being told again. News of another loss then waits for the answer, or a device
+    /// that keeps coming and going would put every command out of date.
+    is_retold: bool,
 }
 
 impl Actuators {
@@ -82,6 +85,7 @@ impl Actuators {
             was_safe: false,
             is_lost: false,
             is_untold: false,
+            is_retold: false,
         });
         Self {
             each: each.collect(),
@@ -119,9 +123,9 @@ impl Actuators {
         self.upsets
     }
 
-    /// The positions of those whose devices are out of reach.
+    /// The positions of those whose devices are out of reach, as far as control is to know yet.
     pub fn lost(&self) -> Vec<u16> {
-        self.positions(|actuator| actuator.is_lost)
+        self.positions(|actuator| actuator.is_lost && (actuator.was_safe || !actuator.is_retold))
     }
 
     /// What the devices should be given.
@@ -157,6 +161,7 @@ impl Actuators {
             }
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
+            actuator.is_retold = false;
         }
         let is_forced = |dose: &Dose| forced.contains(&(dose.position as u16));
         let moves = self.end(now, Some(Cut::Interlock), is_forced);
@@ -176,7 +181,7 @@ impl Actuators {
         for &position in positions {
             let actuator = &mut self.each[position];
             actuator.is_lost = true;
-            actuator.is_untold |= actuator.is_upset && !actuator.was_safe;
+            actuator.is_untold |= actuator.is_upset && !actuator.was_safe && !actuator.is_retold;
         }
         self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
     }
@@ -190,13 +195,15 @@ impl Actuators {
         let mut is_upset = has_tripped;
         for &Found { position, value, has_moved } in found {
             let actuator = &mut self.each[position];
-            let has_moved = std::mem::take(&mut actuator.is_untold) || has_moved;
+            let is_untold = std::mem::take(&mut actuator.is_untold);
+            let has_moved = has_moved || is_untold;
             // A command that never arrived is given again, but not past the deadline of an order.
             let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline
                 && (value - actuator.commanded).abs() > ROUNDING;
             let safe = actuator.safe.filter(|_| has_tripped);
             if !actuator.is_pinned() && (has_moved || is_overdue || safe.is_some()) {
                 (actuator.commanded, actuator.is_upset, is_upset) = (value, true, true);
+                actuator.is_retold |= is_untold;
             }
             actuator.commanded = safe.unwrap_or(actuator.commanded);
             actuator.was_safe |= has_tripped;

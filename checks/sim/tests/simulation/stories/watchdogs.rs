@@ -114,9 +114,26 @@ fn a_device_that_keeps_coming_and_going_as_its_gateway_starts_stops_no_other() {
         story.heal(lost);
         story.wait(100);
     }
-    still_fails("a-flapping-device-stops-the-others", "has stopped", || {
-        assert!(story.motor_runs(), "a sound device's motor has stopped");
-    });
+    assert!(story.motor_runs(), "a sound device's motor has stopped");
+}
+
+#[test]
+fn a_motor_that_was_found_off_stays_off_however_often_its_device_comes_and_goes() {
+    for (away, back) in [(100, 100), (150, 30), (30, 150), (400, 50)] {
+        let mut story = Story::with_a_running_motor();
+        story.inject(Fault::Network(Conditions { latency: ms(110), ..Conditions::HEALTHY }));
+        story.wait(3_000);
+        story.find_at_g1(Device::Pump, &[(MOTOR, 0.0)]);
+        for _ in 0..10 {
+            story.wait(back);
+            assert!(!story.motor_runs(), "it has started with no order");
+            let lost = story.inject(Fault::DeviceLost(gateway(G1), Device::Pump));
+            story.wait(away);
+            story.heal(lost);
+        }
+        story.wait(2_000);
+        assert!(!story.motor_runs(), "it has started with no order");
+    }
 }
 
 #[test]

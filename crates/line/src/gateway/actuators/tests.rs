@@ -124,6 +124,23 @@ fn a_read_back_whose_device_was_lost_before_the_next_command_is_told_again_when_
 }
 
 #[test]
+fn a_read_back_is_told_again_only_once_and_a_further_loss_waits_for_its_answer() {
+    let mut actuators = driven(61.0);
+    actuators.find(at(100), &valve(20.0, true));
+    actuators.lose(&[0]);
+    actuators.find(at(200), &valve(20.0, false));
+    let upsets = actuators.upsets();
+    actuators.lose(&[0]);
+    actuators.find(at(300), &valve(20.0, false));
+    actuators.lose(&[0]);
+    assert_eq!(actuators.upsets(), upsets, "the command on its way would be refused");
+    assert!(actuators.lost().is_empty(), "control would not go by the read-back");
+
+    actuators.command(at(400), at(400), vec![20.0, 0.0], Vec::new(), &[]);
+    assert_eq!(actuators.lost(), [0]);
+}
+
+#[test]
 fn a_command_that_never_arrived_stands_only_for_as_long_as_an_order_would() {
     for (now, output) in [(4_999, 80.0), (5_000, 50.0)] {
         let mut actuators = driven(80.0);
