@@ -17,6 +17,7 @@ Those that are still open are in the README's known issues.
 - [Stories of bad networks pass by luck](two-stories-pass-by-luck.md)
 - [More stories pass by luck](more-stories-pass-by-luck.md)
 - [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
+- [A test that counts cycles fails on a gateway's note that it is waiting](a-test-of-lost-cycles-fails-on-a-late-one.md)
 
 ## Saved data is lost
 

@@ -104,6 +104,8 @@ pub enum LogEvent {
     },
     /// It moved its actuators to their safe state.
     SafeState,
+    /// It noted how long it has waited for a command, for its next life's sake.
+    Uncommanded,
     /// Something on which no promise depends.
     #[serde(other)]
     Other,

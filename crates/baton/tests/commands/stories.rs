@@ -51,10 +51,12 @@ impl Plant {
         during();
         for (gateway, before) in before {
             let cycle = |event: &LogEvent| match *event {
-                LogEvent::Cycle { epoch, cycle, .. } => (epoch, cycle),
+                LogEvent::Cycle { epoch, cycle, .. } => Some((epoch, cycle)),
+                // A cycle that is late is not lost.
+                LogEvent::Uncommanded => None,
                 ref other => panic!("{gateway} logged {other:?}"),
             };
-            let cycles: Vec<_> = self.log(gateway)[before..].iter().map(cycle).collect();
+            let cycles: Vec<_> = self.log(gateway)[before..].iter().filter_map(cycle).collect();
             let skip = cycles.windows(2).find(|pair| pair[1] != (pair[0].0, pair[0].1 + 1));
             assert!(
                 cycles.len() > 50 && skip.is_none(),
