@@ -171,6 +171,7 @@ Those that are still open are in the README's known issues.
 - [The line changes hands again and again while a token stands](the-line-changes-hands-while-a-token-stands.md)
 - [Congestion sets in, and the line moves needlessly](congestion-sets-in-and-the-line-moves.md)
 - [A lost page of sensors is sent again late](a-lost-page-is-sent-again-late.md)
+- [Output is late when a provisional majority is completed after a blackout](a-provisional-blackout-ends-late.md)
 
 ## An answer is wrong
 

@@ -722,3 +722,19 @@ fn nor_is_output_late_if_a_copy_is_dead_and_its_sibling_is_lost_just_then() {
         assert!(took <= ms(2_000), "output was late");
     });
 }
+
+#[test]
+fn a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_two_seconds() {
+    let setup =
+        Setup { gateways: 4, restart: baton_model::Restart::Provisional, ..Setup::default() };
+    let mut story = Story::driven(setup);
+    story.blackout();
+    story.start(&[A, G1, G2, G3, G4]);
+    story.wait(3_000);
+    let before = story.epoch_at(G1);
+    story.start(&[B]);
+    let took = story.within(5_000, |story| story.epoch_at(G1) > before);
+    baton_known::still_fails("a-provisional-blackout-ends-late", "output took", || {
+        assert!(took <= ms(2_000), "output took {took:?}");
+    });
+}
