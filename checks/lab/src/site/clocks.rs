@@ -110,10 +110,17 @@ mod tests {
         let (reference, dir) = (socket.local_addr().unwrap(), tempfile::tempdir().unwrap());
         std::thread::spawn(move || serve(&socket));
         let wall = || Time::from(SystemTime::now().duration_since(UNIX_EPOCH).unwrap());
+        let readings = || (wall(), clock::now(), wall());
 
-        let stated = record(reference, dir.path()).unwrap();
-        let (before, now, after) = (wall(), stated.correct(clock::now()), wall());
-        assert!(before <= now + stated.error() && now - stated.error() <= after);
+        // If the wall clock is stepped meanwhile, the quickest probe saw it either before or after.
+        let (first, stated, last) =
+            (readings(), record(reference, dir.path()).unwrap(), readings());
+        let agrees = |(before, now, after): (Time, Time, Time)| {
+            let now = stated.correct(now);
+            before <= now + stated.error() && now - stated.error() <= after
+        };
+        let offset = stated.offset_ns;
+        assert!(agrees(first) || agrees(last), "{offset} ns fits neither {first:?} nor {last:?}");
 
         let earlier_boot = Clock { offset_ns: stated.offset_ns - 60_000_000_000, ..stated };
         files::write_json(&dir.path().join(Clock::FILE_NAME), &earlier_boot).unwrap();
