@@ -6,15 +6,13 @@
 
 **Fix.** A write that has waited for 0.5 s goes out of turn, if the round trip to the other copies is at most 20 ms. That case now saves 105 a second, and none fails.
 
-That left copies that are far apart: with a round trip of 50 ms and syncs of up to 150, 37 of 64 writes failed. So it also goes out of turn if the network is clear, however long: on each path the last
-16 round trips exceed their least by at most 20 ms on average. None then failed with round trips of 24 and 50 ms, in 18 seeds each. Of 600 blackouts a second into three recipes, 6 were late, as before, and by as much.
+**Test.** `many_clients_writes_are_all_saved_on_slow_disks`.
 
-**Test.** `many_clients_writes_are_all_saved_on_slow_disks`, `so_they_are_where_the_copies_are_far_apart`, `so_are_small_writes_there`.
+**Cost.** Such writes still take 0.5 s longer than they did without turns, and get no exception on a slower network. On a quick one a blackout can again find 40,000 values pending at a copy. That was not measured.
 
-**Cost.** Such writes still take 0.5 s longer than they did without turns, so slow disks still save far fewer batches a second. On a clear network a blackout can again find 40,000 values pending at a copy. That was not measured.
-With a round trip of 100 ms the transport cannot carry 64 batches in time: up to 19 fail, and up to 13 with turns switched off.
+**Still open** (`slow-disks-far-apart-fail-writes`). In simulation, 64 clients each wrote 100 points at one moment. With a round trip of 24 ms, 11 failed if a sync took up to 100 ms, and 26 if 150. With one of 50 ms, 4 failed at 50 ms, 22 at 100 and 37 at 150.
+Of 32 clients, 4 failed in that last case alone. With turns switched off, none failed in any of these.
+Expected to fail: `so_they_are_where_the_copies_are_far_apart`.
 
-**Tried.** To win back the rate, a write on a clear network waited only 0.1 s. A congested network then passed for clear too often: 13 of the 600 blackouts were late.
-
-**Still open** (`slow-disks-and-jitter-fail-writes`). With the busy network's jitter and loss on top of a round trip of 50 ms, and syncs of up to 150 ms, up to 158 of 300 writes of 50 points failed, in 5 to 10 seeds of 18,
-and up to 13 of 64 larger ones. With turns switched off none did, in 6 seeds. Expected to fail: `so_they_are_if_that_network_is_busy_too`.
+**Tried.** To go by the queueing delay, and not the round trip, saved all those writes. But a long, clear link then released more than the transport carries: after a blackout 1 s into seven recipes at each of five copies 100 ms apart,
+output took 22 s or more, and not 3. That is the worse bug, so the change was taken out.

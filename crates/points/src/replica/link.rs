@@ -184,11 +184,6 @@ impl Link {
         self.round_trip
     }
 
-    /// Whether round trips leave no room for a queue, or are long only through distance.
-    pub fn is_clear(&self, now: LocalTime) -> bool {
-        self.round_trip.is_short() || self.reliable.is_network_clear(now)
-    }
-
     pub fn sample_round_trip(&mut self, now: LocalTime, peer: CopyId, round_trip: Duration) {
         self.reliable.note_round_trip(now, peer.into(), round_trip);
         self.round_trip.sample(round_trip);

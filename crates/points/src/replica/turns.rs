@@ -20,7 +20,7 @@ const SMALL_WEIGHT: usize = 1_250;
 /// [name](super::large::REMEMBERED), and any beyond those would come again with every snapshot.
 const LEAST_LARGE_WEIGHT: usize = MAX_BATCH / 3;
 
-/// If the network is clear, a write that has waited so long is behind slow disks. One sync serves any number
+/// If the network is quick, a write that has waited so long is behind slow disks. One sync serves any number
 /// of writes, so it goes out of turn, with two thirds of its time left.
 const LONGEST_WAIT_FOR_DISKS: Duration = Duration::from_millis(500);
 
@@ -54,7 +54,7 @@ impl Turns {
     /// The next write whose turn has come. Those that have failed meanwhile are dropped.
     pub fn next(&mut self, cx: &Context) -> Option<(Batch, Ticket)> {
         let is_behind_disks = |write: &Waiting| {
-            cx.now.local - write.since >= LONGEST_WAIT_FOR_DISKS && cx.link.is_clear(cx.now.local)
+            cx.now.local - write.since >= LONGEST_WAIT_FOR_DISKS && cx.link.round_trip().is_short()
         };
         let mut lanes = self.lanes.iter_mut().zip([SMALL_WEIGHT, MAX_BATCH]);
         lanes.find_map(|(lane, most)| {

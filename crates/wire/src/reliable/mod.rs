@@ -134,11 +134,6 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         self.pace.iter_mut().for_each(|pace| _ = pace.note_round_trip(now, peer, round_trip));
     }
 
-    /// Whether a [paced](Self::paced) transport has just seen that the network, however long, is not congested.
-    pub fn is_network_clear(&self, now: LocalTime) -> bool {
-        self.pace.as_ref().is_some_and(|pace| pace.is_clear(now))
-    }
-
     /// Says when pieces are taken for lost from now on.
     pub fn set_patience(&mut self, patience: Patience) {
         self.patience = patience;

@@ -18,13 +18,6 @@ const LEAST_GROWTH: f64 = 0.1;
 /// Jitter delays some pieces, and a queue all. So a round trip is the shortest of so many, if they are so recent.
 const SAMPLES: (usize, Duration) = (3, Duration::from_millis(200));
 
-/// Whether a path is clear is judged from at least and at most so many round trips.
-const JUDGED: (usize, usize) = (4, 16);
-/// On a clear path they exceed their least by no more than this on average, however long it is.
-const CLEAR_DELAY: Duration = Duration::from_millis(20);
-/// A path that has shown nothing for longer says nothing of the network.
-const STALE_AFTER: Duration = Duration::from_millis(1_500);
-
 /// With a fifth of a link free, a queue takes so many times its share of the round trip to drain.
 const RESTS_PER_DELAY: u32 = 3;
 /// Its peers must not think that the sender has given up.
@@ -43,20 +36,6 @@ pub(super) struct Pace {
 struct Path {
     watch: QueueWatch,
     samples: VecDeque<(LocalTime, Duration)>,
-}
-
-impl Path {
-    fn is_clear(&self) -> bool {
-        let round_trips = self.samples.iter().map(|&(_, took)| took);
-        let least = round_trips.clone().min().unwrap_or_default();
-        let delay: Duration = round_trips.map(|took| took - least).sum();
-        delay <= CLEAR_DELAY * self.samples.len() as u32 && !self.watch.has_queue()
-    }
-
-    fn is_known(&self, now: LocalTime) -> bool {
-        self.samples.len() >= JUDGED.0
-            && self.samples.front().is_some_and(|&(at, _)| now - at < STALE_AFTER)
-    }
 }
 
 impl Default for Pace {
@@ -86,8 +65,8 @@ impl Pace {
     ) -> QueueWatch {
         let Path { watch, samples } = self.paths.entry(from).or_default();
         samples.push_front((now, sample));
-        samples.truncate(JUDGED.1);
-        let recent = samples.iter().take(SAMPLES.0).filter(|&&(at, _)| now - at < SAMPLES.1);
+        samples.truncate(SAMPLES.0);
+        let recent = samples.iter().filter(|&&(at, _)| now - at < SAMPLES.1);
         let round_trip = recent.map(|&(_, took)| took).fold(sample, Duration::min);
         watch.note(now, round_trip);
         if watch.has_queue() {
@@ -102,12 +81,6 @@ impl Pace {
     pub fn round_trip(&self, now: LocalTime) -> Option<Duration> {
         let latest = self.paths.values().filter_map(|path| path.samples.front());
         latest.filter(|&&(at, _)| now - at < SAMPLES.1).map(|it| it.1.min(LONGEST_REST)).max()
-    }
-
-    /// Whether the round trips to all who answer are known to be distance, with little queueing.
-    pub fn is_clear(&self, now: LocalTime) -> bool {
-        let mut known = self.paths.values().filter(|path| path.is_known(now)).peekable();
-        known.peek().is_some() && known.all(Path::is_clear)
     }
 
     /// Whether one more piece may join those that were sent at these times. A peer that was slow and is
