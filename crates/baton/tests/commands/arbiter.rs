@@ -24,7 +24,9 @@ fn without_majority(flags: &str) -> Plant {
 /// Waits until output has stopped, and sees that it stays so for ten cycles.
 fn assert_dark(plant: &Plant) {
     for gateway in ["g1", "g2"] {
-        eventually(|| match plant.log(gateway).last() {
+        // A gateway also notes its wait for a command that is merely late.
+        let is_news = |event: &LogEvent| !matches!(event, LogEvent::Uncommanded);
+        eventually(|| match plant.log(gateway).into_iter().rfind(is_news) {
             Some(LogEvent::Cycle { .. } | LogEvent::Hold { .. }) => {
                 Err(format!("output to stop at {gateway}"))
             }
