@@ -19,6 +19,7 @@ Those that are still open are in the README's known issues.
 - [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
 - [A test that counts cycles fails on a gateway's note that it is waiting](a-test-of-lost-cycles-fails-on-a-late-one.md)
 - [The test of clock offsets fails if the wall clock is stepped](a-test-of-clock-offsets-meets-a-step.md)
+- [A guide fails the last minute of the tests](a-guide-fails-the-last-minute-of-the-tests.md)
 
 ## Saved data is lost
 

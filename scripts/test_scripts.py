@@ -2,7 +2,6 @@
 
 import contextlib
 import io
-import re
 import subprocess
 import tempfile
 import unittest
@@ -24,10 +23,6 @@ class Results(unittest.TestCase):
     def test_the_pages_show_what_the_data_gives(self):
         check = subprocess.run([ROOT / "scripts/publish-results", "--check"], capture_output=True, text=True)
         self.assertEqual(check.returncode, 0, check.stderr)
-
-    def test_guides_name_no_commits(self):
-        for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")]:
-            self.assertEqual(re.findall(r"`(?!ed25519)[0-9a-f]{7}`", page.read_text()), [], page)
 
     def test_the_worst_run_and_a_broken_promise_show_beside_the_median(self):
         found = recorded({}, {"gap_p50_ms": 5000, "gap_worst_ms": 9000, "audit": "G4 broken"}, {"gap_p50_ms": 120})

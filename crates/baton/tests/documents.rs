@@ -105,6 +105,17 @@ fn every_path_that_a_guide_names_exists() {
 }
 
 #[test]
+fn guides_name_no_commits() {
+    let is_a_commit = |word: &&str| {
+        word.len() == 7 && *word != "ed25519" && word.chars().all(|c| c.is_ascii_hexdigit())
+    };
+    for page in pages_in(FRONT_PAGES).chain(pages_in(&["docs"])) {
+        let text = fs::read_to_string(&page).unwrap();
+        assert_eq!(text.split('`').find(is_a_commit), None, "{}", page.display());
+    }
+}
+
+#[test]
 fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
     let readme = prose_of(&root().join("README.md"));
     let section = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
