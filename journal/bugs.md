@@ -26,6 +26,7 @@ Those that are still open are in the README's known issues.
 - [The previous release's gateway ran on a disk that this one had written](an-earlier-gateway-ran-on-a-later-disk.md)
 - [A plant that is older than identities took the disk of another such plant](an-old-plant-took-another-old-plants-disk.md)
 - [A backup held half of a batch](a-backup-held-half-a-batch.md)
+- [A copy's files from a backup pass for its own disk](a-copys-backup-passes-for-its-disk.md)
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)
 - [Copies that start before the gateways overlook an old disk](copies-start-before-the-gateways-and-overlook-an-old-disk.md)
 - [A write's withdrawal dies with its writer](a-withdrawal-dies-with-its-writer.md)

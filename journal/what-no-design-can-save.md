@@ -16,7 +16,7 @@ B cannot answer more truly, since its 503 already says that the write may take e
 
 **Showed.** C shows a saved value. After a blackout it returns alone, on an image that no gateway knows to be old, and under a token it drives on an older value.
 
-**Cause.** It looks like a sound copy that never had the value, which a token must let drive, and nobody who has it runs. [A disk that is known to be bad is refused](a-survivor-with-a-lost-disk-drives-on-old-settings.md). It gives no `value`, so no read goes backward, but `last_known` and the valves do. With a sound disk [they do not](a-survivor-loses-what-it-showed.md).
+**Cause.** It looks like a sound copy that never had the value, which a token must let drive, and nobody who has it runs. [A disk that is known to be bad is refused](a-survivor-with-a-lost-disk-drives-on-old-settings.md), and so are [files that were put back](a-copys-backup-passes-for-its-disk.md). It gives no `value`, so no read goes backward, but `last_known` and the valves do. With a sound disk [they do not](a-survivor-loses-what-it-showed.md).
 
 ## Two bad disks of three lose a write, and nobody is told
 
@@ -24,4 +24,4 @@ B cannot answer more truly, since its 503 already says that the write may take e
 
 **Cause.** No disk has the write any more. The line looks just like one in which it was never made and only A's disk was lost, which must start unaided. To stop and ask in both would make every
 replaced disk at a cold start need a token, and would not help against two images. To call a write saved only once the gateways know of it would refuse writes that a majority has acknowledged.
-[The gateways are now asked](copies-start-before-the-gateways-and-overlook-an-old-disk.md), so it takes an image that they too do not know to be old, or that they are absent while no disk looks bad. The promises cover a minority of disks.
+[The gateways are now asked](copies-start-before-the-gateways-and-overlook-an-old-disk.md), so it takes an image that they too do not know to be old, or that they are absent while no disk looks bad. It must also [leave no sign of its own](a-copys-backup-passes-for-its-disk.md#what-remains). The promises cover a minority of disks.

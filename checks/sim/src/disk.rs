@@ -5,7 +5,7 @@ use std::io;
 use std::rc::Rc;
 
 use baton_model::{CopyId, Epoch, Line, NodeId};
-use baton_points::{Disk, KnownPositions, MemoryDisk, Recovered, Save, Store};
+use baton_points::{Disk, KnownPositions, MemoryDisk, Provenance, Recovered, Save, Store};
 use fastrand::Rng;
 
 /// What can happen to a disk while its node is down.
@@ -130,6 +130,12 @@ impl DataDir {
         self.points.borrow_mut().replace(bytes, bytes.len()).expect("the disk is not full");
     }
 
+    /// Its files become new ones with the same contents.
+    pub fn copy_files(&mut self) {
+        self.looks_restored = true;
+        self.points.borrow_mut().copy_file();
+    }
+
     pub fn back_up(&mut self) {
         self.backups.push((self.epoch, self.points.borrow().clone(), self.positions.clone()));
     }
@@ -193,5 +199,13 @@ impl Disk for Handle {
     fn sync(&mut self) -> io::Result<()> {
         self.survive()?;
         self.disk.borrow_mut().sync()
+    }
+
+    fn provenance(&mut self) -> Provenance {
+        self.disk.borrow_mut().provenance()
+    }
+
+    fn draft(&mut self) -> io::Result<u64> {
+        self.disk.borrow_mut().draft()
     }
 }

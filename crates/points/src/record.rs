@@ -54,7 +54,7 @@ pub enum Loss {
     Empty,
     /// Something that had been synced failed its checksum, or was cut off.
     Corrupt,
-    /// Another node remembers a later log position.
+    /// Another node remembers a later log position, or its file was put back from a backup.
     Old,
     /// It has been made good, and is sound. Only earlier releases wrote this.
     Mended,

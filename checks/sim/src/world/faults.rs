@@ -110,11 +110,11 @@ impl World {
         }
     }
 
-    /// Puts a backup of a gateway's files back. Unlike an image of the whole disk, that can be seen.
-    pub fn restore_files(&mut self, gateway: GatewayId) {
-        self.damage(gateway.into(), Damage::Old);
-        let at = self.position(gateway);
-        self.hosts[at].disk.looks_restored = true;
+    /// Puts a backup of a node's files back. Unlike an image of the whole disk, that can be seen.
+    pub fn restore_files(&mut self, node: impl Into<NodeId> + Copy) {
+        self.damage(node.into(), Damage::Old);
+        let at = self.position(node.into());
+        self.hosts[at].disk.copy_files();
     }
 
     /// Rolls a gateway's volume back with no reboot, which leaves no sign at all.

@@ -57,9 +57,9 @@ pub async fn request(
 fn check_disk(status: &Status) -> Result<()> {
     ensure!(
         !status.lost_disk || status.state == State::Survivor,
-        "{}'s disk has lost data, so it would drive on settings that may be old, or on the \
-         configured ones. Choose a copy with a sound disk; or give --accept-lost-disk, and \
-         restore the setpoints at once",
+        "{}'s disk has lost data, or its files were put back, so it would drive on settings that \
+         may be old, or on the configured ones. Choose a copy with a sound disk; or give \
+         --accept-lost-disk, and restore the setpoints at once",
         status.copy
     );
     Ok(())

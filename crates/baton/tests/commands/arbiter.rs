@@ -456,3 +456,27 @@ fn status_advises_a_token_only_when_it_is_plain_that_nobody_drives() {
     plant.kill(&["g2"]);
     assert!(!advice_comes("Another copy may be driving g2").contains("--survivor"));
 }
+
+#[test]
+fn copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value() {
+    let plant = Plant::start("");
+    plant.site.ok(&format!("set {RECIPE}=77"));
+    plant.kill(&["a", "b", "c"]);
+    for copy in ["a", "b", "c"] {
+        let (data, moved) = (&plant.process(copy).data, plant.site.path("moved"));
+        copy_tree(data, &moved);
+        fs::remove_dir_all(data).unwrap();
+        fs::rename(moved, data).unwrap();
+    }
+    plant.restart(&["a", "b", "c"]);
+    eventually(|| {
+        let waits = plant.site.status()["copies"][2]["status"]["waiting"].to_string();
+        let says_all = waits.contains("put back") && waits.contains("--survivor c --reseed");
+        says_all.then_some(()).ok_or(waits)
+    });
+
+    plant.site.ok(&format!("{GRANT} --yes --reseed"));
+    plant.site.wait_for_health("healthy");
+    wait_for_value_at_every_copy(&plant, 77.0);
+    plant.assert_audit_is_clean();
+}

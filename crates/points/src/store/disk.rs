@@ -3,6 +3,23 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, listxattr};
+
+/// An extended attribute's name is this, and then how much of the file was synced. A number in its value
+/// would be overwritten by `cp -a`.
+const SYNCED: &str = "user.baton.synced.";
+
+/// What a file system knows of a file beside its contents, and keeps when a backup is put back. Neither a
+/// reboot nor a new name or owner changes it. Zero stands for what is not known.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Provenance {
+    /// When the file was made, in nanoseconds.
+    pub born: u64,
+    /// The highest length that was [noted](Disk::note_synced).
+    pub synced: usize,
+}
 
 /// One file.
 pub trait Disk {
@@ -21,6 +38,19 @@ pub trait Disk {
 
     /// Makes everything appended survive a crash.
     fn sync(&mut self) -> io::Result<()>;
+
+    /// That of the file that [`Self::read`] reads.
+    fn provenance(&mut self) -> Provenance {
+        Provenance::default()
+    }
+
+    /// Makes the file that the next [`Self::replace`] will fill, and says when it was born.
+    fn draft(&mut self) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    /// Notes beside the contents that so much of them is synced. The note itself may be lost.
+    fn note_synced(&mut self, _length: usize) {}
 }
 
 /// The file `points.log` in a data directory.
@@ -28,16 +58,22 @@ pub trait Disk {
 pub struct FileDisk {
     directory: PathBuf,
     file: Option<File>,
+    /// The attribute that we last gave it.
+    note: Option<String>,
 }
 
 impl FileDisk {
     /// Opens nothing yet.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), file: None }
+        Self { directory: directory.into(), file: None, note: None }
     }
 
     fn path(&self) -> PathBuf {
         self.directory.join("points.log")
+    }
+
+    fn draft_path(&self) -> PathBuf {
+        self.path().with_extension("new")
     }
 
     fn file(&mut self) -> io::Result<&mut File> {
@@ -54,8 +90,8 @@ impl Disk for FileDisk {
     }
 
     fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {
-        self.file = None;
-        let draft = self.path().with_extension("new");
+        (self.file, self.note) = (None, None);
+        let draft = self.draft_path();
         // On a full disk, half a draft would only hold space that others need.
         let file = write_synced(&draft, contents, length)
             .inspect_err(|_| drop(fs::remove_file(&draft)))?;
@@ -76,6 +112,32 @@ impl Disk for FileDisk {
     fn sync(&mut self) -> io::Result<()> {
         self.file()?.sync_data()
     }
+
+    fn provenance(&mut self) -> Provenance {
+        let mut names = [0; 4096];
+        let length = listxattr(self.path(), &mut names).unwrap_or(0);
+        let synced = |name| str::from_utf8(name).ok()?.strip_prefix(SYNCED)?.parse().ok();
+        let synced = names[..length].split(|&byte| byte == 0).filter_map(synced).max();
+        Provenance { born: birth_of(&self.path()), synced: synced.unwrap_or(0) }
+    }
+
+    fn draft(&mut self) -> io::Result<u64> {
+        File::create(self.draft_path())?;
+        Ok(birth_of(&self.draft_path()))
+    }
+
+    fn note_synced(&mut self, length: usize) {
+        let Some(file) = &self.file else { return };
+        let name = format!("{SYNCED}{length}");
+        // In this order, one note at a time fits in the inode.
+        _ = self.note.take().map(|last| fremovexattr(file, last));
+        self.note = fsetxattr(file, &name, b"", XattrFlags::empty()).ok().map(|()| name);
+    }
+}
+
+fn birth_of(path: &Path) -> u64 {
+    let born = fs::metadata(path).and_then(|file| file.created()).ok();
+    born.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map_or(0, |at| at.as_nanos() as u64)
 }
 
 fn write_synced(path: &Path, contents: &[u8], length: usize) -> io::Result<File> {
@@ -105,5 +167,17 @@ impl<D: Disk> Disk for &mut D {
 
     fn sync(&mut self) -> io::Result<()> {
         D::sync(self)
+    }
+
+    fn provenance(&mut self) -> Provenance {
+        D::provenance(self)
+    }
+
+    fn draft(&mut self) -> io::Result<u64> {
+        D::draft(self)
+    }
+
+    fn note_synced(&mut self, length: usize) {
+        D::note_synced(self, length);
     }
 }

@@ -46,7 +46,7 @@ fn line() -> Line {
 }
 
 fn open(file: &[u8], line: &Line) -> Recovered {
-    recover(file, &mut Heading::of(line, A)).unwrap()
+    recover(file, Provenance::default(), &mut Heading::of(line, A)).unwrap()
 }
 
 #[test]

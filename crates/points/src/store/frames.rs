@@ -74,6 +74,11 @@ impl<'a> Reader<'a> {
         self.offset += SEAL;
     }
 
+    /// How much has been read.
+    pub fn offset(&self) -> usize {
+        self.offset
+    }
+
     /// Whether what could not be read runs off the end of the file. So does the length of a torn
     /// frame that reads as rubbish, but then the zeros are still there.
     pub fn is_cut_short(&self) -> bool {

@@ -10,6 +10,9 @@ use crate::record::Record;
 /// Earlier formats name only a line and a copy, and keep nothing of removed points.
 const FIRST_FORMAT_WITH_OWNER: u32 = 4;
 
+/// Earlier formats do not say when their file was born.
+const FIRST_FORMAT_WITH_BIRTH: u32 = 5;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Heading {
     owner: Owner,
@@ -17,24 +20,29 @@ pub(super) struct Heading {
     pub names: Names,
     /// See [`retired`].
     retired: Vec<Record>,
+    /// When the file that this was written into was [born](super::Provenance), or zero.
+    pub born: u64,
 }
 
 impl Heading {
     pub fn of(line: &Line, copy: CopyId) -> Self {
-        Self { owner: Owner::of(line, copy), names: Names::of(line), retired: Vec::new() }
+        Self { owner: Owner::of(line, copy), names: Names::of(line), retired: Vec::new(), born: 0 }
     }
 
     pub fn read(format: u32, payload: &[u8]) -> Result<Self, OpenError> {
-        if format >= FIRST_FORMAT_WITH_OWNER {
+        if format >= FIRST_FORMAT_WITH_BIRTH {
             return decode(payload);
         }
+        if format >= FIRST_FORMAT_WITH_OWNER {
+            let (owner, names, retired) = decode(payload)?;
+            return Ok(Self { owner, names, retired, born: 0 });
+        }
         let (line, copy, names): (String, String, _) = decode(payload)?;
-        Ok(Self { owner: Owner::named(&line, &copy, None), names, retired: Vec::new() })
+        Ok(Self { owner: Owner::named(&line, &copy, None), names, retired: Vec::new(), born: 0 })
     }
 
-    /// `None` if it has none.
-    pub fn without_retired(&self) -> Option<Self> {
-        (!self.retired.is_empty()).then(|| Self { retired: Vec::new(), ..self.clone() })
+    pub fn drop_retired(&mut self) {
+        self.retired.clear();
     }
 
     pub fn accept(&self, found: &Self) -> Result<(), OpenError> {

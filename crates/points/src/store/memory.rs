@@ -2,9 +2,9 @@
 
 use std::io;
 
-use super::Disk;
+use super::{Disk, Provenance};
 
-/// For simulations. The default is a wiped disk, and a clone is a backup.
+/// For simulations. The default is a wiped disk, and a clone is an image of the whole disk.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     bytes: Vec<u8>,
@@ -13,6 +13,8 @@ pub struct MemoryDisk {
     length: usize,
     synced_length: usize,
     failing: bool,
+    /// How often its file has been put back.
+    copied: u64,
 }
 
 impl MemoryDisk {
@@ -27,6 +29,11 @@ impl MemoryDisk {
         }
         self.length = rng.usize(self.synced_length..=self.length);
         (self.synced, self.synced_length) = (self.bytes.len(), self.length);
+    }
+
+    /// Makes its file a new one with the same contents, as a backup tool would.
+    pub fn copy_file(&mut self) {
+        self.copied += 1;
     }
 
     /// Changes one byte, if there is one.
@@ -76,5 +83,13 @@ impl Disk for MemoryDisk {
         self.check()?;
         (self.synced, self.synced_length) = (self.bytes.len(), self.length);
         Ok(())
+    }
+
+    fn provenance(&mut self) -> Provenance {
+        Provenance { born: 1 + self.copied, synced: 0 }
+    }
+
+    fn draft(&mut self) -> io::Result<u64> {
+        Ok(self.provenance().born)
     }
 }

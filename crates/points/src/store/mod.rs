@@ -2,6 +2,9 @@
 //!
 //! The file is a frame with a [`Heading`], a frame with an image of the whole state, and then one frame
 //! for each later save. It ends in zeros, by which we know that its end has not been cut off.
+//!
+//! A backup that is put back is either a new file, born later than its heading says, or is written over
+//! the old one, and is then shorter than that was. Its [`Provenance`] shows both, and it counts as old.
 
 mod disk;
 #[cfg(test)]
@@ -12,15 +15,17 @@ mod frames;
 mod heading;
 mod memory;
 mod names;
+#[cfg(test)]
+mod provenance_tests;
 mod retired;
 
 use std::{io, mem};
 
 use baton_model::{CopyId, Foreign, Line};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-pub use self::disk::{Disk, FileDisk};
+pub use self::disk::{Disk, FileDisk, Provenance};
 use self::heading::Heading;
 pub use self::memory::MemoryDisk;
 use crate::record::{Label, Record, Reseeds};
@@ -64,9 +69,7 @@ pub enum OpenError {
 pub struct Store<D> {
     disk: D,
     /// The first frame of every file that we write.
-    heading: Vec<u8>,
-    /// If that keeps any [`retired`] records, the same frame without them.
-    bare_heading: Option<Vec<u8>>,
+    heading: Heading,
     /// As of the last save.
     reseeds: Reseeds,
     /// Where the next frame goes, while we know the file to be whole.
@@ -81,20 +84,16 @@ impl<D: Disk> Store<D> {
         if !disk.read()?.is_empty() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a point log"));
         }
-        let save = Save {
-            is_image: true,
-            label: Label::default(),
-            records: Vec::new(),
-            then_send: Vec::new(),
-        };
-        Self::new(disk, &Heading::of(line, copy)).save(&save)
+        let contents = (Label::default(), Vec::<Record>::new());
+        // It names no birth, since it has yet to be carried to its host.
+        Self::new(disk, Heading::of(line, copy)).write_image(&contents).map(drop)
     }
 
     /// Reads what the disk holds, numbered by the line's present configuration.
     pub fn open(mut disk: D, line: &Line, copy: CopyId) -> Result<(Self, Recovered), OpenError> {
         let mut heading = Heading::of(line, copy);
-        let recovered = recover(&disk.read()?, &mut heading)?;
-        Ok((Self { reseeds: recovered.label.reseeds, ..Self::new(disk, &heading) }, recovered))
+        let recovered = recover(&disk.read()?, disk.provenance(), &mut heading)?;
+        Ok((Self { reseeds: recovered.label.reseeds, ..Self::new(disk, heading) }, recovered))
     }
 
     /// Checks only whose the disk is, which spares decoding its records.
@@ -104,30 +103,21 @@ impl<D: Disk> Store<D> {
         found.map_or(Ok(()), |(_, found)| Heading::of(line, copy).accept(&found))
     }
 
-    fn new(disk: D, heading: &Heading) -> Self {
-        let frame = |heading: &Heading| frames::frame(0, &(FORMAT, heading));
-        let (bare_heading, reseeds) =
-            (heading.without_retired().as_ref().map(frame), Reseeds::default());
-        Self { disk, heading: frame(heading), bare_heading, reseeds, end: None, length: 0 }
+    fn new(disk: D, heading: Heading) -> Self {
+        Self { disk, heading, reseeds: Reseeds::default(), end: None, length: 0 }
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.
     pub fn save(&mut self, save: &Save) -> io::Result<()> {
         // A copy that has missed a reseed gives up its values, and so those that we keep for it.
-        if mem::replace(&mut self.reseeds, save.label.reseeds).has_missed(self.reseeds)
-            && let Some(bare) = self.bare_heading.take()
-        {
-            self.heading = bare;
+        if mem::replace(&mut self.reseeds, save.label.reseeds).has_missed(self.reseeds) {
+            self.heading.drop_retired();
         }
         let contents = (&save.label, &save.records);
         let end = self.end.take();
         self.end = Some(if save.is_image {
-            let image = frames::frame(self.heading.len(), &contents);
-            let seal = frames::seal(self.heading.len() + image.len());
-            let file = [&self.heading, &image, &seal[..]].concat();
-            self.length = with_spare(frames::least_length(self.heading.len() + image.len()));
-            self.disk.replace(&file, self.length)?;
-            file.len()
+            self.heading.born = self.disk.draft()?;
+            self.write_image(&contents)?
         } else {
             let end = end.expect("an image follows every start and every error");
             let frame = frames::frame(end, &contents);
@@ -136,9 +126,23 @@ impl<D: Disk> Store<D> {
             self.disk.sync()?;
             let seal = frames::seal(end + frame.len());
             self.disk.append(&seal)?;
+            if !save.is_label_only() {
+                self.disk.note_synced(end + frame.len());
+            }
             end + frame.len() + seal.len()
         });
         Ok(())
+    }
+
+    /// Returns where the next frame goes.
+    fn write_image(&mut self, contents: &impl Serialize) -> io::Result<usize> {
+        let heading = frames::frame(0, &(FORMAT, &self.heading));
+        let image = frames::frame(heading.len(), contents);
+        let seal = frames::seal(heading.len() + image.len());
+        let file = [&heading, &image, &seal[..]].concat();
+        self.length = with_spare(frames::least_length(heading.len() + image.len()));
+        self.disk.replace(&file, self.length)?;
+        Ok(file.len())
     }
 
     /// The file grows when half its spare is used, and so with a sync that is due anyway. Only a
@@ -163,14 +167,23 @@ fn with_spare(length: usize) -> usize {
 }
 
 /// `ours` takes over whatever the configuration has no place for.
-fn recover(file: &[u8], ours: &mut Heading) -> Result<Recovered, OpenError> {
+fn recover(
+    file: &[u8],
+    provenance: Provenance,
+    ours: &mut Heading,
+) -> Result<Recovered, OpenError> {
     let mut reader = frames::Reader::new(file);
     let Some((format, found)) = reader.frame().map(read_heading).transpose()? else {
         let loss = if file.is_empty() { Loss::Empty } else { Loss::Corrupt };
         return lost(loss, Recovered::default());
     };
     ours.accept(&found)?;
-    let recovered = read_saves(format, reader)?;
+    let mut recovered = read_saves(format, &mut reader)?;
+    let is_put_back =
+        (1..provenance.born).contains(&found.born) || reader.offset() < provenance.synced;
+    if is_put_back && recovered.loss().is_none() {
+        recovered.label.mark = Some(Loss::Old);
+    }
     Ok(Recovered { records: ours.take_over(found, recovered.records), ..recovered })
 }
 
@@ -180,7 +193,7 @@ fn lost(loss: Loss, mut recovered: Recovered) -> Result<Recovered, OpenError> {
 }
 
 /// Whatever precedes damage is still true, so it is kept for a survivor's sake.
-fn read_saves(format: u32, mut reader: frames::Reader<'_>) -> Result<Recovered, OpenError> {
+fn read_saves(format: u32, reader: &mut frames::Reader<'_>) -> Result<Recovered, OpenError> {
     let mut recovered = Recovered::default();
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
@@ -251,7 +264,7 @@ mod tests {
             let mut file = earlier_heading(format);
             file.extend(frames::frame(file.len(), &(EARLIER_LABEL, Vec::<Record>::new())));
             file.extend(frames::seal(file.len()));
-            recover(&file, &mut heading()).unwrap().loss()
+            recover(&file, Provenance::default(), &mut heading()).unwrap().loss()
         };
         assert_eq!([2, 3].map(loss_in), [None, Some(Loss::Corrupt)]);
     }
@@ -267,7 +280,7 @@ mod tests {
         };
         for length in save()..=save() {
             assert_eq!(
-                recover(&file[..length], &mut heading()).unwrap().loss(),
+                recover(&file[..length], Provenance::default(), &mut heading()).unwrap().loss(),
                 None,
                 "{length} bytes"
             );
@@ -285,7 +298,10 @@ mod tests {
             with_image(frames::frame(first.len(), &(Label::default(), vec![unknown_variant]))),
             with_image(frames::frame(first.len(), &(Label::default(), no_records, "more"))),
         ] {
-            assert!(matches!(recover(&file, &mut heading()), Err(OpenError::Unreadable)));
+            assert!(matches!(
+                recover(&file, Provenance::default(), &mut heading()),
+                Err(OpenError::Unreadable)
+            ));
         }
     }
 
@@ -326,7 +342,7 @@ mod tests {
     #[test]
     fn a_loss_of_power_while_the_file_grows_is_not_taken_for_a_cut() {
         let line = baton_model::example(3);
-        let mut store = Store::new(Flickering::default(), &heading());
+        let mut store = Store::new(Flickering::default(), heading());
         for (nth, size) in [0, 1, 10_000, 1, 700, 700, 700, 700, 10_000].into_iter().enumerate() {
             let records = vec![Record::Saved(crate::Version::INITIAL); size];
             let (label, then_send) = (Label::default(), Vec::new());

@@ -39,6 +39,7 @@ mod point_files;
 mod points;
 mod pulls;
 mod pumps;
+mod put_back;
 mod quality;
 mod recipes;
 mod replacing_a_survivor;

@@ -28,6 +28,9 @@ pub fn report_lease(event: lease::Event, metrics: &Metrics) {
 pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
     use points::Event::*;
     match *event {
+        DiskLost(baton_points::Loss::Old) => {
+            warn!("the disk is old, or its files were put back; recovering from the other copies")
+        }
         DiskLost(loss) => warn!(?loss, "the disk has lost data; recovering from the other copies"),
         DiskFailing(ref error) => error!("the point log takes no writes: {error}"),
         DiskRecovered => info!("the point log takes writes again"),

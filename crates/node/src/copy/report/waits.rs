@@ -202,7 +202,7 @@ fn for_points(
         ),
         Waiting::Reseed(copies) => wait(
             format!(
-                "too many disks have lost data: those of {}",
+                "too many disks have lost data, or had their files put back: those of {}",
                 names(line, copies.iter().copied())
             ),
             reseed(status, lease),

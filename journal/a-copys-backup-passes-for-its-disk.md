@@ -1,0 +1,29 @@
+# A copy's files from a backup pass for its own disk
+
+**Showed.** A and B save a write that no other node hears of. After a blackout A has an empty disk, and B's files are put back from a backup. The line starts without the write, and tells nobody.
+Alone under a token, such a copy drove on older setpoints than it had shown.
+
+**Cause.** Only another node's memory could show a copy's disk to be old. A gateway's seal would not do for a copy: every reboot breaks it, and a line must start unaided after a blackout.
+
+**Fix.** A copy looks for signs that only putting back leaves, and takes its disk for old if it finds one.
+
+- `points.log` says in its first frame when the file that it was written into was born. The two are synced together, so no power cut parts them, and a new name, owner or mode changes neither. A copy of the file is born later.
+- A backup that is written *over* the file leaves its birth alone. So after each sync, and before the acknowledgement, the file gets an extended attribute with the synced length. A file that is shorter than that has gone back. The number is in the attribute's name, because `cp -a` would overwrite a value.
+
+All else is as for any old disk. It refills from the others unaided, `grant` refuses it without `--accept-lost-disk`, and a line with too few sound disks stops and asks for a reseed.
+The disks that `init` makes name no birth, since they have yet to be carried to their hosts.
+
+**Test.** `each_way_of_putting_a_backup_back_is_noticed`, `a_file_stays_sound_through_a_new_name_owner_mode_or_time`, the stories of `put_back.rs`, and `copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value`.
+
+**Cost.** A faithful copy looks like a backup. So if most copies' data directories are moved to other file systems at once, the line waits for a reseed, which keeps every value. Move one at a time.
+One more field in format 5, and two more system calls for a save.
+
+**Tried.** Nothing else was built. The time of change, which the gateways' seal uses, also moves with `chown`, and a power cut can part it from any note of it.
+
+## What remains
+
+These leave no sign, so only other nodes can find them out:
+
+- An image or snapshot of a whole volume, or the original files, set aside and later moved back. That is just what the disk would be had nothing happened since. `an_image_of_a_whole_disk_looks_like_a_sound_disk_after_no_write` shows both histories, and [no design can act differently in them](what-no-design-can-save.md).
+- A backup from before the copy first ran this release, which names no birth.
+- A file system that keeps no birth times or extended attributes, or a clock that was behind the file's birth when it was put back. Only a *later* birth counts, so that a file system which forgets one does not stop a sound line.
