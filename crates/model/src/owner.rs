@@ -101,13 +101,18 @@ impl Owner {
         }
     }
 
+    /// Whether we would take a file of `writer`'s only because our line is older than identities.
+    pub fn adopts(&self, writer: &Self) -> bool {
+        self.adopts && writer.identity.is_none()
+    }
+
     /// Whether we may believe a file that `writer` wrote.
     pub fn accept(&self, writer: &Self) -> Result<(), Foreign> {
         let name = || format!("{}/{}", writer.line, writer.node);
         if (&writer.line, &writer.node) != (&self.line, &self.node) {
             return Err(Foreign::Node(name()));
         }
-        if writer.identity != self.identity && !(self.adopts && writer.identity.is_none()) {
+        if writer.identity != self.identity && !self.adopts(writer) {
             return Err(Foreign::Plant(name()));
         }
         match &writer.members {

@@ -115,6 +115,22 @@ pub(crate) enum Part {
     Enquiry(Box<Enquiry>),
     /// The answer, from a copy that has caught up.
     Ended(Ended),
+
+    /// From a copy whose disk names no plant: what do you hold of this page of the written points?
+    AskHoldings(u32),
+    /// The answer. Neither is a greeting.
+    Holdings(Box<Holdings>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    pub page: u32,
+    /// The highest of each point, saved or pending.
+    pub versions: Vec<Version>,
+    /// Of all that is saved.
+    pub digest: u64,
+    pub reseeds: Reseeds,
+    pub has_lost_data: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

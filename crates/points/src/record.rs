@@ -150,6 +150,8 @@ impl Save {
 pub struct Recovered {
     pub(crate) label: Label,
     pub(crate) records: Vec<Record>,
+    /// Whether it named no plant, though its line has an identity by now.
+    pub(crate) is_adopted: bool,
 }
 
 impl Recovered {

@@ -20,9 +20,11 @@
 //! | [`streams`] | measured and computed values |
 //! | [`reports`] | what the gateways were told, and which have answered |
 //! | [`survivor`], [`catch_up`], [`opening`], [`quorum_read`] | how far each has come |
+//! | [`adoption`] | a disk that names no plant, until others confirm it. Meanwhile no other part runs |
 //! | [`validator`] | how high a number is believed |
 
 mod actions;
+mod adoption;
 mod catch_up;
 mod context;
 mod dated;
@@ -64,6 +66,7 @@ use baton_model::{
 };
 
 use self::actions::Command;
+use self::adoption::Adoption;
 use self::catch_up::CatchUp;
 use self::context::Context;
 use self::dated::DatedWrites;
@@ -107,6 +110,7 @@ pub struct Replica {
     opening: Opening,
     quorum_read: QuorumRead,
     validator: Validator,
+    adoption: Option<Box<Adoption>>,
     next_tick: LocalTime,
 }
 
@@ -117,9 +121,11 @@ impl Replica {
         me: CopyId,
         boot: BootId,
         seed: u64,
-        Recovered { mut label, records }: Recovered,
+        recovered: Recovered,
         now: Now,
     ) -> Self {
+        let adopted = recovered.is_adopted.then(|| recovered.clone());
+        let Recovered { mut label, records, .. } = recovered;
         let roster = line.roster();
         let streams = Streams::new(&line, now.local);
         let mut values = Values::new(&line, streams.len());
@@ -142,11 +148,14 @@ impl Replica {
             opening: Opening::new(now.local),
             quorum_read: QuorumRead::default(),
             validator,
+            adoption: None,
             next_tick: now.local,
         };
         catch_up::announce_loss(&mut replica.cx);
         replica.absorb(records, Origin::Recovered);
         replica.state.withdrawals.set_aside_recovered(&replica.cx, &mut replica.state.pending);
+        let adoption = adopted.map(|it| Adoption::new(&replica.cx, &replica.state, (it, seed)));
+        replica.adoption = adoption.filter(|it| !it.is_over(&replica.cx)).map(Box::new);
         replica
     }
 
@@ -229,6 +238,9 @@ impl Replica {
         if !is_known || !message.parts.iter().all(|part| self.fits(part)) {
             return self.cx.effects.report(Event::Misfit(from));
         }
+        if self.compare_disks(from, &message) {
+            return;
+        }
         match from {
             NodeId::Copy(copy) if self.cx.peers.has_outlived(now.local, copy, message.from) => {
                 return;
@@ -242,6 +254,12 @@ impl Replica {
     /// Takes a request from the side of the copy that drives.
     pub fn handle_request(&mut self, now: Now, request: Request) {
         self.cx.now = now;
+        // Only a token lets a copy drive that has not caught up, and whoever gave it has chosen this disk.
+        if matches!(request, Request::Survive { .. } | Request::Refresh(_)) {
+            self.adopt_disk();
+        } else if self.adoption.is_some() {
+            return;
+        }
         let Self { cx, state, survivor, .. } = self;
         match request {
             Request::Refresh(epoch) => self.refresh(epoch),
@@ -293,6 +311,13 @@ impl Replica {
     /// Call this at the [deadline](Self::deadline). An early call does no harm.
     pub fn handle_timeout(&mut self, now: Now) {
         self.cx.now = now;
+        if let Some(adoption) = &mut self.adoption {
+            if now.local >= self.next_tick {
+                self.next_tick = now.local + TICK;
+                adoption.ask(&self.cx);
+            }
+            return;
+        }
         let is_retry_due = self.cx.link.handle_timeout(now.local);
         let ticks = now.local >= self.next_tick;
         if ticks {
@@ -314,11 +339,15 @@ impl Replica {
 
     /// When to call [`Self::handle_timeout`] next.
     pub fn deadline(&self) -> LocalTime {
-        self.cx.link.deadline().map_or(self.next_tick, |at| at.min(self.next_tick))
+        let retry = self.cx.link.deadline().filter(|_| self.adoption.is_none());
+        retry.map_or(self.next_tick, |at| at.min(self.next_tick))
     }
 
     /// The next thing to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
+        if let Some(adoption) = &mut self.adoption {
+            return adoption.poll().map(|(to, message)| Effect::Send { to, message });
+        }
         if self.dated.has_verdicts(&self.cx, &self.state) {
             self.propose_reserved();
         }
@@ -411,9 +440,10 @@ impl Replica {
         Status {
             standing,
             surviving: cx.is_surviving(),
-            waiting: match standing < cx.standing {
-                true => Some(Waiting::Fetching),
-                false => self.catch_up.waiting(cx, pulls, &self.reports),
+            waiting: match &self.adoption {
+                Some(adoption) => Some(adoption.waiting(cx)),
+                None if standing < cx.standing => Some(Waiting::Fetching),
+                None => self.catch_up.waiting(cx, pulls, &self.reports),
             },
             fetched: opening.fetched_points(cx, &state.values, pulls, &self.streams),
             points: cx.line.catalog.len(),

@@ -1,21 +1,54 @@
 //! Where each message goes, and what follows in other parts from what one part returns.
 
-use baton_model::{CopyId, Epoch, GatewayId, PointId, Reply, Setting};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId, PointId, Reply, Setting};
 use baton_wire::Packet;
 
 use super::state::State;
-use super::{Replica, queries, reseeds};
+use super::{Replica, adoption, queries, reseeds};
 use crate::ledger::Origin;
 use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
 use crate::record::{Record, Reseeds};
 use crate::registers::Batch;
 use crate::stream::{Delivery, Mark};
-use crate::{Basis, Effect, Event, Notice, Standing, Version};
+use crate::{Basis, Effect, Event, Notice, Recovered, Standing, Version};
 
 /// Messages and ticks.
 impl Replica {
     pub(super) fn fits(&mut self, part: &Part) -> bool {
         self.validator.fits(&self.cx, &self.state.values, &self.streams, part)
+    }
+
+    /// Takes the parts that serve an [`adoption`], ours or a peer's. Says whether that is all to be done.
+    pub(super) fn compare_disks(&mut self, from: NodeId, message: &Message) -> bool {
+        let Self { cx, state, adoption: ours, .. } = self;
+        let (is_adopting, mut taken) = (ours.is_some(), 0);
+        let NodeId::Copy(from) = from else { return is_adopting };
+        for part in &message.parts {
+            match (part, &mut *ours) {
+                (&Part::AskHoldings(page), Some(ours)) => {
+                    ours.send(from, adoption::holdings(cx, state, page));
+                }
+                (&Part::AskHoldings(page), None) => {
+                    cx.link.greet(from, adoption::holdings(cx, state, page));
+                }
+                (Part::Holdings(theirs), Some(ours)) => ours.take(cx, state, from, theirs),
+                (Part::Holdings(_), None) => {}
+                _ => continue,
+            }
+            taken += 1;
+        }
+        if ours.as_ref().is_some_and(|ours| ours.is_over(cx)) {
+            self.adopt_disk();
+        }
+        is_adopting || taken > 0 && taken == message.parts.len()
+    }
+
+    /// Starts afresh, so that every wait of a starting copy counts from now.
+    pub(super) fn adopt_disk(&mut self) {
+        let Some(adoption) = self.adoption.take() else { return };
+        let (cx, (recovered, seed)) = (&self.cx, adoption.start);
+        let recovered = Recovered { is_adopted: false, ..recovered };
+        *self = Self::new(cx.line.clone(), cx.me, cx.boot, seed, recovered, cx.now);
     }
 
     pub(super) fn hear_copy(&mut self, from: CopyId, message: Message) {
@@ -173,7 +206,7 @@ impl Replica {
             }
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
-            Part::Reseeds(_) => {}
+            Part::Reseeds(_) | Part::AskHoldings(_) | Part::Holdings(_) => {}
             Part::Report { .. } | Part::Remembered { .. } | Part::Unheard => {
                 cx.effects.report(Event::Misfit(from.into()));
             }

@@ -49,6 +49,10 @@ impl Heading {
         Ok(self.owner.accept(&found.owner)?)
     }
 
+    pub fn adopts(&self, found: &Self) -> bool {
+        self.owner.adopts(&found.owner)
+    }
+
     /// Takes over the records of a file with the heading `found`. Returns those that our
     /// configuration has a place for, under its ids, and keeps the rest.
     pub fn take_over(&mut self, found: Self, records: Vec<Record>) -> Vec<Record> {

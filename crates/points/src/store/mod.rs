@@ -179,6 +179,7 @@ fn recover(
     };
     ours.accept(&found)?;
     let mut recovered = read_saves(format, &mut reader)?;
+    recovered.is_adopted = ours.adopts(&found);
     let is_put_back =
         (1..provenance.born).contains(&found.born) || reader.offset() < provenance.synced;
     if is_put_back && recovered.loss().is_none() {

@@ -56,7 +56,8 @@ impl PointThread {
             keys: self.transport.editions(),
             waiting: Vec::new(),
             adapters: self.adapters.statuses(now.local),
-            lost_disk: points.loss.is_some(),
+            lost_disk: points.loss.is_some()
+                || points.waiting == Some(baton_points::Waiting::Disputed),
             peers: Vec::new(),
             gateways: Vec::new(),
             driven: driven.map(|gateway| line.name_of(gateway).to_owned()).collect(),
