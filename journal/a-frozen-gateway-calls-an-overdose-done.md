@@ -10,15 +10,17 @@ to have run further than it has. If one has run further than drift allows, the d
 `done` is told only once a copy has answered, however long that takes. At first it waited for 0.4 s, so a freeze during a network fault went unseen. To say `unknown` there would have put every sound dose that ends in a fault in doubt. To wait
 costs nothing, since a client can hear of it only through a copy. The log does not wait, lest a restart call a sound dose `cut`: it says `action_done` after 0.4 s, and `action_cut` later if need be.
 
-**Test.** `a_dose_that_runs_on_while_its_gateway_is_frozen_with_its_clock_is_not_done`, `one_copys_clock_shows_the_freeze_even_at_the_very_end_of_the_dose`,
+At first the first answer after the closing was enough, so a copy that had been frozen too could outvote a sound one by being quicker. Now `done` waits for every copy that has answered during the dose,
+until it has been silent for 0.4 s while another answered. Meanwhile it is asked ten times a second. So a copy that died earlier in the dose holds nothing up.
+
+**Test.** `a_freeze_at_the_end_of_a_dose_is_seen_by_the_one_clock_that_ran_on_whoever_answers_first`, `that_clock_is_waited_for_though_it_misses_a_few_questions_or_all_were_out_of_reach`,
+`a_dose_that_runs_on_while_its_gateway_is_frozen_with_its_clock_is_not_done`, `one_copys_clock_shows_the_freeze_even_at_the_very_end_of_the_dose`,
 `a_dose_that_ends_out_of_every_copys_reach_is_done_only_once_a_copys_clock_agrees`, `one_copy_whose_clock_jumps_does_not_shorten_a_dose`, `clocks_as_far_apart_as_they_may_be_cut_no_dose`.
 
-**Cost.** Two messages and a stamp in protocol 8, sent only during doses. `done` comes a round trip later.
+**Cost.** Two messages and a stamp in protocol 8, sent only during doses. `done` comes a round trip to the slowest copy later, and up to half a second later if a copy is lost near the dose's end.
 A freeze of under about 0.15 s and a round trip goes unseen.
 
 **Still open,** as `a-frozen-gateway-overdoses-unawares`, when no copy's clock can speak. If the whole line is frozen, as on one host, every node sees just what it would have seen with no freeze, and the device keeps no time:
 only never to say `done` would be safe.
+If the one copy whose clock ran on stays out of reach, the gateway sees what it would see of a sound dose beside a dead copy (`nor_is_the_dose_done_if_that_clock_stays_out_of_reach_as_a_dead_copys_would`).
 The same holds for a freeze that drift could explain, which is up to a fifth of the time for which no copy was heard, and when the clocks on either side have begun again. The only other answer there is `unknown`, for every sound dose that ends in such a fault. That was judged the worse harm.
-
-One more case is open that could be closed. `done` goes by the first answer after the closing. If the freeze comes in the dose's last half second, and that copy was frozen too, a sound clock's answer comes too late
-(`a_freeze_at_the_end_of_a_dose_is_seen_by_the_one_clock_that_ran_on_whoever_answers_first`). To wait for every copy that was heard, for up to 0.4 s, should close it. That has not been tried.

@@ -122,11 +122,11 @@ impl Dose {
         self.ending = Some(Ending { at: now, cut });
     }
 
-    /// The last word. It is `done` only once a copy's clock has agreed. If one has not, the others
-    /// get their time to bear it out.
+    /// The last word. It is `done` only once the clocks of the copies in reach have agreed. If one
+    /// has not, the others get their time to bear it out.
     pub fn verdict(&self, now: LocalTime) -> Option<Ended> {
         self.outcome(now).filter(|ended| match ended.cut {
-            None => self.timekeepers.have_spoken(),
+            None => self.timekeepers.have_spoken(now),
             Some(Cut::ClocksDisagree) => self.timekeepers.have_had_their_say(now),
             Some(_) => true,
         })

@@ -13,7 +13,8 @@ use crate::clock_bound::ClockBound;
 /// What drift could explain grows with the time since the last answer, and this keeps it near 100 ms.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// After the closing, the log waits this long for an answer. Clients wait until one comes, which costs
-/// them nothing: they hear of a dose only through a copy.
+/// them nothing: they hear of a dose only through a copy. A copy that is silent for this long while
+/// another answers is not waited for.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// That leaves room for a few lost questions.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
@@ -26,17 +27,33 @@ pub(super) struct Testimony {
     pub ours: Stamp,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Witness {
     bound: ClockBound,
     /// The least for which our clock has stood still, if this copy's is right.
     lost: Duration,
+    /// The latest stamp of ours that it has quoted: the action's, or a question's.
+    answered: Stamp,
+    /// Since when it has been silent on a question that another has answered.
+    behind_since: Option<LocalTime>,
+}
+
+impl Witness {
+    fn new(answered: Stamp) -> Self {
+        Self { bound: ClockBound::default(), lost: Duration::ZERO, answered, behind_since: None }
+    }
+
+    fn is_awaited(&self, now: LocalTime) -> bool {
+        self.behind_since.is_some_and(|since| now - since < PATIENCE)
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Timekeepers {
     witnesses: BTreeMap<CopyId, Witness>,
     pub ask_at: LocalTime,
+    asked_at: Option<LocalTime>,
+    first_question: Option<Stamp>,
     /// The first question after the closing, and when it was asked.
     last_question: Option<(Stamp, LocalTime)>,
     is_answered: bool,
@@ -49,6 +66,8 @@ impl Timekeepers {
         Self {
             witnesses: BTreeMap::new(),
             ask_at: now,
+            asked_at: None,
+            first_question: None,
             last_question: None,
             is_answered: false,
             disputed_at: None,
@@ -62,20 +81,40 @@ impl Timekeepers {
         }
         let is_due = now >= self.ask_at;
         if is_due {
-            self.ask_at = now + if is_closed { REPEAT_AFTER } else { ASK_EVERY };
+            self.asked_at = Some(now);
+            self.first_question.get_or_insert(stamp);
+            self.plan_next_question(now);
         }
         is_due
     }
 
     pub fn hear(&mut self, now: LocalTime, boot: BootId, said: Testimony, timing: &Timing) {
         let Some(age) = said.ours.age(boot, now) else { return };
-        let witness = self.witnesses.entry(said.copy).or_default();
+        let witness = self.witnesses.entry(said.copy).or_insert(Witness::new(said.ours));
         if let Some(lost) = witness.bound.lost(now, said.theirs, timing) {
             witness.lost = witness.lost.max(lost);
             self.disputed_at = self.disputed_at.or((!lost.is_zero()).then_some(now));
             self.is_answered |= self.last_question.is_some_and(|(it, _)| !said.ours.precedes(it));
         }
         witness.bound.learn(said.theirs, now - age, timing);
+        if witness.answered.precedes(said.ours) {
+            (witness.answered, witness.behind_since) = (said.ours, None);
+        }
+        let answered: Vec<_> = self.witnesses.values().map(|it| it.answered).collect();
+        for witness in self.witnesses.values_mut() {
+            if answered.iter().any(|&other| witness.answered.precedes(other)) {
+                witness.behind_since.get_or_insert(now);
+            }
+        }
+        self.plan_next_question(now);
+    }
+
+    /// No copy is given up for one lost question.
+    fn plan_next_question(&mut self, now: LocalTime) {
+        let Some(asked_at) = self.asked_at else { return };
+        let is_urgent =
+            self.last_question.is_some() || self.witnesses.values().any(|it| it.is_awaited(now));
+        self.ask_at = asked_at + if is_urgent { REPEAT_AFTER } else { ASK_EVERY };
     }
 
     /// For how long any of them shows our clock to have stood still. One is enough to cast doubt.
@@ -95,9 +134,15 @@ impl Timekeepers {
         self.witnesses.len() > 1 && !self.lost_by_most().is_zero()
     }
 
-    /// Whether a dose that has closed has nothing more to learn from them.
-    pub fn have_spoken(&self) -> bool {
-        self.is_answered || self.witnesses.is_empty()
+    /// Whether a dose that has closed has nothing more to learn from them. The first to answer may
+    /// have been frozen with us. One that no question has reached is not waited for.
+    pub fn have_spoken(&self, now: LocalTime) -> bool {
+        let is_missing = |witness: &Witness| {
+            witness.is_awaited(now)
+                && self.first_question.is_some_and(|it| !witness.answered.precedes(it))
+                && self.last_question.is_some_and(|(it, _)| witness.answered.precedes(it))
+        };
+        self.is_answered && !self.witnesses.values().any(is_missing) || self.witnesses.is_empty()
     }
 
     /// Whether the others have had time to bear out one that has contradicted our clock.

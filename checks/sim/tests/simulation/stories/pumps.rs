@@ -49,6 +49,13 @@ impl Story {
         self.wait(10_000);
     }
 
+    fn freeze_with_clocks(&mut self, nodes: &[NodeId], millis: u64) {
+        let freeze = |&node: &NodeId| [Fault::Stall(node, None), Fault::ClockRate(node, -100)];
+        let frozen = nodes.iter().flat_map(freeze).flat_map(|fault| self.inject(fault)).collect();
+        self.wait(millis);
+        self.heal(frozen);
+    }
+
     /// While this is on, no copy hears how an action ended, so each holder orders it again.
     fn lose_outcomes(&mut self, is_on: bool) {
         self.world.forge(move |plane, bytes| {
@@ -401,9 +408,57 @@ fn one_copy_whose_clock_jumps_does_not_have_a_sound_dose_called_late() {
 #[test]
 fn a_freeze_at_the_end_of_a_dose_is_seen_by_the_one_clock_that_ran_on_whoever_answers_first() {
     let outcomes = [[A, B], [A, C], [B, C]].map(|copies| outcome_of_a_frozen_dose(&copies, 995));
+    assert!(!outcomes.contains(&Some(Outcome::Done)), "an overdose is called done");
+}
+
+/// G1 is frozen with A and B at the end of a dose of a second. C, whose clock runs on, is out of its
+/// reach from so far into the dose until so far, by G1's clock. So are the others, if `is_alone`.
+fn outcome_with_the_sound_clock_away(from: u64, until: u64, is_alone: bool) -> Option<Outcome> {
+    const FROZEN_AT: u64 = 995;
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    let (mut now, mut events) = (0, [from, until, FROZEN_AT]);
+    events.sort();
+    for at in events {
+        story.wait(at - std::mem::replace(&mut now, at));
+        if at == from {
+            story.part(&[G1], if is_alone { &[A, B, C] } else { &[C] });
+        } else if at == until {
+            story.reconnect();
+        } else {
+            story.freeze_with_clocks(&[A, B, G1], 2_000);
+        }
+    }
+    story.wait(3_000);
+    story.doses_and_outcome(1).1
+}
+
+#[test]
+fn that_clock_is_waited_for_though_it_misses_a_few_questions_or_all_were_out_of_reach() {
+    for (from, until, is_alone) in [(450, 750, false), (900, 1_250, false), (100, 3_000, true)] {
+        let outcome = outcome_with_the_sound_clock_away(from, until, is_alone);
+        let is_cut = matches!(outcome, Some(Outcome::Cut { why: Cut::ClocksDisagree, .. }));
+        assert!(is_cut, "{outcome:?} with C away from {from} to {until} ms");
+    }
+}
+
+#[test]
+fn nor_is_the_dose_done_if_that_clock_stays_out_of_reach_as_a_dead_copys_would() {
+    let outcome = outcome_with_the_sound_clock_away(900, 3_000, false);
     still_fails("a-frozen-gateway-overdoses-unawares", "is called done", || {
-        assert!(!outcomes.contains(&Some(Outcome::Done)), "an overdose is called done");
+        assert_ne!(outcome, Some(Outcome::Done), "three times the dose is called done");
     });
+}
+
+#[test]
+fn a_copy_that_dies_at_the_end_of_a_sound_dose_holds_up_its_done_for_half_a_second_at_most() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(900);
+    story.kill(&[C]);
+    story.wait(650);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
+    story.end();
 }
 
 #[test]
