@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use baton_adapter::lock;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
@@ -40,6 +40,8 @@ pub struct Place {
     id: u64,
     /// Where its client is.
     pub from: IpAddr,
+    /// Another user needs the room that its unfinished request takes.
+    pub must_give_way: Arc<Notify>,
 }
 
 struct State {
@@ -55,6 +57,7 @@ struct Entry {
     known: Option<Arc<User>>,
     /// The bytes of the request that it is in the middle of.
     unfinished: usize,
+    must_give_way: Arc<Notify>,
 }
 
 pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
@@ -102,13 +105,14 @@ impl Connections {
     fn admit(self: &Arc<Self>, (client, from): (TcpStream, SocketAddr), services: Arc<Services>) {
         let mut state = self.awake();
         state.arrivals += 1;
-        let (id, connections) = (state.arrivals, self.clone());
+        let (id, connections, must_give_way) = (state.arrivals, self.clone(), Arc::default());
+        let place =
+            Place { connections, id, from: from.ip(), must_give_way: Arc::clone(&must_give_way) };
         let task = tokio::spawn(async move {
-            let place = Place { connections, id, from: from.ip() };
             connection::serve(client, &place, &services).await;
             place.connections.awake().entries.remove(&id);
         });
-        let entry = Entry { task: task.abort_handle(), known: None, unfinished: 0 };
+        let entry = Entry { task: task.abort_handle(), known: None, unfinished: 0, must_give_way };
         state.entries.insert(id, entry);
     }
 
@@ -162,15 +166,24 @@ impl Place {
         sleep(STRANGER_PAUSE).await;
     }
 
-    /// Notes the size of its unfinished request, and says whether its user has room for that.
+    /// Notes the size of its unfinished request, and says whether its user has room for that, once
+    /// those with more than their share have given way.
     pub fn keep_unfinished(&self, bytes: usize) -> bool {
         let entries = &mut self.connections.awake().entries;
         let Some(entry) = entries.get_mut(&self.id) else { return false };
         entry.unfinished = bytes;
+        if bytes == 0 {
+            return true;
+        }
         let user_of = |entry: &Entry| entry.known.as_ref().map(Arc::as_ptr);
         let user = user_of(entry);
-        let pieces = entries.values().map(|entry| (user_of(entry), entry.unfinished));
-        bytes == 0 || UNFINISHED.allows(user, pieces)
+        let mut entries: Vec<_> = entries.values_mut().collect();
+        let mut pieces: Vec<_> = entries.iter().map(|it| (user_of(it), it.unfinished)).collect();
+        while let Some(at) = UNFINISHED.who_gives_way(user, &pieces) {
+            entries[at].must_give_way.notify_one();
+            (entries[at].unfinished, pieces[at].1) = (0, 0);
+        }
+        UNFINISHED.allows(user, &pieces)
     }
 }
 

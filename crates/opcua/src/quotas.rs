@@ -1,7 +1,8 @@
 //! How the server's memory is shared out, so that no number of tokens can take more than it has.
 //!
 //! Of each kind, a token has a little that is its own. Beyond that it borrows from what all have in
-//! common, first come first served, and no one token may borrow all of that.
+//! common, and no one token may borrow all of that. When that runs out, a token that is within an
+//! equal share of it takes back from those that are beyond.
 
 use std::collections::BTreeMap;
 
@@ -35,9 +36,32 @@ pub fn most_items(points: usize, others: &[usize]) -> usize {
     limit(ITEMS.with_room_for(points)).min(limit(beyond_a_line))
 }
 
+/// The items for which a token may have others' subscriptions ended.
+pub struct ItemClaim {
+    points: usize,
+    /// All that it would then have.
+    pub items: usize,
+    /// What every other may keep: an equal share, or a whole line and its own if that is more.
+    kept: usize,
+}
+
+impl ItemClaim {
+    pub fn new(points: usize, wanted: usize, others: &[usize]) -> Self {
+        let kept = ITEMS.equal_share(others.iter().copied()).max(points + ITEMS.own);
+        Self { points, items: wanted.min(kept).min(points.max(MOST_NODES)), kept }
+    }
+
+    /// Which of the others must give some back, if there is no room yet.
+    pub fn who_gives_way(&self, others: &[usize]) -> Option<usize> {
+        let greediest = (0..others.len()).max_by_key(|&at| others[at])?;
+        let is_short = self.items > most_items(self.points, others);
+        (is_short && others[greediest] > self.kept).then_some(greediest)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Quota {
-    own: usize,
+    pub own: usize,
     /// For one token.
     pub most: usize,
     common: usize,
@@ -54,11 +78,26 @@ impl Quota {
         offered.min(self.most).min(self.total().saturating_sub(taken))
     }
 
+    /// What a token has if what is in common is split evenly between it and the others that borrow.
+    pub fn equal_share(self, others: impl Iterator<Item = usize>) -> usize {
+        let borrowers = 1 + others.filter(|&other| other > self.own).count();
+        self.most.min(self.own + self.common / borrowers)
+    }
+
     /// Whether a token is within its limit, if these are all the pieces that anyone has.
-    pub fn allows<T: Ord>(self, token: T, pieces: impl Iterator<Item = (T, usize)>) -> bool {
-        let mut sums = BTreeMap::new();
-        pieces.for_each(|(owner, piece)| *sums.entry(owner).or_default() += piece);
-        sums.remove(&token).unwrap_or(0) <= self.limit(sums.into_values())
+    pub fn allows<T: Copy + Ord>(self, token: T, pieces: &[(T, usize)]) -> bool {
+        let (ours, others) = sums(token, pieces);
+        ours <= self.limit(others.into_values())
+    }
+
+    /// The piece that must go if a token is beyond its limit, yet within an equal share: the
+    /// largest of whoever has the most.
+    pub fn who_gives_way<T: Copy + Ord>(self, token: T, pieces: &[(T, usize)]) -> Option<usize> {
+        let (ours, others) = sums(token, pieces);
+        let share = self.equal_share(others.values().copied());
+        let (greediest, most) = others.into_iter().max_by_key(|&(_, sum)| sum)?;
+        (ours <= share && share < most && !self.allows(token, pieces)).then_some(())?;
+        (0..pieces.len()).filter(|&at| pieces[at].0 == greediest).max_by_key(|&at| pieces[at].1)
     }
 
     /// The same quota, with room for one token to have this much.
@@ -69,6 +108,13 @@ impl Quota {
     fn total(self) -> usize {
         TOKENS * self.own + self.common
     }
+}
+
+/// What a token has, and what each of the others has.
+fn sums<T: Copy + Ord>(token: T, pieces: &[(T, usize)]) -> (usize, BTreeMap<T, usize>) {
+    let mut sums = BTreeMap::new();
+    pieces.iter().for_each(|&(owner, piece)| *sums.entry(owner).or_default() += piece);
+    (sums.remove(&token).unwrap_or(0), sums)
 }
 
 #[cfg(test)]
@@ -110,17 +156,52 @@ mod tests {
         assert_eq!(taken[3..], [POINTS; 2]);
     }
 
-    #[test]
-    fn four_such_tokens_leave_another_a_whole_line() {
-        const POINTS: usize = 50_000;
+    /// What a token that wants a whole line has room for, after others that keep all that they can.
+    /// One that must give way keeps as much as it is then allowed.
+    fn room_after(greedy: usize, points: usize) -> usize {
         let mut taken = Vec::new();
-        for _ in 0..4 {
-            taken.push(most_items(POINTS, &taken));
+        for _ in 0..greedy {
+            taken.push(most_items(points, &taken));
         }
-        let room = most_items(POINTS, &taken);
+        let claim = ItemClaim::new(points, points, &taken);
+        while let Some(at) = claim.who_gives_way(&taken) {
+            taken[at] -= 100;
+        }
+        most_items(points, &taken)
+    }
+
+    #[test]
+    fn up_to_nine_such_tokens_leave_another_a_whole_line() {
+        for greedy in 4..=9 {
+            let room = room_after(greedy, 50_000);
+            assert!(room >= 50_000, "after {greedy} it has room for only {room} items");
+        }
+    }
+
+    #[test]
+    fn no_newcomer_takes_from_a_token_that_watches_a_whole_line_and_a_little_more() {
+        let others = [50_100; 11];
+        assert_eq!(ItemClaim::new(50_000, 50_000, &others).who_gives_way(&others), None);
+    }
+
+    #[test]
+    fn eleven_tokens_that_watch_a_whole_line_leave_another_as_much() {
+        let mut taken = Vec::new();
+        for _ in 0..11 {
+            taken.push(most_items(50_000, &taken).min(50_000));
+        }
+        let room = most_items(50_000, &taken);
         baton_known::still_fails("greedy-tokens-crowd-an-opc-ua-server", "room for only", || {
-            assert!(room >= POINTS, "it has room for only {room} items");
+            assert!(room >= 50_000, "it has room for only {room} items");
         });
+    }
+
+    #[test]
+    fn only_a_token_within_an_equal_share_takes_back_and_only_what_it_lacks_from_the_greediest() {
+        let quota = Quota { own: 10, most: 200, common: 300 };
+        let giver =
+            |ours| quota.who_gives_way('c', &[('a', 50), ('a', 140), ('b', 120), ('c', ours)]);
+        assert_eq!([20, 21, 110, 111].map(giver), [None, Some(1), Some(1), None]);
     }
 
     #[test]

@@ -133,14 +133,29 @@ impl Sessions {
     }
 
     /// Counts references that a Browse leaves for BrowseNext, for as long as its session lasts.
-    pub fn keep_references(&mut self, token: &NodeId, count: usize, now: Instant) -> Result<()> {
-        let Some(user) = self.entries.get(token).filter(|_| count > 0) else { return Ok(()) };
-        let live = self.entries.values().filter(|entry| !entry.has_lapsed(now));
-        let kept = live.map(|entry| (entry.owner(), entry.references_kept));
-        let has_room = REFERENCES.allows(user.owner(), kept.chain([(user.owner(), count)]));
-        require(has_room, StatusCode::BadNoContinuationPoints)?;
+    /// Forgets the sessions that must give way for them, and gives their tokens.
+    pub fn keep_references(
+        &mut self,
+        token: &NodeId,
+        count: usize,
+        now: Instant,
+    ) -> Result<Vec<NodeId>> {
+        let asker = self.entries.get(token).filter(|_| count > 0);
+        let Some(user) = asker.map(Entry::owner) else { return Ok(Vec::new()) };
+        let live = self.entries.iter().filter(|(_, entry)| !entry.has_lapsed(now));
+        let (tokens, mut kept): (Vec<_>, Vec<_>) =
+            live.map(|(token, entry)| (token, (entry.owner(), entry.references_kept))).unzip();
+        kept.push((user, count));
+        let mut surplus = Vec::new();
+        // Anybody can be anonymous, so that ends no token's session.
+        while let Some(at) = user.and_then(|_| REFERENCES.who_gives_way(user, &kept)) {
+            kept[at].1 = 0;
+            surplus.push(tokens[at].clone());
+        }
+        require(REFERENCES.allows(user, &kept), StatusCode::BadNoContinuationPoints)?;
+        self.entries.retain(|token, _| !surplus.contains(token));
         self.entries.entry(token.clone()).and_modify(|entry| entry.references_kept += count);
-        Ok(())
+        Ok(surplus)
     }
 }
 

@@ -7,7 +7,7 @@ use baton_adapter::lock;
 use opcua::types::StatusCode;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 
 use crate::quotas::IN_HAND;
 use crate::transport::messages::MOST_NODES;
@@ -29,6 +29,10 @@ const OWED_FOR_SAMPLING: u32 = 3;
 const OWED_BY_STRANGERS: u32 = 2;
 /// What one who has been quiet may owe without waiting: enough for a read of a whole line.
 const BURST: Duration = Duration::from_millis(600);
+/// After a token has been refused what is within an equal share, that is kept free for it for so long.
+const CLAIM_LASTS: Duration = Duration::from_secs(60);
+/// Meanwhile one that is beyond its share has so long to take each answer.
+const TIME_TO_GIVE_WAY: Duration = Duration::from_secs(1);
 
 /// The shares of all tokens.
 #[derive(Default)]
@@ -42,6 +46,8 @@ pub struct Share {
     /// The user's connections queue here, so that having many brings it nothing.
     queue: Semaphore,
     busy_until: Mutex<Instant>,
+    /// The weight that is kept free for it, and until when.
+    claim: Mutex<(usize, Instant)>,
 }
 
 impl Shares {
@@ -66,7 +72,8 @@ impl Share {
 
     fn new(all: Arc<Shares>, size: usize, owed: u32) -> Self {
         let (in_hand, queue) = (Arc::new(Semaphore::new(size)), Semaphore::new(1));
-        Self { all, size, owed, in_hand, queue, busy_until: Mutex::new(Instant::now()) }
+        let (busy_until, claim) = (Mutex::new(Instant::now()), Mutex::new((0, Instant::now())));
+        Self { all, size, owed, in_hand, queue, busy_until, claim }
     }
 
     /// Returns once the time that the user has taken is paid for.
@@ -98,12 +105,42 @@ impl Share {
         (weight > LEAST_WEIGHT).then(|| self.take_room(weight)).transpose()
     }
 
+    /// Returns once a client that is slow to take an answer holds room that another has a claim to.
+    pub async fn overstays(&self) {
+        loop {
+            sleep(TIME_TO_GIVE_WAY).await;
+            let others = self.all.beside(self);
+            let is_claimed = others.iter().any(|other| other.claim() > 0);
+            if is_claimed && self.weight_in_hand() > equal_share(&others) {
+                return;
+            }
+        }
+    }
+
+    /// Work that has begun cannot be taken back. So a refusal leaves a claim, and the room is there
+    /// when the user asks again.
     fn take_room(&self, weight: usize) -> Result<OwnedSemaphorePermit> {
         require(weight <= self.size, StatusCode::BadTooManyOperations)?;
-        let limit = IN_HAND.limit(self.all.beside(self).iter().map(|other| other.weight_in_hand()));
-        require(self.weight_in_hand() + weight <= limit, StatusCode::BadServerTooBusy)?;
+        let (others, wanted) = (self.all.beside(self), self.weight_in_hand() + weight);
+        let share = equal_share(&others);
+        let claimed =
+            others.iter().map(|other| other.claim().min(share).max(other.weight_in_hand()));
+        let unclaimed = IN_HAND.limit(claimed).max(IN_HAND.own).max(self.claim().min(share));
+        if wanted > unclaimed.min(IN_HAND.limit(others.iter().map(|other| other.weight_in_hand())))
+        {
+            if wanted <= share {
+                let claim = (wanted.max(self.claim()), Instant::now() + CLAIM_LASTS);
+                *lock(&self.claim) = claim;
+            }
+            return Err(StatusCode::BadServerTooBusy);
+        }
         let room = self.in_hand.clone().try_acquire_many_owned(weight as u32);
         room.or(Err(StatusCode::BadServerTooBusy))
+    }
+
+    fn claim(&self) -> usize {
+        let (weight, until) = *lock(&self.claim);
+        if Instant::now() < until { weight } else { 0 }
     }
 
     fn weight_in_hand(&self) -> usize {
@@ -118,6 +155,10 @@ impl Share {
         let mut until = lock(&self.busy_until);
         *until = rested.max(*until) + time * (self.owed + OWED_FOR_EACH * others);
     }
+}
+
+fn equal_share(others: &[Arc<Share>]) -> usize {
+    IN_HAND.equal_share(others.iter().map(|other| other.claim().max(other.weight_in_hand())))
 }
 
 /// How long a token waits after a sample that `took` so long, when those of all tokens take so long.
@@ -174,6 +215,35 @@ mod tests {
         assert_eq!(held.len(), 4);
         let _rest = Vec::from_iter(users.iter().flat_map(|user| user.admit(5000)));
         assert!(shares.add().admit(1000).is_ok());
+    }
+
+    #[test]
+    fn a_user_that_was_refused_its_share_gets_it_though_greedy_ones_ask_again_first() {
+        let shares = Arc::<Shares>::default();
+        let (greedy, modest) = ([(); 4].map(|()| shares.add()), shares.add());
+        let take_all = || {
+            let all_of =
+                |user: &Arc<Share>| Vec::from_iter(std::iter::from_fn(|| user.admit(1000).ok()));
+            greedy.each_ref().map(all_of)
+        };
+        let held = take_all();
+        assert_eq!(modest.admit(50_000).err(), Some(StatusCode::BadServerTooBusy));
+        drop(held);
+        let _held = take_all();
+        assert!(modest.admit(50_000).is_ok());
+    }
+
+    #[tokio::test]
+    async fn only_a_user_beyond_its_share_is_hurried_and_only_for_one_that_has_been_refused() {
+        let shares = Arc::<Shares>::default();
+        let [large, other, small, late] = [(); 4].map(|()| shares.add());
+        let _held = [large.admit(130_000), other.admit(130_000), small.admit(40_000)];
+        let is_hurried = async |user: &Share| {
+            tokio::time::timeout(TIME_TO_GIVE_WAY * 3 / 2, user.overstays()).await.is_ok()
+        };
+        assert!(!is_hurried(&large).await);
+        assert!(late.admit(50_000).is_err());
+        assert_eq!(tokio::join!(is_hurried(&large), is_hurried(&small)), (true, false));
     }
 
     #[test]

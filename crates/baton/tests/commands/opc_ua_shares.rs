@@ -22,13 +22,32 @@ fn a_viewer_who_takes_every_item_that_it_can_leaves_an_operator_its_own() {
 
 #[test]
 fn forty_viewers_who_take_every_item_that_they_can_leave_an_operator_its_own() {
+    play_with_viewers(40, "items_of_many");
+}
+
+#[test]
+fn the_viewer_with_the_most_items_gives_an_operator_room_for_its_line_and_is_told() {
+    play_with_viewers(5, "items_taken_back");
+}
+
+#[test]
+fn viewers_who_never_finish_browsing_do_not_keep_an_operator_from_it() {
+    play_with_viewers(2, "references_taken_back");
+}
+
+#[test]
+fn viewers_who_never_finish_their_requests_do_not_keep_out_an_operators_large_one() {
+    play_with_viewers(4, "uploads_taken_back");
+}
+
+fn play_with_viewers(count: usize, story: &str) {
     let plant = Plant::start("--opcua");
     let mut credentials = Credentials::open(&plant.site.path("plant"), None).unwrap();
     let mut add = |name: &str| credentials.add_token(&["line-01"], name, Role::Viewer, None, None);
-    let tokens = Vec::from_iter((0..40).map(|number| add(&format!("viewer{number}")).unwrap()));
+    let tokens = Vec::from_iter((0..count).map(|number| add(&format!("viewer{number}")).unwrap()));
     drop(credentials);
     fs::write(plant.site.path("tokens"), tokens.join("\n")).unwrap();
-    plant.play("opc_ua_shares.py", "items_of_many");
+    plant.play("opc_ua_shares.py", story);
 }
 
 #[test]

@@ -9,7 +9,7 @@ from asyncua.ua.ua_binary import struct_from_binary, struct_to_binary
 
 import plant
 from opc_ua import Screen, connected, outcome, point
-from opc_ua_subscriptions import REPORTING, Bare, Display, request_of, value_of
+from opc_ua_subscriptions import DISABLED, REPORTING, Bare, Display, request_of, value_of
 from plant import RECIPE, eventually
 
 NAMESPACES, BINARY_SCHEMA, PROPERTY_TYPE = 2255, 7617, 68
@@ -90,6 +90,68 @@ async def items_of_many():
     await is_served(await sign_in("operator"))
 
 
+async def viewers_and_an_operator():
+    viewers = [Bare(await signed_in_with(token)) for token in Path("tokens").read_text().split()]
+    return viewers, Bare(await sign_in("operator"))
+
+
+async def items_taken_back():
+    """The greediest loses its newest subscription, and is told."""
+    viewers, operator = await viewers_and_an_operator()
+    item = ua.MonitoredItemCreateRequest(value_of(RECIPE), DISABLED, Display.wishes(0))
+
+    async def last_of(session, count):
+        request = request_of(ua.CreateMonitoredItemsRequest, SubscriptionId=await session.subscribe(), ItemsToCreate=[item])
+        answer = await send(session, repeating(session, request, item, count))
+        return request.Parameters.SubscriptionId, last_result(answer)
+
+    made = [await last_of(viewers[at], 65_000) for at in (0, 0, 0, 0, 1, 2, 3)]
+    made.append(await last_of(viewers[4], 50_000))
+    assert all(status == "Good" for _, status in made), made
+    assert (await last_of(operator, 12_000))[1] == "Good", "the operator has no room for its line"
+    notice = (await viewers[0].call(ua.PublishRequest)).Parameters
+    assert notice.SubscriptionId == made[3][0]
+    assert notice.NotificationMessage.NotificationData[0].Status.name == "BadTooManyMonitoredItems"
+    await is_served(operator.client)
+
+
+def last_result(answer):
+    """The last item's status, without decoding the tens of thousands before it."""
+    size, after = len(struct_to_binary(ua.MonitoredItemCreateResult())), len(struct.pack("<i", -1))
+    return ua.StatusCode(*struct.unpack("<I", bytes(answer)[-size - after :][:4])).name
+
+
+async def references_taken_back():
+    """The greediest loses its session."""
+    viewers, operator = await viewers_and_an_operator()
+    for viewer in viewers:
+        for count in (10, 1):
+            while await browse(viewer, count) == "Good":
+                pass
+    assert await browse(operator, 10) == "Good", "the operator cannot browse"
+    assert await browse(viewers[0], 1) == "BadSessionIdInvalid"
+
+
+async def uploads_taken_back():
+    """The viewers begin requests and never end them."""
+    viewers, operator = await viewers_and_an_operator()
+    for viewer, mib in zip(viewers, (15, 15, 15, 3.9)):
+        chunks = viewer.protocol._connection.message_to_binary(bytes(int(mib * 2**20)), request_id=1000)
+        viewer.protocol.transport.write(chunks[:-1])
+        while viewer.protocol.transport.get_write_buffer_size():
+            await asyncio.sleep(0.05)
+    await asyncio.sleep(1)
+    read = request_of(ua.ReadRequest, NodesToRead=[value_of(RECIPE)])
+    answer = await asyncio.wait_for(send(operator, repeating(operator, read, value_of(RECIPE), 60_000)), plant.PATIENCE)
+    assert len(answer) > 60_000, "the operator's read was refused"
+
+
+def browse(session, count):
+    """Each of them has the server keep some two thousand references."""
+    inverse = ua.BrowseDescription(ua.NodeId(PROPERTY_TYPE), ua.BrowseDirection.Inverse)
+    return outcome(session.call(ua.BrowseRequest, RequestedMaxReferencesPerNode=1, NodesToBrowse=[inverse] * count))
+
+
 async def anonymous_items():
     anonymous, operator = Bare(await connected("a", token=None)), await sign_in("operator")
     await takes_items_until_refused(anonymous, NAMESPACES, at_once=1000, rounds=20)
@@ -131,12 +193,8 @@ async def large_standard_nodes():
     def read(count):
         return outcome(viewer.call(ua.ReadRequest, NodesToRead=[value_of(BINARY_SCHEMA)] * count))
 
-    def browse(count):
-        inverse = ua.BrowseDescription(ua.NodeId(PROPERTY_TYPE), ua.BrowseDirection.Inverse)
-        return outcome(viewer.call(ua.BrowseRequest, RequestedMaxReferencesPerNode=1, NodesToBrowse=[inverse] * count))
-
-    assert await browse(200) == await read(1000) == "BadTooManyOperations"
-    assert [await browse(10) for _ in range(20)][::19] == ["Good", "BadNoContinuationPoints"]
+    assert await browse(viewer, 200) == await read(1000) == "BadTooManyOperations"
+    assert [await browse(viewer, 10) for _ in range(20)][::19] == ["Good", "BadNoContinuationPoints"]
     await is_served(operator)
 
 

@@ -74,7 +74,11 @@ struct Caller {
 
 pub async fn serve(client: TcpStream, place: &Place, services: &Services) {
     let mut client = Socket::new(client);
-    let Err(status) = converse(&mut client, place, services).await;
+    let status = tokio::select! {
+        biased;
+        () = place.must_give_way.notified() => StatusCode::BadTcpNotEnoughResources,
+        Err(status) = converse(&mut client, place, services) => status,
+    };
     if status != StatusCode::BadConnectionClosed {
         drop(timeout(PARTING, client.send(&chunk::error(status))).await);
     }
@@ -196,7 +200,14 @@ impl Connection<'_> {
             body = messages::encode(&ResponseMessage::from(fault))?;
         }
         let seal = || self.channel.send(Instant::now(), &Message { request_id, body });
-        self.client.send(&self.place.share().spend(seal)?).await
+        let share = self.place.share();
+        let sealed = share.spend(seal)?;
+        tokio::select! {
+            biased;
+            sent = self.client.send(&sealed) => sent,
+            // Half a chunk has left, so no error can follow it.
+            () = share.overstays() => Err(StatusCode::BadConnectionClosed),
+        }
     }
 }
 

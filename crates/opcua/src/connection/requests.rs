@@ -121,7 +121,12 @@ impl Connection<'_> {
         let session = lock(sessions).find(token, self.place.channel_id(), now)?;
         let weight = share.spend(|| weights::of(&request, size, tree, &services.library))?;
         let room = share.admit(weight.work)?;
-        lock(sessions).keep_references(token, weight.references_kept, now)?;
+        let surplus = lock(sessions).keep_references(token, weight.references_kept, now)?;
+        for token in &surplus {
+            let request_header = handshake::header(token);
+            self.ask(CloseSessionRequest { request_header, delete_subscriptions: false }.into())
+                .await?;
+        }
         match request {
             RequestMessage::Write(request) => {
                 let user = self.use_session(&request.request_header).await?.user;

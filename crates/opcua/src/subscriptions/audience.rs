@@ -99,6 +99,18 @@ impl Audience {
         Some(subscription)
     }
 
+    /// Ends its newest subscription that has any items, to make room for another user's.
+    pub fn give_way(&mut self) {
+        let newest = self.subscriptions.iter().rfind(|(_, it)| it.usage().items > 0);
+        let Some((&id, _)) = newest else { return };
+        self.end(id, StatusCode::BadTooManyMonitoredItems);
+    }
+
+    fn end(&mut self, id: u32, why: StatusCode) {
+        let Some(ended) = self.remove(id) else { return };
+        self.give_notice(id, (ended.session, ended.sequence), why);
+    }
+
     /// Tells a subscription's session why it has lost it.
     pub fn give_notice(&mut self, id: u32, (session, sequence): (u64, u32), why: StatusCode) {
         if self.notices.len() == MOST_SUBSCRIPTIONS {
@@ -128,10 +140,8 @@ impl Audience {
     /// Ends the subscriptions that nobody has asked after, and has `refresh` feed the items of the rest.
     pub fn sample(&mut self, now: Instant, mut refresh: impl FnMut(&mut Item)) {
         let expired = self.subscriptions.iter().filter(|(_, it)| it.has_expired(now));
-        for (id, whose) in Vec::from_iter(expired.map(|(&id, it)| (id, (it.session, it.sequence))))
-        {
-            self.remove(id);
-            self.give_notice(id, whose, StatusCode::BadTimeout);
+        for id in Vec::from_iter(expired.map(|(&id, _)| id)) {
+            self.end(id, StatusCode::BadTimeout);
         }
         self.subscriptions.values_mut().for_each(|it| it.sample(now, &mut refresh));
     }

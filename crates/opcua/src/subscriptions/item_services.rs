@@ -72,7 +72,10 @@ impl Subscriptions {
         now: Instant,
     ) -> Result<CreateMonitoredItemsResponse> {
         self.get(&session, subscription, now)?;
-        let mut room = self.room(&session);
+        let sound = items.iter().zip(&first_values);
+        let sound =
+            sound.filter(|(item, first)| item.is_ok() && values::is_a_reading(first.status()));
+        let mut room = self.make_room(&session, sound.map(|(_, first)| weight_of(first)).sum());
         let mut create = |(item, first): (Result<Item>, DataValue)| {
             require(values::is_a_reading(first.status()), first.status())?;
             let mut item = item?;

@@ -27,7 +27,7 @@ pub use self::item_services::NewItems;
 use self::usage::Usage;
 use crate::TICK;
 use crate::feeds::{Feed, Latest};
-use crate::quotas::KEPT_CHANGES;
+use crate::quotas::{ItemClaim, KEPT_CHANGES};
 use crate::sessions::Session;
 use crate::shares::{pause_after, timed};
 use crate::transport::messages;
@@ -122,6 +122,27 @@ impl Subscriptions {
             self.subscribers.len() - 1
         });
         &mut self.subscribers[at].audience
+    }
+
+    /// What a session's user may take, once those with more than their share have made room for so
+    /// many more items. What they give up beyond its claim is left for them to take again.
+    fn make_room(&mut self, session: &Session, items: usize) -> Usage {
+        let (before, ours) = (self.room(session), self.audience(session).usage().items);
+        if items <= before.items || session.user.is_none() {
+            return before;
+        }
+        let others =
+            self.subscribers.iter_mut().filter(|it| !users::are_same(&it.user, &session.user));
+        let mut others: Vec<_> = others.map(|other| &mut other.audience).collect();
+        let mut theirs: Vec<_> = others.iter().map(|other| other.usage().items).collect();
+        let claim = ItemClaim::new(self.adapter.catalog.ids().len(), ours + items, &theirs);
+        while let Some(at) = claim.who_gives_way(&theirs).filter(|_| claim.items > ours) {
+            others[at].give_way();
+            theirs[at] = others[at].usage().items;
+        }
+        let mut room = self.room(session);
+        room.items = room.items.min(before.items.max(claim.items.saturating_sub(ours)));
+        room
     }
 
     /// What a session's user may still take.

@@ -13,7 +13,7 @@ const PLACES_OF_A_LINK: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
-    items: usize,
+    pub items: usize,
     /// In queues, after the first of each.
     places: usize,
 }
