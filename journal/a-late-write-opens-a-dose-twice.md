@@ -12,5 +12,7 @@ A device with no heartbeat and nothing else to write has an open dose written ag
 
 **Cost.** The loss of that one request now costs the dose, and the client must ask for another.
 
-**Still open,** as `a-late-write-moves-machinery-again`. The stray itself moves the valve or the motor when it lands, for up to a cycle. Take two runs in which a write is unanswered and the device is found unmoved: in one it is lost, and in the other it lands in a minute.
-The gateway sees the same in both, and Modbus has no request that voids another. Waiting or refusing changes nothing that has left, so only never to write would close it. A motor's start is still repeated, since its stray would land all the same.
+**Still open,** as `a-late-write-moves-machinery-again`. The stray itself moves the valve or the motor when it lands, until the next write: a cycle, or for a motor as long as no command comes, up to `hold_ms`.
+Whatever the gateway's own host still has is dropped already: a timeout or a death resets the connection, and the kernel gives a write up after the timeout if the process is frozen (`Connection::open`). So this is a write that a bridge, the network or the device holds.
+Take two runs in which a write is unanswered and the device is found unmoved: in one it is lost, and in the other it lands in a minute.
+The gateway sees the same in both (`until_it_lands_its_device_stands_just_as_if_it_had_been_lost`), and Modbus has no request that voids another. Waiting or refusing changes nothing that has left, so only never to write would close it. A motor's start is still repeated, since its stray would land all the same.

@@ -23,8 +23,11 @@ cleared that. It is now written until one is taken (`an_output_that_came_on_thou
 that opened it twice. Only one that has been seen running is written now (`a_dose_that_reads_as_shut_is_not_the_output_that_is_written_for_the_watchdog`). Such a device gets no write until it shows its last one.
 
 **Still open,** as `a-write-can-undo-a-watchdog`, for modulating outputs and that one. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
-Every answer that the gateway gets, before and after, is the same in both, and Modbus has no write that depends on what it replaces. To look again only moves the instant, and to refuse is never to move a valve.
+Every answer that the gateway gets, before and after, is the same in both. A read-back after a slow write or a pause, which the gateway does make, shows 50% either way.
+Modbus has no write that depends on what it replaces, but for the mask write (function 22), which sets its bits whatever was there, and so cannot open a valve further without opening a shut one. Function 23 reads only after it has written.
+To look again only moves the instant, and to refuse is never to move a valve.
 Only the device can close this, by latching its trip.
+Where a motor runs on the same device, its stop shows the trip at the next command, and the valves go back. To leave a steady valve unwritten as such a witness would do the same where there are two valves. It would not keep the other from opening, and was not built.
 
 The same fix narrows `a-late-write-moves-machinery-again`: of all the writes during a dose or a motor's run, only the first now says "on" (`a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time`).
 [That one is no longer repeated](a-late-write-opens-a-dose-twice.md) for a dose.

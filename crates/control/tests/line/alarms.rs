@@ -297,6 +297,20 @@ fn an_acknowledgement_stands_though_its_gateways_log_has_lost_its_end_too() {
 }
 
 #[test]
+fn yet_it_leaves_the_same_points_as_an_alarm_that_was_raised_again_and_must_ask() {
+    let [acknowledged, mut raised_again] =
+        [(); 2].map(|()| after_an_unsaved_reply("R01-PAH204.ACKED", 1.0));
+    after(&mut raised_again, 10.0, 300.0);
+    after(&mut raised_again, 2.0, 510.0);
+    for field in ["ACKED", "TAKEN", "SHELVE", "SHELVED"] {
+        let point = format!("R01-PAH204.{field}");
+        assert_eq!(acknowledged.get(&point), raised_again.get(&point), "{point}");
+    }
+    raised_again.lose_logs();
+    assert_eq!(after_a_restart(raised_again, "R01-PAH204.ACKED"), 0.0);
+}
+
+#[test]
 fn an_earlier_release_keeps_its_acknowledgements_and_shelves() {
     const ALARM: &str = "alarms = [{ name = 'A', when = 'S1 > 40', text = 'High' }]";
     for (point, state) in [("T-A.ACKED", Acknowledged), ("T-A.SHELVE", Shelved)] {

@@ -277,6 +277,15 @@ fn an_opening_that_was_given_up_never_moves_the_valve() {
 }
 
 #[test]
+fn until_it_lands_its_device_stands_just_as_if_it_had_been_lost() {
+    let [late, lost] = [ms(2_030), NEVER].map(|delay| {
+        let (mut story, trace) = dose_with_a_slow_opening(delay);
+        (trace[..2_000].to_vec(), story.doses_and_outcome(1))
+    });
+    assert_eq!(late, lost);
+}
+
+#[test]
 fn a_restart_does_not_put_off_the_safe_state() {
     let mut story = Story::with_a_running_motor();
     story.kill(&[A, B, C]);
