@@ -1,13 +1,12 @@
 # A dead survivor gets a second turn
 
-**Fixed in part, and still open.**
-
 **Showed.** Seed 31004277. A majority returned and elected the survivor, which died in that instant. A gateway that the token named was away, and output took 2.2 s.
 
-**Cause.** The voters waited 300 ms for their claimant, and then gave it a survivor's long turn all over again. The other gateways then [waited out their co-signatures](a-fast-gateway-lets-two-copies-drive.md).
+**Cause.** The voters waited 300 ms for their claimant, and then gave it a survivor's long turn all over again. The other gateways then [waited out their co-signatures](a-fast-gateway-lets-two-copies-drive.md), counting only from the next holder's first lease.
 
-**Fix.** A survivor that has claimed an epoch has had its long turn. That saves 0.27 s, and the story still took 2.1 s in one draw of four. The wait for the dead claimant and the gateways' 1.5 s leave too little. No more was tried.
+**Fix.** A survivor that has claimed an epoch has had its long turn. That saved 0.27 s, and the story still took 2.1 s in one draw of four.
+Now every copy [times the gateways' wait](a-gateway-waits-out-a-lease-for-nothing.md) from the last co-signature, so it runs during both elections.
 
-**Test.** `a_survivor_that_dies_as_the_majority_elects_it_is_not_given_a_second_turn`, and `nor_is_output_late_then_on_a_slow_network`, which is expected to fail.
+**Test.** `a_survivor_that_dies_as_the_majority_elects_it_is_not_given_a_second_turn`, `nor_is_output_late_then_on_a_slow_network`.
 
 **Cost.** None.

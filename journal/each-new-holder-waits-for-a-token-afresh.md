@@ -5,8 +5,8 @@ Output came 0.2 s after its 2 s, though the gateways had by then waited for over
 
 **Cause.** The wait is timed on a copy's clock, and each copy's count began from nothing.
 
-**Fix.** A new holder goes on from the last one's count, if its lease quotes a stamp from after that count was made, so that the two times cannot overlap.
+**Fix.** At first a new holder went on from the last one's count. Now every copy [counts from when it heard the gateway](a-gateway-waits-out-a-lease-for-nothing.md), whether it holds the line or not, so there is no count to hand on.
 
-**Test.** `a_new_holder_goes_on_from_the_last_ones_count_unless_their_times_may_overlap`, and the rule `CountsFollowEachOther` in the `handback` model.
+**Test.** The seed, and `nor_is_output_late_then_on_a_slow_network`.
 
 **Cost.** None.

@@ -23,12 +23,10 @@ pub struct Handback {
 /// What keeps the near gateway from obeying the majority too soon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// It waits until two of the holder's requests are a lease apart.
+    /// It waits until the holder has known one of its stamps for a lease.
     WaitOnCopysClock,
-    /// The first of them quotes a stamp from after its last signature.
-    FirstQuotesLaterStamp,
-    /// A new holder goes on from the last one's count only if it quotes a stamp from after that was made.
-    CountsFollowEachOther,
+    /// That stamp is from after its last signature.
+    StampFollowsSignature,
     /// Its disk keeps the token's epoch until the wait is over.
     DiskKeepsToken,
     /// It waits too if it learns of a generation that its disk does not know.
@@ -48,9 +46,11 @@ pub enum Step {
     ObeySurvivor,
     /// It is shown the majority's epoch.
     FenceFar,
-    /// The new holder asks for a lease.
+    /// A copy hears a stamp of the near gateway's, and will go by that one.
+    Hear,
+    /// It asks for a lease.
     Ask,
-    /// Another copy, or another life, takes over. It asked as early as the last one's first request.
+    /// Another copy, or another life, takes over. It has heard nothing yet.
     Succeed,
     /// A command under that lease reaches the near gateway.
     Command,
@@ -58,7 +58,7 @@ pub enum Step {
     Restart(Disks),
 }
 
-/// The two gateways, and the holder's newest lease.
+/// The two gateways, and what the holder has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     /// What is left of the survivor's lease, on the far gateway's clock.
@@ -67,6 +67,7 @@ pub struct State {
     is_near_fenced: bool,
     saved: Saved,
     wait: Option<Wait>,
+    heard: Option<Heard>,
     lease: Option<Lease>,
     has_obeyed_majority: bool,
 }
@@ -83,17 +84,18 @@ enum Saved {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Wait {
     knows_survivor: bool,
-    /// The age of the first request that it saw of this holder, on its clock, and the count by then.
-    first: Option<u32>,
-    /// The longest time that it has counted.
-    counted: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Heard {
+    /// How long ago, on the holder's clock.
+    age: u32,
+    /// Whether the stamp is of this life of the gateway, and from after its last signature.
+    follows_signature: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Lease {
-    age: u32,
-    quotes_later_stamp: bool,
-    follows_count: bool,
     shows_far_fenced: bool,
 }
 
@@ -106,21 +108,14 @@ impl Handback {
         self.without != Some(rule)
     }
 
-    /// Whether the wait is over. A lease that does not end it may begin it.
-    fn is_over(&self, wait: &mut Wait, lease: Lease, seen: &mut Observer) -> bool {
+    fn is_over(&self, wait: Wait, lease: Lease, heard: Option<Heard>, seen: &mut Observer) -> bool {
         let is_misread = !wait.knows_survivor && !self.keeps(Rule::FenceInLaterRound);
         if lease.shows_far_fenced || is_misread {
             seen.reach(FENCED, true);
             return true;
         }
-        if !lease.quotes_later_stamp && self.keeps(Rule::FirstQuotesLaterStamp) {
-            return false;
-        }
-        let goes_on = lease.follows_count || !self.keeps(Rule::CountsFollowEachOther);
-        let first = wait.first.max(Some(lease.age + if goes_on { wait.counted } else { 0 }));
-        let passed = first.unwrap_or_default().saturating_sub(lease.age);
-        (wait.first, wait.counted) = (first, wait.counted.max(passed));
-        let has_waited = passed >= LEASE;
+        let counts = |it: &Heard| it.follows_signature || !self.keeps(Rule::StampFollowsSignature);
+        let has_waited = heard.filter(counts).is_some_and(|heard| heard.age >= LEASE);
         seen.reach(WAITED, has_waited);
         has_waited || !self.keeps(Rule::WaitOnCopysClock)
     }
@@ -128,8 +123,7 @@ impl Handback {
     fn command(&self, state: &mut State, seen: &mut Observer) -> Option<()> {
         let lease = state.lease?;
         state.is_near_fenced = true;
-        state.wait.take_if(|wait| self.is_over(wait, lease, seen));
-        state.lease = Some(Lease { follows_count: false, ..lease });
+        state.wait.take_if(|wait| self.is_over(*wait, lease, state.heard, seen));
         state.has_obeyed_majority |= state.wait.is_none();
         let is_kept = state.wait.is_some() && self.keeps(Rule::DiskKeepsToken);
         state.saved = if is_kept { Saved::Token } else { Saved::Majority };
@@ -146,8 +140,9 @@ impl Handback {
             Saved::Majority => false,
         };
         let knows_survivor = state.saved == Saved::Token;
-        state.wait = waits.then_some(Wait { knows_survivor, first: None, counted: 0 });
+        state.wait = waits.then_some(Wait { knows_survivor });
         (state.is_near_fenced, state.lease) = (true, None);
+        state.heard.iter_mut().for_each(|heard| heard.follows_signature = false);
     }
 }
 
@@ -162,7 +157,7 @@ impl Specification for Handback {
     fn steps(&self) -> Vec<Step> {
         use Step::*;
         let restarts = self.disks.cases().map(Restart);
-        let others = [Tick, Cosign, ObeySurvivor, FenceFar, Ask, Succeed, Command];
+        let others = [Tick, Cosign, ObeySurvivor, FenceFar, Hear, Ask, Succeed, Command];
         others.into_iter().chain(restarts).collect()
     }
 
@@ -170,16 +165,14 @@ impl Specification for Handback {
         match step {
             Step::Tick => {
                 state.survivors_lease = state.survivors_lease.saturating_sub(TICK - MARGIN);
-                let first = state.wait.as_mut().and_then(|wait| wait.first.as_mut());
-                let ages = first.into_iter().chain(state.lease.as_mut().map(|it| &mut it.age));
-                ages.for_each(|age| *age = (*age + TICK + MARGIN).min(2 * LEASE));
+                state.heard.iter_mut().for_each(|it| it.age = (it.age + TICK + MARGIN).min(LEASE));
             }
             Step::Cosign => {
                 require(!state.is_near_fenced)?;
                 state.survivors_lease = LEASE * (TICK - MARGIN) / (TICK + MARGIN);
                 state.saved = Saved::Token;
-                state.wait = Some(Wait { knows_survivor: true, first: None, counted: 0 });
-                state.lease.iter_mut().for_each(|lease| lease.quotes_later_stamp = false);
+                state.wait = Some(Wait { knows_survivor: true });
+                state.heard.iter_mut().for_each(|heard| heard.follows_signature = false);
             }
             Step::ObeySurvivor => {
                 require(state.survivors_lease > 0 && !state.is_far_fenced)?;
@@ -187,16 +180,9 @@ impl Specification for Handback {
                 seen.reach(SURVIVOR, true);
             }
             Step::FenceFar => state.is_far_fenced = true,
-            Step::Ask => {
-                let shows_far_fenced = state.is_far_fenced;
-                let (quotes_later_stamp, follows_count) = (true, true);
-                state.lease =
-                    Some(Lease { age: 0, quotes_later_stamp, follows_count, shows_far_fenced });
-            }
-            Step::Succeed => {
-                let age = state.wait.as_mut()?.first.take()?;
-                state.lease = Some(Lease { age, follows_count: false, ..state.lease? });
-            }
+            Step::Hear => state.heard = Some(Heard { age: 0, follows_signature: true }),
+            Step::Ask => state.lease = Some(Lease { shows_far_fenced: state.is_far_fenced }),
+            Step::Succeed => (state.heard, state.lease) = (None, None),
             Step::Command => self.command(state, seen)?,
             Step::Restart(disk) => self.restart(state, disk),
         }

@@ -15,8 +15,7 @@ fn a_majority_waits_for_the_survivor_whatever_befalls_the_gateways_disk() {
 
 common::each_rule_is_needed! {
     without_a_copys_clock: WaitOnCopysClock keeps NoOverlap in LINE;
-    without_a_later_stamp: FirstQuotesLaterStamp keeps NoOverlap in LINE;
-    without_counts_that_follow_each_other: CountsFollowEachOther keeps NoOverlap in LINE;
+    without_a_later_stamp: StampFollowsSignature keeps NoOverlap in LINE;
     without_keeping_the_token_on_disk: DiskKeepsToken keeps NoOverlap in LINE;
     without_waiting_after_a_forgotten_token: WaitAfterForgottenToken keeps NoOverlap in FORGETFUL;
     without_a_later_round: FenceInLaterRound keeps NoOverlap in FORGETFUL;

@@ -1,5 +1,6 @@
 //! A copy's side of the lease plane.
 
+mod aging;
 mod campaign;
 mod ceiling;
 mod detector;
@@ -27,6 +28,7 @@ use baton_model::{
     Stamp,
 };
 
+use self::aging::Aging;
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
 use self::detector::Detector;
@@ -77,6 +79,8 @@ pub struct Elector {
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
+    /// By gateway.
+    aging: Vec<Aging>,
     spare_links: SpareLinks,
 
     /// A majority's lease.
@@ -131,6 +135,7 @@ impl Elector {
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
+            aging: vec![Aging::default(); line.gateways.len()],
             spare_links: SpareLinks::new(line.roster(), me, now.local),
             term: None,
             campaign: None,
@@ -230,6 +235,7 @@ impl Elector {
             && self.sanity_limit.admits(now.local, report.highest_epoch())
             && self.detector.hear(now, report)
         {
+            self.aging[from.index()].hear(now.patient, report.quote.stamp, self.out.timing.lease);
             self.witnesses.hear_report(&report, &self.out);
             self.reminders.hear_report(now.local, &report);
             let fence = report.quote.fence;
@@ -320,6 +326,12 @@ impl Elector {
         let report = &self.detector.last_heard(gateway)?.report;
         let epoch = self.leased_epoch(now)?;
         self.terms().find(|term| term.epoch == epoch)?.permit(now, report, &self.out)
+    }
+
+    /// What a command is to carry as [`crate::Proof::aged`]. A gateway whose window is open waits for nothing.
+    pub fn aged_stamp(&self, gateway: GatewayId) -> Option<Stamp> {
+        let is_closed = self.detector.last_heard(gateway)?.report.idle.is_none();
+        self.aging[gateway.index()].aged().filter(|_| is_closed)
     }
 
     /// A term, a campaign and a token may all overlap: a holder that is outranked stands again, and a

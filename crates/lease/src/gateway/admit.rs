@@ -16,6 +16,8 @@ pub struct Proof {
     pub cycle: u64,
     /// The stamp of the scan from which it was computed.
     pub scan: Stamp,
+    /// A stamp of the gateway's that the holder heard at least a lease ago. It ends a wait for a survivor.
+    pub aged: Option<Stamp>,
 }
 
 /// What to do with a command that was not rejected.
@@ -77,8 +79,8 @@ impl Gate {
         if self.hides_fence() {
             return Err(Rejection::Unsettled);
         }
-        if self.token_stands(now, lease) {
-            // The wait is ours, and complaints would only bring a new holder, who begins it again.
+        if self.token_stands(now, proof) {
+            // The wait is ours, and complaints would only bring a new holder, who must wait too.
             self.owes_news |= self.pulse.relieve(false);
             self.schedule(now);
             return Err(Rejection::TokenStands);

@@ -6,7 +6,7 @@ use baton_model::{BootId, CopyId, LocalTime, Now};
 use super::Gate;
 use super::handback::Handback;
 use crate::grants::Release;
-use crate::{Lease, Message, Start, Token, TokenError, token};
+use crate::{Lease, Message, Proof, Start, Token, TokenError, token};
 
 /// A token that this gateway has accepted.
 #[derive(Debug)]
@@ -55,10 +55,10 @@ impl Gate {
     }
 
     /// Whether a survivor may still be driving on our signature, so that this lease must wait.
-    pub(super) fn token_stands(&mut self, now: Now, lease: &Lease) -> bool {
-        let (stamp, span) = (self.out.stamp(now.local), self.out.timing.lease);
+    pub(super) fn token_stands(&mut self, now: Now, proof: &Proof) -> bool {
+        let lease = &proof.certificate.body;
         let is_majority = !lease.epoch.is_token();
-        if is_majority && self.handback.take_if(|it| it.is_over(stamp, lease, span)).is_some() {
+        if is_majority && self.handback.take_if(|it| it.is_over(proof)).is_some() {
             self.save_fence();
         }
         is_majority && self.handback.is_some() || self.cosigned.forbid(now.patient, lease)

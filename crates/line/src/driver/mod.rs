@@ -321,7 +321,8 @@ impl Driver {
             task.remind(now, timing);
         }
         let cause = self.cause.filter(|_| !epoch.is_token());
-        if let Some(command) = task.command(now, certificate, cause, in_flight_for, timing) {
+        let permit = (certificate, self.elector.aged_stamp(gateway));
+        if let Some(command) = task.command(now, permit, cause, in_flight_for, timing) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
     }

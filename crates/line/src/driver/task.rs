@@ -310,7 +310,7 @@ impl Task {
     pub fn command(
         &mut self,
         now: LocalTime,
-        certificate: &Certificate<Lease>,
+        (certificate, aged): (&Certificate<Lease>, Option<Stamp>),
         cause: Option<Cause>,
         in_flight_for: Duration,
         timing: &Timing,
@@ -332,7 +332,7 @@ impl Task {
         }
         self.sent = Some((last.id, now));
         let certificate = certificate.clone();
-        let proof = Proof { certificate, cycle: last.id.cycle, scan: last.scan };
+        let proof = Proof { certificate, cycle: last.id.cycle, scan: last.scan, aged };
         Some(Command { proof, cause, computed: last.computed.clone() })
     }
 

@@ -718,9 +718,8 @@ fn nor_is_output_late_if_a_copy_is_dead_and_its_sibling_is_lost_just_then() {
     story.kill(&[G2]);
     story.heal(cut_off);
     let took = story.within(3_500, |story| story.epoch_at(G1).is_some());
-    baton_known::still_fails("a-gateway-on-its-own-starts-late", "output was late", || {
-        assert!(took <= ms(2_000), "output was late");
-    });
+    assert!(took <= ms(2_000), "output was late");
+    story.end();
 }
 
 #[test]

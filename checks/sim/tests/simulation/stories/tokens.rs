@@ -37,7 +37,7 @@ fn a_majority_that_returns_to_one_gateway_waits_until_the_survivor_has_lost_the_
     ends_with_the_majority_at_g1(story);
 }
 
-/// The wait is timed by one copy's leases, so each new holder would begin it again.
+/// The wait is the gateway's, so a new holder would gain nothing.
 #[test]
 fn a_gateway_that_waits_out_its_co_signature_does_not_have_the_holder_replaced() {
     let mut story = Story::driven(Setup { copies: 5, ..Setup::default() });
@@ -87,9 +87,8 @@ fn nor_is_output_late_then_on_a_slow_network() {
     let mut story = survivor_dies_as_the_majority_elects_it();
     story.inject(Fault::Network(Conditions { latency: ms(60), ..QUIET }));
     let dark = story.darkest_of(&[G1]);
-    baton_known::still_fails("late-when-a-returning-majoritys-choice-dies", "it is late", || {
-        assert!(dark < ms(2_000), "it is late");
-    });
+    assert!(dark < ms(2_000), "it is late");
+    story.end();
 }
 
 #[test]
