@@ -65,6 +65,8 @@ pub(super) struct Control {
     accepted: Vec<Option<Accepted>>,
     /// The last of those that reached the loop's valve, unless control has since begun again.
     delivered: Vec<Option<Accepted>>,
+    /// Until one has, how far the integral has moved that output in the commands that missed it.
+    crept: Vec<f32>,
     /// Each gateway's last computed outputs.
     outputs: Vec<Vec<f32>>,
     elected_at: BTreeMap<Epoch, Time>,
@@ -82,6 +84,7 @@ impl Control {
             setpoints: tanks.iter().map(|tank| tank.setpoint).collect(),
             accepted: vec![None; tanks.len()],
             delivered: vec![None; tanks.len()],
+            crept: vec![0.0; tanks.len()],
             outputs: vec![Vec::new(); tanks.len()],
             elected_at: BTreeMap::new(),
             uses: BTreeMap::new(),
@@ -178,9 +181,16 @@ impl Judge {
             self.accuse(t, format!("G9: {name}'s output {at} is {got}, and not {expected}"));
         }
         self.control.delivered[gateway.index()].take_if(|_| is_approximate);
+        if is_approximate {
+            self.control.crept[gateway.index()] = 0.0;
+        }
         if !devices.is_away(VALVE) {
             let bump = (values[VALVE] - devices.known[VALVE]).abs();
             self.check_bump(gateway, bump, accepted, reach_back);
+        } else if let Some(last) = last.filter(|_| !is_approximate) {
+            let moved = (values[VALVE] - self.control.outputs[gateway.index()][VALVE]).abs();
+            let most = CREEP_PER_S * (t - last.t).as_secs_f32();
+            self.control.crept[gateway.index()] += moved.min(most);
         }
         if let Some(last) = last.filter(|_| !is_approximate) {
             self.check_station(t, gateway, last.station, accepted.station);
@@ -201,8 +211,11 @@ impl Judge {
     fn check_bump(&mut self, gateway: GatewayId, bump: f32, next: Accepted, reach_back: Duration) {
         let most = match self.control.delivered[gateway.index()].replace(next) {
             Some(last) => self.most_bump(gateway, last, next),
-            // A first command also commits the steps of those that were lost before it.
-            None => MOST_BUMP + CREEP_PER_S * reach_back.as_secs_f32(),
+            // A first command also brings the steps of those that were lost before it, or missed the valve.
+            None => {
+                let missed = self.control.crept[gateway.index()];
+                MOST_BUMP + missed + CREEP_PER_S * reach_back.as_secs_f32()
+            }
         };
         if bump > most {
             let (epoch, name) = (next.epoch, self.name(gateway));

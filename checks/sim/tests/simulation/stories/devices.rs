@@ -203,3 +203,19 @@ fn a_dose_for_a_device_that_is_out_of_reach_is_refused() {
     assert_eq!(story.doses_and_outcome(1), (0, Some(Outcome::Refused)));
     story.end();
 }
+
+/// Each scan finds the valve, so the loop goes on, and each command misses it. That is no bump of the start's.
+#[test]
+fn a_loop_that_starts_beside_a_flapping_valve_moves_it_only_by_what_it_has_integrated() {
+    let mut story = Story::cold(Setup::default());
+    story.inject(Fault::Network(Conditions { latency: ms(10), ..QUIET }));
+    for _ in 0..800 {
+        story.find_at_g1(Device::Valves, &[]);
+        story.wait(5);
+    }
+    let missed = story.outputs(G1)[baton_sim::VALVE];
+    story.wait(300);
+    let moved = story.outputs(G1)[baton_sim::VALVE] - missed;
+    assert!((1.0..3.0).contains(&moved), "it moved by {moved}");
+    story.end();
+}
