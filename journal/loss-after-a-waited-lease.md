@@ -17,6 +17,7 @@ A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy ho
 
 **Test.** Three are expected to fail. `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late` has a spell of 350 ms on the saturated network, which still makes 5 of 400 runs late.
 `nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional` has the congested network's own spells after a restarting standby's silence, and one that is placed there. Neither allows a late run.
-`nor_does_a_spell_that_takes_all_that_the_wait_leaves` is the case that no design closes.
+`nor_does_a_spell_that_takes_all_that_the_wait_leaves` is the case that no design closes, and
+`a_holder_that_is_only_cut_off_with_a_gateway_drives_it_for_as_long_as_a_dead_one_is_waited_for` shows its two runs.
 
 **Cost.** None.

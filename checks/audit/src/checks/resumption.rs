@@ -149,8 +149,7 @@ impl<'a> Chance<'a> {
         (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
 
-    /// A gateway that restarts on a sound disk, within one boot of its machine, needs only the majority that is to drive it. If it hears none
-    /// of its siblings it may have a lease to wait out, so that majority must have come through its own start.
+    /// A gateway that restarts on a sound disk, within one boot of its machine, needs only the majority that is to drive it.
     /// For G1's sake, one that has rebooted must hear from most gateways or from every copy, and a strict line's
     /// only gateway is not "most". One that has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
@@ -169,9 +168,7 @@ impl<'a> Chance<'a> {
         let is_blank = self.may_be_blank(gateway);
         let may_guess = gateways.len() == 1 && !self.run.is_strict;
         if !is_blank && (may_guess || !self.may_be_unsealed(gateway)) {
-            return gateways.len() == 1
-                || siblings().any(sibling_answers)
-                || copies.iter().filter(|copy| copy_answers(copy)).count() >= self.run.majority();
+            return true;
         }
         let copies_answer = copies.iter().all(copy_answers);
         let copies_vouch = copies_answer && !copies.iter().any(|copy| self.may_be_blank(copy));

@@ -96,6 +96,29 @@ fn nor_does_a_spell_that_takes_all_that_the_wait_leaves() {
     });
 }
 
+/// Why no design can drive before that spell. The rest of the line hears the same from a holder and a
+/// gateway that are dead as from two that are only cut off, and those go on until their lease ends.
+#[test]
+fn a_holder_that_is_only_cut_off_with_a_gateway_drives_it_for_as_long_as_a_dead_one_is_waited_for()
+{
+    let [dead, cut_off] = [true, false].map(|is_dead| {
+        let mut story = Story::steady(Setup::default(), 0);
+        story.wait(1_000);
+        story.part(&[A, G2], &[B, C, G1]);
+        if is_dead {
+            story.inject_at(&[A, G2], Fault::PowerCut);
+        }
+        story.wait(850);
+        story.forget();
+        story.wait(100);
+        assert_eq!(story.commands(G2).next().is_none(), is_dead);
+        let waited = story.within(1_000, |story| story.commands(G1).next().is_some());
+        story.end();
+        waited
+    });
+    assert!(dead.abs_diff(cut_off) < ms(10), "{dead:?} and {cut_off:?}");
+}
+
 /// From the heal on, the holder and two other copies reach each other and every gateway.
 #[test]
 fn a_claimant_that_reaches_half_the_gateways_does_not_hold_up_one_that_reaches_all() {
