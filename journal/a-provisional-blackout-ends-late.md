@@ -1,12 +1,12 @@
 # Output is late when a provisional majority is completed after a blackout
 
-**Showed.** Four of 32,000 fresh seeds failed at `274d37e`. In 60001509, one copy and the gateways had been back from a blackout for 3 s when a second copy started. The gateways were ready 2.2 s later, and driven after 2.6 s.
-Two of the others, 61011760 and 61013734, are [the gateway that waits out a lease](a-gateway-waits-out-a-lease-for-nothing.md). In 60000004 the judge seems to be wrong: it takes two integral steps, the first while the valve was out of reach, for one bump. It was left as it is.
+**Showed.** Seed 60001509. One copy and the gateways had been back from a blackout for 3 s when a second copy started. The gateways were ready 2.2 s later, and driven after 2.6 s.
 
-**Cause.** Not fully traced. A rebooted gateway [must hear most copies](an-image-can-hide-a-generation.md), which makes it wait for the second one, and the election comes after that.
+**Cause.** Two waits followed that copy's silence. It gave the third copy half a second to answer, as it does unless the gateways complain. They could not: a rebooted gateway [must first hear most copies](an-image-can-hide-a-generation.md).
+And the line was set to `wait`, so the candidates then gave a holder 300 ms to answer the complaints, though there was none.
 
-**Fix.** None has been tried.
+**Fix.** A copy that finds a voter at work, and hears only gateways that are still starting, takes the line to stand still for want of it. And gateways that have obeyed nobody since they started get no such patience.
 
-**Test.** `a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_two_seconds` is expected to fail. It takes 2.1 s.
+**Test.** `a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_two_seconds`, which took 2.1 s, and `so_does_one_on_slow_clocks_that_is_set_to_wait`, which took 2.7.
 
-**Cost.** None.
+**Cost.** The second copy waits 50 ms for the third, and not 500, if the first has waited already. So it may be `provisional` for a moment where it would have been `serving` at once.

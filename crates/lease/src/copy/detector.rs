@@ -203,6 +203,11 @@ impl Detector {
         self.those(now, |_| true)
     }
 
+    /// Whether we hear gateways, and none of them is ready.
+    pub fn are_all_starting(&self, now: LocalTime) -> bool {
+        self.audible(now).next().is_some() && self.reach(now).is_empty()
+    }
+
     /// The lowest epoch that every gateway in reach would obey, whatever its fence.
     pub fn floor(&self, now: LocalTime) -> Epoch {
         self.ready(now).map(|heard| heard.report.floor()).max().unwrap_or_default()
@@ -322,9 +327,11 @@ impl Detector {
                 heard.complaints >= enough && heard.complained_for() >= span.max(least)
             })
         };
+        // Gateways that have obeyed nobody since they started have no holder to be patient with.
+        let has_holder = self.ready(now).any(|heard| heard.report.has_obeyed());
         let unserved = unserved_for(match self.takeover {
-            Takeover::Fence => Duration::ZERO,
-            Takeover::Wait => figures::patience_when_waiting(&self.timing),
+            Takeover::Wait if has_holder => figures::patience_when_waiting(&self.timing),
+            Takeover::Wait | Takeover::Fence => Duration::ZERO,
         });
         let span = figures::detection_cycle(self.timing.cycle) * cycles;
         // One gateway also complains while its commands come, if loss has cost it a renewal.

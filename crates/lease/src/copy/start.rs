@@ -130,10 +130,14 @@ impl Elector {
     }
 
     /// After a blackout the missing copies are likely to be starting too. But a line that has a
-    /// live voter, and stands still for want of us, has only 2 s.
+    /// live voter, and stands still for want of us, has only 2 s. Gateways that need our answer in
+    /// order to start cannot complain yet.
     fn patience(&self, now: Now, recall: &Recall) -> Duration {
-        let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
-            && (self.early_request.is_some() || self.detector.suspicion(now.local).is_some());
+        let is_wanted = self.early_request.is_some()
+            || self.detector.suspicion(now.local).is_some()
+            || self.detector.are_all_starting(now.local);
+        let has_stopped =
+            is_wanted && recall.answers().any(|memory| matches!(memory, Memory::Live(_)));
         if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 }
     }
 

@@ -733,7 +733,28 @@ fn a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_
     let before = story.epoch_at(G1);
     story.start(&[B]);
     let took = story.within(5_000, |story| story.epoch_at(G1) > before);
-    baton_known::still_fails("a-provisional-blackout-ends-late", "output took", || {
-        assert!(took <= ms(2_000), "output took {took:?}");
+    assert!(took <= ms(2_000), "output took {took:?}");
+    story.end();
+}
+
+/// The slowest clock takes 1.67 s over the silence, and nobody's lease is left to wait for.
+#[test]
+fn so_does_one_on_slow_clocks_that_is_set_to_wait() {
+    let (restart, takeover) = (baton_model::Restart::Provisional, Takeover::Wait);
+    let mut took = over_seeds(20, |seed| {
+        let mut story =
+            Story::steady(Setup { gateways: 4, restart, takeover, ..Setup::default() }, seed);
+        story.blackout();
+        story.start(&[A, B]);
+        story.inject_at(&story.nodes(), |node| Fault::ClockRate(node, -10));
+        story.wait(3_000);
+        let down = story.inject(Fault::PowerCut(B));
+        story.start(&[G1, G2, G3, G4]);
+        story.wait(3_000 + seed * 5);
+        let before = story.epoch_at(G1);
+        story.heal(down);
+        story.within(5_000, |story| story.epoch_at(G1) > before)
     });
+    took.retain(|&took| took > ms(2_000));
+    assert_eq!(took, []);
 }
