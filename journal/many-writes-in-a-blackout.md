@@ -11,7 +11,7 @@ The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each.
 
 **Test.** `nor_do_more_recipes_than_the_network_carries_in_that_time`, `nor_does_any_number_of_smaller_writes`, `recipes_take_turns_and_a_single_write_waits_for_none`.
 
-**Cost.** One copy saves at most 250 single writes, three large ones, or one recipe of the largest size, for each sync and round trip. That was not measured on real disks, and [slow ones needed an exception](slow-disks-fail-writes-that-take-turns.md).
+**Cost.** One copy saves at most 250 single writes, three large ones, or one recipe of the largest size, for each sync and round trip. That was not measured on real disks, and [on slow ones the next write no longer waits for the sync](slow-disks-fail-writes-that-take-turns.md).
 
 **Tried.** With a limit on values alone, thirty batches of 500 at each copy still took up to 5.5 s: a pull names only sixteen, and the rest came again with every snapshot.
 

@@ -1,18 +1,21 @@
 # Slow disks fail writes that take turns
 
 **Showed.** In simulation, on a healthy network and disks that take up to 100 ms to sync, 64 clients wrote batches of 100 points at one copy. It saved 30 a second, and answered 9 a second with a 503. Without [turns](many-writes-in-a-blackout.md) it saved 460, and none failed.
+With a round trip of 50 ms and syncs of up to 150, 37 of 64 such writes failed.
 
-**Cause.** Turns are for a network that cannot carry the writes. But they also let only three large writes share a sync, so the rest ran out of time on an idle network.
+**Cause.** Turns are for a network that cannot carry the writes. But a turn lasted until its write was synced, so only three large writes shared a sync, and the rest ran out of time on an idle network.
 
-**Fix.** A write that has waited for 0.5 s goes out of turn, if the round trip to the other copies is at most 20 ms. That case now saves 105 a second, and none fails.
+**Fix.** A copy says when a write has *arrived*, if it is large or much is pending. Once a majority has it, it makes room for the next, unless so much is pending that a blackout would keep the line dark: 5,000 values
+at a round trip of 50 ms, and more in proportion as that is shorter. Lines of three and four also send five and four large writes at a time, which a pull can still name.
 
-**Test.** `many_clients_writes_are_all_saved_on_slow_disks`.
+**Test.** `many_clients_writes_are_all_saved_on_slow_disks` and the two after it, and `writes_that_await_slow_disks_do_not_keep_the_line_dark_after_a_blackout`.
 
-**Cost.** Such writes still take 0.5 s longer than they did without turns, and get no exception on a slower network. On a quick one a blackout can again find 40,000 values pending at a copy. That was not measured.
+**Cost.** One more small message for each such write. 32 clients with batches of 100 points save 485 a second, where they saved 272 before this and 490 without turns; with syncs of up to 50 ms it is 395, 66 and 407.
 
-**Still open** (`slow-disks-far-apart-fail-writes`). In simulation, 64 clients each wrote 100 points at one moment. With a round trip of 24 ms, 11 failed if a sync took up to 100 ms, and 26 if 150. With one of 50 ms, 4 failed at 50 ms, 22 at 100 and 37 at 150.
-Of 32 clients, 4 failed in that last case alone. With turns switched off, none failed in any of these.
-Expected to fail: `so_they_are_where_the_copies_are_far_apart`.
+More is pending on slow disks at a blackout. With 200 writes of 80 points at each of five copies and syncs of up to 150 ms, output returns within 4.2 s on the congested network (2.7 before), 4.7 s at a round trip of 50 ms (2.2), 5.4 s at 100 ms (4.7), and 2.8 s at 10 ms (4.6).
 
-**Tried.** To go by the queueing delay, and not the round trip, saved all those writes. But a long, clear link then released more than the transport carries: after a blackout 1 s into seven recipes at each of five copies 100 ms apart,
-output took 22 s or more, and not 3. That is the worse bug, so the change was taken out.
+**Still open** (`a-burst-outlasts-its-turns`). A burst can be more than the turns let through in time, with quick disks too. Of 450 writes of 80 points on three copies, with a round trip of 50 ms, 16 fail, and 79 if a sync takes up to 150 ms (25 and 323 before).
+With such disks and a round trip of 100 ms, 42 of 300 writes of 50 points fail (158 before). Whatever lets more through is pending at a blackout, which is the worse bug. Expected to fail: `so_are_hundreds_of_writes_that_each_fill_a_datagram`.
+
+**Tried.** A write that had waited for 0.5 s went out of turn if the round trip was under 20 ms, which left longer links as they were. To go by the queueing delay instead released more than the transport carries: after a blackout 1 s into seven recipes
+at each of five copies 100 ms apart, output took 22 s or more. To make room on arrival with no limit on what is pending kept the line dark for up to 11 s, after 200 small writes at each copy.

@@ -120,6 +120,9 @@ pub(crate) enum Part {
     AskHoldings(u32),
     /// The answer. Neither is a greeting.
     Holdings(Box<Holdings>),
+
+    /// That batch has come, and is on its way to my disk. This vouches for nothing: it only makes room for the next.
+    Arrived(Version),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

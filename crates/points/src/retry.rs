@@ -67,14 +67,13 @@ impl RoundTrip {
         self.mean = (self.mean * (self.samples - 1) + round_trip.min(TIMEOUT.1)) / self.samples;
     }
 
+    pub fn mean(self) -> Duration {
+        self.mean
+    }
+
     /// Whether answers show no sign of a queue, at a disk or in the network.
     pub fn is_quick(self) -> bool {
         self.mean < LEAST_HEDGE
-    }
-
-    /// Whether it is so short that the network is neither congested nor far.
-    pub fn is_short(self) -> bool {
-        self.timeout() == TIMEOUT.0
     }
 
     /// When to ask the other copies too.

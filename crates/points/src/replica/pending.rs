@@ -14,7 +14,7 @@ use super::context::Context;
 use super::held::Held;
 use super::large::{REMEMBERED, ShownLarge};
 use super::quorum::Quorums;
-use super::turns::Turns;
+use super::turns::{Turns, may_hold_others_up};
 use super::values::Values;
 use crate::log::SaveNumber;
 use crate::message::{Part, Revocable};
@@ -60,10 +60,8 @@ impl Pending {
         reserved: Vec<(Batch, Ticket)>,
         quorum: Copies,
     ) {
-        reserved
-            .into_iter()
-            .for_each(|(batch, ticket)| self.turns.join(cx.now.local, batch, ticket));
-        while let Some((batch, ticket)) = self.turns.next(cx) {
+        reserved.into_iter().for_each(|(batch, ticket)| self.turns.join(batch, ticket));
+        while let Some((batch, ticket)) = self.turns.next(cx, self.weight) {
             self.propose_write(cx, values, batch, ticket, quorum);
         }
     }
@@ -80,7 +78,7 @@ impl Pending {
         self.hold(cx, values, batch);
         match self.held.get_mut(&version) {
             Some(held) => {
-                self.turns.note_begun(held.batch());
+                self.turns.begin(cx, held.batch());
                 held.propose_write(cx, ticket, quorum, self.syncs);
             }
             // A rival has been saved over all of it meanwhile.
@@ -150,9 +148,17 @@ impl Pending {
             held.make_irrevocable();
             held.bind(cx);
         }
+        let is_awaited = |held: &Held| may_hold_others_up(held.batch(), self.weight);
+        if !write_back && cx.is_caught_up() && self.held.get(&version).is_some_and(is_awaited) {
+            cx.link.send(from, Part::Arrived(version));
+        }
         if write_back || cx.is_caught_up() {
             cx.link.send_once_synced(&cx.log, from, Part::Synced { round, version });
         }
+    }
+
+    pub fn take_arrived(&mut self, cx: &Context, from: CopyId, version: Version) {
+        self.turns.note_arrived(cx, from, version);
     }
 
     /// Says whether the acknowledgement counts, so that the batch may now be saved.
@@ -312,9 +318,7 @@ impl Pending {
     fn take(&mut self, version: Version) -> Option<Held> {
         let held = self.held.remove(&version)?;
         self.weight -= held.batch().weight();
-        if held.ticket().is_some() {
-            self.turns.note_ended(held.batch());
-        }
+        self.turns.end(version);
         Some(held)
     }
 

@@ -180,6 +180,7 @@ impl Replica {
                 }
             }
             Part::Want(version) => pending.take_want(cx, from, version),
+            Part::Arrived(version) => pending.take_arrived(cx, from, version),
             Part::Synced { round, version } => {
                 if pending.take_synced(cx, from, round, version) {
                     self.finish_if_saved(version);

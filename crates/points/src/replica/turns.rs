@@ -3,26 +3,26 @@
 //! Whatever is pending at a blackout may have been saved, so every copy must fetch it before the line is
 //! driven again. A write that waits here is on no disk, and costs nothing then. It already has its version,
 //! so to the other copies it is like one that the network has delayed.
+//!
+//! One sync serves any number of writes, so the next need not wait for it. A write that has *arrived* at a
+//! majority makes room already, for as long as all that is pending could soon be fetched again.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
-use baton_model::LocalTime;
+use baton_model::{Copies, CopyId, LocalTime};
 
 use super::context::Context;
+use super::large::REMEMBERED;
 use crate::registers::Batch;
-use crate::{MAX_BATCH, Ticket};
+use crate::retry::RoundTrip;
+use crate::{MAX_BATCH, Ticket, Version};
 
-/// The weight of small writes that may be pending at once: 250 of one point each.
+/// The weight of small writes that may be on their way at once: 250 of one point each.
 const SMALL_WEIGHT: usize = 1_250;
 
-/// A large write counts for at least this. Five copies then have no more pending than a pull can
-/// [name](super::large::REMEMBERED), and any beyond those would come again with every snapshot.
-const LEAST_LARGE_WEIGHT: usize = MAX_BATCH / 3;
-
-/// If the network is quick, a write that has waited so long is behind slow disks. One sync serves any number
-/// of writes, so it goes out of turn, with two thirds of its time left.
-const LONGEST_WAIT_FOR_DISKS: Duration = Duration::from_millis(500);
+/// The weight that may await slow disks, times the round trip in seconds. Copies fetch a fixed amount
+/// in each round trip, so this takes them equally long on any network.
+const FETCHED_SOON: f64 = 250.0;
 
 /// Large and small writes have a lane each, so that no stop waits for a recipe.
 #[derive(Clone, Debug, Default)]
@@ -32,48 +32,79 @@ pub(super) struct Turns {
 
 #[derive(Clone, Debug, Default)]
 struct Lane {
-    waiting: VecDeque<Waiting>,
+    waiting: VecDeque<(Batch, Ticket)>,
     waiting_weight: usize,
-    pending_weight: usize,
+    turns: BTreeMap<Version, Turn>,
+    /// The sum of their shares, and of the shares of those that have arrived.
+    used: usize,
+    arrived: usize,
+    /// How long they take to arrive.
+    round_trip: RoundTrip,
 }
 
 #[derive(Clone, Debug)]
-struct Waiting {
-    batch: Batch,
-    ticket: Ticket,
-    since: LocalTime,
+struct Turn {
+    share: usize,
+    began: LocalTime,
+    /// Who has it. `None` once that is a majority.
+    arrived_at: Option<Copies>,
+}
+
+/// Whether other writes may be waiting for this one, at a copy that finds so much weight pending. Only
+/// then is it worth a message to say that it has arrived.
+pub(super) fn may_hold_others_up(batch: &Batch, pending: usize) -> bool {
+    batch.is_large() || pending > SMALL_WEIGHT / 4
 }
 
 impl Turns {
-    pub fn join(&mut self, now: LocalTime, batch: Batch, ticket: Ticket) {
+    pub fn join(&mut self, batch: Batch, ticket: Ticket) {
         let lane = self.lane_of(&batch);
         lane.waiting_weight += batch.weight();
-        lane.waiting.push_back(Waiting { batch, ticket, since: now });
+        lane.waiting.push_back((batch, ticket));
     }
 
-    /// The next write whose turn has come. Those that have failed meanwhile are dropped.
-    pub fn next(&mut self, cx: &Context) -> Option<(Batch, Ticket)> {
-        let is_behind_disks = |write: &Waiting| {
-            cx.now.local - write.since >= LONGEST_WAIT_FOR_DISKS && cx.link.round_trip().is_short()
-        };
+    /// The next write whose turn has come. Those that have failed meanwhile are dropped. `pending` is the
+    /// weight of all that we hold, whoever wrote it.
+    pub fn next(&mut self, cx: &Context, pending: usize) -> Option<(Batch, Ticket)> {
         let mut lanes = self.lanes.iter_mut().zip([SMALL_WEIGHT, MAX_BATCH]);
         lanes.find_map(|(lane, most)| {
-            while lane.pop_if(|write| !cx.tickets.is_open(write.ticket)).is_some() {}
-            let pending = lane.pending_weight;
-            lane.pop_if(|write| {
-                pending == 0 || pending + share_of(&write.batch) <= most || is_behind_disks(write)
-            })
+            while lane.pop_if(|_, ticket| !cx.tickets.is_open(ticket)).is_some() {}
+            let (next, _) = lane.waiting.front()?;
+            let fetching = (pending + next.weight()) as f64 * lane.round_trip.mean().as_secs_f64();
+            let used = lane.used - if fetching <= FETCHED_SOON { lane.arrived } else { 0 };
+            lane.pop_if(|batch, _| used == 0 || used + share_of(cx, batch) <= most)
         })
     }
 
     /// A client's write has become pending.
-    pub fn note_begun(&mut self, batch: &Batch) {
-        self.lane_of(batch).pending_weight += share_of(batch);
+    pub fn begin(&mut self, cx: &Context, batch: &Batch) {
+        let (lane, share) = (self.lane_of(batch), share_of(cx, batch));
+        lane.used += share;
+        let turn = Turn { share, began: cx.now.local, arrived_at: Some(Copies::default()) };
+        lane.turns.insert(batch.version, turn);
     }
 
-    /// And has ceased to be.
-    pub fn note_ended(&mut self, batch: &Batch) {
-        self.lane_of(batch).pending_weight -= share_of(batch);
+    /// Another copy has a batch, and has yet to sync it.
+    pub fn note_arrived(&mut self, cx: &Context, at: CopyId, version: Version) {
+        for lane in &mut self.lanes {
+            let Some(turn) = lane.turns.get_mut(&version) else { continue };
+            turn.arrived_at.iter_mut().for_each(|copies| copies.insert(at));
+            if turn.arrived_at.take_if(|copies| cx.is_majority(copies.len(), true)).is_some() {
+                lane.arrived += turn.share;
+                lane.round_trip.sample(cx.now.local - turn.began);
+            }
+        }
+    }
+
+    /// Ends a batch's turn, if it has one.
+    pub fn end(&mut self, version: Version) {
+        for lane in &mut self.lanes {
+            let Some(Turn { share, arrived_at, .. }) = lane.turns.remove(&version) else {
+                continue;
+            };
+            lane.used -= share;
+            lane.arrived -= if arrived_at.is_none() { share } else { 0 };
+        }
     }
 
     pub fn waiting_weight(&self) -> usize {
@@ -81,7 +112,7 @@ impl Turns {
     }
 
     pub fn drop_waiting(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| while lane.pop_if(|_| true).is_some() {});
+        self.lanes.iter_mut().for_each(|lane| while lane.pop_if(|_, _| true).is_some() {});
     }
 
     fn lane_of(&mut self, batch: &Batch) -> &mut Lane {
@@ -89,14 +120,16 @@ impl Turns {
     }
 }
 
-fn share_of(batch: &Batch) -> usize {
-    if batch.is_large() { batch.weight().max(LEAST_LARGE_WEIGHT) } else { batch.weight() }
+/// All the copies together have no more large writes on their way than a pull can [name](REMEMBERED).
+/// Any beyond those would come again with every snapshot.
+fn share_of(cx: &Context, batch: &Batch) -> usize {
+    let most_large = REMEMBERED / usize::from(cx.roster().copies);
+    if batch.is_large() { batch.weight().max(MAX_BATCH / most_large) } else { batch.weight() }
 }
 
 impl Lane {
-    fn pop_if(&mut self, test: impl FnOnce(&Waiting) -> bool) -> Option<(Batch, Ticket)> {
-        let Waiting { batch, ticket, .. } = self.waiting.pop_front_if(|first| test(first))?;
-        self.waiting_weight -= batch.weight();
-        Some((batch, ticket))
+    fn pop_if(&mut self, test: impl FnOnce(&Batch, Ticket) -> bool) -> Option<(Batch, Ticket)> {
+        let first = self.waiting.pop_front_if(|(batch, ticket)| test(batch, *ticket));
+        first.inspect(|(batch, _)| self.waiting_weight -= batch.weight())
     }
 }

@@ -159,9 +159,61 @@ fn so_they_are_where_the_copies_are_far_apart() {
     story.wait(2_000);
     (0..10).for_each(|_| _ = story.save(B));
     let saved = saved_of(&mut story, 64, BATCH);
-    baton_known::still_fails("slow-disks-far-apart-fail-writes", "have failed", || {
-        assert_eq!(saved, 64, "some writes have failed");
+    assert_eq!(saved, 64, "some writes have failed");
+}
+
+const FAR_APART: Conditions = Conditions { latency: ms(25), ..Conditions::HEALTHY };
+
+/// A line whose disks take up to 150 ms to sync, and whose copies have written nothing on this network.
+fn on_slow_disks(setup: Setup, network: Conditions, seed: u64) -> Story {
+    let mut story = Story::seeded(Setup { sync_time: ms(150), encodes: false, ..setup }, seed);
+    story.wait(6_000);
+    story.inject(Fault::Network(network));
+    story.wait(2_000);
+    story
+}
+
+#[test]
+fn so_are_large_and_small_writes_there_even_if_the_network_is_busy() {
+    for network in [FAR_APART, Conditions { latency: FAR_APART.latency, ..Conditions::BUSY }] {
+        for (clients, points) in [(64, BATCH), (300, 50)] {
+            let saved =
+                |seed| saved_of(&mut on_slow_disks(with_recipes(), network, seed), clients, points);
+            assert_eq!(over_seeds(12, saved), [clients; 12]);
+        }
+    }
+}
+
+#[test]
+fn so_are_hundreds_of_writes_that_each_fill_a_datagram() {
+    let saved = saved_of(&mut on_slow_disks(with_recipes(), FAR_APART, 0), 450, 80);
+    baton_known::still_fails("a-burst-outlasts-its-turns", "have failed", || {
+        assert_eq!(saved, 450, "some writes have failed");
     });
+}
+
+#[test]
+fn writes_that_await_slow_disks_do_not_keep_the_line_dark_after_a_blackout() {
+    let (congested, farther) =
+        (Conditions::congested(230_000.0), Conditions { latency: ms(50), ..FAR_APART });
+    for (network, millis, writes, points) in
+        [(congested, 300, 200, 80), (FAR_APART, 300, 200, 80), (farther, 1_000, 7, 5_000)]
+    {
+        let darkness = over_seeds(6, |seed| {
+            let setup = Setup { copies: 5, recipe_points: points / 2 - 1, ..Setup::default() };
+            let mut story = on_slow_disks(setup, network, seed);
+            let recipe = story.world.writable_points();
+            for at in story.copies().repeat(writes) {
+                story.world.write(copy(at), &recipe);
+            }
+            story.wait(millis);
+            story.restart(&story.nodes());
+            story.wait(300);
+            let is_driven = |it: &mut Story| [G1, G2].iter().all(|&at| it.holder_at(at).is_some());
+            ms(300) + story.within(30_000, is_driven)
+        });
+        assert!(darkness.iter().all(|&dark| dark < LONGEST_DARKNESS), "{darkness:?}");
+    }
 }
 
 #[test]
