@@ -23,8 +23,8 @@ pub enum Notice {
     /// The disk is known to be old, so nothing else on it is to be relied on. This comes before
     /// any standing that was reached without the disk.
     OldDisk,
-    /// Catching up is held up by copies that have fallen silent, though a majority of disks look sound.
-    /// The copy may lend its vote meanwhile.
+    /// Catching up is held up by copies that have fallen silent, though a majority of disks look sound,
+    /// or by slow disks. The copy may lend its vote meanwhile.
     HeldUp,
     /// The point plane is running and level with a majority, so settings are current. It says so at every tick.
     InTouch,

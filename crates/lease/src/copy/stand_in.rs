@@ -1,4 +1,4 @@
-//! A copy whose points cannot catch up, for want of an absent copy, may still lend its vote.
+//! A copy whose points cannot catch up, for want of an absent copy or of a sync, may still lend its vote.
 //!
 //! It is certain of the epoch, so its vote is as safe as any. It never stands for the line, and it
 //! answers no client. Control goes on from the state that the gateways hold, on settings that no
@@ -20,7 +20,7 @@ pub(super) enum StandIn {
 }
 
 impl Elector {
-    /// The copy's points have not caught up, and will not until an absent copy returns.
+    /// The copy's points have not caught up, and will not until an absent copy returns or a disk syncs.
     pub fn handle_points_held_up(&mut self, now: Now) {
         if self.stand_in == StandIn::No {
             self.stand_in = StandIn::Willing;

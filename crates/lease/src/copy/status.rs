@@ -40,7 +40,7 @@ pub enum Readiness {
     Silent(Duration),
     /// It waits for its points to catch up.
     CatchingUp,
-    /// Its points wait for an absent copy. Meanwhile it votes for the others, for this much longer.
+    /// Its points wait for an absent copy, or a disk. Meanwhile it votes for the others, for this much longer.
     StandingIn(Duration),
     /// It waits for these copies to say what the newest epoch is.
     Recalling(Copies),

@@ -105,13 +105,22 @@ impl CatchUp {
             || matches!(self.stage, Stage::Merging(survey) if has_merged_enough(Answers { cx, pulls, survey }))
     }
 
-    /// Says once that only a bare majority is there, so that the copy may lend its vote meanwhile.
+    /// Says once that we are held up, so that the copy may lend its vote meanwhile.
     pub fn tell_if_held_up(&mut self, cx: &mut Context, pulls: &Pulls, reports: &Reports) {
-        let Stage::Merging(survey) = self.stage else { return };
-        let is_news = !self.has_said_held_up && !cx.is_caught_up();
-        if is_news && (Answers { cx, pulls, survey }).is_bare_majority(reports) {
+        if !self.has_said_held_up && !cx.is_caught_up() && self.is_held_up(cx, pulls, reports) {
             self.has_said_held_up = true;
             cx.effects.notify(Notice::HeldUp);
+        }
+    }
+
+    /// Whether only a bare majority is there, or disks are slow to finish what serving copies gave us.
+    fn is_held_up(&self, cx: &Context, pulls: &Pulls, reports: &Reports) -> bool {
+        match self.stage {
+            Stage::Merging(survey) => Answers { cx, pulls, survey }.is_bare_majority(reports),
+            Stage::WritingBack { basis, .. } | Stage::Syncing { basis, .. } => {
+                basis == Basis::Witnesses && cx.uptime() >= cx.line.timing.lease / 2
+            }
+            Stage::Fetching | Stage::Done => false,
         }
     }
 
@@ -169,6 +178,7 @@ impl CatchUp {
     /// We are about to drop our values. Says whether our standing has fallen.
     pub fn start_over(&mut self, cx: &mut Context, pulls: &Pulls) -> bool {
         let falls = cx.is_caught_up();
+        self.has_said_held_up &= !falls;
         if !matches!(self.stage, Stage::Fetching) {
             self.change_standing(cx, pulls, Standing::CatchingUp);
         }

@@ -112,3 +112,29 @@ fn a_takeover_beside_a_restart_waits_for_no_disk() {
         story.end();
     }
 }
+
+#[test]
+fn nor_does_it_if_the_holder_dies_when_the_standby_has_only_its_sync_left() {
+    for restart in RESTARTS {
+        for hung in [&[C][..], &[B, C], &[A, B, C]] {
+            for dies_after in (100..3_200).step_by(300) {
+                let mut story = Story::steady(Setup { restart, ..Setup::default() }, 0);
+                story.forget();
+                story.wait(1_000);
+                story.restart(&[C]);
+                let disks_hang = story.inject_at(hung, Fault::DiskStall);
+                story.wait(dies_after);
+                let a_is_down = story.inject(Fault::PowerCut(A));
+                story.wait(3_000);
+                let gap = story.gap();
+                assert!(gap < ms(2_000), "{restart:?}, {hung:?}, at {dies_after} ms: {gap:?}");
+                assert_eq!((story.holder(), story.world.read(copy(C))), (Some(B), None));
+
+                story.heal([disks_hang, a_is_down].concat());
+                story.expect_all(Standing::Serving);
+                story.save(C);
+                story.end();
+            }
+        }
+    }
+}

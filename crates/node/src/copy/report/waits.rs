@@ -241,7 +241,7 @@ fn for_vote(
                  serves: when that time is up, output may stop",
                 left.as_secs()
             ),
-            "start or reconnect the missing copies now",
+            "start or reconnect the missing copies now, or if there are none, check the disks",
         )),
         Readiness::Recalling(copies) | Readiness::Provisional(copies) => Some(wait(
             format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
