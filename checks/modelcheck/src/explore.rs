@@ -9,7 +9,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::{Guarantee, Observer, Specification};
 
-const MOST_THREADS: usize = 8;
+const MOST_THREADS: usize = 16;
 const SAFETY: &str = "every guarantee holds";
 
 /// What a search that broke no guarantee has covered.

@@ -2,7 +2,7 @@ use baton_sim::{Compared, Detail, Hazard, Summary, run, search};
 
 fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static, hazards: &[Hazard]) -> Summary {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = search(seeds, hazards, cores.min(8), 10);
+    let summary = search(seeds, hazards, cores, 10);
     assert!(summary.failures.is_empty(), "{summary}\nscripts/simulate --replay SEED tells more");
     summary
 }

@@ -56,7 +56,10 @@ fn a_token_is_refused_everywhere_within_a_second_of_its_expiry_and_its_watch_end
     let expires = humantime::parse_rfc3339(expires).unwrap() + Duration::from_secs(1);
     let watch = watch_after(&plant, token, token);
     let watch = spawn(|| watch.count());
-    sleep(expires.duration_since(SystemTime::now()).unwrap_or_default());
+    // A token expires by the wall clock, which may be set back while we sleep.
+    while let Ok(left) = expires.duration_since(SystemTime::now()) {
+        sleep(left);
+    }
     for copy in ["a", "b", "c"] {
         let answer = block_on(CopyClient::new(plant.process(copy), token).status());
         assert!(matches!(answer, Err(Error::Refused { status: 401, .. })), "{answer:?}");

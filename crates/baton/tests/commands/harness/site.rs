@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::{Condvar, Mutex};
+use std::thread;
 
 use baton_admin::manifest::Manifest;
 use baton_admin::supervisor::die_with_parent;
@@ -14,8 +15,12 @@ use tempfile::TempDir;
 
 use super::{eventually, send, text};
 
-const PLANTS_AT_ONCE: usize = 6;
 static PLANTS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+/// The tests mostly wait, so even a small machine runs six. A larger one leaves each over two cores.
+fn plants_at_once() -> usize {
+    (thread::available_parallelism().unwrap().get() * 3 / 8).clamp(6, 12)
+}
 
 /// One test's corner of the machine. Commands run in its directory, so its plant is `./plant`.
 pub struct Site {
@@ -34,11 +39,11 @@ impl Site {
 
     /// For a test that counts cycles, beside which no other runs.
     pub fn alone() -> Self {
-        Self::taking(PLANTS_AT_ONCE)
+        Self::taking(plants_at_once())
     }
 
     fn taking(places: usize) -> Self {
-        let is_full = |taken: &mut usize| *taken + places > PLANTS_AT_ONCE;
+        let is_full = |taken: &mut usize| *taken + places > plants_at_once();
         *PLANTS.1.wait_while(PLANTS.0.lock().unwrap(), is_full).unwrap() += places;
         let claim =
             |block| Some((block, TcpListener::bind(format!("127.34.{block}.0:7399")).ok()?));
