@@ -39,6 +39,7 @@ Those that are still open are in the README's known issues.
 - [A reseed that a thief made up outranks a later one](a-thiefs-reseed-outranks-a-later-one.md)
 - [On a line that was once reseeded, a survivor's writes vanish](a-survivors-writes-vanish-on-a-reseeded-line.md)
 - [A survivor drives on an older value than it has shown](a-survivor-loses-what-it-showed.md)
+- [A failed write lands though most copies never had it](a-failed-write-lands-though-most-never-had-it.md)
 - [A failed write takes effect when a cut heals](a-failed-write-lands-when-a-cut-heals.md)
 - [A write that failed at a survivor takes effect when its disk recovers](a-failed-write-lands-at-a-survivor.md)
 - [A survivor's write replaces one that a majority saved later](a-survivors-write-replaces-a-later-saved-one.md)

@@ -10,7 +10,7 @@ Each is two histories that look the same to every node that runs, and that call 
 A further phase only moves the doubt to its own last message. Nor can A and C wait for B: if it is destroyed, one lost copy would keep a saved write from them for ever.
 B cannot answer more truly, since its 503 already says that the write may take effect, and must come within 2 s. It no longer lands [when a cut heals](a-failed-write-lands-when-a-cut-heals.md), or
 [when anybody who knows of the failure is there to say so](a-withdrawal-dies-with-its-writer.md), [even after a blackout](a-failed-write-lands-after-a-blackout.md), and
-[writing the point again](an-unanswered-write-replaces-a-saved-one.md) now settles it for good. On four or five copies [one part could still be closed](a-write-that-failed.md#what-remains).
+[writing the point again](an-unanswered-write-replaces-a-saved-one.md) now settles it for good. On four or five copies it is also dropped [if enough of them never had it](a-failed-write-lands-though-most-never-had-it.md).
 
 ## A survivor with a bad disk goes back
 

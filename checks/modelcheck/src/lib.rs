@@ -8,6 +8,7 @@
 
 pub mod action;
 pub mod commit;
+pub mod denial;
 pub mod drift;
 pub mod ending;
 pub mod eras;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::Entry;
 use crate::record::{Label, Record, Reseeds};
-use crate::registers::{Batch, Footprint};
+use crate::registers::{Batch, Footprint, Register};
 use crate::stream::{Delivery, Mark, Receipt};
 use crate::{Landmarks, Standing, Version};
 
@@ -17,7 +17,7 @@ use crate::{Landmarks, Standing, Version};
 pub struct Message {
     /// The sender's life.
     pub(crate) from: BootId,
-    /// How often that life has met a new life of another copy.
+    /// How often that life has met a new life of another copy, or denied a write. Either ends a round.
     pub(crate) restarts_seen: u64,
     /// The recipient's life, as the sender last heard. Any other life takes the message only as
     /// a greeting, so whatever it acts on was said after it started.
@@ -123,6 +123,11 @@ pub(crate) enum Part {
 
     /// That batch has come, and is on its way to my disk. This vouches for nothing: it only makes room for the next.
     Arrived(Version),
+
+    /// Have you acknowledged these writes? Each is named with one of its points. `asked` is the asker's uptime.
+    Question { asked: Duration, writes: Vec<(Version, Register)> },
+    /// Not these, from a copy that is Serving.
+    Denied { asked: Duration, versions: Vec<Version> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -149,7 +149,12 @@ impl Registers {
 
     /// Whether every value of the batch, or a later one, is shown.
     pub fn cover(&self, batch: &Batch) -> bool {
-        batch.values.iter().all(|&(register, _)| self.get(register).0 >= batch.version)
+        self.first_uncovered(batch).is_none()
+    }
+
+    pub fn first_uncovered(&self, batch: &Batch) -> Option<Register> {
+        let mut registers = batch.values.iter().map(|&(register, _)| register);
+        registers.find(|&register| self.get(register).0 < batch.version)
     }
 
     pub fn changes(&self) -> u64 {

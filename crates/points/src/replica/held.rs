@@ -48,6 +48,9 @@ pub(super) struct Held {
     overdue_at: LocalTime,
     /// When a new holder stops waiting for its writer, once it has begun to.
     awaited_until: Option<LocalTime>,
+    is_acknowledged: bool,
+    /// The copies that have [denied](super::denials) it, when asked after this time.
+    denials: (Copies, LocalTime),
 }
 
 /// A client's write, until any copy has been asked twice.
@@ -77,6 +80,8 @@ impl Held {
             is_bound: false,
             overdue_at: cx.now.local + OVERDUE_AFTER,
             awaited_until: None,
+            is_acknowledged: false,
+            denials: (Copies::default(), cx.now.local),
         }
     }
 
@@ -193,8 +198,45 @@ impl Held {
     /// A write-back makes a batch irrevocable at whoever takes it, so its writer comes first.
     fn is_left_to_writer(&self, cx: &Context) -> bool {
         let Self { revocable: Some(until), ticket: None, .. } = *self else { return false };
-        let (now, heard) = (cx.now.local, cx.peers.heard(self.batch.version.writer()));
-        now < until && heard.is_some_and(|heard| now - heard < WRITER_SILENCE)
+        cx.now.local < until && self.hears_writer(cx)
+    }
+
+    fn hears_writer(&self, cx: &Context) -> bool {
+        let heard = cx.peers.heard(self.batch.version.writer());
+        heard.is_some_and(|heard| cx.now.local - heard < WRITER_SILENCE)
+    }
+
+    /// Whether it is another copy's, and none but that can count on our having it.
+    fn may_be_dismissed(&self) -> bool {
+        self.is_revocable() && self.ticket.is_none() && !self.is_bound
+    }
+
+    pub fn is_relied_on(&self) -> bool {
+        self.is_acknowledged || !self.may_be_dismissed()
+    }
+
+    pub fn is_orphan(&self, cx: &Context) -> bool {
+        self.may_be_dismissed()
+            && cx.now.local >= self.overdue_at
+            && self.synced.is_none()
+            && !self.hears_writer(cx)
+    }
+
+    /// Its writer may count this in a round that began after the denials.
+    pub fn note_acknowledged(&mut self, now: LocalTime) {
+        self.is_acknowledged = true;
+        self.void_denials(now);
+    }
+
+    pub fn void_denials(&mut self, now: LocalTime) {
+        self.denials = (Copies::default(), now);
+    }
+
+    pub fn take_denial(&mut self, from: CopyId, asked: LocalTime) -> usize {
+        if asked > self.denials.1 {
+            self.denials.0.insert(from);
+        }
+        if self.may_be_dismissed() { self.denials.0.len() } else { 0 }
     }
 
     pub fn put_off_write_back(&mut self, cx: &Context) {

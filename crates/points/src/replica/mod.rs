@@ -12,6 +12,7 @@
 //! | [`queries`] | writes that wait for their versions to be reserved |
 //! | [`pending`], [`turns`], [`held`] | batches that wait for their turn, and then for a majority |
 //! | [`withdrawal`] | writes that failed |
+//! | [`denials`] | nothing: it asks whether a write whose writer is silent can have been saved |
 //! | [`actions`] | the ledger, and ballots for ids |
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
@@ -28,6 +29,7 @@ mod adoption;
 mod catch_up;
 mod context;
 mod dated;
+mod denials;
 mod effects;
 mod held;
 mod large;

@@ -101,6 +101,11 @@ impl Peers {
         self.round += 1;
     }
 
+    /// Whoever next hears us begins a new round, as if we had met a new life.
+    pub fn end_their_rounds(&mut self) {
+        self.restarts_seen += 1;
+    }
+
     pub fn restarts_seen(&self) -> u64 {
         self.restarts_seen
     }

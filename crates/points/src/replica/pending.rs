@@ -148,6 +148,7 @@ impl Pending {
             held.make_irrevocable();
             held.bind(cx);
         }
+        self.held.entry(version).and_modify(|held| held.note_acknowledged(cx.now.local));
         let is_awaited = |held: &Held| may_hold_others_up(held.batch(), self.weight);
         if !write_back && cx.is_caught_up() && self.held.get(&version).is_some_and(is_awaited) {
             cx.link.send(from, Part::Arrived(version));
@@ -296,6 +297,15 @@ impl Pending {
         }
     }
 
+    /// Takes a [denial](super::denials), and returns how many now count against the batch.
+    pub fn take_denial(&mut self, from: CopyId, asked: LocalTime, version: Version) -> usize {
+        self.held.get_mut(&version).map_or(0, |held| held.take_denial(from, asked))
+    }
+
+    pub fn void_denials(&mut self, now: LocalTime) {
+        self.held.values_mut().for_each(|held| held.void_denials(now));
+    }
+
     /// Lets control use every batch, which their writers can then no longer withdraw.
     pub fn tell_control(&mut self, cx: &mut Context, values: &mut Values) {
         for (&version, held) in &mut self.held {
@@ -376,6 +386,16 @@ impl Pending {
 
     pub fn is_revocable(&self, version: Version) -> bool {
         self.held.get(&version).is_some_and(Held::is_revocable)
+    }
+
+    /// Whether we hold it, and anybody may count on that.
+    pub fn is_relied_on(&self, version: Version) -> bool {
+        self.held.get(&version).is_some_and(Held::is_relied_on)
+    }
+
+    /// The overdue batches of silent writers, which we have yet to begin to write back.
+    pub fn orphans(&self, cx: &Context) -> impl Iterator<Item = &Batch> {
+        self.held.values().filter(|held| held.is_orphan(cx)).map(Held::batch)
     }
 
     pub fn revocable(&self, now: LocalTime) -> impl Iterator<Item = Revocable> {

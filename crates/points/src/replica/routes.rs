@@ -4,7 +4,7 @@ use baton_model::{CopyId, Epoch, GatewayId, NodeId, PointId, Reply, Setting};
 use baton_wire::Packet;
 
 use super::state::State;
-use super::{Replica, adoption, queries, reseeds};
+use super::{Replica, adoption, denials, queries, reseeds};
 use crate::ledger::Origin;
 use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
 use crate::record::{Record, Reseeds};
@@ -190,6 +190,10 @@ impl Replica {
             Part::Learn(batch) => pending.learn(cx, values, batch),
             Part::Withdraw(versions) => withdrawals.take(cx, pending, from, versions),
             Part::Withdrawn(versions) => withdrawals.take_withdrawn(from, &versions),
+            Part::Question { asked, writes } => {
+                denials::answer(cx, pending, values.registers(), from, asked, writes);
+            }
+            Part::Denied { asked, versions } => denials::take(cx, pending, from, asked, versions),
 
             Part::Heartbeat(heartbeat) => self.take_heartbeat(from, &heartbeat),
             Part::Pull(pull) => self.pulls.answer(cx, &self.state, from, &pull),
@@ -265,6 +269,7 @@ impl Replica {
             state.pending.put_off_write_backs(cx);
         }
         state.withdrawals.tell(cx);
+        denials::ask(cx, &state.pending, state.values.registers());
         state.note_age(cx);
         state.actions.sweep_ledger(cx);
         self.survivor.tick(cx, state, &self.pulls);
@@ -374,6 +379,10 @@ impl Replica {
             source.standing == Standing::CatchingUp && self.catch_up.is_gathering();
         self.absorb(records, if are_both_starting { Origin::Recovered } else { Origin::Running });
         self.state.pending.note_overdue(&revocable);
+        if scope >= Scope::Pending {
+            // Whoever awaits this snapshot must get all that was saved until now.
+            self.state.pending.void_denials(self.cx.now.local);
+        }
         self.remember(&source.label.remembered);
         if !self.pulls.has_merged() {
             self.opening.note_progress(self.cx.now.local);

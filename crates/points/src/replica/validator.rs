@@ -36,6 +36,9 @@ impl Validator {
             }
             Part::Enquiry(enquiry) => self.believes_counter(cx, enquiry.version.major),
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(cx, values, batch),
+            Part::Question { writes, .. } => {
+                writes.iter().all(|(_, register)| (register.0 as usize) < values.registers().len())
+            }
             Part::Snapshot(snapshot) => {
                 let mut batches = snapshot.shown.iter().chain(&snapshot.set_aside);
                 self.believes_counter(cx, snapshot.source.counter)

@@ -1,7 +1,7 @@
 //! Keeps a write that has failed from taking effect long afterwards.
 //!
-//! Whoever holds a batch must assume that it was saved, and finish saving it. Two things can prove
-//! that it was not:
+//! Whoever holds a batch must assume that it was saved, and finish saving it. Besides [denials](super::denials),
+//! two things can prove that it was not:
 //!
 //! - **Its writer says so.** Only the writer counts the acknowledgements of its own proposals, and it
 //!   stops when it tells its client of the failure. So a copy that has given no others may let go.
@@ -215,7 +215,7 @@ impl Withdrawals {
     }
 }
 
-fn let_go(cx: &mut Context, pending: &mut Pending, version: Version) {
+pub(super) fn let_go(cx: &mut Context, pending: &mut Pending, version: Version) {
     pending.remove(version);
     // Its last piece could arrive after the withdrawal, and would then be held like any other.
     for peer in cx.others() {

@@ -9,6 +9,7 @@ mod cannot_be_closed;
 mod catching_up;
 mod clients;
 mod deep_queues;
+mod denials;
 mod dense_faults;
 mod detection_survey;
 mod devices;

@@ -3,6 +3,7 @@
 mod actions;
 mod catch_up;
 mod dated;
+mod denials;
 mod largest_snapshot;
 mod link;
 mod opening;
