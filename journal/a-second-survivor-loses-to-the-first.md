@@ -14,5 +14,19 @@ A majority's later writes still win: the `order` model lets a survivor count on 
 
 **Cost.** Two numbers in a copy's reports, in a gateway's answers and in its `positions`. A second survivor's write now also replaces a saved one that the first had and it has missed, which is the order in which they were made.
 
-**What remains.** No gateway may know: all have lost their disks, or none heard C's point plane. B's run is then the same as one in which C's token was never used, and A and C saved their write only after B's, behind a cut.
-That write must win there, and so it wins here, and C's is above it. The only way out is for survivors to refuse writes, a stop among them, until gateways with sound disks have answered. That is worse than a logged conflict between two writes of which neither was called saved. `a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_its_disk` is expected to fail.
+## If every gateway forgets
+
+**Showed.** The same, with every gateway's disk lost between the two survivors.
+
+**Fix.** The arbiter has not forgotten. A request for a token now names the newest write that its copy holds. The arbiter records that, and each token carries the highest of the earlier ones, from which its survivor counts on.
+
+**Test.** `a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_its_disk`, `a_token_carries_the_newest_write_that_any_earlier_survivor_held`.
+
+**Cost.** One number in a request, and two in a token. A request is not signed. Whoever alters that number can make a *later* token's writes outrank those that a majority saves behind a cut, which is logged as a conflict, or take this protection away.
+The survivor believes no number that would leave counters without room.
+
+**What remains.** The arbiter knows only what C held when it asked. If A and C save a write after that, and no gateway remembers, B's run is the same as one in which C's token was never used, and A and C saved their write only after B's, behind a cut.
+That write must win there, and so it wins here, and C's is above it. No order that is fixed when the writes are made can get both right. `so_it_does_if_the_first_has_learned_of_a_saved_write_since_it_asked_for_its_token` runs both histories, shows that they give the same counters, and is expected to fail.
+
+Nor does the arbiter know how many writes C took, and each token begins only 1,024 further into the gap. Wherever B begins, C may have counted beyond it, unless C refuses writes sooner.
+The only way out of either is for survivors to refuse writes, a stop among them. That is worse than a logged conflict between two writes of which neither was called saved.

@@ -22,6 +22,8 @@ pub struct Tally {
     pub number: u32,
     /// An epoch that is not below any of them.
     pub epoch: Epoch,
+    /// The counter of the newest write that any of their survivors held when it asked.
+    pub counter: u64,
 }
 
 /// What a copy hands the arbiter when it asks for a token.
@@ -40,6 +42,8 @@ pub struct Petition {
     /// The line's highest fence, if every gateway has obeyed since it started and the copy knows of no later
     /// era. One that has just started may have forgotten an era, and one that is unheard may have reached a new one.
     pub top_fence: Option<Epoch>,
+    /// The counter of the newest write that it holds. The lease plane only carries this.
+    pub counter: u64,
 }
 
 impl Petition {
@@ -66,6 +70,8 @@ impl Petition {
             stamps: self.stamps.clone(),
             duration,
             reseed,
+            counter: self.counter,
+            earlier_counter: tally.counter,
         })
     }
 
@@ -92,6 +98,10 @@ pub struct Terms {
     pub duration: Duration,
     /// Whether copies with lost disks may start from the survivor's points.
     pub reseed: bool,
+    /// As in the [`Petition`].
+    pub counter: u64,
+    /// As in the [`Tally`] of the earlier tokens. The survivor's writes outrank those that were made from there.
+    pub earlier_counter: u64,
 }
 
 impl Statement for Terms {
@@ -101,7 +111,8 @@ impl Statement for Terms {
 impl Terms {
     /// What the arbiter is to remember once it has signed them.
     pub fn tally(&self) -> Tally {
-        Tally { number: self.number, epoch: self.epoch }
+        let counter = self.counter.max(self.earlier_counter);
+        Tally { number: self.number, epoch: self.epoch, counter }
     }
 
     /// Makes the token, given a function that signs with the arbiter's key.

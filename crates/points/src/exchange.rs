@@ -61,6 +61,8 @@ pub enum Request {
     InUse(Vec<(PointId, Setting)>),
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
+    /// The arbiter says that an earlier survivor held a write with this counter.
+    CountOnFrom(u64),
     /// A token has made this copy the survivor.
     Survive {
         /// Its place among the line's tokens. One that reseeds opens the generation of that number.

@@ -1,6 +1,7 @@
 //! What one token leaves with the gateways for the next.
 //!
 //! Two survivors need never have met, and the second may have an empty disk. But every token needs the gateways.
+//! In case they all forget, the arbiter also keeps the counter that each survivor had when it asked.
 
 use baton_model::{Epoch, LocalTime, SanityLimit};
 use serde::{Deserialize, Serialize};

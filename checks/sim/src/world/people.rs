@@ -165,8 +165,10 @@ impl World {
 
     /// The terms that the arbiter would sign for a copy now, if the copy answers.
     pub fn petition(&mut self, copy: CopyId, duration: Duration, reseed: bool) -> Option<Terms> {
+        let replica = self.hosts[copy.index()].replica(self.now);
+        let counter = replica.map_or(0, |(replica, _)| replica.newest_counter());
         let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
-        elector.petition(now).terms(self.tokens, duration, reseed)
+        elector.petition(now, counter).terms(self.tokens, duration, reseed)
     }
 
     /// Has the arbiter sign terms that were petitioned for just now.
@@ -188,7 +190,7 @@ impl World {
     /// Has the arbiter sign a pass for a gateway, if this copy answers and hears it.
     pub fn sign_pass(&mut self, copy: CopyId, gateway: GatewayId) -> Option<Pass> {
         let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
-        let terms = elector.petition(now).pass_terms(gateway, self.tokens)?;
+        let terms = elector.petition(now, 0).pass_terms(gateway, self.tokens)?;
         trace!(self, Story, None, "PASS {terms:?}");
         Some(terms.sign(|text| HashNotary(Signer::Arbiter).sign(text)))
     }

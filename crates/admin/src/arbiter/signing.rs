@@ -178,7 +178,8 @@ fn tally(grants: &Path) -> Result<Tally> {
     let record: serde_json::Value = serde_json::from_slice(&record).unwrap_or_default();
     // If the record is damaged, no token of that number can have been higher than its generation.
     let epoch = record["terms"]["epoch"].as_u64().map_or(Epoch::of_generation(number), Epoch);
-    Ok(Tally { number, epoch })
+    let counter = |name: &str| record["terms"][name].as_u64().unwrap_or(0);
+    Ok(Tally { number, epoch, counter: counter("counter").max(counter("earlier_counter")) })
 }
 
 #[cfg(test)]
@@ -202,7 +203,7 @@ mod tests {
         let asked = Stamp::new(BootId(1), LocalTime::default());
         let stamps = heard.iter().map(|&gateway| (GatewayId(gateway), asked)).collect();
         let (line, survivor) = ("line-01".into(), CopyId(1));
-        Petition { line, survivor, asked, newest, stamps, top_fence: None }
+        Petition { line, survivor, asked, newest, stamps, top_fence: None, counter: 0 }
     }
 
     fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {
@@ -230,6 +231,16 @@ mod tests {
         let petition = Petition { top_fence: Some(fence), ..petition(&[0, 1, 2, 3], fence) };
         let token = grant(&plant(), petition, &["g4".into()]).unwrap();
         assert!(token.terms.epoch.opens_generation());
+    }
+
+    #[test]
+    fn a_token_carries_the_newest_write_that_any_earlier_survivor_held() {
+        let dir = plant();
+        let told = [7, 3, 9, 0].map(|counter| {
+            let petition = Petition { counter, ..petition(&[0, 1, 2, 3], Epoch::NONE) };
+            grant(&dir, petition, &[]).unwrap().terms.earlier_counter
+        });
+        assert_eq!(told, [0, 7, 7, 9]);
     }
 
     #[test]

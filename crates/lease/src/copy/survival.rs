@@ -27,8 +27,8 @@ pub(super) struct Offer {
 }
 
 impl Elector {
-    /// What the arbiter needs in order to name this copy the survivor.
-    pub fn petition(&self, now: Now) -> Petition {
+    /// What the arbiter needs in order to name this copy the survivor. `counter` is the point plane's.
+    pub fn petition(&self, now: Now, counter: u64) -> Petition {
         let reports = self.detector.audible(now.local).map(|heard| heard.report);
         let driven = reports.clone().filter(Report::has_obeyed).map(|report| report.quote);
         let fence = driven.clone().map(|quote| quote.fence).max().unwrap_or_default();
@@ -41,6 +41,7 @@ impl Elector {
             newest: self.newest_epoch().max(self.ceiling.saved().unwrap_or_default()),
             stamps: reports.map(|report| (report.quote.gateway, report.quote.stamp)).collect(),
             top_fence: (are_all_driven && is_newest_era).then_some(fence),
+            counter,
         }
     }
 
@@ -153,8 +154,8 @@ impl Elector {
         }
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
             self.token_used = Some(token.epoch);
-            let Terms { epoch, number, reseed, .. } = *token;
-            self.out.tell(Event::Surviving { epoch, number, reseed });
+            let Terms { epoch, number, reseed, earlier_counter, .. } = *token;
+            self.out.tell(Event::Surviving { epoch, number, reseed, earlier_counter });
         }
     }
 

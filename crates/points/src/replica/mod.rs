@@ -89,8 +89,8 @@ use crate::log::{Log, SaveNumber};
 use crate::message::Message;
 use crate::record::{Record, STEP};
 use crate::{
-    Effect, Error, Event, Heard, Reading, Recovered, Request, Save, Standing, Status, Ticket,
-    Waiting,
+    Effect, Error, Event, Heard, Landmarks, Reading, Recovered, Request, Save, Standing, Status,
+    Ticket, Waiting,
 };
 
 /// How often a replica sends heartbeats and looks over its work.
@@ -271,6 +271,10 @@ impl Replica {
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
             Request::InUse(settings) => self.note_in_use(settings),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
+            Request::CountOnFrom(counter) => {
+                let theirs = Landmarks { counter, ..Landmarks::default() };
+                self.validator.hear_landmarks(cx, &mut self.reports.landmarks, theirs);
+            }
             Request::Survive { number, reseed } => self.survive(number, reseed),
             Request::StopSurviving => survivor.stop(cx),
         }
@@ -410,6 +414,11 @@ impl Replica {
     /// Whether every write that was saved before the last [quorum read](Self::begin_quorum_read) began is shown.
     pub fn has_read_quorum(&self) -> bool {
         self.quorum_read.is_done(&self.cx, &self.state)
+    }
+
+    /// The counter of the newest write that this copy holds, above which it would count as a survivor.
+    pub fn newest_counter(&self) -> u64 {
+        self.state.values.newest().max(self.reports.landmarks.counter)
     }
 
     /// How many batches have ceased to be pending in this life.

@@ -321,6 +321,13 @@ impl Story {
         self.admit_waiting_gateways(A);
     }
 
+    fn restart_b_beside_empty_gateways(&mut self) {
+        self.inject_at(&[B, G1, G2], Fault::PowerCut);
+        [G1, G2].into_iter().for_each(|node| self.world.damage(node, Damage::Empty));
+        self.start(&[B, G1, G2]);
+        self.admit_waiting_gateways(B);
+    }
+
     fn admit_waiting_gateways(&mut self, by: NodeId) {
         self.wait(3_000);
         for node in [G1, G2] {
@@ -369,13 +376,61 @@ fn so_it_does_if_the_first_has_taken_thousands_of_writes() {
 
 #[test]
 fn a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_its_disk() {
+    line(3, Restart::Strict).end_with_two_survivors(Story::restart_b_beside_empty_gateways);
+}
+
+/// C has asked for a token, and the arbiter has signed it. A and C could still save a write, but not drive.
+fn with_a_token_for_c() -> (Story, Token) {
+    let mut story = line(3, Restart::Strict);
+    story.part(&[B], &[A, C]);
+    story.plane = Some(Plane::Lease);
+    story.part(&[A], &[C, G1, G2]);
+    story.plane = None;
+    story.wait(4_000);
+    let token = story.token_for(C, ms(60_000));
+    (story, token)
+}
+
+/// Writes at a copy, and returns the value and its counter.
+fn counted_write(story: &mut Story, at: NodeId, is_saved: bool) -> (f64, String) {
+    let (value, answer) = story.write(at, &[story.recipe(0)]);
+    let written = answer.unwrap();
+    assert_eq!(written.saved, is_saved);
+    (value, written.version.to_string()[..16].to_owned())
+}
+
+fn write_at_b_as_second_survivor(story: &mut Story) -> (f64, String) {
+    story.restart_b_beside_empty_gateways();
+    story.wait(4_000);
+    story.survive(B, false);
+    counted_write(story, B, false)
+}
+
+/// Two histories in which B, the gateways and the arbiter see the same before B's write, and A and C the
+/// same before the saved one. That must win in the first, and C's write replaces it in the second.
+#[test]
+fn so_it_does_if_the_first_has_learned_of_a_saved_write_since_it_asked_for_its_token() {
+    let (mut story, _unused) = with_a_token_for_c();
+    story.part(&[A, C], &[G1, G2]);
+    let (_, survivors_counter) = write_at_b_as_second_survivor(&mut story);
+    let (saved, saved_counter) = counted_write(&mut story, C, true);
+    story.reconnect();
+    story.end_with_all_on(saved);
+
+    let (mut story, token) = with_a_token_for_c();
+    assert_eq!(counted_write(&mut story, C, true).1, saved_counter);
+    story.inject(Fault::PowerCut(A));
+    story.world.present(copy(C), token);
+    assert_eq!(story.until(Path::Surviving), C);
+    story.wait(1);
+    let earlier = story.write_as_survivor(C);
+    story.inject(Fault::PowerCut(C));
+    assert_eq!(write_at_b_as_second_survivor(&mut story).1, survivors_counter);
+    story.reconnect();
+    story.start_all();
+    story.wait(10_000);
     still_fails("a-second-survivor-can-lose-to-the-first", "the earlier write has won", || {
-        line(3, Restart::Strict).end_with_two_survivors(|story| {
-            story.inject_at(&[B, G1, G2], Fault::PowerCut);
-            [G1, G2].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
-            story.start(&[B, G1, G2]);
-            story.admit_waiting_gateways(B);
-        });
+        assert_ne!(story.shown(B).0, earlier, "the earlier write has won");
     });
 }
 
