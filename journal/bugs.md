@@ -97,6 +97,10 @@ Those that are still open are in the README's known issues.
 - [A pump restarts after its gateway has stalled](pump-restarts-after-a-stall.md)
 - [A pump restarts after a trip that the gateway's clock did not show](pump-restarts-after-an-unseen-trip.md)
 - [A write starts again what a watchdog has just stopped](a-write-undoes-a-watchdog.md)
+- [One coarse output keeps a stop from its device](a-coarse-output-freezes-its-device.md)
+- [Running motors trip when every other one runs](running-motors-starve-the-poll.md)
+- [A motor with no safe value starts again by itself](a-motor-with-no-safe-value-restarts.md)
+- [A watchdog that writes feed starves between commands](a-watchdog-starves-between-commands.md)
 - [A late write opens a dose's valve twice, and the dose is done](a-late-write-opens-a-dose-twice.md)
 - [A pump restarts when its gateway returns just before the watchdog trips](pump-restarts-after-a-reconnection.md)
 - [A dose opens its valve again after the watchdog has closed it](dose-opens-twice.md)
@@ -213,6 +217,7 @@ Those that are still open are in the README's known issues.
 - [A dose that its device never ended is done](endless-dose-is-done.md)
 - [A dose that ran for too long is done](dose-overruns-and-is-done.md)
 - [A dose that the watchdog ended during a stall is done](dose-through-a-stall-is-done.md)
+- [A write that the device acknowledges and ignores passes for done](an-ignored-write-passes-for-done.md)
 - [A dose of 6 s that ran for 3 s is reported done](a-cut-dose-is-reported-done.md)
 - [A frozen gateway calls an overdose done](a-frozen-gateway-calls-an-overdose-done.md)
 - [One copy's clock has a sound dose called late](one-clock-has-a-sound-dose-called-late.md)

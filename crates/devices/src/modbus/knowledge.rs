@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_model::modbus::{Channel, Device};
-use baton_model::{Deadline, Move, ROUNDING, stands_safe};
+use baton_model::{Actuator, Deadline, Move, ROUNDING, stands_safe};
 use baton_os::clock::{moment, since};
 
 use super::channels::rounded;
@@ -26,13 +26,24 @@ enum Certainty {
     Sure,
 }
 
+/// What never changes about an output.
+struct Wiring {
+    channel: Channel,
+    /// Where the watchdog would put it.
+    safe: Option<f32>,
+    /// Where it is when it does not run, even if it has no safe value.
+    off: f32,
+    /// Whether a loop moves it. Anything else may be a switch.
+    modulates: bool,
+}
+
 pub struct Knowledge {
     /// The longest pause in the feeding after which the outputs are taken to stand as they did.
     longest_pause: Duration,
     /// No watchdog is taken to be quicker than this.
     quickest_watchdog: Duration,
-    /// By position: each output's channel, and where the watchdog would put it.
-    channels: BTreeMap<usize, (Channel, Option<f32>)>,
+    /// By position.
+    wiring: BTreeMap<usize, Wiring>,
     certainty: Certainty,
     /// When the last request left that is known to have fed the watchdog.
     fed_at: Option<Deadline>,
@@ -44,8 +55,12 @@ pub struct Knowledge {
     /// The outputs that have been read as running since they were last safe. Only these can be seen
     /// at once to have stopped.
     seen_running: BTreeSet<usize>,
-    /// The outputs that were last read as running, but not as they were put.
+    /// Those that have been read as off since they were started, and never as running.
+    yet_to_start: BTreeSet<usize>,
+    /// The outputs that were last read elsewhere than they were put, though they had not stopped.
     astray: BTreeSet<usize>,
+    /// The switches that read as running though they are put off: since when, and for how long.
+    running_on: BTreeMap<usize, (Deadline, Duration)>,
     pub read_backs: u64,
 }
 
@@ -53,24 +68,27 @@ impl Knowledge {
     /// `feed_within` is how long the link may leave the watchdog unfed before it begins another request.
     pub fn new(
         device: &Device,
-        safe: impl Fn(usize) -> Option<f32>,
+        actuators: &[Actuator],
+        modulated: &BTreeSet<usize>,
         feed_within: Duration,
     ) -> Self {
+        let wiring = |&(at, channel): &(usize, Channel)| {
+            let (safe, off) = (actuators[at].safe, actuators[at].fallback().unwrap_or(0.0));
+            (at, Wiring { channel, safe, off, modulates: modulated.contains(&at) })
+        };
         Self {
             longest_pause: feed_within + device.timeout,
             quickest_watchdog: feed_within + device.timeout * 2,
-            channels: device
-                .outputs
-                .iter()
-                .map(|&(at, channel)| (at, (channel, safe(at))))
-                .collect(),
+            wiring: device.outputs.iter().map(wiring).collect(),
             certainty: Certainty::Doubt,
             fed_at: None,
             seen_at: moment(),
             outputs: BTreeMap::new(),
             attempted: BTreeMap::new(),
             seen_running: BTreeSet::new(),
+            yet_to_start: BTreeSet::new(),
             astray: BTreeSet::new(),
+            running_on: BTreeMap::new(),
             read_backs: 0,
         }
     }
@@ -99,13 +117,28 @@ impl Knowledge {
     }
 
     pub fn safe(&self, position: usize) -> Option<f32> {
-        self.channels[&position].1
+        self.wiring[&position].safe
     }
 
-    /// Whether an output was left so far from its safe value that no rounding could hide a trip.
+    pub fn modulates(&self, position: usize) -> bool {
+        self.wiring[&position].modulates
+    }
+
+    /// Whether an output was left so far from off, as its device has the two, that a stop would show.
     pub fn is_running(&self, position: usize) -> bool {
-        let values = self.value(position).zip(self.safe(position));
-        values.is_some_and(|(value, safe)| (value - safe).abs() > ROUNDING)
+        let Wiring { channel, off, .. } = &self.wiring[&position];
+        let is_far = |value| (rounded(channel, value) - rounded(channel, *off)).abs() > ROUNDING;
+        self.value(position).is_some_and(is_far)
+    }
+
+    /// Whether it is a switch that has been put off, and has yet to be read as off.
+    pub fn is_stopping(&self, position: usize) -> bool {
+        self.outputs.get(&position).is_some_and(|output| output.is_stopping)
+    }
+
+    /// Whether its device acknowledges its stop, and keeps it running.
+    pub fn ignores_its_stop(&self, position: usize) -> bool {
+        self.running_on.get(&position).is_some_and(|&(_, lasted)| lasted > SHOWN_WITHIN)
     }
 
     /// Whether it was left running, at just this value.
@@ -124,15 +157,32 @@ impl Knowledge {
     /// Takes a reading of an output between two read-backs.
     pub fn note_glimpse(&mut self, position: usize, found: f32) {
         self.astray.remove(&position);
-        let Some(output) = self.outputs.get(&position).filter(|_| self.is_running(position)) else {
-            return;
-        };
+        let Some(output) = self.outputs.get(&position) else { return };
         let Move { value, latest, .. } = output.last_move;
-        if !self.is_safe(position, found) {
+        let is_astray = !self.explains(position, value, found);
+        if !self.is_running(position) {
+            self.note_stop(position, is_astray && !self.modulates(position));
+        } else if !self.is_off(position, found) {
             self.seen_running.insert(position);
-            self.astray.extend((!self.explains(position, value, found)).then_some(position));
+            self.yet_to_start.remove(&position);
         } else if self.seen_running.contains(&position) || since(latest) > SHOWN_WITHIN {
-            self.doubt();
+            return self.doubt();
+        } else {
+            self.yet_to_start.insert(position);
+            return;
+        }
+        self.astray.extend(is_astray.then_some(position));
+    }
+
+    /// Takes a reading of an output that is put off.
+    fn note_stop(&mut self, position: usize, runs_on: bool) {
+        self.outputs.entry(position).and_modify(|it| it.is_stopping = runs_on);
+        if runs_on {
+            let (began, lasted) =
+                self.running_on.entry(position).or_insert_with(|| (moment(), Duration::ZERO));
+            *lasted = since(*began);
+        } else {
+            self.running_on.remove(&position);
         }
     }
 
@@ -157,9 +207,22 @@ impl Knowledge {
     /// The device has acknowledged a write. If that was `blind`, the output may have moved before it.
     pub fn note_written(&mut self, position: usize, value: f32, sent: Deadline, is_blind: bool) {
         self.attempted.remove(&position);
-        if self.value(position) != Some(value) {
-            self.note_move(position, value, if is_blind { self.seen_at } else { sent });
+        let before = self.outputs.get(&position).map(|output| output.last_move);
+        if before.is_some_and(|before| before.value == value) {
+            return;
         }
+        // What was only ever read as off, or was rounded to off, is not known to have run at all.
+        let Wiring { channel, off, modulates, .. } = self.wiring[&position];
+        let has_not_run = |before: &Move<_>| {
+            self.yet_to_start.contains(&position)
+                || rounded(&channel, before.value) == rounded(&channel, off)
+        };
+        let in_vain = before.filter(|before| value == off && has_not_run(before));
+        let earliest = if is_blind { self.seen_at } else { sent };
+        let was_running = self.is_running(position);
+        self.note_move(position, value, in_vain.map_or(earliest, |start| start.latest));
+        let is_stopping = was_running && !self.is_running(position) && !modulates;
+        self.outputs.entry(position).and_modify(|it| it.is_stopping = is_stopping);
     }
 
     pub fn note_failed(&mut self, position: usize, value: f32) {
@@ -200,6 +263,7 @@ impl Knowledge {
             if let Some(value) = attempted.filter(|_| landed.is_none()) {
                 self.note_stray(at, value);
             }
+            self.note_stop(at, false);
         }
         self.seen_at = began;
     }
@@ -229,21 +293,27 @@ impl Knowledge {
         let upset_at = self.outputs.get(&position).map_or(self.read_backs + 1, |it| it.upset_at);
         let stray = self.outputs.get(&position).and_then(|it| it.last_move.stray);
         let last_move = Move { value, earliest, latest: moment(), stray };
-        self.outputs.insert(position, Output { last_move, upset_at });
+        self.outputs.insert(position, Output { last_move, upset_at, is_stopping: false });
+        self.running_on.remove(&position);
         if !self.is_running(position) {
             self.seen_running.remove(&position);
+            self.yet_to_start.remove(&position);
         }
     }
 
     /// Whether a device that was given `value` could read it back as `found`.
     fn explains(&self, position: usize, value: f32, found: f32) -> bool {
-        let given = rounded(&self.channels[&position].0, value);
-        let has_stopped = self.is_safe(position, found) && !self.is_safe(position, given);
+        let given = rounded(&self.wiring[&position].channel, value);
+        let has_stopped = self.is_off(position, found) && !self.is_off(position, given);
         (found - given).abs() <= ROUNDING && !has_stopped
     }
 
     fn is_safe(&self, position: usize, found: f32) -> bool {
-        let (channel, safe) = &self.channels[&position];
-        safe.is_some_and(|safe| stands_safe(found, rounded(channel, safe)))
+        self.safe(position).is_some() && self.is_off(position, found)
+    }
+
+    fn is_off(&self, position: usize, found: f32) -> bool {
+        let Wiring { channel, off, .. } = &self.wiring[&position];
+        stands_safe(found, rounded(channel, *off))
     }
 }

@@ -57,6 +57,8 @@ pub struct Output {
     pub last_move: Move<Deadline>,
     /// The read-back that last showed it to have been moved by anything but the gateway's orders.
     pub upset_at: u64,
+    /// Whether it is a switch that has been put off, and has yet to be read as off.
+    pub is_stopping: bool,
 }
 
 /// The answer to one request for inputs.

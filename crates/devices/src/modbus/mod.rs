@@ -8,6 +8,8 @@ mod connection;
 mod knowledge;
 mod link;
 mod mailbox;
+#[cfg(test)]
+mod rack_tests;
 mod refusals;
 #[cfg(test)]
 mod tests;
@@ -17,7 +19,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::modbus::Device;
-use baton_model::{Deadline, DeviceFault, Finding, Found, GatewayId, Io, Line, Move, PointId};
+use baton_model::{
+    Deadline, DeviceFault, Finding, Found, GatewayId, Io, Line, Loop, Move, PointId,
+};
 use baton_os::clock::{deadline_in, since};
 use baton_os::threads::{self, Waker};
 
@@ -66,12 +70,14 @@ impl Modbus {
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let (ours, actuators) = (&line.gateways[gateway.index()], line.actuators_of(gateway));
+        let position = |it: &Loop| it.actuator.index().checked_sub(ours.actuators.start.into());
+        let modulated = line.loops.iter().filter_map(position).collect();
         let mut devices = Vec::new();
         for config in ours.devices.iter().cloned().map(Arc::new) {
             let _timers_are_its_own = runtime.enter();
             let mailbox = Arc::new(Mailbox::new(&config, drive_waker.clone())?);
             devices.push(Remote::new(config.clone(), mailbox.clone(), &ours.inputs));
-            runtime.spawn(Link::new(config, actuators, line.timing, mailbox)?.run());
+            runtime.spawn(Link::new(config, actuators, &modulated, line.timing, mailbox)?.run());
         }
         threads::spawn_urgent("modbus", priority, move || {
             runtime.block_on(std::future::pending())
@@ -146,9 +152,11 @@ impl Io for Modbus {
         }
     }
 
+    /// A stop is not told until the device has shown it, so that a dose that runs on is never `done`.
     fn last_move(&self, position: usize) -> Option<Move<Deadline>> {
-        let of = |device: &Remote| Some(device.mailbox.report().outputs.get(&position)?.last_move);
-        self.devices.iter().find_map(of)
+        let of = |device: &Remote| device.mailbox.report().outputs.get(&position).copied();
+        let output = self.devices.iter().find_map(of)?;
+        (!output.is_stopping).then_some(output.last_move)
     }
 
     fn is_settled(&self) -> bool {

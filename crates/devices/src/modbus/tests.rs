@@ -9,11 +9,11 @@ use baton_os::clock::left_until;
 
 use super::*;
 
-const READ_HOLDING: u8 = 3;
-const WRITE_HOLDING: u8 = 16;
+pub(super) const READ_HOLDING: u8 = 3;
+pub(super) const WRITE_HOLDING: u8 = 16;
 /// The answer to a write, with the exception for a device that has failed.
 const REFUSAL: [u8; 2] = [0x80 | WRITE_HOLDING, 4];
-const AMPLE: Duration = Duration::from_secs(60);
+pub(super) const AMPLE: Duration = Duration::from_secs(60);
 
 /// The example's first gateway, with its valve in register 0 and its dosing pump in register 10.
 fn gateway(timeout: Duration) -> (Modbus, TcpListener) {
@@ -65,7 +65,7 @@ fn show_outputs(io: &mut Modbus, device: &mut TcpStream, valve: u8) {
     assert_eq!((found[0].value, found[1].value), (valve.into(), 0.0));
 }
 
-fn until_found(io: &mut Modbus) -> Vec<Found> {
+pub(super) fn until_found(io: &mut Modbus) -> Vec<Found> {
     let mut all = Vec::new();
     until(|| {
         io.scan(&mut Vec::new());
@@ -110,7 +110,7 @@ fn answer(device: &mut TcpStream, request: &[u8], body: &[u8]) {
     device.write_all(&frame(request, body)).unwrap();
 }
 
-fn frame(request: &[u8], body: &[u8]) -> Vec<u8> {
+pub(super) fn frame(request: &[u8], body: &[u8]) -> Vec<u8> {
     [&[request[0], request[1], 0, 0, 0, body.len() as u8 + 1, request[6]], body].concat()
 }
 
@@ -128,7 +128,7 @@ fn show_valve(device: &mut TcpStream, value: u8) {
     answer(device, &request, &[READ_HOLDING, 2, 0, value]);
 }
 
-fn until(mut holds: impl FnMut() -> bool) {
+pub(super) fn until(mut holds: impl FnMut() -> bool) {
     let deadline = deadline_in(AMPLE);
     while !holds() {
         assert!(!left_until(deadline).is_zero(), "gave up waiting");

@@ -8,7 +8,7 @@
 mod requests;
 mod writing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -16,14 +16,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_model::modbus::Device;
-use baton_model::{Actuator, Deadline, DeviceFault, Timing};
+use baton_model::{Actuator, Deadline, DeviceFault, PointId, Timing};
 use baton_os::clock::{left_until, moment, since};
 use baton_os::threads::{Timer, Wakeups};
 
-use super::channels;
+use super::channels::{self, Block};
 use super::connection::Connection;
 use super::knowledge::Knowledge;
-use super::mailbox::{Mailbox, Readings, Report};
+use super::mailbox::{Mailbox, Output, Readings, Report};
 use super::refusals::Refusals;
 
 /// A poll is timed to end this long before the scan that wants it.
@@ -68,6 +68,9 @@ pub struct Link {
     /// When a round last failed to deliver them, having tried a read-back first.
     starving_since: Option<Deadline>,
     has_commanded: bool,
+    /// When the device last took a write of outputs, and how many commands it has been given.
+    written_at: Deadline,
+    commands: usize,
     /// Since when every command has come too late in its lease, and whether that is now a fault.
     dropping_since: Option<Deadline>,
     misses_commands: bool,
@@ -78,10 +81,11 @@ pub struct Link {
 }
 
 impl Link {
-    /// `actuators` are all the gateway's, by position.
+    /// `actuators` are all the gateway's, by position. Loops move those that are `modulated`.
     pub fn new(
         device: Arc<Device>,
         actuators: &[Actuator],
+        modulated: &BTreeSet<usize>,
         timing: Timing,
         mailbox: Arc<Mailbox>,
     ) -> io::Result<Self> {
@@ -90,7 +94,7 @@ impl Link {
         Ok(Self {
             waker: Wakeups::new(mailbox.link_waker.clone())?,
             timer: Timer::new()?,
-            knowledge: Knowledge::new(&device, |at| actuators[at].safe, feed_within),
+            knowledge: Knowledge::new(&device, actuators, modulated, feed_within),
             refusals: Refusals::new(device.name.clone()),
             reach: Reach::Silent,
             polled_for: None,
@@ -104,6 +108,8 @@ impl Link {
             last_retreat: 0,
             starving_since: None,
             has_commanded: false,
+            written_at: moment(),
+            commands: 0,
             dropping_since: None,
             misses_commands: false,
             uncontrolled_since: None,
@@ -147,7 +153,9 @@ impl Link {
         self.take_retreats();
         if self.knowledge.is_sure() {
             self.poll(connection).await?;
-            self.repeat_retreats(connection).await?;
+            if !std::mem::take(&mut self.has_commanded) {
+                self.tend_outputs(connection).await?;
+            }
             return self.feed(connection).await;
         }
         let is_back = self.regain(connection).await?;
@@ -224,12 +232,7 @@ impl Link {
         let (device, began) = (self.device.clone(), moment());
         for (at, block) in channels::blocks(&device.inputs).enumerate() {
             self.feed_if_due(connection).await?;
-            let asked_at = moment();
-            let answer = self.read(connection, &block).await?;
-            self.refusals.note_read(&block, &answer);
-            let values = answer.ok().map(|it| block.decode(&it).map(channels::checked).collect());
-            let readings = values.map(|values| Arc::new(Readings { values, asked_at }));
-            self.mailbox.readings[at].store(readings);
+            self.read_inputs(connection, at, &block).await?;
             // A dose is timed, so neither of its writes waits for the rest of a slow poll.
             self.write_retreats(connection).await?;
             if self.command_moves_a_dose() {
@@ -238,6 +241,33 @@ impl Link {
         }
         self.poll_took = since(began);
         Ok(())
+    }
+
+    async fn read_inputs(
+        &mut self,
+        connection: &mut Connection,
+        at: usize,
+        block: &Block<'_, PointId>,
+    ) -> Result<()> {
+        let asked_at = moment();
+        let answer = self.read(connection, block).await?;
+        self.refusals.note_read(block, &answer);
+        let values = answer.ok().map(|it| block.decode(&it).map(channels::checked).collect());
+        let readings = values.map(|values| Arc::new(Readings { values, asked_at }));
+        self.mailbox.readings[at].store(readings);
+        Ok(())
+    }
+
+    /// Keeps a command of many requests from letting the sensors go bad.
+    async fn renew_the_oldest_readings(&mut self, connection: &mut Connection) -> Result<()> {
+        let device = self.device.clone();
+        let age =
+            |at: usize| self.mailbox.readings[at].load().as_ref().map(|it| since(it.asked_at));
+        let oldest = channels::blocks(&device.inputs).enumerate().max_by_key(|&(at, _)| age(at));
+        match oldest.filter(|&(at, _)| age(at) > Some(self.timing.cycle)) {
+            Some((at, block)) => self.read_inputs(connection, at, &block).await,
+            None => Ok(()),
+        }
     }
 
     fn note_failure(&mut self, error: &anyhow::Error, has_answered: bool) {
@@ -271,24 +301,27 @@ impl Link {
         let is_reached =
             matches!(self.reach, Reach::Good | Reach::Retrying) && !self.misses_commands;
         let outputs = self.device.outputs.iter();
-        let lost = outputs.filter(|(_, channel)| !is_reached || self.refusals.is_refused(channel));
+        let lost = outputs.filter(|(at, channel)| {
+            !is_reached || self.refusals.is_refused(channel) || self.knowledge.ignores_its_stop(*at)
+        });
         lost.map(|&(position, _)| position).collect()
     }
 
     fn fault(&self) -> Option<DeviceFault> {
+        let is_ignored = |&(at, _): &(usize, _)| self.knowledge.ignores_its_stop(at);
         match self.reach {
             Reach::Silent => Some(DeviceFault::Silent),
             Reach::Refusing => self.refusals.fault().or(Some(DeviceFault::Silent)),
             _ if self.misses_commands => Some(DeviceFault::MissesCommands),
+            _ if self.device.outputs.iter().any(is_ignored) => Some(DeviceFault::RefusesWrites),
             _ => self.refusals.fault(),
         }
     }
 
     fn report(&self) {
         let (before, outputs) = (self.mailbox.report(), self.knowledge.outputs.clone());
-        let has_moved = |at| {
-            before.outputs.get(at).map(|it| it.last_move) != outputs.get(at).map(|it| it.last_move)
-        };
+        let told = |output: &Output| (output.last_move, output.is_stopping);
+        let has_moved = |at| before.outputs.get(at).map(told) != outputs.get(at).map(told);
         let concerns_a_dose = self.dosed.iter().any(has_moved);
         let (read_backs, lost, fault) = (self.knowledge.read_backs, self.lost(), self.fault());
         self.mailbox.file(Report { read_backs, outputs, lost, fault });

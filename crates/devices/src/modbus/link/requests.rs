@@ -41,6 +41,7 @@ impl Link {
             }
         }
         if let Ok(true) = result {
+            self.written_at = sent;
             self.note_served(sent);
         }
         self.report();

@@ -1,12 +1,12 @@
 //! The two things that move a device's outputs: the holder's commands, and retreats.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use baton_model::modbus::Channel;
 use baton_os::clock::{left_until, moment, since};
 
-use super::Link;
+use super::{FEED_WITHIN_CYCLES, Link};
 use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::Connection;
 
@@ -17,15 +17,20 @@ impl Link {
     pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
         let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
         let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
-        let device = self.device.clone();
-        for block in self.witnesses(&device.outputs, &values) {
+        let (device, began, mut seen) = (self.device.clone(), moment(), BTreeSet::new());
+        for block in self.witnesses(&device.outputs, |at| self.stays_on(at, values[at])) {
             self.look_for_a_trip(connection, &block).await?;
+            seen.extend(block.channels.iter().map(|&(at, _)| at));
             if self.prepare_request(connection).await?.is_none() {
                 return Ok(());
             }
         }
-        let outputs = self.due_for_a_write(&values);
-        for block in self.soundest_first(&outputs) {
+        self.commands = self.commands.wrapping_add(1);
+        let outputs = self.due_for_a_write(&values, &seen);
+        for (number, block) in self.soundest_first(&outputs).into_iter().enumerate() {
+            if number > 0 && since(began) > self.timing.cycle {
+                self.renew_the_oldest_readings(connection).await?;
+            }
             let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
             let result = self.write_outputs(connection, &block, |at| values[at], false).await;
             self.owe_refused_stops(&block, |at| values[at]);
@@ -59,31 +64,49 @@ impl Link {
 
     /// The clock does not show every trip: the watchdog may be very quick, the device may have been reset
     /// behind a bridge, or the gateway frozen together with its clock. One running output shows them all.
-    /// Those that the command leaves as they are must be read too, since no write will mend them.
+    /// Those that `stay_on` must be read too, since no write will mend them, and so must a stop.
     fn witnesses<'a>(
         &self,
         outputs: &'a [(usize, Channel)],
-        values: &[f32],
+        stay_on: impl Fn(usize) -> bool,
     ) -> Vec<Block<'a, usize>> {
-        let runs = |&(at, _): &(usize, _)| self.knowledge.is_running(at);
-        let runs_on = |&(at, _): &(usize, _)| self.stays_on(at, values[at]);
-        let running = channels::blocks(outputs).filter(|block| block.channels.iter().any(runs));
-        let needed =
-            running.enumerate().filter(|(n, it)| *n == 0 || it.channels.iter().any(runs_on));
-        needed.map(|(_, block)| block).collect()
+        let can_trip = |at| self.knowledge.is_running(at) && self.knowledge.safe(at).is_some();
+        let first = outputs.iter().map(|&(at, _)| at).find(|&at| can_trip(at));
+        let is_needed = |&(at, _): &(usize, _)| {
+            Some(at) == first || stay_on(at) || self.knowledge.is_stopping(at)
+        };
+        channels::blocks(outputs).filter(|block| block.channels.iter().any(is_needed)).collect()
     }
 
     /// One that stays on is left out, unless only a write can put it right or show that it is in reach.
+    /// That splits its neighbours' request. So a loop's output is written with those on both its sides,
+    /// and requests that only repeat what has just been `seen` take turns, one to a command.
+    ///
     /// With no heartbeat the watchdog may be one that only writes feed, so one output is written all the same.
     /// It must have been seen running: one that has yet to show its start may have been stopped again.
-    fn due_for_a_write(&self, values: &[f32]) -> Vec<(usize, Channel)> {
+    fn due_for_a_write(&self, values: &[f32], seen: &BTreeSet<usize>) -> Vec<(usize, Channel)> {
         let outputs = self.device.outputs.iter().copied();
         let is_due = |&(at, channel): &(usize, Channel)| {
             !self.stays_on(at, values[at])
                 || self.knowledge.is_astray(at)
                 || self.refusals.is_refused(&channel)
         };
-        let mut due: Vec<_> = outputs.clone().filter(is_due).collect();
+        let is_repeat = |&(at, channel): &(usize, Channel)| {
+            seen.contains(&at)
+                && self.knowledge.value(at) == Some(values[at])
+                && !self.knowledge.is_astray(at)
+                && self.refusals.failures(&channel) == 0
+        };
+        let writable: Vec<_> =
+            outputs.clone().filter(|it| is_due(it) || self.knowledge.modulates(it.0)).collect();
+        let trimmed = channels::blocks(&writable).filter_map(|Block { channels, .. }| {
+            Some(&channels[channels.iter().position(is_due)?..=channels.iter().rposition(is_due)?])
+        });
+        let (repeats, mut requests): (Vec<_>, Vec<_>) =
+            trimmed.partition(|request| request.iter().all(is_repeat));
+        requests.extend(self.commands.checked_rem(repeats.len()).map(|turn| repeats[turn]));
+        let mut due = requests.concat();
+        due.sort_by_key(|(_, channel)| (channel.table, channel.address));
         if due.is_empty() && self.device.heartbeat.is_none() {
             let running = outputs.filter(|&(at, _)| self.knowledge.is_seen_running(at));
             due.extend(running.min_by_key(|(at, _)| self.dosed.contains(at)));
@@ -93,7 +116,7 @@ impl Link {
 
     /// A watchdog may trip after the last look, and a write may land long after it was given up. Either
     /// way it would start again what has been stopped, so a motor or a dose is switched on only once.
-    /// An output that modulates is always written: only that shows that its device still takes writes.
+    /// An output that modulates is written again and again: only that shows that its device still takes writes.
     fn stays_on(&self, position: usize, value: f32) -> bool {
         let is_switch = self.dosed.contains(&position) || [0.0, 100.0].contains(&value);
         is_switch && self.knowledge.runs_at(position, value)
@@ -109,6 +132,7 @@ impl Link {
                 for (&(at, _), (_, found)) in block.channels.iter().zip(block.decode(&words)) {
                     self.knowledge.note_glimpse(at, found);
                 }
+                self.report();
             }
             Err(_) => self.knowledge.doubt(),
         }
@@ -124,15 +148,52 @@ impl Link {
     /// Makes the retreats that have been ordered, unless the outputs must be read back first.
     pub(super) async fn write_retreats(&mut self, connection: &mut Connection) -> Result<()> {
         self.take_retreats();
-        if self.knowledge.is_unbroken() {
-            self.write_owed(connection).await?;
+        // A dose's verdict waits until its end has been seen.
+        while !self.owed.is_empty() && self.knowledge.is_unbroken() {
+            let mut ends = self.device.outputs.clone();
+            ends.retain(|(at, _)| self.dosed.contains(at) && self.owed.contains_key(at));
+            if !self.write_owed(connection).await? {
+                break;
+            }
+            ends.retain(|&(at, _)| self.knowledge.is_stopping(at));
+            for block in channels::blocks(&ends) {
+                self.look_for_a_trip(connection, &block).await?;
+            }
+            self.take_retreats();
         }
         Ok(())
     }
 
-    /// While no commands come it repeats them, since a write that timed out could undo one by landing late.
-    pub(super) async fn repeat_retreats(&mut self, connection: &mut Connection) -> Result<()> {
-        if std::mem::take(&mut self.has_commanded) || !self.knowledge.is_sure() {
+    /// Does what commands would have done, in a round that has had none.
+    pub(super) async fn tend_outputs(&mut self, connection: &mut Connection) -> Result<()> {
+        let device = self.device.clone();
+        let stays_on = |at| self.knowledge.value(at).is_some_and(|value| self.stays_on(at, value));
+        let witnesses = self.witnesses(&device.outputs, stays_on);
+        for block in &witnesses {
+            self.look_for_a_trip(connection, block).await?;
+            self.write_retreats(connection).await?;
+        }
+        self.repeat_retreats(connection).await?;
+        if witnesses.is_empty() { Ok(()) } else { self.feed_by_a_write(connection).await }
+    }
+
+    /// With no heartbeat the watchdog may be one that only writes feed. Without a lease none but a
+    /// safe value may be written, so it takes an output that stands at its own.
+    async fn feed_by_a_write(&mut self, connection: &mut Connection) -> Result<()> {
+        let is_due = since(self.written_at) > self.timing.cycle * FEED_WITHIN_CYCLES;
+        if !is_due || self.device.heartbeat.is_some() || !self.knowledge.is_sure() {
+            return Ok(());
+        }
+        let idle = self.device.outputs.iter().find_map(|&(at, channel)| {
+            let safe = self.knowledge.safe(at).filter(|_| !self.refusals.is_refused(&channel))?;
+            (self.knowledge.value(at) == Some(safe)).then_some((at, safe))
+        });
+        self.write_some(connection, &idle.into_iter().collect(), false).await
+    }
+
+    /// It repeats them, since a write that timed out could undo one by landing late.
+    async fn repeat_retreats(&mut self, connection: &mut Connection) -> Result<()> {
+        if !self.knowledge.is_sure() {
             return Ok(());
         }
         let orders = self.mailbox.orders();

@@ -1,0 +1,247 @@
+//! Whole commands and rounds, against a rack that notes its requests and can hold an output.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
+use std::thread;
+
+use baton_model::modbus::{Channel, Format, Table, WordOrder};
+use baton_model::{Actuator, ActuatorId};
+
+use super::tests::{AMPLE, READ_HOLDING, WRITE_HOLDING, frame, until, until_found};
+use super::*;
+
+const SENSOR: u16 = 200;
+
+#[derive(Default)]
+struct Rack {
+    registers: BTreeMap<u16, u8>,
+    /// The registers whose writes it acknowledges and does not apply.
+    held: Vec<u16>,
+    requests: Vec<(u8, Range<u16>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Motor,
+    /// A motor with no safe value.
+    HeldMotor,
+    Dose,
+    HeldDose,
+    /// A dose whose output is a single bit.
+    CoarseDose,
+    Loop,
+}
+
+/// A gateway whose actuators are in neighbouring registers of one rack, with no heartbeat.
+struct Rig {
+    io: Modbus,
+    rack: Arc<Mutex<Rack>>,
+}
+
+impl Rig {
+    /// With a cycle of zero each scan brings a round at once, and with an ample one none does.
+    fn new(kinds: &[Kind], cycle: Duration) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut line = line_of(kinds, &listener);
+        line.timing.cycle = cycle;
+        let rack = Arc::<Mutex<Rack>>::default();
+        let served = rack.clone();
+        thread::spawn(move || {
+            let (mut device, mut bytes) = (listener.accept().unwrap().0, [0; 260]);
+            while device.read(&mut bytes).is_ok_and(|length| length > 0) {
+                let body = served.lock().unwrap().answer(&bytes[7..]);
+                _ = device.write_all(&frame(&bytes, &body));
+            }
+        });
+        let mut io = Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap();
+        until_found(&mut io);
+        io.permit(Some(deadline_in(AMPLE * 4)));
+        Self { io, rack }
+    }
+
+    fn rack(&self) -> MutexGuard<'_, Rack> {
+        self.rack.lock().unwrap()
+    }
+
+    /// Gives the requests that the command took.
+    fn command(&mut self, outputs: &[f32]) -> Vec<(u8, Range<u16>)> {
+        self.rack().requests.clear();
+        self.io.write(outputs);
+        until(|| self.io.is_settled());
+        self.rack().requests.clone()
+    }
+
+    fn scan_until(&mut self, holds: impl Fn(&Self) -> bool) {
+        until(|| {
+            self.io.scan(&mut Vec::new());
+            holds(self)
+        });
+    }
+
+    fn end_the_dose(&mut self) -> Move<Deadline> {
+        self.io.retreat(&[(0, 0.0)]);
+        until(|| self.io.last_move(0).is_some_and(|last| last.value == 0.0));
+        self.io.last_move(0).unwrap()
+    }
+}
+
+fn line_of(kinds: &[Kind], listener: &TcpListener) -> Line {
+    let mut line = baton_model::example(3);
+    let actuator = |kind: &Kind| Actuator {
+        safe: (![Kind::HeldMotor, Kind::HeldDose].contains(kind)).then_some(0.0),
+        actions: [Kind::Dose, Kind::HeldDose, Kind::CoarseDose].contains(kind),
+        rest: 0.0,
+        ..line.actuators[0].clone()
+    };
+    line.actuators = kinds.iter().map(actuator).collect();
+    let looped = (0..).zip(kinds).filter(|(_, kind)| **kind == Kind::Loop);
+    line.loops =
+        looped.map(|(at, _)| Loop { actuator: ActuatorId(at), ..line.loops[0].clone() }).collect();
+    let channel = |address, top| Channel {
+        table: Table::Holding,
+        address,
+        format: Format::U16,
+        word_order: WordOrder::HighFirst,
+        raw: [0.0, top],
+        span: [0.0, 100.0],
+    };
+    let top = |kind: &Kind| if *kind == Kind::CoarseDose { 1.0 } else { 100.0 };
+    let gateway = &mut line.gateways[0];
+    gateway.actuators = 0..kinds.len() as u16;
+    gateway.devices.push(Device {
+        name: "rack".into(),
+        address: listener.local_addr().unwrap(),
+        unit_id: 1,
+        network: None,
+        timeout: AMPLE,
+        heartbeat: None,
+        inputs: vec![(gateway.inputs[0], channel(SENSOR, 100.0))],
+        outputs: (0..).zip(kinds).map(|(at, kind)| (at.into(), channel(at, top(kind)))).collect(),
+    });
+    line
+}
+
+impl Rack {
+    fn answer(&mut self, request: &[u8]) -> Vec<u8> {
+        let [first, count] = [request[2], request[4]].map(u16::from);
+        self.requests.push((request[0], first..first + count));
+        if request[0] == WRITE_HOLDING {
+            let values = (first..first + count).zip(request[7..].iter().copied().step_by(2));
+            self.registers.extend(values.filter(|(at, _)| !self.held.contains(at)));
+            return request[..5].to_vec();
+        }
+        let words = (first..first + count).flat_map(|at| [0, self.value(at)]);
+        [READ_HOLDING, 2 * count as u8].into_iter().chain(words).collect()
+    }
+
+    fn value(&self, register: u16) -> u8 {
+        self.registers.get(&register).copied().unwrap_or(0)
+    }
+}
+
+fn writes(requests: &[(u8, Range<u16>)]) -> Vec<Range<u16>> {
+    requests.iter().filter(|it| it.0 == WRITE_HOLDING).map(|it| it.1.clone()).collect()
+}
+
+#[test]
+fn an_output_that_is_rounded_to_off_keeps_no_stop_from_its_device() {
+    let mut rig = Rig::new(&[Kind::CoarseDose, Kind::Motor], AMPLE);
+    rig.command(&[30.0, 100.0]);
+    // For longer than a device is given to show a start.
+    thread::sleep(Duration::from_millis(1_100));
+    rig.command(&[30.0, 0.0]);
+    assert_eq!(rig.rack().value(1), 0, "the pump runs on");
+}
+
+#[test]
+fn a_motor_or_dose_with_no_safe_value_is_not_started_again_when_its_device_stops_it() {
+    for kind in [Kind::HeldMotor, Kind::HeldDose] {
+        let mut rig = Rig::new(&[kind, Kind::Motor], AMPLE);
+        (0..2).for_each(|_| _ = rig.command(&[100.0, 0.0]));
+        rig.rack().registers.insert(0, 0);
+        rig.command(&[100.0, 0.0]);
+        assert_eq!(rig.rack().value(0), 0, "it has started again");
+        assert_eq!(until_found(&mut rig.io)[0], Found { position: 0, value: 0.0, has_moved: true });
+    }
+}
+
+#[test]
+fn idle_motors_between_running_ones_take_one_write_a_command_and_each_has_its_turn() {
+    let (mut rig, outputs) = (Rig::new(&[Kind::Motor; 40], AMPLE), [100.0, 0.0].repeat(20));
+    rig.command(&outputs);
+    let mut written: Vec<_> = (0..20).flat_map(|_| writes(&rig.command(&outputs))).collect();
+    written.sort_by_key(|registers| registers.start);
+    assert_eq!(written, (1..40).step_by(2).map(|at| at..at + 1).collect::<Vec<_>>());
+
+    rig.rack().registers.extend([(7, 100), (21, 100)]);
+    rig.command(&outputs);
+    assert_eq!([7, 21].map(|at| rig.rack().registers[&at]), [0, 0], "late starts stand");
+}
+
+#[test]
+fn a_valve_that_is_wide_open_does_not_split_its_neighbours_write() {
+    let mut rig = Rig::new(&[Kind::Loop; 40], AMPLE);
+    rig.command(&[40.0, 100.0].repeat(20));
+    assert_eq!(writes(&rig.command(&[41.0, 100.0].repeat(20))), vec![0..39; 1]);
+}
+
+#[test]
+fn a_command_that_outlasts_a_cycle_lets_the_sensors_be_read_between_its_writes() {
+    let mut rig = Rig::new(&[Kind::Loop, Kind::Motor].repeat(3), Duration::ZERO);
+    rig.command(&[40.0, 100.0].repeat(3));
+    let requests = rig.command(&[41.0, 100.0].repeat(3));
+    let first = requests.iter().position(|it| *it == (WRITE_HOLDING, 0..1)).unwrap();
+    assert_eq!(requests[first + 1], (READ_HOLDING, SENSOR..SENSOR + 1));
+}
+
+#[test]
+fn a_dose_that_its_device_ends_while_no_commands_come_is_seen_to_end() {
+    let mut rig = Rig::new(&[Kind::Dose], Duration::ZERO);
+    (0..2).for_each(|_| _ = rig.command(&[80.0]));
+    rig.io.permit(None);
+    rig.rack().registers.insert(0, 0);
+    rig.scan_until(|rig| rig.io.last_move(0).is_some_and(|last| last.value == 0.0));
+}
+
+#[test]
+fn while_no_commands_come_an_idle_output_is_written_for_a_watchdog_that_only_writes_feed() {
+    let mut rig = Rig::new(&[Kind::Motor, Kind::Loop, Kind::Motor], Duration::ZERO);
+    rig.command(&[100.0, 40.0, 0.0]);
+    rig.io.permit(None);
+    rig.rack().requests.clear();
+    rig.scan_until(|rig| writes(&rig.rack().requests).len() >= 3);
+    assert!(writes(&rig.rack().requests).iter().all(|registers| *registers == (2..3)));
+}
+
+#[test]
+fn a_dose_that_was_never_open_is_not_known_to_have_lasted() {
+    for (kind, is_held) in [(Kind::Dose, true), (Kind::CoarseDose, false), (Kind::Dose, false)] {
+        let mut rig = Rig::new(&[kind], AMPLE);
+        rig.rack().held.extend(is_held.then_some(0));
+        (0..2).for_each(|_| _ = rig.command(&[30.0]));
+        let opening = rig.io.last_move(0).unwrap();
+        let has_lasted = rig.end_the_dose().earliest != opening.latest;
+        assert_eq!(has_lasted, kind == Kind::Dose && !is_held);
+    }
+}
+
+#[test]
+fn a_stop_that_the_device_acknowledges_and_ignores_is_not_told_and_becomes_a_fault() {
+    for kind in [Kind::Dose, Kind::Motor] {
+        let mut rig = Rig::new(&[kind, Kind::Motor], Duration::ZERO);
+        rig.command(&[100.0, 0.0]);
+        rig.rack().held.push(0);
+        rig.command(&[0.0, 0.0]);
+        assert_eq!(rig.io.last_move(0), None, "it is taken to have stopped");
+        rig.scan_until(|rig| rig.io.findings.contains(&Finding::Lost(vec![0])));
+        assert_eq!(rig.io.faults(), [("rack".into(), DeviceFault::RefusesWrites)]);
+
+        rig.rack().held.clear();
+        rig.command(&[0.0, 0.0]);
+        rig.scan_until(|rig| rig.io.faults().is_empty());
+        assert_eq!(rig.io.last_move(0).map(|last| last.value), Some(0.0));
+    }
+}
