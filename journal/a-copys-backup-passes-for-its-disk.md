@@ -15,7 +15,8 @@ The disks that `init` makes name no birth, since they have yet to be carried to 
 
 **Test.** `each_way_of_putting_a_backup_back_is_noticed`, `a_file_stays_sound_through_a_new_name_owner_mode_or_time`, the stories of `put_back.rs`, and `copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value`.
 
-**Cost.** A faithful copy looks like a backup. So if most copies' data directories are moved to other file systems at once, the line waits for a reseed, which keeps every value. Move one at a time.
+**Cost.** A faithful copy looks like a backup. So if most copies' data directories are moved to other file systems at once, the line waits for a reseed, which keeps every value if every copy runs. [Move one at a time](../docs/runbooks/replace-a-copy.md#moving-the-copies).
+Neither the gateways nor the copies' agreement can clear the doubt: backups that were taken together, before a write that no gateway heard of, satisfy both.
 One more field in format 5, and two more system calls for a save. On ext4 they added 0.1 ms to syncs in a tight loop, and nothing measurable to syncs 12 ms apart.
 
 **Tried.** Nothing else was built. The time of change, which the gateways' seal uses, also moves with `chown`, and a power cut can part it from any note of it.

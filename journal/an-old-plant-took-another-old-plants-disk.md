@@ -27,11 +27,13 @@ A rotation by an earlier release's program would lose the identity, and the node
 A copy on such a disk first compares its versions with the others', point by point (`points/src/replica/adoption.rs`). Until each is confirmed, and its last reseed too, it saves no points and tells nobody its values or positions.
 If all have answered and some are not, it stays `catching up` and says why, and `grant` refuses it. It goes on unconfirmed if so many others have lost data that it may be the last to hold a value.
 So to empty whichever disk is wrong ends the wait, and no disk that is left loses a value.
+At first the others took such a copy to be away, so a reseed went on without it, and it then dropped a saved write that it alone held. A reseed now waits for it.
 
 **Test.** The stories of `adopted_disks.rs`, whose last shows what is still open.
 
 **Cost.** Two more messages in protocol 8. The first start takes a tenth of a second longer, and as much again for each 768 written points if the copies' disks differ.
-At that start a copy waits for an absent one that alone can confirm a value, even on a `provisional` line. It waits for a person if that one's disk is an image that nobody knows to be old.
+At that start a copy waits for an absent one that alone can confirm a value, even on a `provisional` line. It waits for a person if that one's disk is an image that nobody knows to be old, or if it was away during a reseed by f9d109e, which left no mark.
+Meanwhile another copy that is made the survivor gets no values from it.
 
 **Open.** A foreign disk is still adopted (`old-plants-have-no-identity`) if it holds no saved value that is newer than the plant's own. Its unfinished writes, or a survivor's, may then replace saved ones. Nothing on such a disk comes from a key, so no design can always tell.
 Take plant P, whose power failed when a write had reached c's disk alone, and plant Q, made from the same file, which never had that write and has c on P's disk. If they otherwise ran alike, their disks are the same byte for byte.

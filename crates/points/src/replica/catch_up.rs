@@ -225,7 +225,7 @@ impl Answers<'_> {
             Some(Basis::Witnesses)
         } else if self.all_answered_and_most_are_sound() && self.has_asked_gateways(reports) {
             Some(Basis::ColdStart)
-        } else if is_seeded && self.rest_are_silent_for(lease) && self.most_have_heard_of_reseed() {
+        } else if is_seeded && self.rest_are_away_for(lease) && self.most_have_heard_of_reseed() {
             Some(Basis::Reseed)
         } else {
             let may_guess = cx.line.restart == Restart::Provisional && cx.uptime() >= lease;
@@ -281,6 +281,12 @@ impl Answers<'_> {
 
     fn rest_are_silent_for(self, span: Duration) -> bool {
         self.unmerged().all(|peer| self.pulls.silence(self.cx.now.local, peer) >= span)
+    }
+
+    /// A reseed gives up what the rest hold, so it waits for one that runs and has yet to show its points.
+    fn rest_are_away_for(self, span: Duration) -> bool {
+        let is_adopting = |peer| self.pulls.is_adopting(self.cx.now.local, peer, span);
+        self.rest_are_silent_for(span) && !self.unmerged().any(is_adopting)
     }
 
     fn waiting(self, reports: &Reports) -> Waiting {

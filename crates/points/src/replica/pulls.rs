@@ -54,6 +54,8 @@ struct Progress {
     transfer: Option<Transfer>,
     /// When it last answered a pull, or when we began to wait for that.
     answered: LocalTime,
+    /// When it last asked us to confirm [its disk](super::adoption). Until that ends it answers no pull.
+    adopting: Option<LocalTime>,
     /// Its last snapshot that we merged, pending batches included.
     merged: Option<Source>,
     /// The number of its newest pull from us.
@@ -104,6 +106,15 @@ impl Pulls {
     /// For how long a peer has answered no pull.
     pub fn silence(&self, now: LocalTime, peer: CopyId) -> Duration {
         now - self.peers[peer.index()].answered
+    }
+
+    pub fn note_adopting(&mut self, now: LocalTime, peer: CopyId) {
+        self.peers[peer.index()].adopting = Some(now);
+    }
+
+    /// Whether a peer has shown within `span` that it runs, and withholds its points.
+    pub fn is_adopting(&self, now: LocalTime, peer: CopyId, span: Duration) -> bool {
+        self.peers[peer.index()].adopting.is_some_and(|at| now - at < span)
     }
 
     /// Whether this life has merged any snapshot.

@@ -20,7 +20,7 @@ impl Replica {
 
     /// Takes the parts that serve an [`adoption`], ours or a peer's. Says whether that is all to be done.
     pub(super) fn compare_disks(&mut self, from: NodeId, message: &Message) -> bool {
-        let Self { cx, state, adoption: ours, .. } = self;
+        let Self { cx, state, pulls, adoption: ours, .. } = self;
         let (is_adopting, mut taken) = (ours.is_some(), 0);
         let NodeId::Copy(from) = from else { return is_adopting };
         for part in &message.parts {
@@ -29,6 +29,7 @@ impl Replica {
                     ours.send(from, adoption::holdings(cx, state, page));
                 }
                 (&Part::AskHoldings(page), None) => {
+                    pulls.note_adopting(cx.now.local, from);
                     cx.link.greet(from, adoption::holdings(cx, state, page));
                 }
                 (Part::Holdings(theirs), Some(ours)) => ours.take(cx, state, from, theirs),

@@ -13,6 +13,8 @@ fn upgraded(setup: Setup, miss: &[NodeId]) -> (Story, f64) {
     story.inject_at(miss, Fault::PowerCut);
     let saved = story.save(A);
     story.wait(500);
+    // A disk says that a write is saved only with its next save.
+    story.write(A, &[story.recipe(1)]).1.unwrap();
     story.blackout();
     story.world.give_identity();
     (story, saved)
@@ -124,6 +126,22 @@ fn a_survivor_drives_on_a_disk_that_nobody_is_there_to_confirm() {
     story.start(&[C, G1, G2]);
     story.make_survivor(C);
     assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
+    story.start_all();
+    story.expect_all(Standing::Serving);
+    story.end_with_all_on(saved);
+}
+
+#[test]
+fn a_reseed_waits_for_a_running_copy_that_has_yet_to_have_its_disk_confirmed() {
+    let (mut story, saved) = upgraded(small(5), &[D, E]);
+    story.world.damage(B, Damage::Empty);
+    story.start(&[A, B, D, E, G1, G2]);
+    story.wait(4_000);
+    story.survive(D, true);
+    story.wait(10_000);
+    assert_eq!(story.holder_at(G1), Some(D));
+
+    story.world.damage(C, Damage::Empty);
     story.start_all();
     story.expect_all(Standing::Serving);
     story.end_with_all_on(saved);

@@ -61,6 +61,27 @@ fn a_copy_whose_files_were_put_back_says_so_in_every_life_until_it_has_caught_up
     story.end();
 }
 
+#[test]
+fn a_write_that_only_copied_disks_hold_outlasts_a_reseed_from_a_copy_that_missed_it() {
+    for (copies, missed, copied) in
+        [(3, &[C][..], &[A, B][..]), (3, &[C], &[A, B, C]), (5, &[C, D], &[A, B, E])]
+    {
+        let mut story = Story::serving(small(copies));
+        story.inject_at(missed, Fault::PowerCut);
+        let saved = story.save(A);
+        story.blackout();
+        for &node in copied {
+            story.back_up(node);
+            story.world.restore_files(node);
+        }
+        story.start_all();
+        assert_eq!(story.expect_stuck(C), Waiting::Reseed(ids(copied)));
+        story.survive(C, true);
+        story.expect_all(Standing::Serving);
+        story.end_with_all_on(saved);
+    }
+}
+
 /// In one history an image hides a write, and a node must stop. In the other there was none, at most one
 /// disk is bad, and it must go on.
 #[test]

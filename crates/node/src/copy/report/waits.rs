@@ -222,7 +222,7 @@ fn for_points(
 fn for_disputed_disk() -> Wait {
     wait(
         "its disk is from before the upgrade, and calls values saved that no other copy holds: \
-         either it is another plant's, or another copy's disk is old or another plant's",
+         it is another plant's or has missed a reseed, or another copy's disk is old or another plant's",
         "find out which disk is wrong, move that data directory away, and start its copy on an empty one",
     )
 }
