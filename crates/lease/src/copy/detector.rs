@@ -21,6 +21,8 @@ pub(super) struct Detector {
     timing: Timing,
     takeover: Takeover,
     gateways: Vec<Option<Heard>>,
+    /// The last that we heard of the life before each of those.
+    earlier_lives: Vec<Option<Heard>>,
     newest_fence: Epoch,
     /// The newest epoch that any gateway has been seen to obey, and when that was first seen.
     newest_obeyed: Epoch,
@@ -76,6 +78,7 @@ impl Detector {
             timing: line.timing,
             takeover: line.takeover,
             gateways: vec![None; line.gateways.len()],
+            earlier_lives: vec![None; line.gateways.len()],
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
             newest_obeyed_since: LocalTime::default(),
@@ -102,6 +105,9 @@ impl Detector {
         };
         if last.is_none() && slot.is_some_and(is_current) {
             return false;
+        }
+        if last.is_none() {
+            self.earlier_lives[report.quote.gateway.index()] = *slot;
         }
         let since_last = last.and_then(|last| stamp.since(last.report.quote.stamp));
         if since_last > Some(self.timing.cycle * 3 / 2) {
@@ -174,10 +180,11 @@ impl Detector {
 
     /// By when the gateway will surely have stopped obeying a lease that counts from this stamp.
     /// That is a lease from now at the latest. But a stamp that we have heard was issued before we
-    /// heard it, and says how far the gateway's clock then had to go.
+    /// heard it, and says how far the clock of that life then had to go.
     pub fn closes_by(&self, now: PatientTime, gateway: GatewayId, stamp: Stamp) -> PatientTime {
         let timing = &self.timing;
-        let by_hearing = self.last_heard(gateway).and_then(|heard| {
+        let earlier = self.earlier_lives.get(gateway.index()).and_then(Option::as_ref);
+        let by_hearing = self.last_heard(gateway).into_iter().chain(earlier).find_map(|heard| {
             let heard_stamp = heard.report.quote.stamp;
             let (ahead, behind) = (stamp.since(heard_stamp)?, heard_stamp.since(stamp)?);
             let to_go = (timing.lease + timing.on_another_clock(ahead))
@@ -240,10 +247,14 @@ impl Detector {
         listening.map(|heard| heard.report.quote.gateway).collect()
     }
 
-    /// Whether we hear another life of the quoted gateway now.
+    /// Whether the quoted gateway is past obeying a lease on that stamp: we hear another life of it now, or
+    /// a stamp that is a whole lease later.
     pub fn has_outlived(&self, now: LocalTime, quote: &Quote) -> bool {
+        let is_past = |ours: Stamp| {
+            ours.since(quote.stamp).is_none_or(|age| age >= self.timing.usable_lease())
+        };
         let mut ours = self.audible(now).map(|heard| heard.report.quote);
-        ours.any(|ours| ours.gateway == quote.gateway && ours.stamp.boot() != quote.stamp.boot())
+        ours.any(|ours| ours.gateway == quote.gateway && is_past(ours.stamp))
     }
 
     pub fn shows_service(&self, report: &Report) -> bool {

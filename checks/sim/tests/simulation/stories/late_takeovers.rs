@@ -269,3 +269,37 @@ fn nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional() {
         assert!(story.longest_wait_at(G1) < G4_LIMIT, "commands are late after the spell");
     });
 }
+
+/// A's renewals to C are held up while G1 restarts. They name its first life, so no fence could release a
+/// grant for them, and they come while C still waits for B's vote.
+fn renewals_come_late(restarts: u32, each_ms: u64) {
+    for takeover in [Takeover::Fence, Takeover::Wait] {
+        let setup = Setup { takeover, restart: Restart::Provisional, ..Setup::default() };
+        let mut story = Story::steady(setup, 0);
+        let held_up = story.clog(&[A], &[C]);
+        story.wait(400);
+        for _ in 0..restarts {
+            story.respawn(G1);
+            story.wait(each_ms);
+        }
+        story.forget();
+        story.inject(Fault::PowerCut(A));
+        story.restart(&[B]);
+        story.wait(800);
+        story.heal(held_up);
+        story.wait(3_000);
+        let gap = story.longest_wait_at(G2);
+        assert!(gap < G4_LIMIT, "{takeover:?}: {gap:?}");
+        story.end();
+    }
+}
+
+#[test]
+fn a_dead_holders_late_renewal_for_a_gateways_last_life_does_not_hold_up_its_successor() {
+    renewals_come_late(1, 1_300);
+}
+
+#[test]
+fn nor_does_one_that_is_seconds_late_and_for_the_life_before() {
+    renewals_come_late(2, 3_000);
+}
