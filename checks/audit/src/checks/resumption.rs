@@ -323,26 +323,17 @@ impl<'a> Chance<'a> {
         let hinders = |fault: &&Fault| matches!(fault.what, FaultKind::Points(_));
         // A simulated disk can be lost in the very instant of an answer.
         let last_served = self.conditions.last_served(copy, self.from) - Duration::from_nanos(1);
-        // Without every gateway's word a provisional copy asks and syncs after its silence, and on a
-        // bad network that can take longer than is left. There it counts from the silence's end.
-        let can_stand_in = self.can_stand_in(copy);
-        let is_impaired = self.conditions.faults.iter().any(|fault| {
-            matches!(fault.what, FaultKind::Network { .. })
-                && fault.overlaps(self.from - LIMIT, self.until)
-        });
-        let is_slow = is_impaired && !can_stand_in;
-        let since = if is_slow { self.from - self.run.lease() } else { self.from };
         // Its silence does not run while its host sleeps.
-        let slept = |f: &Fault| f.what.halts(copy) && f.overlaps(since, self.until);
+        let slept = |f: &Fault| f.what.halts(copy) && f.overlaps(self.from, self.until);
         // A gateway with a new disk must have heard the copy serve, and copies report once a second.
         let vouches = |gateway: &&Name| {
             self.are_linked(copy, gateway)
                 && !self.conditions.was_damaged(gateway, last_served - self.run.lease(), self.until)
         };
         self.run.restarts_count
-            && (!self.run.is_strict || can_stand_in)
+            && (!self.run.is_strict || self.can_stand_in(copy))
             && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
-            && self.conditions.was_running(copy, since, self.until)
+            && self.conditions.was_running(copy, self.from, self.until)
             && !self.conditions.faults.iter().any(slept)
             && !self.conditions.was_damaged(copy, last_served, self.until)
             && !self.faults.iter().any(hinders)
