@@ -306,7 +306,9 @@ impl Term {
     ) -> Option<Vec<Quote>> {
         if let Some(token) = &self.token {
             let is_named = |quote: &Quote| token.terms.stamp_of(quote.gateway).is_some();
-            return Some(detector.quotes(now).into_iter().filter(is_named).collect());
+            let quotes: Vec<_> = detector.quotes(now).into_iter().filter(is_named).collect();
+            // Every one must sign. Without that, the others' signatures would only hold up a majority.
+            return (quotes.len() == token.terms.stamps.len()).then_some(quotes);
         }
         let asked = self.requests.back().or(self.granted.as_ref());
         let asked = asked.map(|request| &request.certificate.body);

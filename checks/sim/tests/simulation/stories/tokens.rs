@@ -240,3 +240,36 @@ fn a_copy_whose_token_begins_just_after_its_election_still_gets_its_setpoints() 
     assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, write.value());
     story.end();
 }
+
+/// The dead survivor and the dead B each have a turn before any that can take it.
+#[test]
+fn a_majority_that_returns_after_the_survivor_and_a_gateway_have_died_drives_in_time() {
+    let mut story = Story::driven(Setup { copies: 5, ..Setup::default() });
+    let away = story.part(&[B, C, D, E], &[A, G1, G2]);
+    story.wait(2_500);
+    let token = story.token_for(A, MINUTE);
+    story.world.present(copy(A), token);
+    story.wait(1_000);
+    story.kill(&[A, B, G2]);
+    story.heal(away);
+    let dark = story.darkest_of(&[G1]);
+    assert!(dark < ms(2_000), "{dark:?}");
+    story.end();
+}
+
+/// G1's wait runs during the copies' silence.
+#[test]
+fn so_do_copies_that_start_after_a_gateways_death_has_ended_a_token() {
+    let mut story = Story::driven(Setup::default());
+    let down = story.kill(&[A, B]);
+    story.wait(2_500);
+    let token = story.token_for(C, MINUTE);
+    story.world.present(copy(C), token);
+    story.wait(1_000);
+    story.kill(&[G2]);
+    story.wait(4_000);
+    let token = story.epoch_at(G1);
+    story.heal(down);
+    story.within(2_000, |story| story.epoch_at(G1) > token);
+    story.end();
+}
