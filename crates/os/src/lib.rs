@@ -7,3 +7,8 @@ pub mod random;
 pub mod retry;
 pub mod systemd;
 pub mod threads;
+
+/// The number of the user as whom this process runs.
+pub fn user() -> u32 {
+    nix::unistd::geteuid().as_raw()
+}

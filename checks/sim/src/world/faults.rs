@@ -117,7 +117,17 @@ impl World {
         self.hosts[at].disk.copy_files();
     }
 
-    /// Rolls a gateway's volume back with no reboot, which leaves no sign at all.
+    /// Rolls a gateway's volume back with no reboot. The second copy of its fence is elsewhere, and stays.
+    pub fn restore_volume(&mut self, gateway: GatewayId) {
+        let at = self.position(gateway);
+        let disk = &self.hosts[at].disk;
+        let second_copy = disk.epoch.filter(|_| disk.is_sealed);
+        self.restore_snapshot(gateway);
+        let disk = &mut self.hosts[at].disk;
+        disk.epoch = disk.epoch.map(|epoch| epoch.max(second_copy.unwrap_or_default()));
+    }
+
+    /// Rolls a gateway's whole machine back, memory and all, which leaves no sign.
     pub fn restore_snapshot(&mut self, gateway: GatewayId) {
         self.damage(gateway.into(), Damage::Old);
         let at = self.position(gateway);

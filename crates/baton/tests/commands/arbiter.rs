@@ -408,6 +408,31 @@ fn beside_a_dead_machine_only_a_gateway_that_was_rebooted_or_restored_needs_the_
 }
 
 #[test]
+fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reboot() {
+    let plant = without_majority("");
+    let nodes = ["c", "g1", "g2"];
+    let image = |node: &str| plant.site.path(&format!("image-{node}"));
+    plant.kill(&nodes);
+    nodes.into_iter().for_each(|node| copy_tree(&plant.process(node).data, &image(node)));
+    plant.restart(&nodes);
+    eventually(|| {
+        let output = plant.site.output(&format!("{GRANT} --yes"));
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
+    let token = || plant.commands("g1").pop().filter(|&(epoch, _)| Epoch(epoch).opens_generation());
+    let (token, _) = eventually(|| token().ok_or("a command under the token".into()));
+
+    plant.kill(&nodes);
+    for node in nodes {
+        let process = plant.process(node);
+        process.log.iter().chain([&process.data]).for_each(|dir| fs::remove_dir_all(dir).unwrap());
+        copy_tree(&image(node), &process.data);
+    }
+    plant.restart(&["a", "b", "c", "g1", "g2"]);
+    assert!(first_epoch_at_g1(&plant) > token, "the epoch fell");
+}
+
+#[test]
 fn the_arbiter_admits_a_gateway_that_has_forgotten_a_token() {
     let plant = without_majority("");
     let token = forget_a_token(&plant);

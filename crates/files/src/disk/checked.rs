@@ -58,6 +58,12 @@ pub fn overwrite(path: &Path, text: &str, on_written: impl Fn()) -> io::Result<(
     file.sync_data()
 }
 
+/// Writes in place and with no sync, for a file that may be lost. Every text must have the same length.
+pub fn write_unsynced(path: &Path, text: &str) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(with_checksum(text).as_bytes(), 0)
+}
+
 /// On `Ok` the file is gone, and no power cut brings it back.
 pub fn remove(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use baton_model::{Epoch, Foreign, Line, NodeId, Owner};
 
-use super::{checked, seal};
+use super::{checked, fence_copy, seal};
 
 const CEILING: &str = "ceiling";
 const FENCE: &str = "fence";
@@ -34,7 +34,17 @@ impl EpochFile {
 
     /// The saved epoch, or `None` if it has been lost.
     pub fn load(&self) -> Option<Epoch> {
-        read(&self.path).filter(|(writer, _)| self.accept(writer).is_ok()).map(|(_, epoch)| epoch)
+        let saved = self.read_ours(&self.path)?;
+        let copied = self.second_copy().and_then(|path| self.read_ours(&path));
+        Some(saved.max(copied.unwrap_or_default()))
+    }
+
+    fn read_ours(&self, path: &Path) -> Option<Epoch> {
+        read(path).filter(|(writer, _)| self.accept(writer).is_ok()).map(|(_, epoch)| epoch)
+    }
+
+    fn second_copy(&self) -> Option<PathBuf> {
+        self.is_fence().then(|| fence_copy::place_for(&self.path, &self.owner))?
     }
 
     /// Whether the file may have come from a backup. An image of a whole disk leaves no such sign.
@@ -48,21 +58,30 @@ impl EpochFile {
     }
 
     /// A copy's old disk is found out by other means.
-    fn seal(&self) {
-        if self.path.ends_with(FENCE) {
+    fn is_fence(&self) -> bool {
+        self.path.ends_with(FENCE)
+    }
+
+    fn note_written(&self, epoch: Epoch) {
+        if self.is_fence() {
             seal::renew(&self.path);
+        }
+        if epoch > Epoch::NONE
+            && let Some(path) = self.second_copy()
+        {
+            let _ = checked::write_unsynced(&path, &self.text(epoch));
         }
     }
 
     /// Replaces the epoch, and syncs it.
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
-        checked::replace_and(&self.path, &self.text(epoch), || self.seal())
+        checked::replace_and(&self.path, &self.text(epoch), || self.note_written(epoch))
     }
 
     /// The same, if the last change to the file was a save that we saw succeed. Every gateway does
     /// this at a takeover, and new files would hold up the writes that share their disks.
     pub fn save_again(&self, epoch: Epoch) -> io::Result<()> {
-        checked::overwrite(&self.path, &self.text(epoch), || self.seal())
+        checked::overwrite(&self.path, &self.text(epoch), || self.note_written(epoch))
     }
 
     /// Every epoch takes the same room.

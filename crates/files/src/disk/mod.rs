@@ -4,6 +4,7 @@ mod checked;
 mod data_dir;
 mod epoch_file;
 mod epoch_saver;
+mod fence_copy;
 mod kept_file;
 mod origins_file;
 mod positions_file;

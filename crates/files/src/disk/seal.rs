@@ -2,7 +2,8 @@
 //!
 //! An image of a whole disk needs the machine to boot again, and whatever puts one file back gives it
 //! a new time of change, which no tool can set. So a seal beside the file notes both. It is good for
-//! one boot, and needs no sync. A snapshot of a volume that is mounted within that boot can pass.
+//! one boot, and needs no sync. A snapshot of a volume that is mounted within that boot can pass, which
+//! is why there is a [second copy](super::fence_copy).
 
 use std::fs::{self, File};
 use std::io;

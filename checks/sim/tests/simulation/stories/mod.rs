@@ -254,7 +254,14 @@ impl Story {
         self.restart_by(Fault::Kill, node);
     }
 
-    /// The same for a gateway, on a snapshot of its volume that it cannot tell from its own disk.
+    /// The same for a gateway whose volume is rolled back meanwhile.
+    fn respawn_on_an_old_volume(&mut self, node: NodeId) {
+        let down = self.kill(&[node]);
+        self.world.restore_volume(gateway(node));
+        self.heal(down);
+    }
+
+    /// The same on a snapshot of its whole machine, memory and all, which it cannot tell from the present.
     fn respawn_on_a_snapshot(&mut self, node: NodeId) {
         let down = self.kill(&[node]);
         self.world.restore_snapshot(gateway(node));

@@ -99,9 +99,26 @@ fn nor_does_an_image_that_is_still_in_doubt_when_its_process_restarts() {
     waits_and_then_goes_on_above(story, token, absent);
 }
 
-/// A and B see exactly what they see when G1's process restarts beside a dead C, and then owe it output.
 #[test]
 fn nor_does_a_snapshot_that_is_mounted_with_no_reboot() {
+    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
+    story.kill(&[C]);
+    story.respawn_on_an_old_volume(G1);
+    goes_on_above_unaided(story, token);
+}
+
+/// A, B and G1 see exactly what they see when there was no token, and then owe it output.
+#[test]
+fn nor_does_a_snapshot_of_the_whole_machine_with_its_memory() {
+    let mut story = with_gateways(1);
+    story.part(&[A, B], &[C, G1]);
+    story.wait(6_500);
+    story.kill(&[C]);
+    story.respawn(G1);
+    story.reconnect();
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some());
+
     let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
     story.kill(&[C]);
     story.respawn_on_a_snapshot(G1);
@@ -148,6 +165,14 @@ fn two_gateways_on_images_do_not_confirm_each_other() {
     baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
         has_not_fallen(&story, token)
     });
+}
+
+#[test]
+fn nor_do_two_on_old_volumes() {
+    for restarted in [&[][..], &[G1]] {
+        let (story, token) = after_two_gateways_forget(restarted, Story::respawn_on_an_old_volume);
+        assert!(story.epoch_at(G1) > Some(token));
+    }
 }
 
 #[test]
@@ -472,6 +497,13 @@ fn an_epoch_does_not_fall_on_a_snapshot_though_a_whole_majoritys_clocks_stood_st
 #[test]
 fn nor_does_control_go_on_unannounced_from_before_the_token() {
     let (story, token, _) =
+        after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_an_old_volume);
+    goes_on_above_unaided(story, token);
+}
+
+#[test]
+fn nor_does_it_on_a_snapshot_of_the_whole_machine() {
+    let (story, token, _) =
         after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_a_snapshot);
     baton_known::still_fails("a-snapshot-hides-a-token", "and forgets", || {
         goes_on_above_unaided(story, token)
@@ -598,6 +630,13 @@ fn after_losing_every_trace_of_a_life(restore: fn(&mut Story, NodeId)) -> Story 
 #[test]
 fn gateways_on_images_from_before_their_first_lives_do_not_start_as_new() {
     let story = after_losing_every_trace_of_a_life(from_an_image);
+    assert!(story.is_approximate(G1));
+    story.end();
+}
+
+#[test]
+fn nor_do_those_whose_volumes_went_back_so_far() {
+    let story = after_losing_every_trace_of_a_life(Story::respawn_on_an_old_volume);
     assert!(story.is_approximate(G1));
     story.end();
 }

@@ -19,10 +19,14 @@ impl Sandbox {
             panic!("the filter is no longer one list and its exceptions");
         };
         let directories = |(under, key)| {
-            let path = move |dir| format!("{}/var/{under}/{dir}", root.display());
+            let path = move |dir| format!("{}/{under}/{dir}", root.display());
             setting(root, unit, key).into_iter().map(path)
         };
-        let keys = [("lib", "StateDirectory"), ("log", "LogsDirectory")];
+        let keys = [
+            ("var/lib", "StateDirectory"),
+            ("var/log", "LogsDirectory"),
+            ("run", "RuntimeDirectory"),
+        ];
         Self {
             calls: &system_calls(allowed) - &system_calls(&denied[1..]),
             families: setting(root, unit, "RestrictAddressFamilies").concat(),

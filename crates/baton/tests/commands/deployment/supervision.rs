@@ -114,6 +114,11 @@ fn a_node_at_work_does_nothing_that_its_unit_forbids() {
             let (name, value) = assignment.split_once('=').unwrap();
             command.env(name, value.replace("%b", boot.trim()));
         }
+        for dir in setting(&root, unit, "RuntimeDirectory") {
+            let dir = root.join("run").join(dir);
+            fs::create_dir_all(dir.parent().unwrap()).unwrap();
+            command.env("RUNTIME_DIRECTORY", dir);
+        }
         let mut service = Service::start(&hosts.site, &mut command);
         hosts.site.ok("status --wait 1m");
         hosts.site.ok("set T1-RCP1=1");
