@@ -10,7 +10,9 @@
 
 **Test.** `a_new_line_starts_as_new_though_its_first_election_comes_to_nothing`; `gateways_on_images_from_before_their_first_lives_do_not_start_as_new`.
 
-**What remains.** Gateways on sealed snapshots from before their first lives confirm each other with no copy's word, and so pass for new: at first for one round, and with this fix for the whole first era (`a-snapshot-passes-for-a-new-line`; `nor_do_those_on_such_snapshots` is expected to fail).
-They see just what a new line's gateways see when they start before its copies and the first election fails. To doubt both would bring this bug back.
+Snapshots of the gateways' volumes passed for new too, until [the fence got a second copy](an-image-can-hide-a-generation.md) (`nor_do_those_whose_volumes_went_back_so_far`).
+
+**What remains.** Gateways on snapshots of their whole machines, memory and all, from before their first lives confirm each other with no copy's word, and so pass for new: at first for one round, and with this fix for the whole first era (`a-snapshot-passes-for-a-new-line`; `nor_do_those_on_such_snapshots` is expected to fail).
+They see just what a new line's gateways see when they start before its copies and the first election fails. We built a gateway that asks a majority unless its siblings are at work. That mended this story, but kept a new line's gateways dark that reach only their holder, in `epochs_go_on_rising_after_a_blackout` and three more.
 
 **Cost.** None. A gateway that first starts after an election, and is first driven in a later epoch, still starts approximately, since it looks just like one with an image from before its first life.

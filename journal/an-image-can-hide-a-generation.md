@@ -4,10 +4,16 @@
 
 **Cause.** A starting gateway relied on somebody's memory of the token, or on the copies' clocks.
 
-**Fix.** [Eras](a-lone-gateway-stays-dark-when-its-holder-dies-too.md) rely on neither, and close both for a token that stays in an era, with the two exceptions below. A token that reseeds, leaves a gateway out, or is for a gateway that has just started, still opens a generation.
+**Fix.** [Eras](a-lone-gateway-stays-dark-when-its-holder-dies-too.md) rely on neither, and close both for a token that stays in an era, with the exceptions below. A token that reseeds, leaves a gateway out, or is for a gateway that has just started, still opens a generation.
 Against those, a gateway goes by eras only with evidence that its disk is no image. An image of a whole disk needs a reboot, and whatever puts a file back changes its inode or its time of change.
 So each write of the `fence` is followed by an unsynced `fence.seal`, which names the boot and both of those. A gateway whose seal does not fit, or whose directory was renamed into place, waits for most gateways, every copy or the arbiter. The fence that it then saves is sealed again.
 It does not take a majority's word that its restart was too quick for a token, since no machine reboots in a second. That closes the case of the clocks that stood still.
+
+Three gaps were closed later:
+
+- A snapshot of a volume brings its seal along. So each fence is also written, unsynced, to the run directory, and a gateway starts from the higher of the two. That copy holds an epoch and not a seal, so that a missing or stale one can keep nobody dark.
+- A rebooted gateway that reached few copies stayed dark. Siblings that are at work are no images, so if they make most of the gateways it needs no copy's answer.
+- A starting copy backs a claim without promising it, so an era that had only been fenced could be unknown to a majority. That copy now names the claim to starting gateways.
 
 **Tried.** At first a gateway trusted its disk unless it saw a sign of a backup. An image of a whole disk leaves none, so a run that had waited before eras let its epoch fall.
 Then a gateway in doubt still took a frozen majority's word for its last state, and a story showed it going on from before the token.
@@ -17,21 +23,31 @@ In one run the majority drives, the gateway goes back to the image, and the surv
 To wait is no way out. Each side sees exactly what it sees when there was no image and no other side: a restart beside a dead copy, or a token after a blackout. Output is promised in both.
 
 So a gateway that cannot tell must either wait where output is promised, or risk a fall. After a reboot it waits (`a-gateway-stays-dark-beside-a-dead-copy`).
-Within one boot it goes on, so a snapshot of its volume that is mounted with no reboot still passes (`a-snapshot-hides-a-token`). So does the original directory, if it was set aside and brought back by renaming one above it. Evidence kept off the volume, as in `/run`, could close those, and was not built.
+Within one boot it goes on, so a snapshot of its whole machine, with the memory and the run directory, still passes (`a-snapshot-hides-a-token`). Every byte that it can read is then as after a plain restart, and `nor_does_a_snapshot_of_the_whole_machine_with_its_memory` tells both histories.
+Likewise images of the survivor and the gateways together look like a blackout, after which every node is back and output is promised.
 
 A line's only gateway that was restored still takes the word of a copy whose own image was found old. Eras make that safe for every token but one that opened a generation, or whose era was only fenced (`a-token-is-forgotten-by-all`).
 To refuse it would keep a line dark, with every node up, whenever one machine with a copy and the gateway is restored from its backup. See `so_it_does_if_the_gateways_files_were_restored_with_the_copy`.
 
-**Two gaps in eras,** for which no fix has been tried. Gateways that trust their disks take most gateways' word and open no era, so snapshots of most of them hide any token.
+**Also tried.** Gateways that trust their disks take most gateways' word and open no era, so snapshots of most of their machines hide any token. We built a gateway that takes the word only of siblings at work, and otherwise asks a majority.
+That mended `nor_do_two_on_snapshots`, but kept sound gateways dark that reach only their holder, in `epochs_go_on_rising_after_a_blackout` and three more stories. And a snapshot of a gateway that is running makes no start at all, so no rule for starts can close the case.
+
+Gateways that all doubt their disks still confirm each other. We built a wait for that: one must be sure, unless every copy answers, or a majority heard the gateway obey too lately for a token. It held in the `token` model, and mended `two_gateways_on_images_do_not_confirm_each_other`.
+But a power cut to the gateways beside a dead copy looks the same (`two_gateways_that_reboot_beside_a_dead_copy_are_driven_if_there_was_no_token`), and stayed dark, as did two older stories that owe output. Starting copies must then answer gateways too, or a blackout ends only when the slowest has caught up.
+With those answers one seed of `writes_that_await_slow_disks_do_not_keep_the_line_dark_after_a_blackout` took 5.3 s of its 5, even with the wait turned off. So it is not in place.
+
+**One gap in eras remains.** A backer that restarts again, and learns the epoch from the gateways before the claim's fence reaches them, has forgotten that claim. Only a sync in the takeover, or a fence that expires, could stop that, and neither was built.
+It adds nothing to what a token that opens a generation allows: it too needs a snapshot of a whole machine, or images of both the survivor and the gateway.
 And a starting copy backs a claim without promising it. If that claim opens an era and is cut short once it has fenced, a majority may never have heard of the era, and a token in it is no safer than one that opens a generation.
 
 **Test.** `an_image_of_a_whole_disk_hides_no_token_for_a_gateway_that_had_just_started`; `nor_can_a_whole_majority_whose_clocks_stood_still`; `a_reboot_and_each_way_of_putting_files_back_break_it`; `beside_a_dead_machine_only_a_gateway_that_was_rebooted_or_restored_needs_the_arbiter`.
-Expected to fail: `so_it_does_after_a_reboot`; `nor_does_a_snapshot_that_is_mounted_with_no_reboot`; `nor_does_control_go_on_unannounced_from_before_the_token`; `nor_do_images_of_both_the_gateway_and_the_survivor`;
-`two_gateways_on_images_do_not_confirm_each_other`; `nor_do_two_on_snapshots`; `a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced`.
+`a_snapshot_that_leaves_the_seal_intact_does_not_lower_the_fence`; `no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reboot`; `a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced`; `nor_does_that_of_its_life_before_a_reboot`.
+Expected to fail: `so_it_does_after_a_reboot`; `nor_does_a_snapshot_of_the_whole_machine_with_its_memory`; `nor_does_it_on_a_snapshot_of_the_whole_machine`; `nor_do_images_of_both_the_gateway_and_the_survivor`;
+`two_gateways_on_images_do_not_confirm_each_other`; `nor_do_two_on_snapshots`; `nor_if_the_backer_restarts_while_that_fence_is_on_its_way`.
 
 **Cost.** A reboot beside a dead copy waits, as it did before eras, and now also if it takes under a second. So does the next start after a `chown`, an upgrade, or a kill in the instant between a write of the fence and its seal.
-A rebooted gateway needs a majority to answer even when its siblings do, and opens an era unless every copy has heard it at work. The `fence` keeps its format.
+A rebooted gateway that hears a majority opens an era, unless every copy has heard it at work. The `fence` keeps its format.
 
-**That is a step back from a12e9b08** in two places: the quick reboot, and the reboot out of most copies' reach. The first rested on clocks that may have stood still, and the second on siblings that may be images too. We chose a wait that says why over an epoch that falls.
-Five stories that passed there with a power cut now pass only with a restart of the process. With the power cut they are expected to fail: `so_is_one_that_reboots_at_once`; `nor_one_that_has_rebooted`; `only_the_blank_one_waits_after_a_reboot_too`; `nor_does_that_of_its_life_before_a_reboot`; `nor_does_a_fence_from_before_its_reboot`.
+**That is a step back from a12e9b08** in two places: the quick reboot, and the reboot out of most copies' reach while its siblings start too. The first rested on clocks that may have stood still, and the second on siblings that may be images too. We chose a wait that says why over an epoch that falls.
+Three stories that passed there with a power cut now pass only with a restart of the process. With the power cut they are expected to fail: `so_is_one_that_reboots_at_once`; `nor_one_that_has_rebooted`; `only_the_blank_one_waits_after_a_reboot_too`.
 So is `and_one_that_reboots_as_its_holder_dies`, which failed there too. The audit owes no output in these cases, so only those stories hold them.

@@ -6,8 +6,8 @@
 //! adversary more. The [`token`](crate::token) model has the co-signatures, and so G2.
 //!
 //! There are three voters, whose promises last. The [`lease`](crate::lease) model shows that only of an
-//! epoch that has driven: a starting copy backs a claim without promising it. So a token in an era that
-//! has only been fenced is no safer than one that opens a generation.
+//! epoch that has driven. A starting copy backs a claim without promising it, and so names it to gateways
+//! all the same. No voter restarts here: one that does before the claim's fence arrives can forget it.
 //!
 //! All of a majority's rounds in one era are one epoch. No survivor remembers anything. Every start needs a
 //! new era here: one that rests on most gateways' word instead is in the `token` model.
@@ -61,6 +61,8 @@ pub enum Rule {
     EveryGateway,
     /// It takes their era, and not one that its survivor alone has promised.
     GatewaysEra,
+    /// A copy that has backed a claim while it started names that epoch too.
+    BackerNamesClaim,
     /// A claimant draws an epoch that the gateways which it hears will obey.
     ClaimMeetsFloor,
 }
@@ -154,7 +156,8 @@ impl Eras {
         let voters = (0..VOTERS).filter(|&voter| voter != absent);
         let promised = voters.clone().map(|voter| state.promised[voter]);
         let epoch = promised.chain(floor).fold(fence, Epoch::max).for_majority();
-        voters.for_each(|voter| state.promised[voter] = epoch);
+        let remember = if self.keeps(Rule::BackerNamesClaim) { MAJORITY } else { 1 };
+        voters.take(remember).for_each(|voter| state.promised[voter] = epoch);
         state.elected[usize::from(epoch.generation)].insert(epoch.era);
         epoch
     }

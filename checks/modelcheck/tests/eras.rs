@@ -39,5 +39,6 @@ common::each_rule_is_needed! {
     without_a_generation_for_the_undriven: DrivenGatewaysOnly keeps EpochsNeverFall in LONE;
     without_a_generation_for_the_left_out: EveryGateway keeps EpochsNeverFall in TWO;
     without_keeping_to_the_gateways_era: GatewaysEra keeps EpochsNeverFall in LONE;
+    without_a_backer_naming_its_claim: BackerNamesClaim keeps EpochsNeverFall in LONE;
     without_a_claim_that_meets_the_floor: ClaimMeetsFloor keeps OutputReturns in LONE;
 }

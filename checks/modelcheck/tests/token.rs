@@ -12,6 +12,7 @@ const WILD: Tokens = Tokens { clocks: Clocks::Wild, requests: 1, ..LINE };
 const THREE: Tokens = Tokens { gateways: 3, requests: 1, ..ONE_TOKEN };
 const OLD_DISK: Tokens = Tokens { disks: Disks::Old, ..THREE };
 const ONE_OLD_DISK: Tokens = Tokens { disks: Disks::Old, requests: 1, ..ONE_TOKEN };
+const TWO_OLD_DISKS: Tokens = Tokens { bad_disks: 2, ..ONE_OLD_DISK };
 const FORGETFUL: Tokens = Tokens { survivors_disk: Disks::Lost, requests: 1, ..ONE_TOKEN };
 const LEFT_OUT: Tokens = Tokens { left_out: 1, requests: 1, ..ONE_TOKEN };
 const BOTH_FORGET: Tokens =
@@ -40,6 +41,12 @@ fn three_gateways_keep_them_apart() {
 #[test]
 fn one_of_three_gateways_may_come_back_with_an_old_disk() {
     common::holds(OLD_DISK);
+}
+
+#[test]
+fn limit_two_old_disks_confirm_each_other_unless_the_token_stayed_in_its_era() {
+    common::breaks(Guarantee::EpochsNeverFall, TWO_OLD_DISKS);
+    common::holds(Tokens { opens_generations: false, ..TWO_OLD_DISKS });
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Tokens {
         let of_most = gateway.saved_fence.is_some()
             && (2 * fences > self.gateways && (fences > 1 || !self.keeps(Rule::NotOnItsOwnDisk))
                 || heard > 1 && !self.keeps(Rule::MostGateways));
+        let others = || siblings.iter().map(|sibling| state.gateways[sibling]);
         require(match gateway.saved_fence {
             Some(_) => copies_vouch || of_most || !gateway.is_restored,
             None => {
@@ -67,7 +68,9 @@ impl Tokens {
             }
         })?;
         let of_copies = every_copy.then_some(state.newest_majority.max(state.survivor_knows));
-        let is_sure = of_most && !gateway.is_restored || copies_vouch && !gateway.is_unheard;
+        let at_work = others().filter(|it| !it.is_starting).count() + 1;
+        let trusts_most = !gateway.is_restored || at_work > 1 && 2 * at_work > self.gateways;
+        let is_sure = of_most && trusts_most || copies_vouch && !gateway.is_unheard;
         let has_era = !is_sure && !self.opens_generations && self.keeps(Rule::NewEra);
         let of_era = has_era.then(|| state.newest_token_before(index));
         let answer = of_siblings.max(of_copies).max(of_era).unwrap_or(0);

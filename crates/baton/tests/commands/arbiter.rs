@@ -426,6 +426,7 @@ fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reb
     for node in nodes {
         let process = plant.process(node);
         process.log.iter().chain([&process.data]).for_each(|dir| fs::remove_dir_all(dir).unwrap());
+        process.log.iter().for_each(|dir| fs::create_dir(dir).unwrap());
         copy_tree(&image(node), &process.data);
     }
     plant.restart(&["a", "b", "c", "g1", "g2"]);

@@ -415,6 +415,7 @@ impl Elector {
             (None, _, Message::Claim(epoch)) if epoch.owner() == from && is_about_to_vote => {
                 // If it has to rise, it is synced by the time of our vote.
                 ceiling.covers(epoch, out);
+                self.reminders.note_backed(epoch);
                 let signature = out.sign(&epoch);
                 out.send(from, Message::Promise { epoch, signature, rival: epoch });
             }

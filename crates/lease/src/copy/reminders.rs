@@ -15,7 +15,7 @@ use super::Elector;
 use crate::message::Memory;
 use crate::{Message, Pass, PassError, Quote, Report, token};
 
-/// The gateways that have told this life their fence, and the highest of those.
+/// The gateways that have told this life their fence, and the highest of those or of the claims that it has backed.
 #[derive(Debug, Default)]
 pub(super) struct Reminders {
     from: Gateways,
@@ -47,6 +47,11 @@ impl Reminders {
         if let Some(idle) = report.idle.filter(|_| !fence.is_token()) {
             self.obeyed_at.insert(gateway, now - idle);
         }
+    }
+
+    /// We have backed this claim before we could promise it. Its fence may take a gateway, and so a token, to a new era.
+    pub fn note_backed(&mut self, claim: Epoch) {
+        self.newest = self.newest.max(claim);
     }
 
     /// The newest that has been a gateway's fence in our hearing.

@@ -86,7 +86,17 @@ impl Gate {
             _ => true,
         };
         let has_majority = usize::from(roster.copies) - absent.copies.len() >= roster.majority();
+        if !has_majority && has_asked(ASKS_BEFORE_MOST_WILL_DO) {
+            return (has_sources && self.are_most_at_work(recall)).then_some(Start::Undriven);
+        }
         (has_sources && has_majority && has_waited).then(|| self.start_on_voters_word(recall))
+    }
+
+    /// Whether we and the siblings that are at work make most of the gateways. Those have forgotten no token, in an era or not.
+    fn are_most_at_work(&self, recall: &Recall) -> bool {
+        let roster = self.out.roster;
+        let at_work = roster.gateway_ids().filter(|&sibling| recall.is_live(sibling)).count();
+        at_work > 0 && 2 * (at_work + 1) > roster.gateways.into()
     }
 
     /// Whether every node has answered, and some of them would remember any token.

@@ -134,7 +134,7 @@ fn a_fence_from_a_gateways_last_life_releases_no_promise_made_for_this_one() {
 
 #[test]
 fn nor_does_a_fence_from_before_its_reboot() {
-    still_stays_dark_after_a_reboot(claimants_quote_forgotten_fences);
+    claimants_quote_forgotten_fences(Fault::PowerCut);
 }
 
 fn claimants_quote_forgotten_fences(stop: Stop) {

@@ -167,6 +167,35 @@ fn two_gateways_on_images_do_not_confirm_each_other() {
     });
 }
 
+/// Every node that runs sees just what it sees in the story above.
+#[test]
+fn two_gateways_that_reboot_beside_a_dead_copy_are_driven_if_there_was_no_token() {
+    let mut story = with_gateways(2);
+    story.part(&[A, B], &[C, G1, G2]);
+    story.wait(6_500);
+    story.kill(&[C]);
+    story.restart(&[G1, G2]);
+    story.reconnect();
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some());
+    story.end();
+}
+
+#[test]
+fn a_gateway_on_an_image_learns_of_a_token_from_a_sibling_at_work_with_no_copy_in_reach() {
+    for restarted in [&[][..], &[G1]] {
+        let (mut story, token) = after_a_token_for_restarted(restarted, 2);
+        story.kill(&[C]);
+        story.restart_with(G1, Damage::Old);
+        story.wait(3_000);
+        story.reconnect();
+        story.part(&[B], &[G1]);
+        story.within(4_000, |story| story.epoch_at(G1) > Some(token));
+        story.wait(1_000);
+        story.end();
+    }
+}
+
 #[test]
 fn nor_do_two_on_old_volumes() {
     for restarted in [&[][..], &[G1]] {
@@ -198,29 +227,58 @@ fn use_up_the_era(story: &mut Story) -> NodeId {
     }
 }
 
-#[test]
-fn a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced() {
-    let mut story = with_gateways(1);
+/// A starting copy is about to back a claim that opens an era. Returns the claimant, that copy and the last holder.
+fn before_a_claim_that_only_a_starting_copy_backs(story: &mut Story) -> [NodeId; 3] {
     story.back_up(G1);
-    let holder = use_up_the_era(&mut story);
+    let holder = use_up_the_era(story);
     let [claimant, backer] = match holder {
         A => [B, C],
         B => [A, C],
         _ => [A, B],
     };
-    // A starting copy backs the claim without promising it, so only the claimant knows the new era.
     story.respawn(backer);
     story.wait(300);
     story.part(&[holder], &[claimant, backer, G1]);
-    story.until(Path::FenceSent);
-    story.part(&[backer], &[claimant, G1]);
-    story.make_survivor(claimant);
+    [claimant, backer, holder]
+}
+
+/// It drives under a token that stays in its era, and dies. G1 then forgets that.
+fn after_a_snapshot_has_hidden(survivor: NodeId, story: &mut Story) -> Epoch {
+    story.make_survivor(survivor);
     let token = story.epoch();
     assert_eq!(token.generation(), 0);
-    story.kill(&[claimant]);
+    story.kill(&[survivor]);
     story.respawn_on_a_snapshot(G1);
     story.reconnect();
     story.wait(8_000);
+    token
+}
+
+#[test]
+fn a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced() {
+    let mut story = with_gateways(1);
+    let [claimant, backer, _] = before_a_claim_that_only_a_starting_copy_backs(&mut story);
+    story.until(Path::FenceSent);
+    story.part(&[backer], &[claimant, G1]);
+    let token = after_a_snapshot_has_hidden(claimant, &mut story);
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
+}
+
+#[test]
+fn nor_if_the_backer_restarts_while_that_fence_is_on_its_way() {
+    let mut story = with_gateways(1);
+    let [claimant, backer, holder] = before_a_claim_that_only_a_starting_copy_backs(&mut story);
+    story.until(Path::FenceSent);
+    story.reconnect();
+    story.plane = Some(Plane::Lease);
+    let late = story.clog(&[claimant], &[G1]);
+    story.respawn(backer);
+    story.part(&[claimant], &[backer, holder]);
+    story.part(&[holder], &[G1]);
+    story.wait(100);
+    story.part(&[backer], &[G1]);
+    story.heal(late);
+    let token = after_a_snapshot_has_hidden(claimant, &mut story);
     baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
         has_not_fallen(&story, token)
     });
