@@ -41,6 +41,8 @@ pub enum Notice {
 /// From the side of the copy that drives to the point plane.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
+    /// Control uses these written points, and no others. It says so once, as it starts.
+    Uses(Vec<PointId>),
     /// We have won this epoch: merge a majority's saved writes, without waiting for any disk.
     /// Under a token's epoch there is no majority, and what this copy has must do.
     Refresh(Epoch),

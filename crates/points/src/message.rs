@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{ActionId, BootId};
+use baton_model::{ActionId, BootId, Epoch};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -128,6 +128,36 @@ pub(crate) enum Part {
     Question { asked: Duration, writes: Vec<(Version, Register)> },
     /// Not these, from a copy that is Serving.
     Denied { asked: Duration, versions: Vec<Version> },
+
+    /// From a new holder whose snapshots are slow to come.
+    WantPreview(PreviewWanted),
+    /// The answer, from a copy that has caught up.
+    Preview(Box<Preview>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PreviewWanted {
+    /// The one that the asker has won.
+    pub epoch: Epoch,
+    /// A digest of the points that its control uses.
+    pub used: u64,
+    /// It has every saved value up to this count of changes.
+    pub since: u64,
+    /// Large batches that it holds or shows.
+    pub has: Vec<Version>,
+}
+
+/// As much of a [`Snapshot`] as control needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Preview {
+    pub epoch: Epoch,
+    /// The saved values that control uses, gathered by version.
+    pub saved: Vec<Batch>,
+    /// The pending batches that have any such value, whole...
+    pub pending: Vec<Batch>,
+    /// ...but for large ones that the asker has, or that are left to their writers.
+    pub named: Vec<Version>,
+    pub revocable: Vec<Revocable>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -111,6 +111,9 @@ impl Driver {
         let tasks: Vec<_> = line.roster().gateway_ids().map(|id| Task::new(&line, id)).collect();
         let remote = tasks.iter().flat_map(|task| task.section.remote_points());
         let sensors = remote.filter(|(point, of)| line.gateways[of.index()].inputs.contains(point));
+        let journal = line.journal.iter().flat_map(|ring| ring.slots()).flatten();
+        let used = tasks.iter().flat_map(|task| task.section.written_points()).chain(journal);
+        let effects = [DriverEffect::Points(Request::Uses(used.collect()))].into();
         Self {
             boot,
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
@@ -129,7 +132,7 @@ impl Driver {
             cause: None,
             pending_actions: PendingActions::default(),
             has_work: false,
-            effects: VecDeque::new(),
+            effects,
             line,
         }
     }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, LocalTime, NodeId, Roster};
+use baton_model::{BootId, CopyId, Epoch, LocalTime, NodeId, Roster};
 use baton_wire::{Packet, ReliableTransport};
 
 use crate::congestion::Congestion;
@@ -26,6 +26,8 @@ pub(super) enum Subject {
     Batch(Version),
     /// The answer to the pull of this number.
     Snapshot(u64),
+    /// The one for the holder of this epoch.
+    Preview(Epoch),
 }
 
 #[derive(Clone, Debug)]

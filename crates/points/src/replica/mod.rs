@@ -16,6 +16,7 @@
 //! | [`actions`] | the ledger, and ballots for ids |
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
+//! | [`preview`] | the points that control uses, and who has told a new holder of them |
 //! | [`rivals`] | how far the writes at other copies have come |
 //! | [`dated`] | writes whose clients may have given them up unseen |
 //! | [`streams`] | measured and computed values |
@@ -37,6 +38,7 @@ mod link;
 mod opening;
 mod peers;
 mod pending;
+mod preview;
 mod pulls;
 mod queries;
 mod quorum;
@@ -73,6 +75,7 @@ use self::catch_up::CatchUp;
 use self::context::Context;
 use self::dated::DatedWrites;
 use self::opening::Opening;
+use self::preview::Previews;
 use self::pulls::Pulls;
 use self::queries::Queries;
 use self::quorum_read::QuorumRead;
@@ -105,6 +108,7 @@ pub struct Replica {
     rivals: Rivals,
     dated: DatedWrites,
     pulls: Pulls,
+    previews: Previews,
     streams: Streams,
     reports: Reports,
     survivor: Survivor,
@@ -143,6 +147,7 @@ impl Replica {
             queries: Queries::new(roster),
             rivals: Rivals::new(roster, now.local),
             pulls: Pulls::new(roster, now.local),
+            previews: Previews::default(),
             streams,
             reports: Reports::new(roster),
             survivor: Survivor::default(),
@@ -264,6 +269,7 @@ impl Replica {
         }
         let Self { cx, state, survivor, .. } = self;
         match request {
+            Request::Uses(points) => self.previews.note_used(points),
             Request::Refresh(epoch) => self.refresh(epoch),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
@@ -339,6 +345,7 @@ impl Replica {
             state.pending.retry(cx, &mut state.values);
             state.actions.retry(cx);
             self.pulls.retry(cx);
+            self.previews.ask(cx, state, &self.pulls);
         }
         self.advance_catch_up();
     }

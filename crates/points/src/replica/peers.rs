@@ -178,8 +178,13 @@ impl Peers {
 
     /// A time at which a batch's writer had yet to call it saved, given that we do not show it.
     pub fn last_known_unanswered(&self, version: Version) -> Option<LocalTime> {
-        let writer = self.peers.get(version.writer().index())?;
-        writer.shown.filter(|_| writer.lives.last().is_some_and(|&life| version.is_from(life)))
+        self.peers.get(version.writer().index())?.shown.filter(|_| self.has_present_writer(version))
+    }
+
+    /// Whether the present life of some peer took this write.
+    pub fn has_present_writer(&self, version: Version) -> bool {
+        let life = self.peers.get(version.writer().index()).and_then(|writer| writer.lives.last());
+        life.is_some_and(|&life| version.is_from(life))
     }
 
     pub fn has_lagged(&self, now: LocalTime, peer: CopyId, lag: Duration) -> bool {

@@ -91,6 +91,11 @@ impl Pulls {
         self.peers[peer.index()].transfer.is_some()
     }
 
+    /// We hold all that this peer knew to be saved up to here.
+    pub fn cursor_of(&self, peer: CopyId) -> Cursor {
+        self.peers[peer.index()].cursor
+    }
+
     /// Whether some snapshot is arriving, and has not stalled.
     pub fn is_flowing(&self, now: LocalTime) -> bool {
         self.peers.iter().any(|peer| peer.transfer.is_some() && now - peer.answered < TICK * 2)
@@ -159,14 +164,10 @@ impl Pulls {
         self.refresh.map(|(_, survey)| survey)
     }
 
-    /// The epoch whose refresh has just ended: it has its snapshots, and the caller `is_ready`.
-    pub fn poll_refreshed(
-        &mut self,
-        cx: &Context,
-        is_ready: impl FnOnce() -> bool,
-    ) -> Option<Epoch> {
-        let (epoch, survey) = self.refresh?;
-        (epoch.is_token() || self.has_surveyed_majority(cx, survey) && is_ready()).then(|| {
+    /// The epoch whose refresh has just ended: a token's at once, and any other once it `is_ready`.
+    pub fn poll_refreshed(&mut self, is_ready: impl FnOnce(&Self) -> bool) -> Option<Epoch> {
+        let (epoch, _) = self.refresh?;
+        (epoch.is_token() || is_ready(self)).then(|| {
             self.refresh = None;
             epoch
         })
@@ -266,6 +267,7 @@ impl Pulls {
         // A saved batch that is still on its way to that peer would otherwise go twice.
         cx.link.cancel(from, |older| match older {
             Subject::Snapshot(_) => true,
+            Subject::Preview(_) => false,
             Subject::Batch(version) => snapshot.shown.iter().any(|it| it.version == *version),
         });
         let part = Part::Snapshot(Box::new(snapshot));

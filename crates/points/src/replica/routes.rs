@@ -63,6 +63,7 @@ impl Replica {
             self.queries.forget(from);
             self.state.pending.forget(from);
             self.pulls.forget(now, from);
+            self.previews.forget(from);
             self.send_heartbeat(from, true);
         }
         if ends_round {
@@ -135,7 +136,10 @@ impl Replica {
             self.cx.effects.report(Event::MissedReseed);
         }
         self.cx.link.drop_unsent(peers.clone());
-        peers.for_each(|peer| self.pulls.forget(self.cx.now.local, peer));
+        for peer in peers {
+            self.pulls.forget(self.cx.now.local, peer);
+            self.previews.forget(peer);
+        }
         if self.catch_up.start_over(&mut self.cx, &self.pulls) {
             self.follow_standing();
         }
@@ -199,6 +203,11 @@ impl Replica {
             Part::Heartbeat(heartbeat) => self.take_heartbeat(from, &heartbeat),
             Part::Pull(pull) => self.pulls.answer(cx, &self.state, from, &pull),
             Part::Snapshot(snapshot) => self.merge(from, *snapshot),
+            Part::WantPreview(wanted) => self.previews.answer(cx, &self.state, from, &wanted),
+            Part::Preview(preview) => {
+                self.previews.take(cx, &mut self.state, from, *preview);
+                self.finish_refresh();
+            }
             Part::Packet(packet) => self.take_packet(from, packet),
 
             Part::Consider { round, id, entry } => actions.consider(cx, from, round, id, &entry),
@@ -225,7 +234,9 @@ impl Replica {
         self.pulls.note_packet(&self.cx, from);
         match whole {
             None => {}
-            Some(Ok(part @ (Part::Propose { .. } | Part::Snapshot(_)))) if self.fits(&part) => {
+            Some(Ok(part @ (Part::Propose { .. } | Part::Snapshot(_) | Part::Preview(_))))
+                if self.fits(&part) =>
+            {
                 self.take_from_copy(from, part);
             }
             Some(_) => self.cx.effects.report(Event::Misfit(from.into())),
@@ -411,13 +422,17 @@ impl Replica {
 
     pub(super) fn refresh(&mut self, epoch: Epoch) {
         if self.pulls.begin_refresh(&mut self.cx, &self.state, epoch) {
+            self.previews.begin(epoch);
             self.finish_refresh();
         }
     }
 
     fn finish_refresh(&mut self) {
-        let is_ready = || !self.state.pending.awaits_writers(&self.cx);
-        if let Some(epoch) = self.pulls.poll_refreshed(&self.cx, is_ready) {
+        let Self { cx, state, pulls, previews, .. } = self;
+        let is_ready = |pulls: &_| {
+            previews.are_from_a_majority(cx, state, pulls) && !state.pending.awaits_writers(cx)
+        };
+        if let Some(epoch) = pulls.poll_refreshed(is_ready) {
             // Any of these may have been answered as saved, and there is no time to make sure.
             self.state.pending.tell_control(&mut self.cx, &mut self.state.values);
             self.cx.effects.notify(Notice::Refreshed(epoch));

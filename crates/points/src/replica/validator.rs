@@ -45,6 +45,10 @@ impl Validator {
                     && batches.all(|batch| self.batch_fits(cx, values, batch))
                     && snapshot.records.iter().all(|record| self.record_fits(cx, values, record))
             }
+            Part::Preview(preview) => {
+                let mut batches = preview.saved.iter().chain(&preview.pending);
+                batches.all(|batch| self.batch_fits(cx, values, batch))
+            }
             Part::Consider { entry, .. }
             | Part::Considered { entry, .. }
             | Part::Decided { entry, .. } => entry_fits(cx, entry),

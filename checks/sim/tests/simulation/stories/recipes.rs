@@ -205,8 +205,7 @@ fn a_copy_that_lags_every_peer_pulls_a_recipe_from_only_one() {
 }
 
 /// G2 has restarted and A has died, so there is no state, and control must start from the saved settings.
-#[test]
-fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder() {
+fn assert_driven_in_time_under_recipes_at(writers: &[NodeId]) {
     let waits = over_seeds(12, |seed| {
         let setup = Setup { copies: 5, recipe_points: 2_499, encodes: false, ..Setup::default() };
         let mut story = Story::steady(setup, seed);
@@ -215,7 +214,7 @@ fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holde
         let cuts = [story.cut(&[B], &[A, C, D, E, G1, G2]), story.cut(&[G2], &[A, C, D, E])];
         story.restart(&[G2]);
         let write_recipes = |story: &mut Story| {
-            for writer in [B, C, D, E].into_iter().cycle().take(10) {
+            for &writer in writers.iter().cycle().take(10) {
                 story.write_recipe_at(writer, 5_000);
                 story.wait(300);
             }
@@ -225,9 +224,19 @@ fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holde
         story.heal(cuts.concat());
         story.forget();
         write_recipes(&mut story);
-        story.commands(G2).next().map_or(story.world.now(), |(t, _)| t) - story.since
+        let wait = story.commands(G2).next().map_or(story.world.now(), |(t, _)| t) - story.since;
+        story.end();
+        wait
     });
-    baton_known::still_fails("recipes-hold-up-a-gateway-without-a-state", "it is late", || {
-        assert!(waits.iter().all(|&wait| wait < ms(2_000)), "it is late: {waits:?}");
-    });
+    assert!(waits.iter().all(|&wait| wait < ms(2_000)), "it is late: {waits:?}");
+}
+
+#[test]
+fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder() {
+    assert_driven_in_time_under_recipes_at(&[B, C, D, E]);
+}
+
+#[test]
+fn nor_does_one_whose_writer_dies_with_it() {
+    assert_driven_in_time_under_recipes_at(&[A, C, D, E]);
 }
