@@ -183,7 +183,9 @@ impl Pulls {
             peer.cursor = peer.cursor.max(theirs.cursor);
         }
         if theirs.cursor <= peer.cursor {
-            self.replace_needless_snapshot(cx, state, from);
+            if theirs.standing > Standing::CatchingUp {
+                self.replace_needless_snapshot(cx, state, from);
+            }
             cx.peers.note_level(cx.now.local, from);
             if let Some(date) = cx.peers.date_of(cx.now.local, theirs) {
                 cx.peers.note_shown(from, date, theirs.doubt);
@@ -198,7 +200,7 @@ impl Pulls {
     }
 
     /// We have come level with a peer by another's snapshot, while the whole of its own is still on its way.
-    /// One that begins from here is a single datagram.
+    /// One that begins from here is a single datagram, unless that peer is starting too and has set batches aside.
     fn replace_needless_snapshot(&mut self, cx: &mut Context, state: &State, from: CopyId) {
         let Progress { transfer, cursor, .. } = &self.peers[from.index()];
         if let Some(Transfer { pull, .. }) = transfer

@@ -155,7 +155,11 @@ impl State {
         let saved = named.filter(|has| shown.remove(has).is_some()).collect();
         let shown = shown.into_iter().map(|(version, values)| Batch { version, values }).collect();
         let is_starting = matches!(pull.scope, Scope::All { .. });
-        let is_news = |batch: &&Batch| is_starting && !pull.has_set_aside.contains(&batch.version);
+        let is_news = |batch: &&Batch| {
+            is_starting
+                && !pull.has_set_aside.contains(&batch.version)
+                && !self.values.registers().cover(batch)
+        };
         let set_aside = self.withdrawals.first_hand().filter(is_news).cloned().collect();
         records.extend(self.withdrawals.records(&self.pending).filter(|_| is_starting));
         let revocable = self.pending.revocable(cx.now.local);
