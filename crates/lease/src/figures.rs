@@ -153,6 +153,8 @@ pub const TIMED_NODES: usize = 3;
 
 /// From a round trip of so many cycles up, a queue stands. Below it, repeats that overlap save time.
 pub const QUEUED_CYCLES: u32 = 2;
+/// Where nothing is lost they save none, so there it is from this many: just above what a full link takes.
+pub const LOSSLESS_QUEUED_CYCLES: f64 = 1.25;
 /// A queue may drain at any moment, so no answer is awaited in it for longer than this.
 pub const LONGEST_QUEUED_CYCLES: u32 = 5;
 

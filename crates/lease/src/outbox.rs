@@ -47,11 +47,17 @@ impl Outbox {
         }
     }
 
-    /// A copy is one of its own voters, and asks itself as it asks the others.
+    /// A copy is one of its own voters, and asks itself as it asks the others. After a stall it reads
+    /// a question's repeats all at once, and one answer serves them all.
     pub fn send(&mut self, to: impl Into<NodeId>, message: Message) {
         match to.into() {
             to if to == self.me => self.to_self.push_back(message),
-            to => self.effects.push_back(Effect::Send(to, message)),
+            to => {
+                let effect = Effect::Send(to, message);
+                if !self.effects.contains(&effect) {
+                    self.effects.push_back(effect);
+                }
+            }
         }
     }
 

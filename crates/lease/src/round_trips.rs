@@ -54,6 +54,16 @@ impl RoundTrips {
         self.queued(now, is_quiet, timing).max(unanswered.unwrap_or_default()).max(in_flight_for)
     }
 
+    /// The same on a network that loses nothing, where whatever is unanswered is probably in a queue.
+    pub fn least_lossless_retry(&self, now: LocalTime, timing: &Timing) -> Duration {
+        let cycle = figures::detection_cycle(timing.cycle);
+        let unanswered = self.probed_at.map(|at| (now - at).min(cycle * figures::QUEUED_CYCLES));
+        let round_trip =
+            Some(self.shortest(now, timing).min(cycle * figures::LONGEST_QUEUED_CYCLES));
+        let queued = round_trip.filter(|&it| it >= cycle.mul_f64(figures::LOSSLESS_QUEUED_CYCLES));
+        queued.max(unanswered).unwrap_or_default()
+    }
+
     /// The shortest to the nodes that have answered last, since one slow link is no queue.
     pub fn shortest(&self, now: LocalTime, timing: &Timing) -> Duration {
         let mut lately: Vec<_> =

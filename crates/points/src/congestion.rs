@@ -22,6 +22,9 @@ const TICKS_TO_BE_SURE: u32 = 3;
 /// the displays keep strictly to their budget.
 const AFTER_QUEUE: u32 = 20;
 
+/// The lease plane's word that it is in a queue counts for so many ticks, and for this round trip at most.
+const LEASES_QUEUE: (u32, Duration) = (3, Duration::from_millis(500));
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Congestion {
     /// The round trip, while a queue stands.
@@ -32,11 +35,15 @@ pub(crate) struct Congestion {
     to_drain: u32,
     after_queue: u32,
     is_quick: bool,
+    /// The ticks that are left of the lease plane's word, and its round trip. That comes sooner than our own,
+    /// and at a shorter queue, so it holds back repeats but refuses no write.
+    leases_queue: (u32, Duration),
 }
 
 impl Congestion {
     /// Notes, at each tick, the round trip to the other copies, if any of them answers.
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
+        self.leases_queue.0 = self.leases_queue.0.saturating_sub(1);
         self.is_quick = round_trip.is_some_and(|round_trip| round_trip < QUICK);
         let seems_slow = round_trip.filter(|&round_trip| round_trip >= SLOW);
         self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
@@ -54,13 +61,23 @@ impl Congestion {
             self.queue.map_or(self.after_queue.saturating_sub(passed), |_| 2 * AFTER_QUEUE);
     }
 
+    pub fn note_leases_queue(&mut self, round_trip: Duration) {
+        self.leases_queue = (LEASES_QUEUE.0, round_trip.min(LEASES_QUEUE.1));
+    }
+
+    /// The leases' round trip, while they are in a queue.
+    pub fn leases_queue(self) -> Option<Duration> {
+        let (ticks, round_trip) = self.leases_queue;
+        (ticks > 0).then_some(round_trip)
+    }
+
     /// Whether a queue stands, or could come back.
     pub fn is_near(self) -> bool {
         self.after_queue > 0
     }
 
     pub fn has_queue(self) -> bool {
-        self.queue.is_some()
+        self.queue.or(self.leases_queue()).is_some()
     }
 
     /// Whether a queue stands, or has only just gone.
@@ -79,6 +96,6 @@ impl Congestion {
 
     /// How much longer than usual to wait before asking again. The answer is probably in the queue.
     pub fn grace(self) -> Duration {
-        self.queue.unwrap_or_default() * 2
+        self.queue.max(self.leases_queue()).unwrap_or_default() * 2
     }
 }

@@ -1,5 +1,7 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
+use std::time::Duration;
+
 use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Update};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +63,8 @@ pub enum Request {
     Save(Vec<Reply>),
     /// A survivor's control runs on these, which came with its state and are later than what it was told.
     InUse(Vec<(PointId, Setting)>),
+    /// The leases are in a queue, and take this long to be answered. It is said again while that lasts.
+    MakeRoom(Duration),
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
     /// The arbiter says that an earlier survivor held a write with this counter.

@@ -14,6 +14,10 @@ pub(crate) const ROUTINE_BYTES: usize = 1_060;
 /// After this many datagrams in a row have been quiet, the recipient is woken, lest its buffer fill.
 const MOST_QUIET: usize = 24;
 
+/// After a stall, of a thread or of its disk, a question's repeats are all answered at once. So a part is
+/// left out if it is among the last so many that wait.
+const MOST_COMPARED: usize = 128;
+
 pub(crate) fn size_of_encoded(value: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("our types encode")
 }
@@ -97,8 +101,11 @@ impl Outbox {
     /// Queues a part for a node, met or not.
     pub fn greet(&mut self, node: impl Into<NodeId>, part: Part) {
         let at = self.index(node.into());
-        self.mailboxes[at].parts.push_back(part);
-        self.mailboxes[at].is_urgent = true;
+        let Mailbox { parts, is_urgent, .. } = &mut self.mailboxes[at];
+        if !parts.iter().rev().take(MOST_COMPARED).any(|queued| *queued == part) {
+            parts.push_back(part);
+        }
+        *is_urgent = true;
     }
 
     /// An outbox for the same lives, with nothing in it.

@@ -110,7 +110,9 @@ impl Detector {
             self.earlier_lives[report.quote.gateway.index()] = *slot;
         }
         let since_last = last.and_then(|last| stamp.since(last.report.quote.stamp));
-        if since_last > Some(self.timing.cycle * 3 / 2) {
+        // A link that was down says nothing of what the network loses.
+        let cycle = self.timing.cycle;
+        if since_last.is_some_and(|it| it > cycle * 3 / 2 && it < cycle * figures::DOWN_CYCLES) {
             self.missed_report_at = Some(now);
         }
         let earlier = last.and_then(|last| Some((last, last.report.complaint?)));

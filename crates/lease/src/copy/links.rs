@@ -27,7 +27,7 @@ impl Links {
 
     /// The gateways whose long echoes we still wait for. A network that loses nothing may be a slow link
     /// with a deep queue, which has room for only one. That shows at least that our own port is sound.
-    /// It goes to a gateway that hears us, if any does.
+    /// It goes to a gateway that hears us, if any does. Once a queue stands there is room for none.
     pub fn unproven(
         &self,
         now: LocalTime,
@@ -39,6 +39,7 @@ impl Links {
             if self.proven.is_empty() { figures::NO_PROOF_CYCLES } else { figures::OVERDUE_CYCLES };
         let wanted = match detector.is_lossy(now) {
             _ if needed_for >= figures::detection_cycle(timing.cycle) * cycles => 0,
+            _ if detector.queued >= timing.cycle * figures::QUEUED_CYCLES => 0,
             true => usize::MAX,
             false => usize::from(self.proven.is_empty()),
         };

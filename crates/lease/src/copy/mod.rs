@@ -261,6 +261,16 @@ impl Elector {
         self.detector.is_quiet(now)
     }
 
+    /// How long our questions have lately taken to be answered, at the least.
+    pub fn round_trip(&self, now: LocalTime) -> Duration {
+        self.out.round_trips.shortest(now, &self.out.timing)
+    }
+
+    /// For how long a repeat would only lengthen a queue.
+    pub fn least_retry(&self) -> Duration {
+        self.out.least_retry
+    }
+
     /// From now on, a question is taken to be on its way for this long, as the gateways say that a command is.
     pub fn set_in_flight_for(&mut self, span: Duration) {
         self.out.round_trips.in_flight_for = span;
@@ -359,6 +369,10 @@ impl Elector {
         let (is_quiet, out) = (self.detector.is_quiet(now), &mut self.out);
         self.detector.queued = out.round_trips.queued(now, is_quiet, &out.timing);
         out.least_retry = out.round_trips.least_retry(now, is_quiet, &out.timing);
+        if !self.detector.is_lossy(now) {
+            let least = out.round_trips.least_lossless_retry(now, &out.timing);
+            out.least_retry = out.least_retry.max(least);
+        }
     }
 
     fn is_out_of_touch(&self, now: LocalTime) -> bool {

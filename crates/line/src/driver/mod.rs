@@ -3,6 +3,7 @@
 mod claim;
 mod lineage;
 mod pending_actions;
+mod queue_alarm;
 mod reporter;
 mod staging;
 mod task;
@@ -19,6 +20,7 @@ use baton_points::{Notice, Request, Standing};
 use self::claim::Claim;
 use self::lineage::Named;
 use self::pending_actions::PendingActions;
+use self::queue_alarm::QueueAlarm;
 use self::task::{Context, Followed, Task};
 use crate::transfer::Transfers;
 use crate::{HolderHistory, Message, Scan, StateId};
@@ -93,6 +95,7 @@ pub struct Driver {
     /// Why we were last elected.
     cause: Option<Cause>,
     pending_actions: PendingActions,
+    queue_alarm: QueueAlarm,
     /// Whether work has come, other than for the elector, since the last step.
     has_work: bool,
     effects: VecDeque<DriverEffect>,
@@ -131,6 +134,7 @@ impl Driver {
             in_touch_at: None,
             cause: None,
             pending_actions: PendingActions::default(),
+            queue_alarm: QueueAlarm::default(),
             has_work: false,
             effects,
             line,
@@ -263,7 +267,9 @@ impl Driver {
         }
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
-        for action in self.pending_actions.due(now.local, epoch.is_some(), &self.line.timing) {
+        self.look_for_a_queue(now.local);
+        let (least, timing) = (self.least_repeat(now.local), &self.line.timing);
+        for action in self.pending_actions.due(now.local, epoch.is_some(), least, timing) {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
             let message = Message::Pursue(action, epoch, Stamp::new(self.boot, now.local));
             self.effects.push_back(DriverEffect::Send(gateway.into(), message));
@@ -318,7 +324,7 @@ impl Driver {
                 task.answer(now, timing, context, &mut self.transfers).filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
-        let in_flight_for = self.in_flight_for(now);
+        let in_flight_for = self.least_repeat(now);
         let task = &mut self.tasks[gateway.index()];
         if !self.elector.network_is_quiet(now) {
             task.remind(now, timing);
@@ -344,6 +350,19 @@ impl Driver {
     fn in_flight_for(&self, now: LocalTime) -> Duration {
         let spans = self.tasks.iter().filter_map(|it| it.in_flight_for(now, &self.line.timing));
         spans.min().unwrap_or_default()
+    }
+
+    /// For how long nothing is sent to a gateway again. A new holder has timed its own questions, while
+    /// the gateways have yet to time its commands.
+    fn least_repeat(&self, now: LocalTime) -> Duration {
+        self.in_flight_for(now).max(self.elector.least_retry())
+    }
+
+    fn look_for_a_queue(&mut self, now: LocalTime) {
+        let spans = self.tasks.iter().filter_map(|it| it.in_flight_for(now, &self.line.timing));
+        // A gateway allows for twice its round trip.
+        let round_trip = self.elector.round_trip(now).max(spans.max().unwrap_or_default() / 2);
+        self.effects.extend(self.queue_alarm.look(now, round_trip).map(DriverEffect::Points));
     }
 
     fn context(&self, now: LocalTime, epoch: Epoch, gateway: GatewayId) -> Context {

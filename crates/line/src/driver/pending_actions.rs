@@ -4,6 +4,7 @@
 //! holder's asking can start one. The point plane bounds how many there are.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_model::{Action, ActionId, LocalTime, Outcome, Timing};
 
@@ -41,12 +42,19 @@ impl PendingActions {
         self.open.remove(id).is_some()
     }
 
-    /// The actions to ask after now. Scans wake a copy often enough that this needs no timer.
-    pub fn due(&mut self, now: LocalTime, is_holder: bool, timing: &Timing) -> Vec<Action> {
+    /// The actions to ask after now, none twice within `least`. Scans wake a copy often enough that this
+    /// needs no timer.
+    pub fn due(
+        &mut self,
+        now: LocalTime,
+        is_holder: bool,
+        least: Duration,
+        timing: &Timing,
+    ) -> Vec<Action> {
         let is_due = |pending: &&mut PendingAction| {
             let interval =
                 if is_holder && !pending.is_running { timing.retry } else { timing.renew };
-            pending.asked_at.is_none_or(|at| now - at >= interval)
+            pending.asked_at.is_none_or(|at| now - at >= interval.max(least))
         };
         let ask = |pending: &mut PendingAction| {
             pending.asked_at = Some(now);

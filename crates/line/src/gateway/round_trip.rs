@@ -11,6 +11,8 @@ use crate::{Command, StateId};
 
 /// A network that has lost none of so many commands in a row is taken to lose nothing.
 const LOSSLESS_COMMANDS: u32 = 100;
+/// A gap of so many cycles is a cut or a stall, which says nothing of what the network loses.
+const OUTAGE_CYCLES: u32 = 5;
 /// Its queue may have grown so many times over since the last command went through it.
 const GROWTH: u32 = 2;
 
@@ -50,8 +52,8 @@ impl RoundTrip {
         }
         let last = self.newest.replace((id, scan)).filter(|(last, _)| last.epoch == id.epoch);
         // Whether a scan or its command was lost, that scan is never answered.
-        let follows_a_loss =
-            last.is_some_and(|(_, last)| scan.since(last) > Some(self.cycle * 3 / 2));
+        let follows_a_loss = (last.and_then(|(_, last)| scan.since(last)))
+            .is_some_and(|gap| gap > self.cycle * 3 / 2 && gap < self.cycle * OUTAGE_CYCLES);
         self.commands_since_a_loss =
             if follows_a_loss { 0 } else { self.commands_since_a_loss.saturating_add(1) };
         self.ages = [age, self.ages[0]];

@@ -191,6 +191,10 @@ impl Link {
         self.round_trip.sample(round_trip);
     }
 
+    pub fn note_leases_queue(&mut self, round_trip: Duration) {
+        self.congestion.note_leases_queue(round_trip);
+    }
+
     pub fn congestion(&self) -> Congestion {
         self.congestion
     }

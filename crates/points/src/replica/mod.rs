@@ -276,6 +276,7 @@ impl Replica {
             }
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
             Request::InUse(settings) => self.note_in_use(settings),
+            Request::MakeRoom(round_trip) => cx.link.note_leases_queue(round_trip),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
             Request::CountOnFrom(counter) => {
                 let theirs = Landmarks { counter, ..Landmarks::default() };

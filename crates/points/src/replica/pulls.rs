@@ -244,9 +244,12 @@ impl Pulls {
     }
 
     pub fn retry(&mut self, cx: &mut Context) {
-        // A refresh must not outwait a queue that has just emptied.
-        let is_refreshing = self.refresh.is_some();
-        let grace = if is_refreshing { Duration::ZERO } else { cx.link.congestion().grace() };
+        // A refresh must not outwait a queue that has just emptied, which the leases are the first to see.
+        let congestion = cx.link.congestion();
+        let grace = match self.refresh {
+            Some(_) => congestion.leases_queue().unwrap_or_default(),
+            None => congestion.grace(),
+        };
         for peer in cx.others() {
             let Some(transfer) = &mut self.peers[peer.index()].transfer else { continue };
             if transfer.retry.fire(cx.now.local, grace) {

@@ -14,7 +14,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_model::{Copies, CopyId};
+use baton_model::{Copies, CopyId, LocalTime};
 
 use super::context::Context;
 use super::large::REMEMBERED;
@@ -36,6 +36,9 @@ const MOST_IN_A_MESSAGE: usize = 48;
 pub(super) struct Withdrawals {
     /// Writes that have failed, ours or others', and who has yet to confirm that it knows.
     untold: BTreeMap<Version, Copies>,
+    /// Those of them that have come since the last tick, and when the rest were last told.
+    news: BTreeSet<Version>,
+    repeated_at: LocalTime,
     /// The latest withdrawals that we know of, ours or others'.
     known: BTreeSet<Version>,
     /// What was pending on the disk of a copy that is starting, ours or a peer's.
@@ -92,12 +95,19 @@ impl Withdrawals {
         !failed.is_empty()
     }
 
-    /// Tells each peer in reach of the withdrawals that it has not confirmed.
-    pub fn tell(&self, cx: &mut Context) {
+    /// Tells each peer in reach of the withdrawals that it has not confirmed. Behind a queue, those that
+    /// have been told before wait for their answers.
+    pub fn tell(&mut self, cx: &mut Context) {
+        let news = std::mem::take(&mut self.news);
+        let repeats = cx.now.local - self.repeated_at >= cx.link.congestion().grace();
+        if repeats {
+            self.repeated_at = cx.now.local;
+        }
         let in_reach: Vec<_> = cx.peers_in_reach().collect();
         for (peer, _) in in_reach {
             let untold = self.untold.iter().filter(|(_, untold)| untold.contains(peer));
-            let versions: Vec<_> = untold.map(|(&version, _)| version).collect();
+            let versions = untold.map(|(&version, _)| version);
+            let versions: Vec<_> = versions.filter(|it| repeats || news.contains(it)).collect();
             for versions in versions.chunks(MOST_IN_A_MESSAGE) {
                 cx.link.send(peer, Part::Withdraw(versions.to_vec()));
             }
@@ -130,6 +140,7 @@ impl Withdrawals {
         if self.known.insert(version) {
             cx.log.record(Record::Withdrawn(version));
             self.untold.insert(version, cx.others().collect());
+            self.news.insert(version);
         }
         if self.known.len() > MAX_UNTOLD
             && let Some(oldest) = self.known.pop_first()
