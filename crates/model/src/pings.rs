@@ -51,6 +51,12 @@ impl Pings {
         is_due
     }
 
+    /// When the next ping is due, if the last has gone unanswered and the link may yet prove sound.
+    pub fn deadline(&self) -> Option<LocalTime> {
+        let is_missed = self.pinged_at >= self.answered_at + MISSED_AFTER;
+        (is_missed && !self.is_blocked).then_some(self.pinged_at + PING_AGAIN)
+    }
+
     /// As of the last poll or answer.
     pub fn is_blocked(&self) -> bool {
         self.is_blocked

@@ -144,3 +144,20 @@ impl Outbox {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_model::CopyId;
+
+    use super::*;
+    use crate::Version;
+
+    #[test]
+    fn repeats_that_are_read_together_get_one_answer() {
+        let mut outbox = Outbox::new(baton_model::example(3).roster(), BootId(1));
+        let answer = |round| Part::Synced { round, version: Version::INITIAL };
+        [1, 2, 1, 2].into_iter().for_each(|round| outbox.greet(CopyId(1), answer(round)));
+        let (_, message) = outbox.poll(0, Reseeds::default()).unwrap();
+        assert_eq!(message.parts, [answer(1), answer(2)]);
+    }
+}

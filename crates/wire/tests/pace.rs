@@ -50,3 +50,14 @@ fn a_peer_that_woke_from_a_pause_and_then_died_does_not_keep_the_window() {
     sender.send(at(400), C, 0, || vec![0; 9_000]);
     assert!(sent_at(&mut sender, 800).iter().any(|&(to, _)| to == C));
 }
+
+#[test]
+fn pieces_that_something_later_has_overtaken_are_in_no_queue() {
+    for (round_trip, is_free) in [(60, true), (300, false)] {
+        let mut sender = ReliableTransport::paced();
+        sender.send(at(0), B, 0, || vec![0; 9_000]);
+        assert_eq!(sent_at(&mut sender, 0).len(), 2);
+        sender.note_passage(at(10), Duration::from_millis(round_trip));
+        assert_eq!(!sent_at(&mut sender, 100).is_empty(), is_free);
+    }
+}

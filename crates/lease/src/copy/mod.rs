@@ -306,6 +306,7 @@ impl Elector {
                 self.handle_message(now, self.me.into(), message);
             }
             if self.out.deadline > now.local {
+                self.spare_links.deadline().into_iter().for_each(|at| self.out.wake_at(at));
                 return self.assert_state_is_legal();
             }
         }

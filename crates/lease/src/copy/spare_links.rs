@@ -1,7 +1,7 @@
 //! Tries the links that only a takeover would use: a standby's, to the gateways and the other standbys.
 //!
-//! What it finds goes into the copy's status, and decides nothing. It sets no timer, since the
-//! gateways' reports wake a copy every cycle.
+//! What it finds goes into the copy's status, and decides nothing. The gateways' reports wake a copy every
+//! cycle, so it needs a timer only while a link is in doubt.
 
 use std::collections::BTreeMap;
 
@@ -50,6 +50,10 @@ impl SpareLinks {
                 out.send(node, Message::Ping);
             }
         }
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.links.values().filter_map(Pings::deadline).min()
     }
 
     /// The nodes that have stopped answering.

@@ -11,7 +11,7 @@ use baton_wire::{Packet, ReliableTransport};
 
 use crate::congestion::Congestion;
 use crate::log::{Log, SaveNumber};
-use crate::message::{Message, Part};
+use crate::message::{Echo, Message, Part};
 use crate::outbox::Outbox;
 use crate::record::Reseeds;
 use crate::retry::RoundTrip;
@@ -182,6 +182,10 @@ impl Link {
         self.reliable.is_receiving(now, from.into())
     }
 
+    pub fn expects_more(&self, now: LocalTime) -> bool {
+        self.reliable.expects_more(now)
+    }
+
     pub fn round_trip(&self) -> RoundTrip {
         self.round_trip
     }
@@ -189,6 +193,12 @@ impl Link {
     pub fn sample_round_trip(&mut self, now: LocalTime, peer: CopyId, round_trip: Duration) {
         self.reliable.note_round_trip(now, peer.into(), round_trip);
         self.round_trip.sample(round_trip);
+    }
+
+    /// One of our heartbeats has been echoed.
+    pub fn note_echo(&mut self, now: LocalTime, uptime: Duration, echo: Echo) {
+        let sent = now - uptime.saturating_sub(Duration::from_millis(echo.sent_ms));
+        self.reliable.note_passage(sent, echo.round_trip(uptime));
     }
 
     pub fn note_leases_queue(&mut self, round_trip: Duration) {

@@ -264,12 +264,12 @@ impl Replica {
         // Only a token lets a copy drive that has not caught up, and whoever gave it has chosen this disk.
         if matches!(request, Request::Survive { .. } | Request::Refresh(_)) {
             self.adopt_disk();
-        } else if self.adoption.is_some() {
+        } else if self.adoption.is_some() && !matches!(request, Request::Uses(_)) {
             return;
         }
         let Self { cx, state, survivor, .. } = self;
         match request {
-            Request::Uses(points) => self.previews.note_used(points),
+            Request::Uses(points) => return self.previews.note_used(points),
             Request::Refresh(epoch) => self.refresh(epoch),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);

@@ -176,7 +176,7 @@ impl Pulls {
     /// Anti-entropy. While digests agree it costs nothing more than the heartbeat.
     pub fn converge(&mut self, cx: &mut Context, state: &State, from: CopyId, theirs: &Heartbeat) {
         let lag = LAG_BEFORE_PULL + cx.link.congestion().grace();
-        let lag = if cx.is_receiving() { lag + LAG_WHILE_RECEIVING } else { lag };
+        let lag = if cx.link.expects_more(cx.now.local) { lag + LAG_WHILE_RECEIVING } else { lag };
         let is_busy = self.awaits_a_snapshot(cx.now.local);
         let peer = &mut self.peers[from.index()];
         if theirs.digest == state.digest() {

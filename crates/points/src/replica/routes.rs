@@ -49,7 +49,9 @@ impl Replica {
         let Some(adoption) = self.adoption.take() else { return };
         let (cx, (recovered, seed)) = (&self.cx, adoption.start);
         let recovered = Recovered { is_adopted: false, ..recovered };
-        *self = Self::new(cx.line.clone(), cx.me, cx.boot, seed, recovered, cx.now);
+        let fresh = Self::new(cx.line.clone(), cx.me, cx.boot, seed, recovered, cx.now);
+        // Control says only once what it uses.
+        *self = Self { previews: std::mem::take(&mut self.previews), ..fresh };
     }
 
     pub(super) fn hear_copy(&mut self, from: CopyId, message: Message) {
@@ -350,6 +352,9 @@ impl Replica {
         self.state.values.raise_counter(heartbeat.counter);
         self.remember(&heartbeat.remembered);
         self.cx.peers.take_heartbeat(self.cx.now.local, from, heartbeat);
+        if let Some(echo) = heartbeat.echo {
+            self.cx.link.note_echo(self.cx.now.local, self.cx.uptime(), echo);
+        }
         self.pulls.converge(&mut self.cx, &self.state, from, heartbeat);
         if heartbeat.echo.is_none() && heartbeat.standing > Standing::CatchingUp {
             // It has not heard us lately, and its values are stale until it has an echo to date ours by.

@@ -10,9 +10,6 @@ use super::{GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, PIECE_BYTES, Piece, Receip
 /// A message is remembered until its sender must have given up, even on a slow clock.
 const REMEMBER_FOR: Duration = GIVE_UP_AFTER.saturating_mul(2);
 
-/// After this long without a piece, a message may have been cancelled. It is two or three retries.
-const STALLED_AFTER: Duration = Duration::from_millis(500);
-
 /// What one peer may make us hold: the largest message, and one that it has replaced.
 const MAX_PIECES: usize = 2 * MAX_CARRIED / PIECE_BYTES;
 
@@ -75,8 +72,9 @@ impl Incoming {
         owed.find_map(|message| Some(self.messages.get(&message)?.receipt.clone()))
     }
 
-    pub fn is_receiving(&self, now: LocalTime) -> bool {
-        let flows = |message: &Message| !message.is_whole() && now - message.heard < STALLED_AFTER;
+    /// Whether a message that is not yet whole has had a piece `within` so long.
+    pub fn is_receiving(&self, now: LocalTime, within: Duration) -> bool {
+        let flows = |message: &Message| !message.is_whole() && now - message.heard < within;
         self.pieces > 0 && self.messages.values().any(flows)
     }
 

@@ -35,6 +35,12 @@ const MAX_MESSAGES: usize = 512;
 /// After this long without a receipt, a peer is taken for gone and its messages are lost.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
+/// After this long without a piece, a message may have been cancelled. It is two or three retries.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+
+/// After this long it probably has been. A spell of loss and the wait for one more retry are shorter.
+const ABANDONED_AFTER: Duration = Duration::from_millis(1_000);
+
 /// What the two ends say to each other. Each fits in one datagram, and may be lost, late or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packet(Content);
@@ -134,6 +140,11 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         self.pace.iter_mut().for_each(|pace| _ = pace.note_round_trip(now, peer, round_trip));
     }
 
+    /// Another message, which was `sent` then, has been answered. Its `round_trip` may be an overestimate.
+    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
+        self.pace.iter_mut().for_each(|pace| pace.note_passage(sent, round_trip));
+    }
+
     /// Says when pieces are taken for lost from now on.
     pub fn set_patience(&mut self, patience: Patience) {
         self.patience = patience;
@@ -176,7 +187,12 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// Whether some of a message from this peer has come lately, and more is to come.
     pub fn is_receiving(&self, now: LocalTime, from: NodeId) -> bool {
-        self.incoming.get(&from).is_some_and(|incoming| incoming.is_receiving(now))
+        self.incoming.get(&from).is_some_and(|incoming| incoming.is_receiving(now, STALLED_AFTER))
+    }
+
+    /// Whether the rest of some peer's message may still come, though it may have stalled.
+    pub fn expects_more(&self, now: LocalTime) -> bool {
+        self.incoming.values().any(|incoming| incoming.is_receiving(now, ABANDONED_AFTER))
     }
 
     /// Takes a packet, and returns the message that it completes.

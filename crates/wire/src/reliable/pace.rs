@@ -18,6 +18,9 @@ const LEAST_GROWTH: f64 = 0.1;
 /// Jitter delays some pieces, and a queue all. So a round trip is the shortest of so many, if they are so recent.
 const SAMPLES: (usize, Duration) = (3, Duration::from_millis(200));
 
+/// No line takes a round trip as short as this for a queue.
+const QUICK: Duration = Duration::from_millis(150);
+
 /// With a fifth of a link free, a queue takes so many times its share of the round trip to drain.
 const RESTS_PER_DELAY: u32 = 3;
 /// Its peers must not think that the sender has given up.
@@ -29,6 +32,8 @@ pub(super) struct Pace {
     rests_until: Option<LocalTime>,
     /// How many pieces have gone since the last receipt from anybody, and when the last did.
     unanswered: (usize, LocalTime),
+    /// Whatever went before this has left the network.
+    passed: LocalTime,
     paths: BTreeMap<NodeId, Path>,
 }
 
@@ -40,8 +45,8 @@ struct Path {
 
 impl Default for Pace {
     fn default() -> Self {
-        let (unanswered, paths) = Default::default();
-        Self { window: FIRST_WINDOW, rests_until: None, unanswered, paths }
+        let (unanswered, passed, paths) = Default::default();
+        Self { window: FIRST_WINDOW, rests_until: None, unanswered, passed, paths }
     }
 }
 
@@ -77,6 +82,19 @@ impl Pace {
         *watch
     }
 
+    /// If something that was `sent` after a piece has been answered quickly, that piece is in no queue. Its
+    /// receipt was only late by jitter, or is missing by loss.
+    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
+        if round_trip > QUICK {
+            return;
+        }
+        self.passed = self.passed.max(sent);
+        if sent > self.unanswered.1 {
+            (self.unanswered.0, self.rests_until) = (0, None);
+            self.window = self.window.max(FIRST_WINDOW);
+        }
+    }
+
     /// The longest of the round trips that have just been seen, since one queue may hold them all.
     pub fn round_trip(&self, now: LocalTime) -> Option<Duration> {
         let latest = self.paths.values().filter_map(|path| path.samples.front());
@@ -86,7 +104,7 @@ impl Pace {
     /// Whether one more piece may join those that were sent at these times. A peer that was slow and is
     /// now dead is long awaited, and must not keep the window from the others for as long.
     pub fn has_room(&self, now: LocalTime, in_flight: impl Iterator<Item = LocalTime>) -> bool {
-        let recent = in_flight.filter(|&sent| now - sent < LONGEST_REST);
+        let recent = in_flight.filter(|&sent| sent >= self.passed && now - sent < LONGEST_REST);
         self.rests_until.is_none() && recent.count() < self.window as usize
     }
 

@@ -240,3 +240,21 @@ fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holde
 fn nor_does_one_whose_writer_dies_with_it() {
     assert_driven_in_time_under_recipes_at(&[A, C, D, E]);
 }
+
+#[test]
+fn a_spell_of_loss_in_the_middle_of_a_recipe_does_not_have_it_pulled_from_another_copy() {
+    let mut story = line(Conditions { latency: ms(10), ..QUIET }, 0);
+    story.plane = Some(Plane::Points);
+    story.wait(2_000);
+    let usual = story.world.take_traffic(Plane::Points).bytes;
+    let write = story.write_recipe_at(B, MAX_BATCH);
+    story.wait(80);
+    let cut = story.cut(&[B], &[C]);
+    story.wait(700);
+    story.heal(cut);
+    story.wait(1_220);
+    assert!(story.all_show(write));
+    let extra = story.world.take_traffic(Plane::Points).bytes - usual;
+    assert!(extra < 3 * MAX_BATCH * VALUE_BYTES, "{extra} bytes for two copies");
+    story.end();
+}
