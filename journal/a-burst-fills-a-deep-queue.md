@@ -32,7 +32,26 @@ Taking it for a queue only when it had just grown past 250 ms brought the restar
 Counting only a round trip below 50 ms as short spared the displays, and left 28 of 36 restarts late. In the one that was traced, the successor's states and repeats added to the queue, and standbys that had timed no answer yet probed every 33 ms. Letting the gateways hold back their repeats from 200 ms changed nothing.
 At first a piece counted against the window until its wait ran out. A peer that had been paused and was then cut off kept the window from the others for 7 s (seed 964), so a piece now counts for 400 ms at most.
 
-**Still open.** The storm can now have such a link (`--hazards OwnLink`), with G4 judged on it. After these fixes 20 of 422 seeds were still late, and 9 of 150 with a state of real size. Its lines have few displays to give up,
-and links of about 1 Mbit/s or less. Those seeds were not traced one by one. In the stories that were, what remained is the lease plane's own probes and complaints, the heartbeats, and the queries of writes that all copies take at once:
-five recipes at once on a line of two loops were late in 1 seed of 30, and that line's link, by arriving all at once, stopped it for 2.5 s in one seed.
+## What filled it in the storms
+
+The storm can have such a link (`--hazards OwnLink`), with G4 judged on it. After the fixes above, 51 of 600 seeds were still late. Every datagram of 33 such seeds was then counted by its kind.
+The lines offered 113% of their link around the gap, half of it on each plane, and no kind had more than a tenth. Most gaps began as a cut or a stall ended.
+
+| Cause | Fix |
+|---|---|
+| A cut or a stall was taken for loss, so for ten seconds both ends repeated as they must on a lossy network: up to nine commands for one scan | A gap of five cycles or more is no sign of loss |
+| A new holder or a candidate went by the gateways' round trip, which no command had yet renewed | Where nothing is lost, a copy waits for its own round trip from 125 ms up, and up to 200 ms while nothing answers. Commands and questions about doses wait as long |
+| A node that woke answered every repeat that had piled up, each with a snapshot or a vote | Equal answers that wait together go once |
+| Each new campaign sent long probes into the queue | There are none while a queue stands |
+| The point plane saw the queue most of a second late, and its withdrawals and a holder's pulls never waited for it | The lease plane tells it (`QueueAlarm`), and they wait. No write is refused any sooner |
+
+**Test.** `few_storms_fill_such_a_queue`, `repeats_that_are_read_together_get_one_answer`.
+
+**Cost.** Where nothing is lost, a copy that nobody answers asks every 200 ms and not every 100. While the leases take over 200 ms, the point plane sends only at its ticks, for 0.7 s if that proves to be distance. A candidate behind a queue stands without proving its links.
+
+**Tried.** With all of the following as well, 10 of 1,200 seeds were late, and 21 without: no pings and fewer displays behind a queue, starting nodes that ask ever more slowly, and lower limits for a queue on every network.
+The first two each failed a story, of a blocked port and of displays after a queue, and so did waiting for any round trip, however short. None but a lower limit for the heartbeats helped by itself, and unread heartbeats can pass that on an idle line.
+
+**Still open.** About 1 seed in 40 is late. Those links carry 50 to 200 kB/s. What fills them is what a stall has held back and must still send, the questions of several starting nodes, and
+the first half second of a takeover, before any answer has timed the queue. What is left to try is one budget of bytes for all that a node sends, in which commands and leases go first.
 `output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill` is expected to fail. The storm's other deep queue carries 50 kB/s whatever the line needs, and so stays excused.

@@ -7,8 +7,7 @@ It then waited for the last pieces of that one, which held nothing new.
 
 **Fix.** A serving copy pulls from one peer at a time, unless that one has been silent for 400 ms. A copy that comes level with a peer while its first snapshot is arriving asks afresh, and the answer is one datagram.
 
-A copy still gets a recipe twice if the writer's link to it loses everything for over half a second. It cannot tell that from the writer's death, and pulls from another peer.
-With what is lost and sent again, that takes `a_recipe_is_saved_on_every_named_network_and_goes_to_each_copy_about_once` just past its limit with one set of draws in 16.
+A copy still gets a recipe twice if the writer's link to it loses everything for [over a second](a-recipe-stalls-on-a-congested-network.md). It cannot tell that from the writer's death, and pulls from another peer.
 
 **Test.** `a_copy_that_lags_every_peer_pulls_a_recipe_from_only_one`, and `on_a_congested_network_a_copy_has_its_vote_within_two_seconds…`, which passed with 100 draws.
 

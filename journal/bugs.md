@@ -176,6 +176,8 @@ Those that are still open are in the README's known issues.
 - [A returning copy backs both rivals](a-returning-copy-backs-both-rivals.md)
 - [A gateway's last life passes for one that hears](a-gateways-last-life-passes-for-one-that-hears.md)
 - [A lagging copy gets a recipe from every peer](a-lagging-copy-gets-a-recipe-from-every-peer.md)
+- [A recipe stalls on a congested network, or comes twice](a-recipe-stalls-on-a-congested-network.md)
+- [Loss looks like a blocked port](a-spell-of-loss-looks-like-a-blocked-port.md)
 - [The line changes hands again and again while a token stands](the-line-changes-hands-while-a-token-stands.md)
 - [Congestion sets in, and the line moves needlessly](congestion-sets-in-and-the-line-moves.md)
 - [A lost page of sensors is sent again late](a-lost-page-is-sent-again-late.md)

@@ -15,4 +15,10 @@ The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each.
 
 **Tried.** With a limit on values alone, thirty batches of 500 at each copy still took up to 5.5 s: a pull names only sixteen, and the rest came again with every snapshot.
 
-**Still open** (`recipes-in-a-blackout`). With the blackout a second into three recipes at each copy, when some are saved and not yet everywhere, 3 runs of 240 took 5.1 to 5.3 s, where 5 are allowed. Turns bound only what is pending. No fix for the rest has been tried.
+**Later.** With the blackout a second into three recipes at each copy, when some are saved and not yet everywhere, 3 runs of 240 took 5.1 to 5.3 s, where 5 are allowed. There were two causes.
+A copy that came level with a starting peer gave up that peer's snapshot as needless, though it brought batches that were set aside, and fetched them again from the start. And snapshots brought set-aside batches
+whose every point had a later saved value. Neither happens now, and the slowest of 120 runs took 4.1 s (`nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy`).
+
+**Still open** (`recipes-in-a-blackout`). If the recipes are for different points, 20,000 in all, none replaces another, and 3 runs of 240 still take 5.0 to 5.4 s. A starting copy pulls from its four peers at once, and gets each recipe about three times.
+To pull from one at a time left 2 of 120 late. To ask afresh for a snapshot with far to go, whenever another had brought a recipe, left 1 of 240 late, and was not kept.
+What is left to try is to have snapshots only name their large batches, and to fetch each from one peer. `nor_do_such_recipes_if_each_is_for_other_points` is expected to fail.

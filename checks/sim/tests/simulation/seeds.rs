@@ -29,11 +29,11 @@ fn output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill() {
     });
 }
 
-/// While that bug is open, this keeps what has been gained. One storm in 12 used to be late.
+/// While that bug is open, this keeps what has been gained. Of these storms 33 used to be late.
 #[test]
 fn few_storms_fill_such_a_queue() {
-    let summary = search(200..500, &[Hazard::OwnLink], 4, 300);
-    assert!(summary.failures.len() < 15, "{summary}");
+    let summary = search(0..420, &[Hazard::OwnLink], 4, 420);
+    assert!(summary.failures.len() < 24, "{summary}");
 }
 
 #[test]

@@ -79,15 +79,26 @@ const LONGEST_DARKNESS: Duration = ms(5_000);
 
 /// The power fails so long after every copy of five began so many recipes of so many points.
 fn darkness_after(millis: u64, recipes: usize, points: u32, seed: u64) -> Duration {
-    let recipe_points = points / 2 - 1;
+    darkness_on_a_line_of(points, millis, recipes, points as usize, seed)
+}
+
+/// The same with so many written points, which the recipes take in turn.
+fn darkness_on_a_line_of(
+    all: u32,
+    millis: u64,
+    recipes: usize,
+    points: usize,
+    seed: u64,
+) -> Duration {
+    let recipe_points = all / 2 - 1;
     let setup = Setup { copies: 5, recipe_points, encodes: false, ..Setup::default() };
     let mut story = Story::seeded(setup, seed);
     story.wait(3_000);
     story.inject(Fault::Network(Conditions::congested(230_000.0)));
     story.wait(3_000);
-    let recipe = story.world.writable_points();
-    for at in story.copies().repeat(recipes) {
-        story.world.write(copy(at), &recipe);
+    let all = story.world.writable_points();
+    for (at, recipe) in story.copies().repeat(recipes).into_iter().zip(all.chunks(points).cycle()) {
+        story.world.write(copy(at), recipe);
     }
     story.wait(millis);
     story.restart(&story.nodes());
@@ -129,6 +140,17 @@ fn nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy() {
         darkness.iter().all(|&dark| dark < LONGEST_DARKNESS),
         "dark for too long: {darkness:?}"
     );
+}
+
+/// Few seeds are late. The first of these is, until the stories are drawn anew.
+#[test]
+fn nor_do_such_recipes_if_each_is_for_other_points() {
+    baton_known::still_fails("recipes-in-a-blackout", "dark for too long", || {
+        for seed in 157..3_000 {
+            let dark = darkness_on_a_line_of(20_000, 1_000, 3, 5_000, seed);
+            assert!(dark < LONGEST_DARKNESS, "dark for too long: {dark:?} with seed {seed}");
+        }
+    });
 }
 
 /// How many are saved, if so many clients write so many points each at one moment.
