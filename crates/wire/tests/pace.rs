@@ -53,11 +53,11 @@ fn a_peer_that_woke_from_a_pause_and_then_died_does_not_keep_the_window() {
 
 #[test]
 fn pieces_that_something_later_has_overtaken_are_in_no_queue() {
-    for (round_trip, is_free) in [(60, true), (300, false)] {
+    for (peer, round_trip, is_free) in [(B, 60, true), (B, 300, false), (C, 60, false)] {
         let mut sender = ReliableTransport::paced();
         sender.send(at(0), B, 0, || vec![0; 9_000]);
         assert_eq!(sent_at(&mut sender, 0).len(), 2);
-        sender.note_passage(at(10), Duration::from_millis(round_trip));
+        sender.note_passage(peer, at(10), Duration::from_millis(round_trip));
         assert_eq!(!sent_at(&mut sender, 100).is_empty(), is_free);
     }
 }

@@ -353,7 +353,7 @@ impl Replica {
         self.remember(&heartbeat.remembered);
         self.cx.peers.take_heartbeat(self.cx.now.local, from, heartbeat);
         if let Some(echo) = heartbeat.echo {
-            self.cx.link.note_echo(self.cx.now.local, self.cx.uptime(), echo);
+            self.cx.link.note_echo(self.cx.now.local, self.cx.uptime(), from, echo);
         }
         self.pulls.converge(&mut self.cx, &self.state, from, heartbeat);
         if heartbeat.echo.is_none() && heartbeat.standing > Standing::CatchingUp {

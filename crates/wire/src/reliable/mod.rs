@@ -140,9 +140,9 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         self.pace.iter_mut().for_each(|pace| _ = pace.note_round_trip(now, peer, round_trip));
     }
 
-    /// Another message, which was `sent` then, has been answered. Its `round_trip` may be an overestimate.
-    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
-        self.pace.iter_mut().for_each(|pace| pace.note_passage(sent, round_trip));
+    /// Another message, which was `sent` to a peer then, has been answered. Its `round_trip` may be an overestimate.
+    pub fn note_passage(&mut self, peer: NodeId, sent: LocalTime, round_trip: Duration) {
+        self.pace.iter_mut().for_each(|pace| pace.note_passage(peer, sent, round_trip));
     }
 
     /// Says when pieces are taken for lost from now on.
@@ -239,7 +239,7 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         }
         let (to, message) = self.next_in_turn(now)?;
         let piece = self.outgoing.get_mut(&to)?.next_piece(now, message)?;
-        self.pace.iter_mut().for_each(|pace| pace.note_sent(now));
+        self.pace.iter_mut().for_each(|pace| pace.note_sent(now, to));
         Some((to, Packet(Content::Piece(piece))))
     }
 
@@ -248,8 +248,9 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     /// several peers reaches the first of them as soon as it can.
     fn next_in_turn(&self, now: LocalTime) -> Option<(NodeId, u64)> {
         let peers = || self.outgoing.iter();
-        let awaited =
-            peers().filter(|(_, peer)| !peer.is_silent()).flat_map(|(_, it)| it.sendings());
+        let awaited = peers()
+            .filter(|(_, peer)| !peer.is_silent())
+            .flat_map(|(&to, it)| it.sendings().map(move |sent| (to, sent)));
         if self.pace.as_ref().is_some_and(|pace| !pace.has_room(now, awaited)) {
             return None;
         }

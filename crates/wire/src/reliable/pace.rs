@@ -32,8 +32,6 @@ pub(super) struct Pace {
     rests_until: Option<LocalTime>,
     /// How many pieces have gone since the last receipt from anybody, and when the last did.
     unanswered: (usize, LocalTime),
-    /// Whatever went before this has left the network.
-    passed: LocalTime,
     paths: BTreeMap<NodeId, Path>,
 }
 
@@ -41,12 +39,21 @@ pub(super) struct Pace {
 struct Path {
     watch: QueueWatch,
     samples: VecDeque<(LocalTime, Duration)>,
+    last_piece: LocalTime,
+    /// Whatever went before this has left the network.
+    passed: LocalTime,
+}
+
+impl Path {
+    fn is_clear(&self) -> bool {
+        self.passed >= self.last_piece
+    }
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        let (unanswered, passed, paths) = Default::default();
-        Self { window: FIRST_WINDOW, rests_until: None, unanswered, passed, paths }
+        let (unanswered, paths) = Default::default();
+        Self { window: FIRST_WINDOW, rests_until: None, unanswered, paths }
     }
 }
 
@@ -68,7 +75,7 @@ impl Pace {
         from: NodeId,
         sample: Duration,
     ) -> QueueWatch {
-        let Path { watch, samples } = self.paths.entry(from).or_default();
+        let Path { watch, samples, .. } = self.paths.entry(from).or_default();
         samples.push_front((now, sample));
         samples.truncate(SAMPLES.0);
         let recent = samples.iter().filter(|&&(at, _)| now - at < SAMPLES.1);
@@ -82,16 +89,22 @@ impl Pace {
         *watch
     }
 
-    /// If something that was `sent` after a piece has been answered quickly, that piece is in no queue. Its
-    /// receipt was only late by jitter, or is missing by loss.
-    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
+    /// If something that was `sent` to a peer after a piece has been answered quickly, that piece is in no
+    /// queue. Its receipt was only late by jitter, or is missing by loss.
+    pub fn note_passage(&mut self, peer: NodeId, sent: LocalTime, round_trip: Duration) {
         if round_trip > QUICK {
             return;
         }
-        self.passed = self.passed.max(sent);
-        if sent > self.unanswered.1 {
-            (self.unanswered.0, self.rests_until) = (0, None);
-            self.window = self.window.max(FIRST_WINDOW);
+        let path = self.paths.entry(peer).or_default();
+        path.passed = path.passed.max(sent);
+        if path.is_clear() {
+            path.watch.note(sent, round_trip);
+            if self.paths.values().all(|path| !path.watch.has_queue()) {
+                (self.window, self.rests_until) = (self.window.max(FIRST_WINDOW), None);
+            }
+        }
+        if self.paths.values().all(Path::is_clear) {
+            self.unanswered.0 = 0;
         }
     }
 
@@ -103,12 +116,19 @@ impl Pace {
 
     /// Whether one more piece may join those that were sent at these times. A peer that was slow and is
     /// now dead is long awaited, and must not keep the window from the others for as long.
-    pub fn has_room(&self, now: LocalTime, in_flight: impl Iterator<Item = LocalTime>) -> bool {
-        let recent = in_flight.filter(|&sent| sent >= self.passed && now - sent < LONGEST_REST);
+    pub fn has_room(
+        &self,
+        now: LocalTime,
+        in_flight: impl Iterator<Item = (NodeId, LocalTime)>,
+    ) -> bool {
+        let has_passed = |to, sent| self.paths.get(&to).is_some_and(|path| path.passed > sent);
+        let recent =
+            in_flight.filter(|&(to, sent)| !has_passed(to, sent) && now - sent < LONGEST_REST);
         self.rests_until.is_none() && recent.count() < self.window as usize
     }
 
-    pub fn note_sent(&mut self, now: LocalTime) {
+    pub fn note_sent(&mut self, now: LocalTime, to: NodeId) {
+        self.paths.entry(to).or_default().last_piece = now;
         self.unanswered = (self.unanswered.0 + 1, now);
     }
 
