@@ -1,3 +1,4 @@
+use crate::replica::preview::Previews;
 use baton_model::Epoch;
 
 use super::*;
@@ -26,9 +27,15 @@ fn a_refresh_needs_a_snapshot_asked_for_after_it_began_from_a_peer_that_has_caug
     assert!(pulls.begin_refresh(&mut cx, &state, Epoch(8)));
     assert_eq!(recipients(&mut cx), [B.into(), C.into()]);
     merge(&mut cx, &state, &mut pulls, C, Standing::CatchingUp);
-    assert_eq!(pulls.poll_refreshed(&cx, || true), None);
+    assert_eq!(
+        pulls.poll_refreshed(|it| Previews::default().are_from_a_majority(&cx, &state, it)),
+        None
+    );
     merge(&mut cx, &state, &mut pulls, C, Standing::Serving);
-    assert_eq!(pulls.poll_refreshed(&cx, || true), Some(Epoch(8)));
+    assert_eq!(
+        pulls.poll_refreshed(|it| Previews::default().are_from_a_majority(&cx, &state, it)),
+        Some(Epoch(8))
+    );
 }
 
 #[test]
