@@ -47,10 +47,11 @@ The lines offered 113% of their link around the gap, half of it on each plane, a
 
 **Test.** `few_storms_fill_such_a_queue`, `repeats_that_are_read_together_get_one_answer`.
 
-**Cost.** Where nothing is lost, a copy that nobody answers asks every 200 ms and not every 100. While the leases take over 200 ms, the point plane sends only at its ticks, for 0.7 s if that proves to be distance. A candidate behind a queue stands without proving its links.
+**Cost.** Where nothing is lost, a copy that nobody answers asks every 200 ms and not every 100. While the leases take over 200 ms, the point plane repeats more slowly, for 0.7 s if that proves to be distance. A candidate behind a queue stands without proving its links.
 
 **Tried.** With all of the following as well, 10 of 1,200 seeds were late, and 21 without: no pings and fewer displays behind a queue, starting nodes that ask ever more slowly, and lower limits for a queue on every network.
 The first two each failed a story, of a blocked port and of displays after a queue, and so did waiting for any round trip, however short. None but a lower limit for the heartbeats helped by itself, and unread heartbeats can pass that on an idle line.
+To have the point plane also send only at its ticks, on the leases' word, kept a distant line's displays stale for over 10 s with 7 sets of draws in 12, and was taken out.
 
 **Still open.** About 1 seed in 40 is late. Those links carry 50 to 200 kB/s. What fills them is what a stall has held back and must still send, the questions of several starting nodes, and
 the first half second of a takeover, before any answer has timed the queue. What is left to try is one budget of bytes for all that a node sends, in which commands and leases go first.

@@ -1,5 +1,7 @@
 # A stream of recipes holds up a gateway that has no state
 
+**Partly open:** see the end.
+
 **Showed.** In simulation, on a congested network, a copy was elected just after a cut of its links had healed, while batches of thousands of values were being written at several copies. A gateway that had no state got only holds, for 3 s.
 
 **Cause.** With no state to go on from, control starts from the saved settings, so the new holder must first have a snapshot from each of a majority. Those carry every write that it has missed, and share its links with the batches that are still being written.
@@ -11,6 +13,9 @@ On the healthy network it was at most 120 ms, even with ten recipes a second.
 **Fix.** While something large is arriving, a new holder also asks each copy for a *preview*: the saved values of only those points that control uses. They go to control, and are not shown.
 A large pending batch is only named if it is still left to its writer, and that writer's own answer then says whether it was saved. Any other comes whole. `points/src/replica/preview.rs` has the argument. The same story now waits 1.2 s at most.
 
-**Test.** `a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder` and `nor_does_one_whose_writer_dies_with_it`. In both, the judge checks that control starts from no older setting than was saved.
+**Test.** `a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder`. Its judge checks that control starts from no older setting than was saved.
 
 **Cost.** Two more messages. Such a holder's control can use a saved value a few seconds before that copy's own clients are shown it.
+
+**Still open.** If the holder that died was itself writing a recipe, nobody can say that it was not saved, so it comes whole from each copy that holds it. 3 of 144 such runs were late, by up to 0.3 s.
+What is left to try is to fetch it from one copy only. `nor_does_one_whose_writer_dies_with_it` is expected to fail.

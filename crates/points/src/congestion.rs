@@ -77,7 +77,7 @@ impl Congestion {
     }
 
     pub fn has_queue(self) -> bool {
-        self.queue.or(self.leases_queue()).is_some()
+        self.queue.is_some()
     }
 
     /// Whether a queue stands, or has only just gone.

@@ -229,7 +229,7 @@ impl Link {
 
     pub fn wake_at(&mut self, at: LocalTime) {
         // Retries that are held back can wait for a tick.
-        if !self.congestion.has_queue() {
+        if self.congestion.grace().is_zero() {
             self.next_retry = Some(self.next_retry.map_or(at, |earlier| earlier.min(at)));
         }
     }

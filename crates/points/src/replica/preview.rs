@@ -111,6 +111,7 @@ impl Previews {
         state.withdrawals.leave_out_withdrawn(&mut records, &revocable);
         records.into_iter().for_each(|record| state.apply(cx, record));
         state.pending.note_overdue(&revocable);
+        state.pending.void_denials(cx.now.local);
         let is_revocable = |version| revocable.iter().any(|it| it.version == version);
         let name = |version| Named { version, is_revocable: is_revocable(version) };
         self.named.insert(from, named.into_iter().map(name).collect());

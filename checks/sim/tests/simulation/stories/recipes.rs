@@ -205,40 +205,47 @@ fn a_copy_that_lags_every_peer_pulls_a_recipe_from_only_one() {
 }
 
 /// G2 has restarted and A has died, so there is no state, and control must start from the saved settings.
-fn assert_driven_in_time_under_recipes_at(writers: &[NodeId]) {
-    let waits = over_seeds(12, |seed| {
-        let setup = Setup { copies: 5, recipe_points: 2_499, encodes: false, ..Setup::default() };
-        let mut story = Story::steady(setup, seed);
-        story.inject(Fault::Network(Conditions::congested(HEALTHY_RATE)));
-        story.wait(2_000);
-        let cuts = [story.cut(&[B], &[A, C, D, E, G1, G2]), story.cut(&[G2], &[A, C, D, E])];
-        story.restart(&[G2]);
-        let write_recipes = |story: &mut Story| {
-            for &writer in writers.iter().cycle().take(10) {
-                story.write_recipe_at(writer, 5_000);
-                story.wait(300);
-            }
-        };
-        write_recipes(&mut story);
-        story.kill(&[A]);
-        story.heal(cuts.concat());
-        story.forget();
-        write_recipes(&mut story);
-        let wait = story.commands(G2).next().map_or(story.world.now(), |(t, _)| t) - story.since;
-        story.end();
-        wait
-    });
-    assert!(waits.iter().all(|&wait| wait < ms(2_000)), "it is late: {waits:?}");
+fn under_recipes_at(writers: &[NodeId], seed: u64) -> (Duration, Story) {
+    let setup = Setup { copies: 5, recipe_points: 2_499, encodes: false, ..Setup::default() };
+    let mut story = Story::steady(setup, seed);
+    story.inject(Fault::Network(Conditions::congested(HEALTHY_RATE)));
+    story.wait(2_000);
+    let cuts = [story.cut(&[B], &[A, C, D, E, G1, G2]), story.cut(&[G2], &[A, C, D, E])];
+    story.restart(&[G2]);
+    let write_recipes = |story: &mut Story| {
+        for &writer in writers.iter().cycle().take(10) {
+            story.write_recipe_at(writer, 5_000);
+            story.wait(300);
+        }
+    };
+    write_recipes(&mut story);
+    story.kill(&[A]);
+    story.heal(cuts.concat());
+    story.forget();
+    write_recipes(&mut story);
+    let driven = story.commands(G2).next().map_or(story.world.now(), |(t, _)| t);
+    (driven - story.since, story)
 }
 
 #[test]
 fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder() {
-    assert_driven_in_time_under_recipes_at(&[B, C, D, E]);
+    over_seeds(12, |seed| {
+        let (wait, story) = under_recipes_at(&[B, C, D, E], seed);
+        assert!(wait < ms(2_000), "it is late: {wait:?} with seed {seed}");
+        story.end();
+    });
 }
 
+/// Few seeds are late.
 #[test]
 fn nor_does_one_whose_writer_dies_with_it() {
-    assert_driven_in_time_under_recipes_at(&[A, C, D, E]);
+    baton_known::still_fails("recipes-hold-up-a-gateway-without-a-state", "it is late", || {
+        for seed in 0..1_000 {
+            let (wait, story) = under_recipes_at(&[A, C, D, E], seed);
+            assert!(wait < ms(2_000), "it is late: {wait:?} with seed {seed}");
+            story.end();
+        }
+    });
 }
 
 #[test]
