@@ -43,7 +43,7 @@ The lines offered 113% of their link around the gap, half of it on each plane, a
 | A new holder or a candidate went by the gateways' round trip, which no command had yet renewed | Where nothing is lost, a copy waits for its own round trip from 125 ms up, and up to 200 ms while nothing answers. Commands and questions about doses wait as long |
 | A node that woke answered every repeat that had piled up, each with a snapshot or a vote | Equal answers that wait together go once |
 | Each new campaign sent long probes into the queue | There are none while a queue stands |
-| The point plane saw the queue most of a second late, and its withdrawals and a holder's pulls never waited for it | The lease plane tells it (`QueueAlarm`), and they wait. No write is refused any sooner |
+| The point plane saw the queue most of a second late, and its withdrawals and a holder's pulls never waited for it | Where nothing is lost the lease plane tells it (`QueueAlarm`), and they wait. No write is refused any sooner |
 
 **Test.** `few_storms_fill_such_a_queue`, `repeats_that_are_read_together_get_one_answer`.
 
@@ -52,6 +52,7 @@ The lines offered 113% of their link around the gap, half of it on each plane, a
 **Tried.** With all of the following as well, 10 of 1,200 seeds were late, and 21 without: no pings and fewer displays behind a queue, starting nodes that ask ever more slowly, and lower limits for a queue on every network.
 The first two each failed a story, of a blocked port and of displays after a queue, and so did waiting for any round trip, however short. None but a lower limit for the heartbeats helped by itself, and unread heartbeats can pass that on an idle line.
 To have the point plane also send only at its ticks, on the leases' word, kept a distant line's displays stale for over 10 s with 7 sets of draws in 12, and was taken out.
+That word was at first given on lossy networks too, and one takeover of 400 on the saturated network was then 31 ms late. It is now given only where nothing is lost. That run was not traced, and may only have had other draws.
 
 **Still open.** About 1 seed in 40 is late. Those links carry 50 to 200 kB/s. What fills them is what a stall has held back and must still send, the questions of several starting nodes, and
 the first half second of a takeover, before any answer has timed the queue. What is left to try is one budget of bytes for all that a node sends, in which commands and leases go first.

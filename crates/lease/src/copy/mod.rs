@@ -266,9 +266,14 @@ impl Elector {
         self.out.round_trips.shortest(now, &self.out.timing)
     }
 
-    /// For how long a repeat would only lengthen a queue.
-    pub fn least_retry(&self) -> Duration {
-        self.out.least_retry
+    /// Whether the network has lately lost a gateway's report.
+    pub fn network_is_lossy(&self, now: LocalTime) -> bool {
+        self.detector.is_lossy(now)
+    }
+
+    /// For how long a repeat would only lengthen a queue. On a network that loses, it may save a cycle.
+    pub fn least_retry(&self, now: LocalTime) -> Duration {
+        if self.detector.is_lossy(now) { Duration::ZERO } else { self.out.least_retry }
     }
 
     /// From now on, a question is taken to be on its way for this long, as the gateways say that a command is.

@@ -355,10 +355,14 @@ impl Driver {
     /// For how long nothing is sent to a gateway again. A new holder has timed its own questions, while
     /// the gateways have yet to time its commands.
     fn least_repeat(&self, now: LocalTime) -> Duration {
-        self.in_flight_for(now).max(self.elector.least_retry())
+        self.in_flight_for(now).max(self.elector.least_retry(now))
     }
 
+    /// On a network that loses, the point plane's repeats are worth their bytes.
     fn look_for_a_queue(&mut self, now: LocalTime) {
+        if self.elector.network_is_lossy(now) {
+            return;
+        }
         let spans = self.tasks.iter().filter_map(|it| it.in_flight_for(now, &self.line.timing));
         // A gateway allows for twice its round trip.
         let round_trip = self.elector.round_trip(now).max(spans.max().unwrap_or_default() / 2);
