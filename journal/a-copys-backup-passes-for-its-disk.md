@@ -13,11 +13,14 @@ Alone under a token, such a copy drove on older setpoints than it had shown.
 All else is as for any old disk. It refills from the others unaided, `grant` refuses it without `--accept-lost-disk`, and a line with too few sound disks stops and asks for a reseed.
 The disks that `init` makes name no birth, since they have yet to be carried to their hosts.
 
-**Test.** `each_way_of_putting_a_backup_back_is_noticed`, `a_file_stays_sound_through_a_new_name_owner_mode_or_time`, the stories of `put_back.rs`, and `copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value`.
+At first every faithful copy counted as old too, so a stopped line whose data was moved to new volumes stayed dark. So each save also leaves a *receipt* off the volume, before it is acknowledged: the boot, the birth and the length.
+A file that reaches that far has every acknowledged write, wherever it was born.
 
-**Cost.** A faithful copy looks like a backup. So if most copies' data directories are moved to other file systems at once, the line waits for a reseed, which keeps every value if every copy runs. [Move one at a time](../docs/runbooks/replace-a-copy.md#moving-the-copies).
+**Test.** `a_faithful_copy_is_sound_for_as_long_as_its_machine_can_show_that`, `copies_whose_files_were_moved_within_their_machines_start_unaided`, `each_way_of_putting_a_backup_back_is_noticed`, `a_file_stays_sound_through_a_new_name_owner_mode_or_time`, the stories of `put_back.rs`, and `copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value`.
+
+**Cost.** After a reboot, on another machine or under another path, a faithful copy looks like a backup. So if most copies' data directories are moved so at once, the line waits for a reseed, which keeps every value if every copy runs. [Move one at a time](../docs/runbooks/replace-a-copy.md#moving-the-copies).
 Neither the gateways nor the copies' agreement can clear the doubt: backups that were taken together, before a write that no gateway heard of, satisfy both.
-One more field in format 5, and two more system calls for a save. On ext4 they added 0.1 ms to syncs in a tight loop, and nothing measurable to syncs 12 ms apart.
+One more field in format 5, and three more system calls for a save. On ext4 the two for the attribute added 0.1 ms to syncs in a tight loop, and nothing measurable to syncs 12 ms apart.
 
 **Tried.** Nothing else was built. The time of change, which the gateways' seal uses, also moves with `chown`, and a power cut can part it from any note of it.
 

@@ -49,5 +49,5 @@ pub use publisher::{Publisher, Scanned};
 pub use record::{Loss, Recovered, Save};
 pub use replica::Replica;
 pub use status::{Status, Waiting};
-pub use store::{Disk, FileDisk, MemoryDisk, OpenError, Provenance, Store};
+pub use store::{Disk, Extent, FileDisk, MemoryDisk, OpenError, Provenance, Store};
 pub use version::Version;

@@ -7,7 +7,10 @@ use std::time::Duration;
 use baton_admin::arbiter::Token;
 use baton_admin::files;
 use baton_audit::LogEvent;
-use baton_model::Epoch;
+use baton_files::disk::DataDir;
+use baton_files::layout::LineDir;
+use baton_files::load;
+use baton_model::{CopyId, Epoch};
 
 use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, text};
 
@@ -483,18 +486,35 @@ fn status_advises_a_token_only_when_it_is_plain_that_nobody_drives() {
     assert!(!advice_comes("Another copy may be driving g2").contains("--survivor"));
 }
 
-#[test]
-fn copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value() {
+/// Kills every copy after a write, and starts it again on a faithful copy of its files.
+fn with_every_copy_moved(has_changed_machines: bool) -> Plant {
     let plant = Plant::start("");
     plant.site.ok(&format!("set {RECIPE}=77"));
     plant.kill(&["a", "b", "c"]);
-    for copy in ["a", "b", "c"] {
+    let line = load::line(&LineDir::new(plant.site.path("plant/lines/line-01"))).unwrap();
+    for (id, copy) in (0..).map(CopyId).zip(["a", "b", "c"]) {
         let (data, moved) = (&plant.process(copy).data, plant.site.path("moved"));
         copy_tree(data, &moved);
         fs::remove_dir_all(data).unwrap();
         fs::rename(moved, data).unwrap();
+        if has_changed_machines {
+            fs::remove_file(DataDir::receipt_of(data, &line, id).unwrap()).unwrap();
+        }
     }
     plant.restart(&["a", "b", "c"]);
+    plant
+}
+
+#[test]
+fn copies_whose_files_were_moved_within_their_machines_start_unaided() {
+    let plant = with_every_copy_moved(false);
+    plant.site.wait_for_health("healthy");
+    wait_for_value_at_every_copy(&plant, 77.0);
+}
+
+#[test]
+fn copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value() {
+    let plant = with_every_copy_moved(true);
     eventually(|| {
         let waits = plant.site.status()["copies"][2]["status"]["waiting"].to_string();
         let says_all = waits.contains("put back") && waits.contains("--survivor c --reseed");

@@ -5,12 +5,12 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use baton_model::{Epoch, Line, NodeId, fingerprint_of_bytes};
+use baton_model::{CopyId, Epoch, Line, NodeId, Owner, fingerprint_of_bytes};
 use baton_os::retry::once_released;
 use baton_points::{Disk, FileDisk, Store};
 use baton_wire::{Origin, Origins};
 
-use super::{EpochFile, OriginsFile, positions_file, seal, sync_entry};
+use super::{EpochFile, OriginsFile, fence_copy, positions_file, seal, sync_entry};
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]
@@ -53,6 +53,20 @@ impl DataDir {
             adopt(&path, line, node).with_context(|| format!("cannot adopt {shown}"))?;
         }
         Ok(Self { epoch_file, path, _lock: lock })
+    }
+
+    /// A copy's point log, with a receipt by which a faithful copy of it is told from a backup.
+    pub fn point_log(&self, line: &Line, copy: CopyId) -> FileDisk {
+        let disk = FileDisk::new(&self.path);
+        match Self::receipt_of(&self.path, line, copy).zip(seal::host_boot()) {
+            Some((receipt, boot)) => disk.with_receipt(&receipt, boot),
+            None => disk,
+        }
+    }
+
+    /// Where that receipt lies, if this machine has a place for it.
+    pub fn receipt_of(path: &Path, line: &Line, copy: CopyId) -> Option<PathBuf> {
+        fence_copy::place_for(&path.join("points"), &Owner::of(line, copy))
     }
 
     /// Says whether the node would refuse the directory, without taking it.

@@ -11,18 +11,18 @@ use std::path::{Path, PathBuf};
 
 use baton_model::{Owner, fingerprint_of_bytes};
 
-/// Where the copy of this fence belongs, if there is a place that nobody else can write to.
+/// Where the copy of this fence belongs, or the receipt of this point log, if there is a place that nobody else can write to.
 ///
 /// Its name comes of the owner and the path, since one machine may run many plants, and make one afresh.
-pub fn place_for(fence: &Path, owner: &Owner) -> Option<PathBuf> {
+pub fn place_for(file: &Path, owner: &Owner) -> Option<PathBuf> {
     let user = baton_os::user();
     let of_systemd = std::env::var_os("RUNTIME_DIRECTORY");
     let of_systemd = of_systemd.and_then(|all| std::env::split_paths(&all).next());
     let dir = of_systemd.unwrap_or_else(|| std::env::temp_dir().join(format!("baton-{user}")));
-    let fence = std::path::absolute(fence).ok()?;
-    let name = [owner.to_string().as_bytes(), fence.as_os_str().as_bytes()].concat();
+    let (stem, file) = (file.file_stem()?.display(), std::path::absolute(file).ok()?);
+    let name = [owner.to_string().as_bytes(), file.as_os_str().as_bytes()].concat();
     make_private(&dir, user)
-        .then(|| dir.join(format!("fence-{:016x}", fingerprint_of_bytes(&name))))
+        .then(|| dir.join(format!("{stem}-{:016x}", fingerprint_of_bytes(&name))))
 }
 
 /// Whether the directory is this user's alone, once it has been made if need be.

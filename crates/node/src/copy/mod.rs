@@ -17,7 +17,7 @@ use baton_model::{BootId, CopyId, Pings};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
-use baton_points::{FileDisk, Replica, Store};
+use baton_points::{Replica, Store};
 use baton_wire::Plane;
 
 use self::change_log::ChangeLog;
@@ -52,7 +52,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let adoption = Adoption::start(node, &data);
     let lease_transport = Transport::bind(node, Plane::Lease, &adoption.origins(), &traffic)?;
     let transport = Transport::bind(node, Plane::Points, &adoption.origins(), &traffic)?;
-    let (store, recovered) = Store::open(FileDisk::new(&data.path), &node.line, me)
+    let (store, recovered) = Store::open(data.point_log(&node.line, me), &node.line, me)
         .with_context(|| format!("cannot use {}", data.path.display()))?;
     let ceiling = data.epoch_file.load();
     tracing::info!(ceiling = ceiling.map(|ceiling| ceiling.0), "copy {} starts", node.name());

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -19,6 +20,17 @@ pub struct Provenance {
     pub born: u64,
     /// The highest length that was [noted](Disk::note_synced).
     pub synced: usize,
+    /// How far the last save had come, if that was [noted elsewhere](Disk::note_elsewhere).
+    pub last_save: Option<Extent>,
+}
+
+/// How far a file has come, in terms that a copy of it shares.
+#[derive(Clone, Copy, Debug)]
+pub struct Extent {
+    /// The birth that its heading names.
+    pub born: u64,
+    /// Where its last save ends.
+    pub length: usize,
 }
 
 /// One file.
@@ -51,6 +63,9 @@ pub trait Disk {
 
     /// Notes beside the contents that so much of them is synced. The note itself may be lost.
     fn note_synced(&mut self, _length: usize) {}
+
+    /// Notes a save where no backup of the file has it. The note may be lost, but is never an older one.
+    fn note_elsewhere(&mut self, _save: Extent) {}
 }
 
 /// The file `points.log` in a data directory.
@@ -60,12 +75,29 @@ pub struct FileDisk {
     file: Option<File>,
     /// The attribute that we last gave it.
     note: Option<String>,
+    /// A file off its volume that notes each save, and the boot for which that is good.
+    receipt: Option<(File, String)>,
 }
 
 impl FileDisk {
     /// Opens nothing yet.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), file: None, note: None }
+        Self { directory: directory.into(), file: None, note: None, receipt: None }
+    }
+
+    /// Lets a faithful copy of the file be told from an old one, for as long as this `boot` lasts.
+    pub fn with_receipt(self, receipt: &Path, boot: String) -> Self {
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(receipt);
+        Self { receipt: file.ok().zip(Some(boot)), ..self }
+    }
+
+    fn read_receipt(&self) -> Option<Extent> {
+        let ((file, boot), mut text) = (self.receipt.as_ref()?, [0; 256]);
+        let length = file.read_at(&mut text, 0).ok()?;
+        let line = str::from_utf8(&text[..length]).ok()?.split_once('\n')?.0;
+        let (born, length) = line.strip_prefix(boot)?.trim_start().split_once(' ')?;
+        Some(Extent { born: born.parse().ok()?, length: length.parse().ok()? })
     }
 
     fn path(&self) -> PathBuf {
@@ -118,7 +150,8 @@ impl Disk for FileDisk {
         let length = listxattr(self.path(), &mut names).unwrap_or(0);
         let synced = |name| str::from_utf8(name).ok()?.strip_prefix(SYNCED)?.parse().ok();
         let synced = names[..length].split(|&byte| byte == 0).filter_map(synced).max();
-        Provenance { born: birth_of(&self.path()), synced: synced.unwrap_or(0) }
+        let (born, last_save) = (birth_of(&self.path()), self.read_receipt());
+        Provenance { born, synced: synced.unwrap_or(0), last_save }
     }
 
     fn draft(&mut self) -> io::Result<u64> {
@@ -132,6 +165,14 @@ impl Disk for FileDisk {
         // In this order, one note at a time fits in the inode.
         _ = self.note.take().map(|last| fremovexattr(file, last));
         self.note = fsetxattr(file, &name, b"", XattrFlags::empty()).ok().map(|()| name);
+    }
+
+    fn note_elsewhere(&mut self, Extent { born, length }: Extent) {
+        let Some((file, boot)) = &self.receipt else { return };
+        // In place and at one length, so that it needs no room.
+        if file.write_all_at(format!("{boot} {born:020} {length:020}\n").as_bytes(), 0).is_err() {
+            _ = file.set_len(0);
+        }
     }
 }
 
@@ -179,5 +220,9 @@ impl<D: Disk> Disk for &mut D {
 
     fn note_synced(&mut self, length: usize) {
         D::note_synced(self, length);
+    }
+
+    fn note_elsewhere(&mut self, save: Extent) {
+        D::note_elsewhere(self, save);
     }
 }

@@ -86,7 +86,7 @@ impl Disk for MemoryDisk {
     }
 
     fn provenance(&mut self) -> Provenance {
-        Provenance { born: 1 + self.copied, synced: 0 }
+        Provenance { born: 1 + self.copied, ..Provenance::default() }
     }
 
     fn draft(&mut self) -> io::Result<u64> {

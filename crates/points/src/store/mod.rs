@@ -4,7 +4,8 @@
 //! for each later save. It ends in zeros, by which we know that its end has not been cut off.
 //!
 //! A backup that is put back is either a new file, born later than its heading says, or is written over
-//! the old one, and is then shorter than that was. Its [`Provenance`] shows both, and it counts as old.
+//! the old one, and is then shorter than that was. Its [`Provenance`] shows both, and it counts as old,
+//! unless a note off its volume shows that it ends with the last save.
 
 mod disk;
 #[cfg(test)]
@@ -25,7 +26,7 @@ use baton_model::{CopyId, Foreign, Line};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::disk::{Disk, FileDisk, Provenance};
+pub use self::disk::{Disk, Extent, FileDisk, Provenance};
 use self::heading::Heading;
 pub use self::memory::MemoryDisk;
 use crate::record::{Label, Record, Reseeds};
@@ -115,7 +116,7 @@ impl<D: Disk> Store<D> {
         }
         let contents = (&save.label, &save.records);
         let end = self.end.take();
-        self.end = Some(if save.is_image {
+        let length = if save.is_image {
             self.heading.born = self.disk.draft()?;
             self.write_image(&contents)?
         } else {
@@ -130,7 +131,10 @@ impl<D: Disk> Store<D> {
                 self.disk.note_synced(end + frame.len());
             }
             end + frame.len() + seal.len()
-        });
+        };
+        self.end = Some(length);
+        // The last seal is not synced, but what its machine has not forgotten a copy has too.
+        self.disk.note_elsewhere(Extent { born: self.heading.born, length });
         Ok(())
     }
 
@@ -182,7 +186,8 @@ fn recover(
     recovered.is_adopted = ours.adopts(&found);
     let is_put_back =
         (1..provenance.born).contains(&found.born) || reader.offset() < provenance.synced;
-    if is_put_back && recovered.loss().is_none() {
+    let has = |save: Extent| save.born == found.born && save.length <= reader.offset();
+    if is_put_back && !provenance.last_save.is_some_and(has) && recovered.loss().is_none() {
         recovered.label.mark = Some(Loss::Old);
     }
     Ok(Recovered { records: ours.take_over(found, recovered.records), ..recovered })

@@ -16,15 +16,19 @@ fn save(is_image: bool) -> Save {
 /// `None` if this file system keeps no such evidence.
 fn loss_after(script: &str, is_image: bool) -> Option<Option<Loss>> {
     let (root, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
-    let run = |script| {
+    let run = |script: &str| {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&root).status();
         assert!(status.unwrap().success(), "{script}");
     };
-    let open = || Store::open(FileDisk::new(root.path().join("data")), &line, A).unwrap();
+    let open = || {
+        let disk = FileDisk::new(root.path().join("data"));
+        Store::open(disk.with_receipt(&root.path().join("receipt"), "boot".into()), &line, A)
+            .unwrap()
+    };
     run("mkdir data");
     let (mut store, _) = open();
     [true, false].into_iter().for_each(|is_image| store.save(&save(is_image)).unwrap());
-    let Provenance { born: 1.., synced: 1.. } = store.disk.provenance() else { return None };
+    let Provenance { born: 1.., synced: 1.., .. } = store.disk.provenance() else { return None };
     // Files are timed by the kernel's tick, which is 10 ms at the longest.
     run("sleep 0.02; cp -a data image; tar cf image.tar data");
     store.save(&save(is_image)).unwrap();
@@ -53,6 +57,21 @@ fn a_file_stays_sound_through_a_new_name_owner_mode_or_time() {
                   touch data/*; ln data/points.log link";
     for is_image in [false, true] {
         assert_eq!(loss_after(script, is_image).flatten(), None);
+    }
+}
+
+#[test]
+fn a_faithful_copy_is_sound_for_as_long_as_its_machine_can_show_that() {
+    for (then, expected) in [
+        ("true", None),
+        ("rm receipt", Some(Loss::Old)),
+        ("sed -i s/boot/next/ receipt", Some(Loss::Old)),
+        ("truncate -s -2 receipt", Some(Loss::Old)),
+    ] {
+        let script = format!("sleep 0.02; cp -r data moved; rm -r data; mv moved data; {then}");
+        for loss in [false, true].into_iter().filter_map(|is_image| loss_after(&script, is_image)) {
+            assert_eq!(loss, expected, "{then}");
+        }
     }
 }
 
