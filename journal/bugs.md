@@ -137,6 +137,8 @@ Those that are still open are in the README's known issues.
 - [A gateway with an empty disk confirms a sibling's old one](a-blank-sibling-counts-as-a-witness.md)
 - [A gateway stays dark beside a dead machine](half-the-gateways-stay-dark.md)
 - [A line's only gateway stays dark if it restarts just as its holder dies](a-lone-gateway-stays-dark-when-its-holder-dies-too.md)
+- [A majority with a restarted copy stays dark after a token has ended](a-majority-stays-dark-after-a-token-has-ended.md)
+- [A line's only gateway, with an empty disk, waits if a copy has restarted meanwhile](an-emptied-gateway-waits-beside-a-restart.md)
 - [An epoch falls when everybody who knew of a token has forgotten it](an-image-can-hide-a-generation.md)
 - [A token is below an epoch that a gateway which it leaves out has obeyed](a-token-is-below-a-gateway-that-it-leaves-out.md)
 - [A holder gives a restarted gateway a state from before a token, or one with a stale step](a-holder-gives-back-a-state-from-before-a-token.md)

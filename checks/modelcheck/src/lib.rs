@@ -20,6 +20,7 @@ pub mod order;
 pub mod points;
 pub mod reseed;
 pub mod rollback;
+pub mod standing_in;
 pub mod token;
 pub mod vouching;
 

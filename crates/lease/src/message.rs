@@ -22,8 +22,9 @@ pub enum Message {
 
     /// A candidate asks a copy whether it would be backed.
     PreVote(PreVote),
-    /// Yes. The voter has `promised` an epoch, and its grants for the `bound` gateways stand.
-    PreVoteReply { attempt: Stamp, promised: Epoch, bound: Gateways },
+    /// Yes. The voter has `promised` an epoch, and its grants for the `bound` gateways stand. One that
+    /// `stands_in` has no saved writes to give.
+    PreVoteReply { attempt: Stamp, promised: Epoch, bound: Gateways, stands_in: bool },
     /// A copy asks a gateway whether it hears, at this time on the copy's clock.
     Probe(Stamp),
     /// It does.

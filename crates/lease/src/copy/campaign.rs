@@ -6,6 +6,7 @@ use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp
 
 use super::detector::{Detector, Suspicion};
 use super::links::Links;
+use super::stand_in::make_up_for_a_survivor;
 use super::term::Term;
 use crate::figures;
 use crate::grants::Release;
@@ -28,6 +29,8 @@ pub(super) struct Campaign {
     pub is_out_of_touch: bool,
     /// The gateways for which each backer said that it has a grant standing.
     bound: Vec<Option<Gateways>>,
+    /// The backers that have not caught up.
+    stand_ins: Copies,
     phase: Phase,
     phase_began: LocalTime,
     next_retry: LocalTime,
@@ -71,6 +74,7 @@ impl Campaign {
             suspect_still_drives: false,
             is_out_of_touch: false,
             bound,
+            stand_ins: Copies::default(),
             phase,
             phase_began: now,
             next_retry: now,
@@ -114,6 +118,7 @@ impl Campaign {
         answers: Stamp,
         promised: Epoch,
         bound: Gateways,
+        stands_in: bool,
     ) {
         if let Phase::PreVoting { backers, newest } = &mut self.phase
             && self.attempt == answers
@@ -121,6 +126,10 @@ impl Campaign {
             backers.insert(from);
             *newest = promised.max(*newest);
             self.bound[from.index()] = Some(bound);
+            match stands_in {
+                true => self.stand_ins.insert(from),
+                false => self.stand_ins = self.stand_ins.without([from].into_iter().collect()),
+            }
         }
     }
 
@@ -278,7 +287,13 @@ impl Campaign {
                     && unproven.without(unanswered).is_empty();
                 let next = detector.newest_fence().max(*newest).next_for(self.me);
                 let epoch = next.max(detector.floor(now).past_tokens().owned_by(self.me));
-                (self.suspicion.is_proven && is_heard && backers.len() >= out.roster.majority())
+                let is_backed = backers.len() >= out.roster.majority()
+                    && make_up_for_a_survivor(
+                        backers.without(self.stand_ins),
+                        detector,
+                        out.roster,
+                    );
+                (self.suspicion.is_proven && is_heard && is_backed)
                     .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
             }
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
@@ -336,7 +351,11 @@ impl Campaign {
                     overdue,
                     out_of_touch: self.is_out_of_touch,
                 };
-                for copy in copies.filter(|&copy| !backers.contains(copy)) {
+                // Stand-ins that are not enough may have caught up since.
+                let caught_up = backers.without(self.stand_ins);
+                let will_do = make_up_for_a_survivor(caught_up, detector, out.roster);
+                let answered = if will_do { backers } else { caught_up };
+                for copy in copies.filter(|&copy| !answered.contains(copy)) {
                     out.send(copy, Message::PreVote(pre_vote));
                 }
             }

@@ -237,6 +237,12 @@ impl Detector {
         self.those(now, |heard| self.shows_service(&heard.report) && by(heard.report.quote.fence))
     }
 
+    /// The gateways in reach whose windows are closed, and for longer than between one token and the next.
+    pub fn abandoned(&self, now: LocalTime) -> Gateways {
+        let is_long = |idle| idle >= self.timing.lease / 2;
+        self.those(now, |it| it.report.idle.is_none() && it.uncommanded_for.is_none_or(is_long))
+    }
+
     /// Whether every gateway in reach has gone without a command for longer than a takeover usually takes.
     pub fn is_output_overdue(&self, now: LocalTime) -> bool {
         let span = figures::detection_cycle(self.timing.cycle) * figures::OVERDUE_CYCLES;

@@ -398,7 +398,9 @@ impl Elector {
             && !self.suspecting_since.is_some_and(has_tried);
         self.rivals.outdo(now, from, &self.out.timing)
             || pre_vote.out_of_touch && may_do_better
-            || pre_vote.suspect.is_token() && !self.is_caught_up
+            || pre_vote.suspect.is_token()
+                && !self.is_caught_up
+                && self.may_drive_on(now, pre_vote.suspect)
     }
 
     fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
@@ -410,7 +412,7 @@ impl Elector {
         if matches!(message, Message::PreVote(it) if self.passes_over(now.local, from, it)) {
             return;
         }
-        let (ceiling, out) = (&mut self.ceiling, &mut self.out);
+        let (stands_in, ceiling, out) = (!self.is_caught_up, &mut self.ceiling, &mut self.out);
         match (self.role.voter_mut().filter(|_| may_vote), &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory, .. }) if asker == out.boot => {
                 if let Some(recall) = self.role.recall_mut() {
@@ -420,11 +422,12 @@ impl Elector {
             (None, _, Message::PreVote(PreVote { attempt, .. })) if is_about_to_vote => {
                 if let Some(promised) = self.expected_promise(now.local) {
                     let bound = Gateways::default();
-                    self.out.send(from, Message::PreVoteReply { attempt, promised, bound });
+                    self.out
+                        .send(from, Message::PreVoteReply { attempt, promised, bound, stands_in });
                 }
             }
             (Some(voter), _, Message::PreVote(pre_vote)) => {
-                voter.handle_pre_vote(now, from, pre_vote, &self.detector, out);
+                voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);
             }
             (Some(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
                 voter.handle_claim(now, epoch, ceiling, out);
@@ -455,8 +458,8 @@ impl Elector {
                     Renewal { epoch: lease.epoch, at: now.local, reach, serving, present, release };
                 voter.handle_renew(now, &lease, renewal, &self.detector, ceiling, out);
             }
-            (_, Some(campaign), Message::PreVoteReply { attempt, promised, bound }) => {
-                campaign.handle_pre_vote_reply(from, attempt, promised, bound);
+            (_, Some(campaign), Message::PreVoteReply { attempt, promised, bound, stands_in }) => {
+                campaign.handle_pre_vote_reply(from, attempt, promised, bound, stands_in);
             }
             (_, Some(campaign), Message::Promise { epoch, signature, rival }) => {
                 self.newest_rival = self.newest_rival.max(rival);

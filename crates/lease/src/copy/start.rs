@@ -86,7 +86,7 @@ impl Elector {
         let span = self.out.timing.cycle * figures::EARLY_BACKING_CYCLES;
         let is_near = |recall: &Recall| recall.silence_left(now).max(recall.asked_for(now)) < span;
         self.role.recall().is_some_and(is_near)
-            && (self.is_caught_up || self.would_stand_in())
+            && (self.is_caught_up || self.would_stand_in(now.local))
             && self.asks_gateways()
             && (self.witnesses.have_all_answered() || self.restart == Restart::Provisional)
             && self.is_line_dark(now.local)
@@ -113,7 +113,8 @@ impl Elector {
 
     /// The epoch to take as promised, if we may vote now, and whether that is certain.
     fn learned(&self, now: Now, ours: Memory) -> Option<(Epoch, bool)> {
-        let recall = self.role.recall().filter(|_| self.is_caught_up || self.would_stand_in())?;
+        let recall =
+            self.role.recall().filter(|_| self.is_caught_up || self.would_stand_in(now.local))?;
         let roster = self.out.roster;
         let is_short = recall.answers().count() + 1 < roster.copies.into();
         let has_waited = self.is_caught_up && recall.asked_for(now) >= self.patience(now, recall);

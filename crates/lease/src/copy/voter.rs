@@ -119,6 +119,7 @@ impl Voter {
         now: Now,
         from: CopyId,
         pre_vote: PreVote,
+        stands_in: bool,
         detector: &Detector,
         out: &mut Outbox,
     ) {
@@ -140,7 +141,8 @@ impl Voter {
             self.knows_takeover_under_way(now.local, (from, pre_vote.reach), detector, out);
         if !(is_old_news || we_reach_more || holder_does_as_well || is_taken) {
             let (promised, bound) = (self.promised, self.bound(now, detector));
-            out.send(from, Message::PreVoteReply { attempt: pre_vote.attempt, promised, bound });
+            let attempt = pre_vote.attempt;
+            out.send(from, Message::PreVoteReply { attempt, promised, bound, stands_in });
         }
     }
 

@@ -129,6 +129,59 @@ fn a_lone_blank_gateway_is_not_let_go_by_a_survivor_whose_disk_is_old() {
     line.ends_above_the_token();
 }
 
+/// The only gateway gets an empty disk, and C restarts meanwhile on its disk as it was when both fell silent.
+/// Either they were down all that time, or C drove under a token and was then put back from an image.
+fn a_lone_gateway_is_emptied_beside_a_restart(has_token: bool) -> Blackout {
+    let mut story = Story::driven(Setup { gateways: 1, ..Setup::default() });
+    story.part(&[A, B], &[C, G1]);
+    story.back_up(C);
+    if has_token {
+        story.wait(2_500);
+        let token = story.token_that_opens_a_generation(C, ms(60_000));
+        story.world.present(copy(C), token);
+        story.wait(500);
+    }
+    let token = story.epoch_at(G1).expect("it is driven");
+    assert_eq!(token.is_token(), has_token);
+    let down = story.inject_at(&[C, G1], Fault::PowerCut);
+    story.wait(if has_token { 0 } else { 3_000 });
+    story.reconnect();
+    let line = Blackout { story, token, down: [C, G1].into_iter().zip(down).collect() };
+    let line = if has_token { line.damage(C, Damage::Old) } else { line };
+    let mut line = line.damage(G1, Damage::Empty);
+    line.start(&[C]);
+    line
+}
+
+#[test]
+fn a_lone_blank_gateway_cannot_tell_a_copys_plain_restart_from_a_survivors_image() {
+    let [plain, image] = [false, true].map(|has_token| {
+        let mut line = a_lone_gateway_is_emptied_beside_a_restart(has_token);
+        let story = &mut line.story;
+        let known = [A, B, C].map(|it| {
+            (story.world.epoch_on_disk(it), story.readiness(it), story.status(it).loss.is_some())
+        });
+        line.start(&[G1]);
+        line.story.assert_that_epochs_never_overlapped();
+        if has_token {
+            line.assert_g1_waits_for(&[]);
+            line.admit_g1();
+            line.ends_above_the_token();
+        }
+        known
+    });
+    assert_eq!(plain, image);
+}
+
+#[test]
+fn a_lone_blank_gateway_is_driven_though_a_copy_has_restarted_meanwhile() {
+    let mut line = a_lone_gateway_is_emptied_beside_a_restart(false);
+    line.start(&[G1]);
+    baton_known::still_fails("an-emptied-gateway-waits-beside-a-restart", "it stays dark", || {
+        assert!(line.story.epoch_at(G1).is_some(), "it stays dark");
+    });
+}
+
 #[test]
 fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
     let mut line = Blackout::provisional_after_a_token(1, &[]).damage(C, Damage::Empty);

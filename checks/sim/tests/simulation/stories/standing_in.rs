@@ -72,6 +72,95 @@ fn a_stand_in_does_not_unseat_a_survivor() {
     story.end();
 }
 
+/// The others are cut off from A and the gateways, and save a write. A then drives without it, under a token.
+fn a_survivor_that_lacks_a_write(copies: u8) -> (Story, f64) {
+    let mut story = Story::steady(Setup { copies, ..Setup::default() }, 0);
+    story.part(&story.copies()[1..], &[A, G1, G2]);
+    let saved = story.save(B);
+    story.make_survivor(A);
+    (story, saved)
+}
+
+fn station_at(story: &Story, at: NodeId) -> f64 {
+    story.world.last_accepted(gateway(at)).expect("it has been driven").station
+}
+
+#[test]
+fn a_survivor_that_restarts_stands_in_and_control_keeps_its_writes_and_takes_those_that_it_lacked()
+{
+    for (copies, dead) in [(3, &[B][..]), (5, &[B, E])] {
+        let (mut story, saved) = a_survivor_that_lacks_a_write(copies);
+        let (unsaved, _) = story.write(A, &[story.recipe(1)]);
+        story.wait(40_000);
+        story.kill(dead);
+        story.restart(&[A]);
+        story.reconnect();
+        story.within(2_000, |story| story.epoch_at(G1).is_some_and(|epoch| !epoch.is_token()));
+        story.wait(300);
+        assert!(matches!(story.readiness(A), Readiness::StandingIn(_)));
+        assert_eq!([G1, G2].map(|at| station_at(&story, at)), [saved, unsaved]);
+        assert!(!story.is_approximate(G1));
+        story.end();
+    }
+}
+
+#[test]
+fn a_stand_in_helps_to_replace_a_survivor_once_that_has_died_and_not_before() {
+    let (mut story, saved) = a_survivor_that_lacks_a_write(3);
+    story.restart(&[B]);
+    story.reconnect();
+    story.part(&[A], &[B, C]);
+    story.wait(5_000);
+    let next = story.token_for(A, ms(60_000));
+    let epoch = next.terms.epoch;
+    story.world.present(copy(A), next);
+    story.wait(5_000);
+    assert_eq!(story.epoch_at(G1), Some(epoch));
+
+    story.kill(&[A]);
+    story.within(2_000, |story| story.holder_at(G1) == Some(C));
+    story.wait(300);
+    assert_eq!(station_at(&story, G1), saved);
+    story.end();
+}
+
+#[test]
+fn stand_ins_do_not_keep_a_survivors_superseded_settings_in_use_after_its_token() {
+    for (copies, restarted, dead) in [(3, &[B][..], &[C][..]), (5, &[A, B], &[D, E])] {
+        let mut story = Story::steady(Setup { copies, ..Setup::default() }, 0);
+        let savers = [&[B], dead].concat();
+        let others: Vec<_> = story.nodes().into_iter().filter(|it| !savers.contains(it)).collect();
+        story.part(&savers, &others);
+        story.save(B);
+        story.make_survivor(A);
+        story.kill(dead);
+        story.wait(60_000);
+        story.restart(restarted);
+        story.reconnect();
+        story.forget();
+        story.wait(5_000);
+        assert_eq!(story.commands(G1).count(), 0);
+        story.end();
+    }
+}
+
+#[test]
+fn nor_if_the_holder_has_the_write_and_never_heard_that_it_was_saved() {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.part(&[B, C], &[A, G1, G2]);
+    let call = story.write_at(B);
+    story.the_moment(100, |story| story.status(C).pending == 1);
+    story.cut(&[B], &[C]);
+    assert!(story.await_answer(call).saved().is_some());
+    story.kill(&[B]);
+    story.make_survivor(A);
+    story.restart(&[A]);
+    story.reconnect();
+    story.wait(3_000);
+    assert_eq!((story.holder_at(G1), station_at(&story, G1)), (Some(C), call.value()));
+    story.end();
+}
+
 #[test]
 fn one_gateway_that_is_unheard_or_has_not_obeyed_keeps_a_copy_from_standing_in() {
     let hindrances: [fn(&mut Story); 2] =

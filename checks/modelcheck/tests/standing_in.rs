@@ -1,0 +1,18 @@
+//! Stand-ins follow a survivor only with a holder that brings the saved writes which it lacked.
+
+mod common;
+
+use baton_modelcheck::standing_in::{Rule, StandingIn};
+
+const LINE: StandingIn = StandingIn::BASE;
+
+#[test]
+fn control_goes_on_after_a_token_with_every_write_that_was_saved() {
+    (3..=5).for_each(|copies| common::holds(StandingIn { copies, ..LINE }));
+}
+
+common::each_rule_is_needed! {
+    without_enough_backers_that_have_caught_up: BackersMeetEveryMajority keeps SavedIsNeverLost
+        in StandingIn { copies: 5, ..LINE };
+    without_counting_the_survivor_once: SurvivorCountsOnce keeps SavedIsNeverLost in LINE;
+}
