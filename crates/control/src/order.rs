@@ -3,7 +3,7 @@
 use baton_model::{PointId, Rank};
 
 use crate::layout::{Layout, Slot};
-use crate::scan::{Millis, Order, Scan};
+use crate::scan::{Millis, Order, Scan, Written};
 use crate::state::Cell;
 
 /// A write is dated by the last scan that its copy had heard of, and one copy may be a scan behind
@@ -37,8 +37,7 @@ impl Cutoff {
 
     /// The event is the write that gave this point its value. To write that again changes nothing.
     pub fn move_to_change(&self, scan: &mut Scan<'_>, slot: Slot) {
-        let offer = scan.step.offers.iter().find(|offer| offer.index == slot.index);
-        match offer.and_then(|offer| offer.repeats) {
+        match scan.written.get(&slot.index).and_then(|written| written.repeats) {
             Some(first) => self.move_to(scan, first, scan.now.saturating_sub(scan.deadline())),
             None => self.move_to_write(scan, slot),
         }
@@ -104,7 +103,8 @@ impl Halt {
         let released_at = scan.get(self.released_at);
         let stands = !scan.is_written(self.point) && !scan.rank(self.point).is_reply();
         if stands && scan.now.saturating_sub(released_at) < scan.deadline() {
-            scan.written.push((self.point.index, Some(released_at)));
+            let written = Written { issued: Some(released_at), repeats: None };
+            scan.written.insert(self.point.index, written);
         }
     }
 

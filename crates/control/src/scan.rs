@@ -1,5 +1,6 @@
 //! One step under way: what its blocks see, and what they decide.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{GatewayId, Rank, Serial, Setting, Timing};
@@ -53,6 +54,15 @@ pub enum Order {
     Late,
 }
 
+/// A setting that a client has written since the last step.
+#[derive(Clone, Copy, Debug)]
+pub struct Written {
+    /// When, if that was in time.
+    pub issued: Option<Millis>,
+    /// See [`Offer::repeats`](crate::Offer::repeats).
+    pub repeats: Option<Rank>,
+}
+
 pub struct Scan<'a> {
     pub step: &'a Step,
     pub gateway: GatewayId,
@@ -73,8 +83,8 @@ pub struct Scan<'a> {
     pub is_new_life: bool,
     /// By position.
     pub upsets: Vec<Upset>,
-    /// The settings that clients have written since the last step, and when, if that was in time.
-    pub written: Vec<(u32, Option<Millis>)>,
+    /// By [`Slot::index`]. At a start it has every setting that has ever been written.
+    pub written: BTreeMap<u32, Written>,
     pub last_serial: Cell<Serial>,
     /// By position: when the order was given that put an actuator where it is, if one did.
     pub orders: &'a [Cell<Millis>],
@@ -150,12 +160,12 @@ impl Scan<'_> {
 
     /// Whether this step has taken a new version of the point.
     pub fn is_written(&self, slot: Slot) -> bool {
-        self.written.iter().any(|(index, _)| *index == slot.index)
+        self.written.contains_key(&slot.index)
     }
 
     /// When that was issued, if it is known and within the deadline.
     pub fn issued(&self, slot: Slot) -> Option<Millis> {
-        self.written.iter().find(|(index, _)| *index == slot.index)?.1
+        self.written.get(&slot.index)?.issued
     }
 
     /// How long an order may wait to be carried out.
@@ -184,7 +194,7 @@ impl Scan<'_> {
 
     /// Leaves a point as a client has just written it, but lets that be no order.
     pub fn disregard(&mut self, slot: Slot) {
-        self.written.retain(|(index, _)| *index != slot.index);
+        self.written.remove(&slot.index);
     }
 
     /// Undoes whatever a client has just written to a point.

@@ -1,5 +1,6 @@
 //! The blocks that one gateway's scans run, as one function from state to state.
 
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::alarm_queue::AlarmQueue;
 use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind};
 use crate::motor::MotorBlock;
 use crate::pid_loop::LoopBlock;
-use crate::scan::{Millis, Scan, Upset};
+use crate::scan::{Millis, Scan, Upset, Written};
 use crate::state::Cell;
 use crate::station::Station;
 use crate::{AlarmState, Latches, Offer, State, Step, Stepped};
@@ -291,7 +292,7 @@ impl Section {
             elapsed_s: elapsed.min(self.timing.cycle * LONGEST_STEP_CYCLES).as_secs_f64(),
             is_start,
             upsets: vec![Upset::default(); self.rests.len()],
-            written: Vec::new(),
+            written: BTreeMap::new(),
             last_serial: self.header.last_serial,
             orders: &self.orders,
             changed_words: 0,
@@ -354,12 +355,12 @@ impl Section {
     }
 
     /// A reply from a state that was lost counts as a write that came too late: it can trip, but not start.
-    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, issued, .. }: &Offer) {
+    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, issued, repeats }: &Offer) {
         let Some(&(_, slot)) = self.settings.get(index as usize) else { return };
         let age = issued.and_then(|issued| issued.age_at(scan.step.sample.taken));
         let age = age.filter(|&age| age < self.timing.action_deadline);
-        scan.written
-            .push((index, age.map(|age| scan.now.saturating_sub(age.as_millis() as Millis))));
+        let issued = age.map(|age| scan.now.saturating_sub(age.as_millis() as Millis));
+        scan.written.insert(index, Written { issued, repeats });
         slot.set(&mut scan.next.state, setting);
     }
 }

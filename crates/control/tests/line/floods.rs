@@ -1,6 +1,9 @@
 //! In a flood alarms take turns, so that a patch stays small. None is lost, and no interlock waits.
 
+use std::time::Instant;
+
 use baton_control::AlarmState::{self, Normal, Returned, Shelved, Unacknowledged};
+use baton_model::GatewayId;
 
 use crate::rig::Rig;
 
@@ -108,4 +111,35 @@ fn nor_does_any_when_as_many_rise_as_a_file_may_have() {
     rig.force("T-S1", 95.0);
     rig.run(0.2);
     assert_eq!(rig.outputs(), vec![0.0; most]);
+}
+
+/// The least of a few tries is compared with an ordinary step, so that the machine's speed does not count.
+#[test]
+fn a_start_with_as_many_standing_alarms_as_a_file_may_have_costs_only_a_few_ordinary_steps() {
+    let units = baton_model::Line::MOST_ALARMS / 2;
+    let mut rig = Rig::unit(&format!(
+        "[[unit]]\nname = 'U{{0001..{units}}}'\ngateways = ['g1']
+         alarms = [{{ name = 'XA', when = 'T-S1 > 90', text = 'Upset' }},
+                   {{ name = 'XB', when = 'T-S1 > 90', text = 'Upset' }}]"
+    ));
+    // No alarm waits for its turn at a start.
+    rig.force("T-S1", 95.0);
+    rig.restart();
+    rig.run(0.1);
+    assert!(rig.line.alarms.iter().all(|alarm| rig.value(alarm.active) == 1.0));
+
+    let cost = |rig: &mut Rig| {
+        let (step, state) = (rig.step(GatewayId(0)), rig.state(0).clone());
+        let once = |_| {
+            let began = Instant::now();
+            rig.sections[0].step(&state, &step);
+            began.elapsed()
+        };
+        (0..5).map(once).min().unwrap()
+    };
+    let ordinary = cost(&mut rig);
+    rig.restart();
+    let first = cost(&mut rig);
+    // It takes about 10 times as long, and 3,000 if each alarm searches through every setting.
+    assert!(first < ordinary * 400, "a first step took {first:?}, and another {ordinary:?}");
 }

@@ -369,7 +369,8 @@ impl Rig {
         }
     }
 
-    fn step(&self, id: GatewayId) -> Step {
+    /// What the next step of a gateway's section is given.
+    pub fn step(&self, id: GatewayId) -> Step {
         let (at, config) = (id.index(), &self.line.gateways[id.index()]);
         let (gateway, section) = (&self.gateways[at], &self.sections[at]);
         let positions = || config.actuators.clone().zip(0..);
