@@ -1,14 +1,15 @@
 //! What must wait for a disk does, and what must reach one does.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use baton_admin::client::WatchRequest;
 use nix::libc::SYS_fdatasync;
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use serde_json::Value;
 
-use crate::harness::{Plant, block_on, eventually};
+use crate::harness::{Plant, RECIPE, block_on, eventually};
 use crate::health::Held;
 
 /// What c answers at `path`, once it has been seen to hold that back until its disk has a write.
@@ -39,6 +40,27 @@ fn faceplates_and_alarms_wait_for_the_disk_that_keeps_a_saved_write_from_them() 
         let (saved, answer) = answer_after_saving(&plant, setpoint, plates);
         let shown = &answer["loops"][0]["setpoint"]["value"];
         if *shown == saved { Ok(()) } else { Err(format!("{saved}, and not {shown}")) }
+    });
+}
+
+#[test]
+fn a_watch_speaks_every_second_while_its_copy_waits_for_the_disk() {
+    let plant = Plant::start("");
+    let request = WatchRequest { points: vec!["R01-FIC302.SP".into()], every_ms: Some(100) };
+    let mut values = [20.0, 30.0].into_iter().cycle();
+    let mut silence = async || {
+        let mut watch = plant.client("c").watch(&request).await?;
+        watch.next().await?;
+        let began = Instant::now();
+        // A look that began now and waited for the disk would end a second later.
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        let _held = Held::new(&plant, "c", "point-log");
+        plant.client("c").write(&[(RECIPE, values.next().unwrap())]).await?;
+        watch.next().await.map(|_| began.elapsed())
+    };
+    eventually(|| match block_on(silence()) {
+        Ok(silence) if silence < Duration::from_millis(1400) => Ok(()),
+        other => Err(format!("a watch that is not silent for long: {other:?}")),
     });
 }
 

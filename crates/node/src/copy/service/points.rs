@@ -42,6 +42,14 @@ impl Service {
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
         self.await_last_look().await;
         self.await_own_disk().await;
+        self.sample_at_once(points)
+    }
+
+    /// The same, without whatever has yet to reach this copy's disk.
+    pub(super) fn sample_at_once(
+        &self,
+        points: &[PointId],
+    ) -> Result<(State, Vec<points::Reading>), Refusal> {
         self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
             .map_err(|error| self.refusal(error))
     }

@@ -7,11 +7,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::{ReadRequest, Readings, WatchRequest};
+use baton_api::{Readings, State, WatchRequest};
 use baton_model::PointId;
 use baton_os::threads::Timer;
-use baton_points::Quality;
+use baton_points::{Quality, Reading};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::timeout;
 
 use super::{Refusal, Service};
 use crate::access::Caller;
@@ -22,6 +23,9 @@ const USUAL_EVERY_MS: u64 = 200;
 const LONGEST_EVERY_MS: u64 = 10_000;
 /// A watcher with no news is told so after this many beats, so that it can tell quiet from death.
 const LONGEST_SILENCE: u64 = 10;
+/// No state can be told during a [last look](crate::copy::last_look). One that takes longer than this ends the
+/// watch, which would otherwise fall silent.
+const LONGEST_WAIT_FOR_LOOK: Duration = Duration::from_millis(600);
 
 /// The points that one watcher may have looked at in each beat, and that all may borrow together
 /// beyond their tokens' own shares.
@@ -109,7 +113,8 @@ impl Service {
             points,
             _share: share,
         };
-        Ok((watcher.look().await?, watcher))
+        let first = self.sample(&watcher.points).await?;
+        Ok((watcher.news_in(first), watcher))
     }
 }
 
@@ -122,17 +127,22 @@ impl Watcher {
             if self.service.access().role_of(&self.caller).is_none() {
                 return Err(Refusal::Forbidden("the token has expired or been revoked".into()));
             }
+            if timeout(LONGEST_WAIT_FOR_LOOK, self.service.await_last_look()).await.is_err() {
+                return Err(Refusal::Unavailable("this copy is waiting for a majority".into()));
+            }
             let beat = *self.beat.borrow();
             let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;
             // By multiples, so that watchers with one period look in the same wake-up.
-            let news = if beat / self.period > self.looked_at / self.period {
+            let points = if beat / self.period > self.looked_at / self.period {
                 self.looked_at = beat;
-                self.look().await?
+                &self.points[..]
             } else if must_speak {
-                self.service.read(ReadRequest::default()).await?
+                &[]
             } else {
                 continue;
             };
+            // To wait for a slow disk would be to fall silent. A later look shows what that holds back.
+            let news = self.news_in(self.service.sample_at_once(points)?);
             if must_speak || !news.points.is_empty() {
                 self.spoke_at = beat;
                 return Ok(news);
@@ -140,14 +150,13 @@ impl Watcher {
         }
     }
 
-    async fn look(&mut self) -> Result<Readings, Refusal> {
+    fn news_in(&mut self, (state, readings): (State, Vec<Reading>)) -> Readings {
         let Self { service, points, given, .. } = self;
-        let (state, readings) = service.sample(points).await?;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
             let shown = (reading.latest(), reading.quality);
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
         });
-        Ok(Readings { state, points: news.collect() })
+        Readings { state, points: news.collect() }
     }
 }
