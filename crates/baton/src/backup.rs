@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use baton_admin::client::{CatalogPoint, CopyClient, Kind, Reading, Readings};
+use baton_admin::client::{CatalogPoint, CopyClient, Kind, Reading, Readings, State};
 use serde::{Deserialize, Serialize};
 
 use crate::points;
@@ -43,17 +43,13 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
     })
 }
 
-/// The settings that control uses, leaving out any that are only last known. `copy` is the line's
+/// The copy's state, and the settings that control uses, leaving out any that are only last known. `copy` is the line's
 /// [current one](baton_admin::client::LineClient::current_copy).
-pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
+pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<(State, BTreeMap<String, f64>)> {
     let read = async || Ok(points::read_in_parts(copy, names, POINTS_AT_ONCE).await?);
     let readings = if names.len() > POINTS_AT_ONCE { at_rest(read).await? } else { read().await? };
-    points::warn_unless_serving(readings.state);
-    Ok(readings
-        .points
-        .into_iter()
-        .filter_map(|(name, it)| Some((name, it.unsaved.or(it.value)?)))
-        .collect())
+    let used = |(name, it): (_, Reading)| Some((name, it.unsaved.or(it.value)?));
+    Ok((readings.state, readings.points.into_iter().filter_map(used).collect()))
 }
 
 /// A batch that is written between two parts of a reading is caught in part. Versions never go back, so

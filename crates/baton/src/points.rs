@@ -71,7 +71,7 @@ pub fn warn_unless_serving(state: State) {
     match state {
         State::Serving | State::CatchingUp => {}
         State::Provisional => {
-            print::warning("these values are unconfirmed until all copies return")
+            print::warning("these values are unconfirmed until the absent copies return")
         }
         State::Survivor => {
             print::warning("these values are a survivor's, and may lack saved writes")

@@ -4,12 +4,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use baton_admin::client::State;
 use baton_admin::files;
 use serde_json::json;
 
 use crate::backup::{self, Backup, Purpose};
 use crate::block_on;
+use crate::points::warn_unless_serving;
 use crate::print::{Format, count};
 use crate::target::Target;
 
@@ -31,7 +33,13 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         let is_kept = |point: &&_| backup::purpose(point).is_some_and(|it| it != Purpose::Record);
         let names: Vec<_> = catalog.points.iter().filter(is_kept).map(|it| &*it.name).collect();
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        let points = backup::read(copy, &names).await?;
+        let (state, points) = backup::read(copy, &names).await?;
+        ensure!(
+            state != State::Provisional,
+            "copy {} is provisional, so it may lack a saved write: bring back the absent copies",
+            copy.id()
+        );
+        warn_unless_serving(state);
         if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
             bail!(
                 "the survivor has restarted, and does not know the saved value of {name}: \

@@ -53,7 +53,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let copy = line.current_copy().await?;
         let catalog = copy.catalog().await?;
         let names = choose(&args, &backup, &catalog)?;
-        let present = backup::read(copy, &names).await?;
+        let (state, present) = backup::read(copy, &names).await?;
+        crate::points::warn_unless_serving(state);
         let change =
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
         let changes: Vec<_> =

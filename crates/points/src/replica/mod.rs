@@ -429,6 +429,16 @@ impl Replica {
         self.state.values.newest().max(self.reports.landmarks.counter)
     }
 
+    /// Whether that read has had to count on a provisional copy, whose disk may be old.
+    pub fn is_quorum_read_in_doubt(&self) -> bool {
+        self.quorum_read.is_in_doubt()
+    }
+
+    /// Whether a majority that has caught up hears us, so that a quorum read can end.
+    pub fn is_in_touch(&self, now: Now) -> bool {
+        self.cx.peers.is_in_touch(now.local)
+    }
+
     /// How many batches have ceased to be pending in this life.
     pub fn settled_writes(&self) -> u64 {
         self.state.pending.arrivals() - self.state.pending.batches().len() as u64

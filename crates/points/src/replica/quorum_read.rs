@@ -4,6 +4,7 @@ use super::context::Context;
 use super::pending::Pending;
 use super::pulls::{Pulls, Survey};
 use super::state::State;
+use crate::Standing;
 use crate::log::SaveNumber;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -12,9 +13,15 @@ pub(super) enum QuorumRead {
     NotBegun,
     Asking(Survey),
     /// Any of the first so many batches to become pending here may have been saved in time.
-    Settling(u64),
+    Settling {
+        arrivals: u64,
+        is_in_doubt: bool,
+    },
     /// Readers get the last of it after this save.
-    Syncing(SaveNumber),
+    Syncing {
+        save: SaveNumber,
+        is_in_doubt: bool,
+    },
 }
 
 impl QuorumRead {
@@ -28,8 +35,19 @@ impl QuorumRead {
 
     /// A snapshot has been merged.
     pub fn advance(&mut self, cx: &Context, pending: &Pending, pulls: &Pulls) {
-        if self.survey().is_some_and(|survey| pulls.has_surveyed_majority(cx, survey)) {
-            *self = Self::Settling(pending.arrivals());
+        if let Some(survey) = self.survey().filter(|&it| pulls.has_surveyed_majority(cx, it)) {
+            let answers = cx.others().filter_map(|peer| pulls.merged_from(peer, survey));
+            let serving = answers.filter(|source| source.standing == Standing::Serving);
+            let is_in_doubt = !cx.is_majority(serving.count(), cx.standing == Standing::Serving);
+            *self = Self::Settling { arrivals: pending.arrivals(), is_in_doubt };
+        }
+    }
+
+    /// Whether the majority that has answered is none without its provisional copies.
+    pub fn is_in_doubt(self) -> bool {
+        match self {
+            Self::Settling { is_in_doubt, .. } | Self::Syncing { is_in_doubt, .. } => is_in_doubt,
+            Self::NotBegun | Self::Asking(_) => false,
         }
     }
 
@@ -40,8 +58,9 @@ impl QuorumRead {
 
     fn once_settled(self, state: &State) -> Self {
         match self {
-            Self::Settling(arrivals) if !state.pending.has_any_among(arrivals) => {
-                Self::Syncing(state.values.unsynced.last_save().unwrap_or_default())
+            Self::Settling { arrivals, is_in_doubt } if !state.pending.has_any_among(arrivals) => {
+                let save = state.values.unsynced.last_save().unwrap_or_default();
+                Self::Syncing { save, is_in_doubt }
             }
             unchanged => unchanged,
         }
@@ -49,10 +68,10 @@ impl QuorumRead {
 
     /// Whether we hold all that it will show, though readers may still wait for our disk.
     pub fn is_settled(self, state: &State) -> bool {
-        matches!(self.once_settled(state), Self::Syncing(_))
+        matches!(self.once_settled(state), Self::Syncing { .. })
     }
 
     pub fn is_done(self, cx: &Context, state: &State) -> bool {
-        matches!(self.once_settled(state), Self::Syncing(save) if cx.log.has_synced(save))
+        matches!(self.once_settled(state), Self::Syncing { save, .. } if cx.log.has_synced(save))
     }
 }

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::points::open_state;
 use super::{Refusal, Service};
+use crate::copy::point_thread::PointThread;
 
 /// It outlasts any write that is in flight, and ends before a client gives up.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -26,7 +27,8 @@ pub(super) struct QuorumReads(Mutex<Option<Last>>);
 #[derive(Clone, Copy)]
 struct Last {
     began: Instant,
-    has_ended: bool,
+    /// Once it has ended: whether it had to count on a provisional copy.
+    was_in_doubt: Option<bool>,
 }
 
 impl Service {
@@ -43,23 +45,37 @@ impl Service {
         match standing.map_err(|error| self.refusal(error))? {
             (State::Survivor, _) => Ok(()),
             (_, true) => Err(unconfirmed()),
-            (_, false) => timeout(PATIENCE, self.read_quorum()).await.map_err(|_| unconfirmed()),
+            (_, false) => match timeout(PATIENCE, self.read_quorum()).await {
+                Err(_) => Err(unconfirmed()),
+                // A provisional copy's answer says itself that it is in doubt.
+                Ok(true) if self.look(PointThread::state) == State::Serving => {
+                    let words = "this copy's majority needs a provisional one, so it may lack a saved write";
+                    Err(Refusal::Unavailable(words.into()))
+                }
+                Ok(_) => Ok(()),
+            },
         }
     }
 
-    async fn read_quorum(&self) {
+    /// Returns whether it had to count on a provisional copy.
+    async fn read_quorum(&self) -> bool {
         let asked = Instant::now();
         let mut last = self.0.quorum_reads.0.lock().await;
         match *last {
-            Some(Last { began, has_ended: true }) if began > asked => return,
+            Some(Last { began, was_in_doubt: Some(was) }) if began > asked => return was,
             Some(Last { began, .. }) => sleep_until(began + LEAST_INTERVAL).await,
             None => {}
         }
-        let last = last.insert(Last { began: Instant::now(), has_ended: false });
+        let last = last.insert(Last { began: Instant::now(), was_in_doubt: None });
         self.change(|thread, now| thread.replica.begin_quorum_read(now));
-        while !self.look(|thread, _| thread.replica.has_read_quorum()) {
-            sleep(POLL).await;
+        let outcome = |PointThread { replica, .. }: &PointThread, _| {
+            replica.has_read_quorum().then(|| replica.is_quorum_read_in_doubt())
+        };
+        loop {
+            match self.look(outcome) {
+                Some(was_in_doubt) => return *last.was_in_doubt.insert(was_in_doubt),
+                None => sleep(POLL).await,
+            }
         }
-        last.has_ended = true;
     }
 }
