@@ -49,6 +49,7 @@ Those that are still open are in the README's known issues.
 - [A write whose client hung up replaces a later saved one](an-abandoned-write-replaces-a-saved-one.md)
 - [A backup missed the survivor's writes](a-backup-missed-the-survivors-writes.md)
 - [A backup came from a copy that was cut off](a-backup-came-from-a-cut-off-copy.md)
+- [A backup of a provisional line lacked a saved write](a-backup-rested-on-a-provisional-copy.md)
 - [One start on a wrong file dropped saved values](a-wrong-file-dropped-saved-values.md)
 - [An earlier plant's disk replaced saved values](an-earlier-plants-disk-replaced-saved-values.md)
 - [After a blackout, an old image hides a saved write](an-old-image-hides-a-saved-write.md)
@@ -150,6 +151,7 @@ Those that are still open are in the README's known issues.
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
 - [Thousands of trips at once are late, and stop output](thousands-of-trips-are-late.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)
+- [Thousands of standing alarms keep a restarted line dark](standing-alarms-keep-a-line-dark.md)
 - [On a very large line, a restarted copy never caught up](a-very-large-line-never-caught-up.md)
 - [A gateway with too many inputs was never driven](a-gateway-with-too-many-inputs-was-never-driven.md)
 - [Values from behind another gateway went stale on a sound line](values-from-another-gateway-went-stale.md)
@@ -200,6 +202,8 @@ Those that are still open are in the README's known issues.
 - [A line was `healthy` though a blocked lease port would have spoiled a takeover](healthy-with-a-lease-port-blocked.md)
 - [The journal names other alarms after the file is edited](the-journal-names-other-alarms.md)
 - [A second fault has no alarm](a-second-fault-has-no-alarm.md)
+- [A survivor whose token has ended says `serving` without a saved write](an-ex-survivor-says-serving.md)
+- [A watch falls silent on a slow disk](a-watch-falls-silent-on-a-slow-disk.md)
 - [The audit left out a log that was a symbolic link](the-audit-skipped-a-linked-log.md)
 - [By the wall clock, the audit passed two holders at once](the-audit-mixed-two-clocks.md)
 - [The audit passed a line whose output had stopped for good](the-audit-missed-the-last-gap.md)

@@ -29,7 +29,7 @@ pub use baton_points::MAX_BATCH;
 pub enum State {
     /// It answers nothing but its status.
     CatchingUp,
-    /// It is as good as the disks of a bare majority.
+    /// It may lack saved writes: it rests on the disks of a bare majority, or its token has ended.
     Provisional,
     /// It holds every saved write.
     Serving,

@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use baton_admin::arbiter::Token;
+use baton_admin::client::State;
 use baton_admin::files;
 use baton_audit::LogEvent;
 use baton_files::disk::DataDir;
@@ -12,7 +13,7 @@ use baton_files::layout::LineDir;
 use baton_files::load;
 use baton_model::{CopyId, Epoch};
 
-use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, text};
+use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, id, text};
 
 const GRANT: &str = "arbiter grant plant --line line-01 --survivor c";
 const REQUEST: &str = "arbiter request plant --line line-01 --survivor c";
@@ -525,4 +526,56 @@ fn copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value() 
     plant.site.wait_for_health("healthy");
     wait_for_value_at_every_copy(&plant, 77.0);
     plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_survivor_whose_token_has_ended_says_serving_only_once_it_has_what_it_missed() {
+    let plant = Plant::start("");
+    // A copy throws away what came while it was frozen.
+    plant.freeze("c");
+    eventually(|| block_on(plant.client("a").write(&[(RECIPE, 77.0)])).map_err(|e| e.to_string()));
+    ["a", "b"].into_iter().for_each(|copy| plant.freeze(copy));
+    sleep(Duration::from_secs(1));
+    plant.supervisor.resume(&id("c")).unwrap();
+    let after_the_token = || {
+        eventually(|| match block_on(plant.client("c").read(&[RECIPE])) {
+            Ok(read) if read.state != State::Survivor => Ok(read),
+            other => Err(format!("the token to end: {other:?}")),
+        })
+    };
+
+    plant.site.ok(&format!("{GRANT} --yes --duration 3s"));
+    let read = after_the_token();
+    assert_eq!(read.state, State::Provisional, "{read:?}");
+
+    plant.site.ok(&format!("{GRANT} --yes"));
+    ["a", "b"].into_iter().for_each(|copy| plant.supervisor.resume(&id(copy)).unwrap());
+    let serving = eventually(|| {
+        Some(after_the_token()).filter(|it| it.state == State::Serving).ok_or("serving".into())
+    });
+    assert_eq!(serving.points[RECIPE].value, Some(77.0));
+}
+
+#[test]
+fn a_survivor_that_hears_only_empty_copies_answers_at_once_after_its_token_and_takes_another() {
+    let plant = without_majority("");
+    for copy in ["a", "b"] {
+        fs::remove_dir_all(&plant.process(copy).data).unwrap();
+    }
+    plant.restart(&["a", "b"]);
+    plant.site.ok(&format!("{GRANT} --yes --duration 3s"));
+    plant.site.wait_for_health("no_output");
+
+    // Readers would wait for up to two seconds each, if it kept looking for a majority.
+    eventually(|| {
+        let hasty = plant.client("c").with_timeout(Duration::from_millis(200));
+        (0..20).try_for_each(|_| {
+            sleep(Duration::from_millis(20));
+            let state = block_on(hasty.status()).map_err(|error| error.to_string())?.state;
+            assert_ne!(state, State::Serving);
+            Ok(())
+        })
+    });
+    plant.site.ok(&format!("{GRANT} --yes --reseed"));
+    plant.site.wait_for_health("healthy");
 }

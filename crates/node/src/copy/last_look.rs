@@ -1,4 +1,4 @@
-//! The moment at which a copy first says `serving`.
+//! The moment at which a copy first says `serving`, after its start or after a token.
 //!
 //! Writes go on while it starts, so whatever it has fetched, another may have been saved since. It
 //! therefore takes a last look at a majority, and makes its readers wait until that has ended. Nobody
@@ -32,6 +32,9 @@ pub enum LastLook {
 }
 
 impl LastLook {
+    /// A survivor may have missed saved writes. When its token ends it goes on answering, but vouches for nothing.
+    pub const AFTER_A_TOKEN: Self = Self::NotDue(State::Provisional);
+
     /// What the copy says, if it is otherwise fit to say `fit`.
     pub fn state(self, fit: State) -> State {
         match self {
@@ -40,22 +43,22 @@ impl LastLook {
         }
     }
 
-    /// Returns whether the replica is to begin a look. One that is cut off would only keep readers waiting.
+    /// Returns whether the replica is to begin a look. One that is out of touch with a majority would only keep readers waiting.
     pub fn advance(
         &mut self,
         now: LocalTime,
         fit: State,
-        is_cut_off: bool,
+        is_out_of_touch: bool,
         has_looked: bool,
         settled: u64,
     ) -> bool {
-        let says = Some(self.state(fit)).filter(|&says| says != State::Survivor);
-        let says = says.unwrap_or(State::CatchingUp);
+        let says = self.state(fit);
         let begun = |patience| Self::Begun { says, deadline: now + patience, patience, settled };
         let before = *self;
         *self = match before {
+            _ if fit == State::Survivor => Self::AFTER_A_TOKEN,
             Self::Done => Self::Done,
-            _ if fit != State::Serving || is_cut_off => Self::NotDue(says),
+            _ if fit != State::Serving || is_out_of_touch => Self::NotDue(says),
             Self::NotDue(_) => begun(FIRST_PATIENCE),
             Self::Begun { .. } if has_looked => Self::Done,
             Self::Begun { deadline, .. } if now < deadline => before,

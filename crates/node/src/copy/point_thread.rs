@@ -143,6 +143,9 @@ impl PointThread {
                         let left = self.view.lease.lease_left.map(|left| left.saturating_sub(age));
                         self.metrics.count_cycle(left);
                     }
+                    if matches!(request, Request::Survive { .. }) {
+                        self.last_look = LastLook::AFTER_A_TOKEN;
+                    }
                     self.replica.handle_request(now, request);
                 }
                 FromDrive::Event(event) => events::report_lease(event, &self.metrics),
@@ -168,7 +171,8 @@ impl PointThread {
         self.start.note_points(now.local, points.standing, points.age);
         let (fit, has_looked) = (self.fitness(&points), self.replica.has_read_quorum());
         let settled = self.replica.settled_writes();
-        if self.last_look.advance(now.local, fit, points.cut_off, has_looked, settled) {
+        let is_out_of_touch = points.cut_off || !self.replica.is_in_touch(now);
+        if self.last_look.advance(now.local, fit, is_out_of_touch, has_looked, settled) {
             self.replica.begin_quorum_read(now);
         }
     }
