@@ -6,6 +6,7 @@
 The next brought both steps. The judge allowed for the steps of commands that were lost, and not for those of commands that missed the valve.
 
 **Fix.** It adds what those commands moved the output by, but no more than the integral can in their time. The start's own command earns nothing, so a start that bumps is caught as before.
+Nor does a command whose scans all lacked the valve. At first it did, and the judge then passed a controller, broken on purpose, that wound up by 4% while it knew its valve to be away.
 
 **Test.** `a_loop_that_starts_beside_a_flapping_valve_moves_it_only_by_what_it_has_integrated`.
 

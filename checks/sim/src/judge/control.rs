@@ -152,13 +152,14 @@ impl Judge {
         else {
             return;
         };
-        let reach_back =
-            self.control.references[gateway.index()].reach_back(StateId { epoch, cycle });
-        self.check_step_age(t, StateId { epoch, cycle }, input_age + reach_back);
+        let (id, reference) = (StateId { epoch, cycle }, &self.control.references[gateway.index()]);
+        let (reach_back, has_found_valve) =
+            (reference.reach_back(id), reference.has_found(id, VALVE));
+        self.check_step_age(t, id, input_age + reach_back);
         let accepted = Accepted { t, epoch, station: station_value(values) };
         let last = self.control.accepted[gateway.index()].replace(accepted);
         let name = self.name(gateway);
-        let obeyed = self.control.references[gateway.index()].obeyed(StateId { epoch, cycle });
+        let obeyed = self.control.references[gateway.index()].obeyed(id);
         let (expected, is_approximate) = match obeyed {
             Ok(obeyed) => obeyed,
             Err(what) => return self.accuse(t, format!("{what} at {name}")),
@@ -187,7 +188,8 @@ impl Judge {
         if !devices.is_away(VALVE) {
             let bump = (values[VALVE] - devices.known[VALVE]).abs();
             self.check_bump(gateway, bump, accepted, reach_back);
-        } else if let Some(last) = last.filter(|_| !is_approximate) {
+        } else if let Some(last) = last.filter(|_| !is_approximate && has_found_valve) {
+            // A loop that knows its valve to be away has no business to move it.
             let moved = (values[VALVE] - self.control.outputs[gateway.index()][VALVE]).abs();
             let most = CREEP_PER_S * (t - last.t).as_secs_f32();
             self.control.crept[gateway.index()] += moved.min(most);

@@ -64,15 +64,25 @@ impl Reference {
         }
     }
 
-    /// How much older than a command's own scan is the oldest behind a step that it would commit.
-    pub fn reach_back(&self, id: StateId) -> Duration {
+    /// The scans behind the steps that a command would commit, its own first.
+    fn scans_behind(&self, id: StateId) -> impl Iterator<Item = &Sample> {
         let step = |id: Option<StateId>| {
             id.filter(|&id| Some(id) > self.last_obeyed)
                 .and_then(|id| Some(&self.steps.get(&id)?.0))
         };
-        let steps = std::iter::successors(step(Some(id)), |trace| step(trace.parent));
-        let scans: Vec<_> = steps.map(|trace| trace.step.sample.taken).collect();
+        std::iter::successors(step(Some(id)), move |trace| step(trace.parent))
+            .map(|trace| &trace.step.sample)
+    }
+
+    /// How much older than a command's own scan is the oldest of those.
+    pub fn reach_back(&self, id: StateId) -> Duration {
+        let scans: Vec<_> = self.scans_behind(id).map(|sample| sample.taken).collect();
         scans.iter().filter_map(|&scan| scans[0].since(scan)).max().unwrap_or_default()
+    }
+
+    /// Whether any of those found this actuator's device in reach.
+    pub fn has_found(&self, id: StateId, position: usize) -> bool {
+        self.scans_behind(id).any(|sample| !sample.lost.contains(&(position as u16)))
     }
 
     /// The gateway has obeyed a command. Returns the outputs that it must have had, and whether it was
