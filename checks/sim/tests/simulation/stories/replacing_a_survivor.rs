@@ -73,6 +73,31 @@ fn a_fast_gateway_does_not_let_a_majority_drive_beside_a_survivor() {
     }
 }
 
+/// They have known many of its stamps for a lease by then, but none from after its last signature.
+#[test]
+fn nor_does_one_whose_majority_has_heard_it_all_along_on_the_worst_clocks() {
+    for restarts in [false, true] {
+        for phase in (0..330).step_by(15) {
+            let mut story = Story::steady(Setup::default(), 0);
+            story.part(&[A, B], &[C, G2]);
+            let unheard = story.cut(&[A, B], &[G1]);
+            story.make_survivor(C);
+            story.inject_at(&[A, B], |node| Fault::ClockRate(node, 10));
+            story.inject_at(&[C, G2], |node| Fault::ClockRate(node, -10));
+            story.wait(2_000 + phase);
+            story.inject(Fault::ClockRate(G1, 400));
+            story.part(&[C], &[G1]);
+            story.heal(unheard);
+            if restarts {
+                story.respawn(G1);
+            }
+            story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+            story.wait(1_000);
+            story.end();
+        }
+    }
+}
+
 #[test]
 fn nor_does_one_that_is_restored_and_hears_nobody_who_knows_of_the_token() {
     for phase in (0..300).step_by(60) {
