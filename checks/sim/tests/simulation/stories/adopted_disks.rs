@@ -7,14 +7,20 @@ use super::*;
 
 /// A saves a value while those who `miss` it are down. Then all stop for the upgrade.
 fn upgraded(setup: Setup, miss: &[NodeId]) -> (Story, f64) {
+    upgraded_after(setup, miss, false)
+}
+
+/// A disk says that a write is saved only with its next save, so it matters if one `is_followed`.
+fn upgraded_after(setup: Setup, miss: &[NodeId], is_followed: bool) -> (Story, f64) {
     let mut story = Story::serving(setup);
     story.save(A);
     story.wait(500);
     story.inject_at(miss, Fault::PowerCut);
     let saved = story.save(A);
     story.wait(500);
-    // A disk says that a write is saved only with its next save.
-    story.write(A, &[story.recipe(1)]).1.unwrap();
+    if is_followed {
+        story.write(A, &[story.recipe(1)]).1.unwrap();
+    }
     story.blackout();
     story.world.give_identity();
     (story, saved)
@@ -79,11 +85,13 @@ fn an_old_plant_starts_unaided_with_a_write_that_some_copies_missed_or_have_lost
         (5, &[D, E], &[A]),
         (5, &[D, E], &[A, B]),
     ] {
-        let (mut story, saved) = upgraded(small(copies), miss);
-        lost.iter().for_each(|&node| story.world.damage(node, Damage::Empty));
-        story.start_all();
-        story.expect_all(Standing::Serving);
-        story.end_with_all_on(saved);
+        for is_followed in [false, true] {
+            let (mut story, saved) = upgraded_after(small(copies), miss, is_followed);
+            lost.iter().for_each(|&node| story.world.damage(node, Damage::Empty));
+            story.start_all();
+            story.expect_all(Standing::Serving);
+            story.end_with_all_on(saved);
+        }
     }
 }
 
@@ -133,7 +141,7 @@ fn a_survivor_drives_on_a_disk_that_nobody_is_there_to_confirm() {
 
 #[test]
 fn a_reseed_waits_for_a_running_copy_that_has_yet_to_have_its_disk_confirmed() {
-    let (mut story, saved) = upgraded(small(5), &[D, E]);
+    let (mut story, saved) = upgraded_after(small(5), &[D, E], true);
     story.world.damage(B, Damage::Empty);
     story.start(&[A, B, D, E, G1, G2]);
     story.wait(4_000);
