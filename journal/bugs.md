@@ -102,6 +102,8 @@ Those that are still open are in the README's known issues.
 - [Running motors trip when every other one runs](running-motors-starve-the-poll.md)
 - [A motor with no safe value starts again by itself](a-motor-with-no-safe-value-restarts.md)
 - [A watchdog that writes feed starves between commands](a-watchdog-starves-between-commands.md)
+- [After a pause in the commands, none reaches a slow device again](a-pause-in-the-commands-freezes-a-slow-device.md)
+- [A motor that its device stops with a value below its range starts again](a-stop-below-the-range-is-undone.md)
 - [A late write opens a dose's valve twice, and the dose is done](a-late-write-opens-a-dose-twice.md)
 - [A pump restarts when its gateway returns just before the watchdog trips](pump-restarts-after-a-reconnection.md)
 - [A dose opens its valve again after the watchdog has closed it](dose-opens-twice.md)

@@ -45,6 +45,12 @@ impl<T: Copy> Block<'_, T> {
         self.channels.iter().map(move |(_, channel)| (channel, decode(channel, words_of(channel))))
     }
 
+    /// Where its outputs stand. One beyond its range is at that end, and nonsense is taken for 0.
+    pub fn decode_outputs(&self, words: &[u16]) -> impl Iterator<Item = (T, f32)> {
+        let percent = |(_, it): (_, f32)| if it.is_nan() { 0.0 } else { it.clamp(0.0, 100.0) };
+        self.channels.iter().map(|&(key, _)| key).zip(self.decode(words).map(percent))
+    }
+
     pub fn encode(&self, value_of: impl Fn(T) -> f32) -> Vec<u16> {
         self.channels.iter().flat_map(|(key, channel)| encode(channel, value_of(*key))).collect()
     }

@@ -33,6 +33,8 @@ struct Wiring {
     safe: Option<f32>,
     /// Where it is when it does not run, even if it has no safe value.
     off: f32,
+    /// Where a stop leaves it. That is `off`, except for a dose whose rest is not its safe value.
+    rest: f32,
     /// Whether a loop moves it. Anything else may be a switch.
     modulates: bool,
 }
@@ -55,8 +57,8 @@ pub struct Knowledge {
     /// The outputs that have been read as running since they were last safe. Only these can be seen
     /// at once to have stopped.
     seen_running: BTreeSet<usize>,
-    /// Those that have been read as off since they were started, and never as running.
-    yet_to_start: BTreeSet<usize>,
+    /// Of those that have been read since they were started: whether any reading was away from rest.
+    has_left_rest: BTreeMap<usize, bool>,
     /// The outputs that were last read elsewhere than they were put, though they had not stopped.
     astray: BTreeSet<usize>,
     /// The switches that read as running though they are put off: since when, and for how long.
@@ -73,8 +75,10 @@ impl Knowledge {
         feed_within: Duration,
     ) -> Self {
         let wiring = |&(at, channel): &(usize, Channel)| {
-            let (safe, off) = (actuators[at].safe, actuators[at].fallback().unwrap_or(0.0));
-            (at, Wiring { channel, safe, off, modulates: modulated.contains(&at) })
+            let actuator = &actuators[at];
+            let (safe, off) = (actuator.safe, actuator.fallback().unwrap_or(0.0));
+            let rest = if actuator.actions { actuator.rest } else { off };
+            (at, Wiring { channel, safe, off, rest, modulates: modulated.contains(&at) })
         };
         Self {
             longest_pause: feed_within + device.timeout,
@@ -86,7 +90,7 @@ impl Knowledge {
             outputs: BTreeMap::new(),
             attempted: BTreeMap::new(),
             seen_running: BTreeSet::new(),
-            yet_to_start: BTreeSet::new(),
+            has_left_rest: BTreeMap::new(),
             astray: BTreeSet::new(),
             running_on: BTreeMap::new(),
             read_backs: 0,
@@ -126,9 +130,7 @@ impl Knowledge {
 
     /// Whether an output was left so far from off, as its device has the two, that a stop would show.
     pub fn is_running(&self, position: usize) -> bool {
-        let Wiring { channel, off, .. } = &self.wiring[&position];
-        let is_far = |value| (rounded(channel, value) - rounded(channel, *off)).abs() > ROUNDING;
-        self.value(position).is_some_and(is_far)
+        self.was_left_far_from(position, self.wiring[&position].off)
     }
 
     /// Whether it is a switch that has been put off, and has yet to be read as off.
@@ -159,19 +161,22 @@ impl Knowledge {
         self.astray.remove(&position);
         let Some(output) = self.outputs.get(&position) else { return };
         let Move { value, latest, .. } = output.last_move;
-        let is_astray = !self.explains(position, value, found);
-        if !self.is_running(position) {
-            self.note_stop(position, is_astray && !self.modulates(position));
-        } else if !self.is_off(position, found) {
-            self.seen_running.insert(position);
-            self.yet_to_start.remove(&position);
-        } else if self.seen_running.contains(&position) || since(latest) > SHOWN_WITHIN {
-            return self.doubt();
-        } else {
-            self.yet_to_start.insert(position);
-            return;
+        let Wiring { channel, rest, modulates, .. } = self.wiring[&position];
+        let (is_running, is_started) = (self.is_running(position), self.is_started(position));
+        if is_started {
+            *self.has_left_rest.entry(position).or_default() |=
+                !stands_safe(found, rounded(&channel, rest));
         }
-        self.astray.extend(is_astray.then_some(position));
+        if !(is_running && is_started) {
+            let is_elsewhere = (found - rounded(&channel, value)).abs() > ROUNDING;
+            self.note_stop(position, is_elsewhere && !modulates);
+        }
+        if !(is_running && self.is_off(position, found)) {
+            self.seen_running.extend(is_running.then_some(position));
+            self.astray.extend((!self.explains(position, value, found)).then_some(position));
+        } else if self.seen_running.contains(&position) || since(latest) > SHOWN_WITHIN {
+            self.doubt();
+        }
     }
 
     /// Takes a reading of an output that is put off.
@@ -211,17 +216,17 @@ impl Knowledge {
         if before.is_some_and(|before| before.value == value) {
             return;
         }
-        // What was only ever read as off, or was rounded to off, is not known to have run at all.
-        let Wiring { channel, off, modulates, .. } = self.wiring[&position];
+        // What was only ever read at rest, or was rounded to it, is not known to have run at all.
+        let Wiring { channel, rest, modulates, .. } = self.wiring[&position];
         let has_not_run = |before: &Move<_>| {
-            self.yet_to_start.contains(&position)
-                || rounded(&channel, before.value) == rounded(&channel, off)
+            self.has_left_rest.get(&position) == Some(&false)
+                || rounded(&channel, before.value) == rounded(&channel, rest)
         };
-        let in_vain = before.filter(|before| value == off && has_not_run(before));
+        let in_vain = before.filter(|before| value == rest && has_not_run(before));
         let earliest = if is_blind { self.seen_at } else { sent };
-        let was_running = self.is_running(position);
+        let was_started = self.is_started(position);
         self.note_move(position, value, in_vain.map_or(earliest, |start| start.latest));
-        let is_stopping = was_running && !self.is_running(position) && !modulates;
+        let is_stopping = was_started && !self.is_started(position) && !modulates;
         self.outputs.entry(position).and_modify(|it| it.is_stopping = is_stopping);
     }
 
@@ -297,8 +302,20 @@ impl Knowledge {
         self.running_on.remove(&position);
         if !self.is_running(position) {
             self.seen_running.remove(&position);
-            self.yet_to_start.remove(&position);
         }
+        if !self.is_started(position) {
+            self.has_left_rest.remove(&position);
+        }
+    }
+
+    fn is_started(&self, position: usize) -> bool {
+        self.was_left_far_from(position, self.wiring[&position].rest)
+    }
+
+    fn was_left_far_from(&self, position: usize, place: f32) -> bool {
+        let channel = &self.wiring[&position].channel;
+        let is_far = |value| (rounded(channel, value) - rounded(channel, place)).abs() > ROUNDING;
+        self.value(position).is_some_and(is_far)
     }
 
     /// Whether a device that was given `value` could read it back as `found`.

@@ -14,6 +14,7 @@ use super::tests::{AMPLE, READ_HOLDING, WRITE_HOLDING, frame, until, until_found
 use super::*;
 
 const SENSOR: u16 = 200;
+const HEARTBEAT: u16 = 210;
 
 #[derive(Default)]
 struct Rack {
@@ -44,9 +45,14 @@ struct Rig {
 impl Rig {
     /// With a cycle of zero each scan brings a round at once, and with an ample one none does.
     fn new(kinds: &[Kind], cycle: Duration) -> Self {
+        Self::altered(kinds, cycle, |_| {})
+    }
+
+    fn altered(kinds: &[Kind], cycle: Duration, alter: impl FnOnce(&mut Line)) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut line = line_of(kinds, &listener);
         line.timing.cycle = cycle;
+        alter(&mut line);
         let rack = Arc::<Mutex<Rack>>::default();
         let served = rack.clone();
         thread::spawn(move || {
@@ -243,5 +249,72 @@ fn a_stop_that_the_device_acknowledges_and_ignores_is_not_told_and_becomes_a_fau
         rig.command(&[0.0, 0.0]);
         rig.scan_until(|rig| rig.io.faults().is_empty());
         assert_eq!(rig.io.last_move(0).map(|last| last.value), Some(0.0));
+    }
+}
+
+/// With a cycle of zero one is always due. Two slow requests without one would bring a doubt, which
+/// voids the next command, and so on for ever.
+#[test]
+fn a_heartbeat_that_is_due_waits_for_one_request_at_most_with_commands_or_without() {
+    let kinds = [Kind::Loop, Kind::Motor, Kind::Dose].repeat(2);
+    let mut rig = Rig::altered(&kinds, Duration::ZERO, |line| {
+        let device = &mut line.gateways[0].devices[0];
+        device.heartbeat = Some(HEARTBEAT);
+        device.outputs.iter_mut().for_each(|(_, channel)| channel.address *= 2);
+    });
+    rig.io.retreat(&[(2, 0.0), (5, 0.0)]);
+    rig.command(&[40.0, 100.0, 0.0].repeat(2));
+    rig.command(&[41.0, 100.0, 0.0].repeat(2));
+    rig.io.permit(None);
+    rig.scan_until(|rig| rig.rack().requests.len() > 80);
+    let requests = rig.rack().requests.clone();
+    let unfed = requests.windows(2).find(|pair| pair.iter().all(|it| it.1.start != HEARTBEAT));
+    assert_eq!(unfed, None);
+}
+
+#[test]
+fn a_motor_that_its_device_stops_with_a_value_below_its_range_is_not_started_again() {
+    let mut rig = Rig::altered(&[Kind::Motor], AMPLE, |line| {
+        line.gateways[0].devices[0].outputs[0].1.raw = [40.0, 200.0];
+    });
+    (0..2).for_each(|_| _ = rig.command(&[100.0]));
+    rig.rack().registers.insert(0, 0);
+    rig.command(&[100.0]);
+    assert_eq!(rig.rack().value(0), 0, "it has started again");
+}
+
+#[test]
+fn a_faint_output_that_its_device_takes_for_off_is_not_thought_to_run_on() {
+    let mut rig = Rig::altered(&[Kind::Motor; 2], AMPLE, |line| {
+        line.gateways[0].devices[0].outputs[0].1.raw = [0.0, 250.0];
+    });
+    rig.rack().held.push(0);
+    (0..2).for_each(|_| _ = rig.command(&[0.4, 100.0]));
+    assert!(rig.io.last_move(0).is_some());
+}
+
+#[test]
+fn a_dose_whose_rest_is_not_its_safe_value_is_judged_by_its_rest() {
+    for (safe, rest, value) in [(0.0, 20.0, 80.0), (0.0, 20.0, 0.0), (100.0, 0.0, 100.0)] {
+        let mut rig = Rig::altered(&[Kind::Dose, Kind::Motor], AMPLE, |line| {
+            (line.actuators[0].safe, line.actuators[0].rest) = (Some(safe), rest);
+        });
+        // The motor runs, so that the valve is read at each command.
+        let mut put = |value, is_held: bool, times| {
+            rig.rack().held = Vec::from_iter(is_held.then_some(0));
+            (0..times).for_each(|_| _ = rig.command(&[value, 100.0]));
+            rig.io.last_move(0)
+        };
+        put(rest, false, 2);
+        let opening = put(value, false, 1).expect("its opening is not told");
+        put(value, false, 1);
+        assert_ne!(put(rest, false, 2).unwrap().earliest, opening.latest, "it has not run");
+
+        let opening = put(value, true, 1).unwrap();
+        put(value, true, 1);
+        assert_eq!(put(rest, false, 2).unwrap().earliest, opening.latest, "it has run");
+
+        put(value, false, 2);
+        assert_eq!(put(rest, true, 1), None, "it is taken to have ended");
     }
 }

@@ -216,10 +216,7 @@ impl Link {
         for block in channels::blocks(&device.outputs) {
             let words = self.read(connection, &block).await?;
             let words = words.with_context(|| format!("it will not read back {block}"))?;
-            // Nonsense in an output is a reason to write it, not to leave the device alone.
-            let percent = |value: f32| if value.is_nan() { 0.0 } else { value.clamp(0.0, 100.0) };
-            let positions = block.channels.iter().map(|&(position, _)| position);
-            found.extend(positions.zip(block.decode(&words).map(|(_, value)| percent(value))));
+            found.extend(block.decode_outputs(&words));
             self.feed_if_due(connection).await?;
         }
         self.knowledge.note_read_back(&found, began);

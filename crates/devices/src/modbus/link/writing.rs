@@ -9,6 +9,7 @@ use baton_os::clock::{left_until, moment, since};
 use super::{FEED_WITHIN_CYCLES, Link};
 use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::Connection;
+use crate::modbus::mailbox::Command;
 
 /// A lease that merely runs out costs a timeout's worth of commands. This many cycles more is a fault.
 const MOST_MISSED_CYCLES: u32 = 2;
@@ -29,6 +30,9 @@ impl Link {
         let outputs = self.due_for_a_write(&values, &seen);
         for (number, block) in self.soundest_first(&outputs).into_iter().enumerate() {
             if number > 0 && since(began) > self.timing.cycle {
+                if self.prepare_request(connection).await?.is_none() {
+                    return Ok(());
+                }
                 self.renew_the_oldest_readings(connection).await?;
             }
             let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
@@ -129,7 +133,7 @@ impl Link {
     ) -> Result<()> {
         match self.read(connection, block).await? {
             Ok(words) => {
-                for (&(at, _), (_, found)) in block.channels.iter().zip(block.decode(&words)) {
+                for (at, found) in block.decode_outputs(&words) {
                     self.knowledge.note_glimpse(at, found);
                 }
                 self.report();
@@ -157,6 +161,12 @@ impl Link {
             }
             ends.retain(|&(at, _)| self.knowledge.is_stopping(at));
             for block in channels::blocks(&ends) {
+                // The next dose's end cannot wait, and this look is made up for within a cycle.
+                self.take_retreats();
+                if !self.owed.is_empty() {
+                    break;
+                }
+                self.feed_if_due(connection).await?;
                 self.look_for_a_trip(connection, &block).await?;
             }
             self.take_retreats();
@@ -170,11 +180,28 @@ impl Link {
         let stays_on = |at| self.knowledge.value(at).is_some_and(|value| self.stays_on(at, value));
         let witnesses = self.witnesses(&device.outputs, stays_on);
         for block in &witnesses {
+            if !self.prepare_to_tend(connection).await? {
+                return Ok(());
+            }
             self.look_for_a_trip(connection, block).await?;
-            self.write_retreats(connection).await?;
         }
         self.repeat_retreats(connection).await?;
         if witnesses.is_empty() { Ok(()) } else { self.feed_by_a_write(connection).await }
+    }
+
+    /// Does what goes before each request of such a round, and says whether to make it. A pause in the
+    /// heartbeat would void the next command, and so bring another such round.
+    async fn prepare_to_tend(&mut self, connection: &mut Connection) -> Result<bool> {
+        self.write_retreats(connection).await?;
+        self.feed_if_due(connection).await?;
+        let orders = self.mailbox.orders();
+        let can_leave = |command: &Command| {
+            command.read_back == self.knowledge.read_backs
+                && left_until(command.until) > self.device.timeout
+        };
+        let is_command_ready =
+            !self.mailbox.is_settled(&orders) && orders.command.as_ref().is_some_and(can_leave);
+        Ok(!is_command_ready && self.knowledge.is_sure())
     }
 
     /// With no heartbeat the watchdog may be one that only writes feed. Without a lease none but a
@@ -193,14 +220,23 @@ impl Link {
 
     /// It repeats them, since a write that timed out could undo one by landing late.
     async fn repeat_retreats(&mut self, connection: &mut Connection) -> Result<()> {
-        if !self.knowledge.is_sure() {
-            return Ok(());
+        let mut outputs = self.device.outputs.clone();
+        outputs.retain(|&(at, _)| self.standing_retreat(at).is_some());
+        for block in self.soundest_first(&outputs) {
+            if !self.prepare_to_tend(connection).await? {
+                break;
+            }
+            let standing = |&(at, _): &(usize, _)| Some((at, self.standing_retreat(at)?));
+            let values = block.channels.iter().filter_map(standing).collect();
+            self.write_some(connection, &values, false).await?;
         }
-        let orders = self.mailbox.orders();
-        let retreats = orders.retreats.iter().map(|(&at, retreat)| (at, retreat.value));
-        // If the output has been found elsewhere since, it is for the gateway to say where it goes.
-        let standing = retreats.filter(|&(at, value)| self.knowledge.value(at) == Some(value));
-        self.write_some(connection, &standing.collect(), false).await
+        Ok(())
+    }
+
+    /// If the output has been found elsewhere since, it is for the gateway to say where it goes.
+    fn standing_retreat(&self, position: usize) -> Option<f32> {
+        let value = self.mailbox.orders().retreats.get(&position)?.value;
+        (self.knowledge.value(position) == Some(value)).then_some(value)
     }
 
     pub(super) fn take_retreats(&mut self) {
