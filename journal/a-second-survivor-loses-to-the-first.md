@@ -18,12 +18,14 @@ A majority's later writes still win: the `order` model lets a survivor count on 
 
 **Showed.** The same, with every gateway's disk lost between the two survivors.
 
-**Fix.** The arbiter has not forgotten. A request for a token now names the newest write that its copy holds. The arbiter records that, and each token carries the highest of the earlier ones, from which its survivor counts on.
+**Fix.** The arbiter has not forgotten. A request for a token now names the newest write that its copy holds, and the copy signs that number. The arbiter records it, and each token carries the highest so far. Its survivor counts on from there, if the signature is good.
 
-**Test.** `a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_its_disk`, `a_token_carries_the_newest_write_that_any_earlier_survivor_held`.
+At first nobody signed. One request that was altered, or that came from another plant's line of the same name, then let every later survivor replace writes that a majority saved after its own.
 
-**Cost.** One number in a request, and two in a token. A request is not signed. Whoever alters that number can make a *later* token's writes outrank those that a majority saves behind a cut, which is logged as a conflict, or take this protection away.
-The survivor believes no number that would leave counters without room.
+**Test.** `a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_its_disk`, `a_token_carries_the_newest_write_that_any_earlier_survivor_held`, `a_counter_that_the_line_never_reached_lets_no_later_survivor_beat_a_saved_write`.
+
+**Cost.** A number and a signature in each request and token. The arbiter has no node's key, so it records a false number too, and survivors then do without this protection until the line has counted past it.
+Nor do they have it from a number that was signed before the keys were last rotated.
 
 **What remains.** The arbiter knows only what C held when it asked. If A and C save a write after that, and no gateway remembers, B's run is the same as one in which C's token was never used, and A and C saved their write only after B's, behind a cut.
 That write must win there, and so it wins here, and C's is above it. No order that is fixed when the writes are made can get both right. `so_it_does_if_the_first_has_learned_of_a_saved_write_since_it_asked_for_its_token` runs both histories, shows that they give the same counters, and is expected to fail.

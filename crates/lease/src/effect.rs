@@ -32,8 +32,8 @@ pub enum Event {
         number: u32,
         /// Whether the token allows reseeding.
         reseed: bool,
-        /// The newest write that the survivors of earlier tokens held when they asked.
-        earlier_counter: u64,
+        /// That of the newest write that this or any earlier survivor held when it asked.
+        counter: u64,
     },
     /// A gateway has refused our token.
     TokenRefused(TokenError),

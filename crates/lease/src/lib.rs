@@ -41,4 +41,4 @@ pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use message::{Awaited, Complaint, Message, Padding, Report, Start};
 pub use pass::{Pass, PassError, PassTerms};
-pub use token::{Petition, Tally, Terms, Token, TokenError};
+pub use token::{NewestWrite, Petition, Tally, Terms, Token, TokenError};

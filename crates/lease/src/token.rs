@@ -22,8 +22,43 @@ pub struct Tally {
     pub number: u32,
     /// An epoch that is not below any of them.
     pub epoch: Epoch,
-    /// The counter of the newest write that any of their survivors held when it asked.
+    /// The newest write that any of their survivors held when it asked.
+    pub write: Option<NewestWrite>,
+}
+
+/// A copy's word for the counter of the newest write that it holds. The lease plane only carries it.
+///
+/// A survivor that counted on from a number which its line had never reached would outrank writes that are
+/// saved later. The arbiter cannot tell, since it has no node's key. So the copy signs, and the survivor checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewestWrite {
+    /// Its counter.
     pub counter: u64,
+    /// The copy that says so.
+    pub copy: CopyId,
+    /// That copy's signature.
+    pub signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Counter(u64);
+
+impl Statement for Counter {
+    const PURPOSE: &str = "baton counter 1";
+}
+
+impl NewestWrite {
+    pub(crate) fn sign(counter: u64, copy: CopyId, notary: &dyn Notary) -> Self {
+        Self { counter, copy, signature: notary.sign(&Counter(counter).text()) }
+    }
+
+    pub(crate) fn is_signed(&self, notary: &dyn Notary) -> bool {
+        notary.verify(
+            Signer::Node(self.copy.into()),
+            &Counter(self.counter).text(),
+            &self.signature,
+        )
+    }
 }
 
 /// What a copy hands the arbiter when it asks for a token.
@@ -42,8 +77,8 @@ pub struct Petition {
     /// The line's highest fence, if every gateway has obeyed since it started and the copy knows of no later
     /// era. One that has just started may have forgotten an era, and one that is unheard may have reached a new one.
     pub top_fence: Option<Epoch>,
-    /// The counter of the newest write that it holds. The lease plane only carries this.
-    pub counter: u64,
+    /// The newest write that it holds.
+    pub write: NewestWrite,
 }
 
 impl Petition {
@@ -70,8 +105,7 @@ impl Petition {
             stamps: self.stamps.clone(),
             duration,
             reseed,
-            counter: self.counter,
-            earlier_counter: tally.counter,
+            write: tally.write.into_iter().chain([self.write]).max_by_key(|write| write.counter),
         })
     }
 
@@ -98,10 +132,8 @@ pub struct Terms {
     pub duration: Duration,
     /// Whether copies with lost disks may start from the survivor's points.
     pub reseed: bool,
-    /// As in the [`Petition`].
-    pub counter: u64,
-    /// As in the [`Tally`] of the earlier tokens. The survivor's writes outrank those that were made from there.
-    pub earlier_counter: u64,
+    /// The newest in this or any earlier [`Petition`]. The survivor counts on from it.
+    pub write: Option<NewestWrite>,
 }
 
 impl Statement for Terms {
@@ -111,8 +143,7 @@ impl Statement for Terms {
 impl Terms {
     /// What the arbiter is to remember once it has signed them.
     pub fn tally(&self) -> Tally {
-        let counter = self.counter.max(self.earlier_counter);
-        Tally { number: self.number, epoch: self.epoch, counter }
+        Tally { number: self.number, epoch: self.epoch, write: self.write }
     }
 
     /// Makes the token, given a function that signs with the arbiter's key.

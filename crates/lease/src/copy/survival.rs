@@ -7,7 +7,7 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, Now};
 use super::Elector;
 use super::term::Term;
 use crate::message::Memory;
-use crate::{Closure, Event, Message, Petition, Report, Terms, Token, TokenError};
+use crate::{Closure, Event, Message, NewestWrite, Petition, Report, Terms, Token, TokenError};
 
 /// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
 #[derive(Debug)]
@@ -41,7 +41,7 @@ impl Elector {
             newest: self.newest_epoch().max(self.ceiling.saved().unwrap_or_default()),
             stamps: reports.map(|report| (report.quote.gateway, report.quote.stamp)).collect(),
             top_fence: (are_all_driven && is_newest_era).then_some(fence),
-            counter,
+            write: NewestWrite::sign(counter, self.me, &*self.out.notary),
         }
     }
 
@@ -154,8 +154,10 @@ impl Elector {
         }
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
             self.token_used = Some(token.epoch);
-            let Terms { epoch, number, reseed, earlier_counter, .. } = *token;
-            self.out.tell(Event::Surviving { epoch, number, reseed, earlier_counter });
+            let Terms { epoch, number, reseed, write, .. } = *token;
+            let write = write.filter(|write| write.is_signed(&*self.out.notary));
+            let counter = write.map_or(0, |write| write.counter);
+            self.out.tell(Event::Surviving { epoch, number, reseed, counter });
         }
     }
 

@@ -451,8 +451,8 @@ impl Driver {
                 self.cause = Some(cause);
                 self.refresh(epoch);
             }
-            Event::Surviving { epoch, number, reseed, earlier_counter } => {
-                self.request(Request::CountOnFrom(earlier_counter));
+            Event::Surviving { epoch, number, reseed, counter } => {
+                self.request(Request::CountOnFrom(counter));
                 self.request(Request::Survive { number, reseed });
                 self.refresh(epoch);
             }
