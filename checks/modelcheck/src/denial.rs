@@ -30,7 +30,7 @@ pub enum Rule {
     DeniersMeetEveryMajority,
     /// Only a Serving copy denies.
     DeniersAreServing,
-    /// A denial ends the round of whoever next hears the denier.
+    /// A denier that acknowledges the write after all ends the round of whoever next hears it.
     DenialEndsRounds,
     /// Denials count only until their asker acknowledges the write again.
     AcknowledgingVoidsDenials,
@@ -81,6 +81,7 @@ struct Replica {
     acknowledgement: Acknowledgement,
     /// Whether its next message will end that round.
     has_news: bool,
+    has_denied: bool,
     deniers: Set,
 }
 
@@ -111,6 +112,7 @@ impl Denial {
     fn acknowledge(&self, copy: &mut Replica, is_current: bool) -> Option<()> {
         require(copy.holding != Holding::Starting)?;
         copy.holding = copy.holding.max(Holding::Acknowledged);
+        copy.has_news |= std::mem::take(&mut copy.has_denied);
         if is_current && !copy.has_news {
             copy.acknowledgement = copy.acknowledgement.max(Acknowledgement::OnItsWay);
         }
@@ -125,7 +127,7 @@ impl Denial {
         let is_too_soon = holding == Holding::Starting && !self.keeps(Rule::DeniersAreServing);
         require(holding == Holding::Nothing || is_too_soon)?;
         require(state.copies[to].holding == Holding::Acknowledged)?;
-        state.copies[copy].has_news |= self.keeps(Rule::DenialEndsRounds);
+        state.copies[copy].has_denied |= self.keeps(Rule::DenialEndsRounds);
         state.copies[to].deniers.insert(copy);
         Some(())
     }
@@ -197,8 +199,8 @@ impl Specification for Denial {
             Step::Restart { copy } => {
                 state.restarts.spend()?;
                 let copy = &mut state.copies[copy];
-                (copy.holding, copy.has_news, copy.deniers) =
-                    (Holding::Starting, true, Set::default());
+                (copy.holding, copy.has_news) = (Holding::Starting, true);
+                (copy.has_denied, copy.deniers) = Default::default();
             }
             Step::CatchUp { copy, from } => self.catch_up(state, copy, from)?,
         }

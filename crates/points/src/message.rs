@@ -17,7 +17,7 @@ use crate::{Landmarks, Standing, Version};
 pub struct Message {
     /// The sender's life.
     pub(crate) from: BootId,
-    /// How often that life has met a new life of another copy, or denied a write. Either ends a round.
+    /// How often that life has met a new life of another copy, or gone back on a denial. Either ends a round.
     pub(crate) restarts_seen: u64,
     /// The recipient's life, as the sender last heard. Any other life takes the message only as
     /// a greeting, so whatever it acts on was said after it started.

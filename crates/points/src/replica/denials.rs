@@ -1,8 +1,9 @@
 //! Lets go of a write that has long been pending here, whose writer is not there to [withdraw](super::withdrawal) it.
 //!
 //! If enough copies to meet every majority deny having acknowledged it, it has not been saved. Its writer
-//! may only be paused, and could yet add their acknowledgements to ours. So a denial ends the round of
-//! whoever next hears the denier, [as a restart does](super::peers), and ours no longer counts then.
+//! may only be paused, and could yet add their acknowledgements to ours. So a denier that acknowledges it
+//! after all ends the writer's round, [as a restart does](super::peers), and ours no longer counts then.
+//! A denial alone ends none: a copy that is hardly heard may ask for ever, and would hold up every write.
 //!
 //! Nobody promises to refuse the write, so there is no promise to forget. On a line of three it takes the
 //! writer's own word, and nobody is asked.
@@ -52,7 +53,7 @@ pub(super) fn answer(
     };
     let versions: Vec<_> = writes.into_iter().filter(is_denied).map(|it| it.0).collect();
     if cx.standing == Standing::Serving && !versions.is_empty() {
-        cx.peers.end_their_rounds();
+        versions.iter().for_each(|&version| cx.peers.note_denied(version));
         cx.link.send(from, Part::Denied { asked, versions });
     }
 }

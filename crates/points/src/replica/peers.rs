@@ -37,6 +37,8 @@ pub(super) struct Peers {
     started: LocalTime,
     restarts_seen: u64,
     round: u64,
+    /// The highest write that we have denied, since a denial last ended the others' rounds.
+    denied: Option<Version>,
 }
 
 /// What we know of the present life of another copy.
@@ -90,7 +92,8 @@ impl Peer {
 impl Peers {
     pub fn new(roster: Roster, now: LocalTime) -> Self {
         let peers = vec![Peer::default(); roster.copies.into()];
-        Self { peers, majority: roster.majority(), started: now, restarts_seen: 0, round: 0 }
+        let majority = roster.majority();
+        Self { peers, majority, started: now, restarts_seen: 0, round: 0, denied: None }
     }
 
     pub fn round(&self) -> u64 {
@@ -101,9 +104,13 @@ impl Peers {
         self.round += 1;
     }
 
-    /// Whoever next hears us begins a new round, as if we had met a new life.
-    pub fn end_their_rounds(&mut self) {
-        self.restarts_seen += 1;
+    pub fn note_denied(&mut self, version: Version) {
+        self.denied = self.denied.max(Some(version));
+    }
+
+    /// If we may have denied the write, whoever next hears us begins a new round, as if we had met a new life.
+    pub fn note_acknowledged(&mut self, version: Version) {
+        self.restarts_seen += u64::from(self.denied.take_if(|denied| version <= *denied).is_some());
     }
 
     pub fn restarts_seen(&self) -> u64 {

@@ -104,3 +104,19 @@ fn a_saved_write_is_not_dropped_on_the_word_of_too_few_or_of_a_copy_that_shows_i
         story.end_with_station_at(write.value());
     });
 }
+
+/// C hears everybody, but only A hears C. So C asks at every tick, and A denies the write each time.
+#[test]
+fn a_helper_that_never_gets_enough_denials_holds_up_no_other_write() {
+    over_seeds(6, |seed| {
+        let (mut story, write) = with_a_write_at_one_helper(5, 1, seed);
+        story.await_failure(write);
+        story.inject(Fault::PowerCut(B));
+        story.wait(3_000);
+        story.reconnect();
+        story.cut(&[C], &[D, E]);
+        story.inject(Fault::Network(Conditions { latency: ms(60), ..Conditions::HEALTHY }));
+        story.wait(3_000);
+        (0..5).for_each(|_| _ = story.save(D));
+    });
+}

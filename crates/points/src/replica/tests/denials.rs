@@ -5,10 +5,14 @@ use crate::replica::denials::{answer, take};
 fn denies(standing: Standing, before: impl FnOnce(&mut Context, &mut State, Batch)) -> bool {
     let ((mut cx, mut state), batch) = (starting_as(standing), write(1, B, 7.0));
     let writes = vec![(batch.version, POINT)];
-    before(&mut cx, &mut state, batch);
+    before(&mut cx, &mut state, batch.clone());
     answer(&mut cx, &state.pending, state.values.registers(), C, ms(1), writes);
     let has_denied = sent(&mut cx).iter().any(|(_, part)| matches!(part, Part::Denied { .. }));
-    assert_eq!(cx.peers.restarts_seen(), u64::from(has_denied));
+    // Rounds end once, and only when the write itself is acknowledged.
+    for (batch, ends) in [(write(2, B, 8.0), false), (batch.clone(), true), (batch, true)] {
+        state.pending.take_proposal(&mut cx, &mut state.values, B, 0, batch, false);
+        assert_eq!(cx.peers.restarts_seen(), u64::from(has_denied && ends));
+    }
     has_denied
 }
 
