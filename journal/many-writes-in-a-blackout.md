@@ -6,7 +6,7 @@ and with 200 batches of 80 points up to 17 s.
 **Cause.** A copy logged and proposed every write at once, up to 40,000 values, however little the network could carry. Whatever is pending on a disk may have been saved, so every copy had to fetch it and write it back before any could vote.
 
 **Fix.** Clients' writes take turns (`Turns`). A copy has at most three large writes pending, of about 5,000 values together, and 250 small writes or 1,250 of their values. The rest wait in memory, with their versions reserved, and are on no disk.
-Large and small have a lane each, so that a stop does not wait for a recipe. A starting copy also passes on only those large batches that were on its own disk, since its peers ask every disk themselves.
+Large and small have a lane each, so that a stop does not wait for a recipe. A starting copy also passes on only those batches that were on its own disk, since its peers ask every disk themselves.
 The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each.
 
 **Test.** `nor_do_more_recipes_than_the_network_carries_in_that_time`, `nor_does_any_number_of_smaller_writes`, `recipes_take_turns_and_a_single_write_waits_for_none`.

@@ -12,10 +12,13 @@ at a round trip of 50 ms, and more in proportion as that is shorter. Lines of th
 
 **Cost.** One more small message for each such write. 32 clients with batches of 100 points save 485 a second, where they saved 272 before this and 490 without turns; with syncs of up to 50 ms it is 395, 66 and 407.
 
-More is pending on slow disks at a blackout. With 200 writes of 80 points at each of five copies and syncs of up to 150 ms, output returns within 4.2 s on the congested network (2.7 before), 4.7 s at a round trip of 50 ms (2.2), 5.4 s at 100 ms (4.7), and 2.8 s at 10 ms (4.6).
+More is pending on slow disks at a blackout. With 200 writes of 80 points at each of five copies and syncs of up to 150 ms, output at first took up to 4.9 s on the congested network (2.7 before), 4.7 s at a round trip of 50 ms (2.2), and 5.6 s at 100 ms (4.7), where 5 are allowed.
+Starting copies sent each other every small batch again with each snapshot. Now a copy fetches what another found pending on its own disk once, and from that copy alone, and while it writes back it pulls only what is saved.
+The longest of 48 runs each is then 3.8, 2.8 and 3.8 s, and 1.8 s at 10 ms (4.6 before).
 
 **Still open** (`a-burst-outlasts-its-turns`). A burst can be more than the turns let through in time, with quick disks too. Of 450 writes of 80 points on three copies, with a round trip of 50 ms, 16 fail, and 79 if a sync takes up to 150 ms (25 and 323 before).
 With such disks and a round trip of 100 ms, 42 of 300 writes of 50 points fail (158 before). Whatever lets more through is pending at a blackout, which is the worse bug. Expected to fail: `so_are_hundreds_of_writes_that_each_fill_a_datagram`.
 
 **Tried.** A write that had waited for 0.5 s went out of turn if the round trip was under 20 ms, which left longer links as they were. To go by the queueing delay instead released more than the transport carries: after a blackout 1 s into seven recipes
 at each of five copies 100 ms apart, output took 22 s or more. To make room on arrival with no limit on what is pending kept the line dark for up to 11 s, after 200 small writes at each copy.
+With small batches fetched only once, twice the room for small writes and for what is pending saved all 450. But that blackout then kept the line dark for up to 6.0 s on the congested network, and 6.8 s at 100 ms.

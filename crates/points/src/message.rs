@@ -251,6 +251,8 @@ pub(crate) struct Pull {
     pub has: Vec<Version>,
     /// Large batches that it has set aside.
     pub has_set_aside: Vec<Version>,
+    /// Whether it has already fetched what the recipient set aside from its own disk.
+    pub has_first_hand: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use super::pending::Pending;
 use super::pulls::{Pulls, Survey};
 use super::reports::Reports;
 use crate::log::SaveNumber;
-use crate::message::Source;
+use crate::message::{Scope, Source};
 use crate::positions::PositionLimit;
 use crate::record::STEP;
 use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
@@ -68,7 +68,7 @@ impl CatchUp {
         matches!(self.stage, Stage::Fetching | Stage::Merging(_))
     }
 
-    /// Whether to pull from an idle peer. Until we `may_fetch`, the catch-up rate forbids it.
+    /// What to pull from an idle peer. Until we `may_fetch`, the catch-up rate forbids it.
     pub fn wants(
         &self,
         cx: &Context,
@@ -76,14 +76,16 @@ impl CatchUp {
         peer: CopyId,
         may_fetch: bool,
         again: bool,
-    ) -> bool {
-        match self.stage {
+    ) -> Option<Scope> {
+        let is_wanted = match self.stage {
             // The first snapshot is large. After it, digests spare us most of the others.
             Stage::Fetching => may_fetch && !pulls.is_flowing(cx.now.local),
             Stage::Merging(survey) => again || pulls.merged_from(peer, survey).is_none(),
             Stage::WritingBack { .. } | Stage::Syncing { .. } => again,
             Stage::Done => false,
-        }
+        };
+        // Once we have our grounds, what is pending would only come again with every snapshot.
+        is_wanted.then_some(if self.is_gathering() { Scope::Pending } else { Scope::Saved })
     }
 
     /// Grounds for a better standing, if the snapshots give any. The caller then begins a write-back.

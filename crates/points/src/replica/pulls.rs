@@ -227,15 +227,20 @@ impl Pulls {
             return;
         }
         self.begun += 1;
-        let Progress { cursor, open_cursor, .. } = self.peers[peer.index()];
+        let Progress { cursor, open_cursor, ref merged, .. } = self.peers[peer.index()];
         let all = Scope::All { open_since: open_cursor };
         let pull = Pull {
             number: self.begun,
-            scope: if cx.standing == Standing::Serving { scope } else { all },
+            scope: if cx.standing == Standing::Serving || scope == Scope::Saved {
+                scope
+            } else {
+                all
+            },
             since: cursor,
             digest: state.digest(),
             has: state.pending.large_batches(),
             has_set_aside: state.withdrawals.large_batches(),
+            has_first_hand: merged.is_some(),
         };
         let retry = cx.begin_retry(if self.refresh.is_some() { REFRESH_RETRY } else { PULL_RETRY });
         cx.link.send(peer, Part::Pull(pull.clone()));

@@ -377,12 +377,12 @@ impl Replica {
         for peer in cx.others() {
             let lacks = |&survey| again && !pulls.has_caught_up_answer(peer, survey);
             let is_unasked = |survey| pulls.merged_from(peer, survey).is_none();
-            if !pulls.is_pulling_from(peer)
-                && (surveys.iter().flatten().any(lacks)
-                    || opening.survey().is_some_and(is_unasked)
-                    || self.catch_up.wants(cx, pulls, peer, may_fetch, again))
-            {
-                pulls.pull(cx, state, peer, Scope::Pending);
+            let is_surveyed =
+                surveys.iter().flatten().any(lacks) || opening.survey().is_some_and(is_unasked);
+            let scope = is_surveyed.then_some(Scope::Pending);
+            let scope = scope.or_else(|| self.catch_up.wants(cx, pulls, peer, may_fetch, again));
+            if let Some(scope) = scope.filter(|_| !pulls.is_pulling_from(peer)) {
+                pulls.pull(cx, state, peer, scope);
             }
         }
     }

@@ -157,6 +157,7 @@ impl State {
         let is_starting = matches!(pull.scope, Scope::All { .. });
         let is_news = |batch: &&Batch| {
             is_starting
+                && !pull.has_first_hand
                 && !pull.has_set_aside.contains(&batch.version)
                 && !self.values.registers().cover(batch)
         };

@@ -45,7 +45,7 @@ pub(super) struct Withdrawals {
     set_aside: BTreeMap<Version, Batch>,
     /// The writes to which our disk, or that of any copy that we have merged while starting, is bound.
     bound: BTreeSet<Version>,
-    /// The large ones among those that came from a peer.
+    /// Those that are set aside and came from a peer.
     second_hand: BTreeSet<Version>,
 }
 
@@ -65,7 +65,7 @@ impl Withdrawals {
     }
 
     /// Those that a starting peer gets from us. It asks every disk itself, and would otherwise be
-    /// sent each large batch by all who had fetched it first.
+    /// sent each batch by all who had fetched it first. We gain none after our start, so it needs them only once.
     pub fn first_hand(&self) -> impl Iterator<Item = &Batch> {
         self.batches().filter(|batch| !self.second_hand.contains(&batch.version))
     }
@@ -197,10 +197,7 @@ impl Withdrawals {
     }
 
     pub fn set_aside_for_peer(&mut self, cx: &Context, batch: Batch) {
-        if cx.standing < Standing::Serving
-            && batch.is_large()
-            && self.batch(batch.version).is_none()
-        {
+        if cx.standing < Standing::Serving && self.batch(batch.version).is_none() {
             self.second_hand.insert(batch.version);
         }
         self.set_aside(cx, batch);

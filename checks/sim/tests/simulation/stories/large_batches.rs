@@ -216,9 +216,12 @@ fn so_are_hundreds_of_writes_that_each_fill_a_datagram() {
 fn writes_that_await_slow_disks_do_not_keep_the_line_dark_after_a_blackout() {
     let (congested, farther) =
         (Conditions::congested(230_000.0), Conditions { latency: ms(50), ..FAR_APART });
-    for (network, millis, writes, points) in
-        [(congested, 300, 200, 80), (FAR_APART, 300, 200, 80), (farther, 1_000, 7, 5_000)]
-    {
+    for (network, millis, writes, points) in [
+        (congested, 300, 200, 80),
+        (FAR_APART, 300, 200, 80),
+        (farther, 1_000, 7, 5_000),
+        (farther, 1_000, 200, 80),
+    ] {
         let darkness = over_seeds(6, |seed| {
             let setup = Setup { copies: 5, recipe_points: points / 2 - 1, ..Setup::default() };
             let mut story = on_slow_disks(setup, network, seed);

@@ -40,7 +40,15 @@ fn one_that_is_too_large_all_the_same_is_reported_once() {
     batch.values = batch.values.repeat(baton_wire::MAX_CARRIED / size_of::<f64>());
     state.apply(&mut cx, Record::Pending(batch));
     let (since, has, has_set_aside) = Default::default();
-    let pull = Pull { number: 1, scope: Scope::Pending, since, digest: 1, has, has_set_aside };
+    let pull = Pull {
+        number: 1,
+        scope: Scope::Pending,
+        since,
+        digest: 1,
+        has,
+        has_set_aside,
+        has_first_hand: false,
+    };
     let mut pulls = Pulls::new(cx.roster(), cx.now.local);
     (0..2).for_each(|_| pulls.answer(&mut cx, &state, C, &pull));
     let is_report = |it: &Effect| matches!(it, Effect::Event(Event::SnapshotTooLarge(_)));

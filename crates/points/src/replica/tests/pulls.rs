@@ -73,7 +73,15 @@ fn a_snapshot_brings_another_copy_to_the_same_state() {
     theirs.apply(&mut cx, Record::Pending(write(2, B, 8.0)));
     let (since, digest) = (Cursor::default(), ours.digest());
     let (has, has_set_aside) = Default::default();
-    let pull = Pull { number: 1, scope: Scope::Pending, since, digest, has, has_set_aside };
+    let pull = Pull {
+        number: 1,
+        scope: Scope::Pending,
+        since,
+        digest,
+        has,
+        has_set_aside,
+        has_first_hand: false,
+    };
     let (_, records) = ours.unpack(&cx, theirs.snapshot(&cx, &pull));
     records.for_each(|record| ours.apply(&mut cx, record));
     assert_eq!((shown(&ours), ours.digest()), (7.0, theirs.digest()));
