@@ -1,9 +1,10 @@
 //! In a flood alarms take turns, so that a patch stays small. None is lost, and no interlock waits.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use baton_control::AlarmState::{self, Normal, Returned, Shelved, Unacknowledged};
 use baton_model::GatewayId;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::rig::Rig;
 
@@ -113,7 +114,7 @@ fn nor_does_any_when_as_many_rise_as_a_file_may_have() {
     assert_eq!(rig.outputs(), vec![0.0; most]);
 }
 
-/// The least of a few tries is compared with an ordinary step, so that the machine's speed does not count.
+/// Only this thread's processor time is compared, so that neither the machine's speed nor its load counts.
 #[test]
 fn a_start_with_as_many_standing_alarms_as_a_file_may_have_costs_only_a_few_ordinary_steps() {
     let units = baton_model::Line::MOST_ALARMS / 2;
@@ -128,18 +129,17 @@ fn a_start_with_as_many_standing_alarms_as_a_file_may_have_costs_only_a_few_ordi
     rig.run(0.1);
     assert!(rig.line.alarms.iter().all(|alarm| rig.value(alarm.active) == 1.0));
 
-    let cost = |rig: &mut Rig| {
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    // The mean of many, since some machines count in coarse ticks.
+    let cost = |rig: &mut Rig, tries: u32| {
         let (step, state) = (rig.step(GatewayId(0)), rig.state(0).clone());
-        let once = |_| {
-            let began = Instant::now();
-            rig.sections[0].step(&state, &step);
-            began.elapsed()
-        };
-        (0..5).map(once).min().unwrap()
+        let began = used();
+        (0..tries).for_each(|_| _ = rig.sections[0].step(&state, &step));
+        (used() - began) / tries
     };
-    let ordinary = cost(&mut rig);
+    let ordinary = cost(&mut rig, 100);
     rig.restart();
-    let first = cost(&mut rig);
+    let first = cost(&mut rig, 5);
     // It takes about 10 times as long, and 3,000 if each alarm searches through every setting.
     assert!(first < ordinary * 400, "a first step took {first:?}, and another {ordinary:?}");
 }
