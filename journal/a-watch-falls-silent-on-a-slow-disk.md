@@ -6,6 +6,6 @@
 
 **Fix.** Only a watch's first event waits for the disk. Later ones show what the disk has. A watch must still wait for the copy's last look at a majority, since it can tell no state meanwhile. If that takes over 600 ms the stream ends, and its client asks again.
 
-**Test.** `a_watch_speaks_every_second_while_its_copy_waits_for_the_disk`. The stream's end has none.
+**Test.** `a_watch_speaks_every_second_while_its_copy_waits_for_the_disk`. The stream's end was tried by hand, as a majority returned to a survivor: it lasted with round trips of 0.3 s, ended with 0.8 s and more, and was never silent for much over a second.
 
-**Cost.** A write that is being synced just as a watch looks is shown at its next look.
+**Cost.** A write that is being synced just as a watch looks is shown at its next look. If a stream ends so, OPC UA items are bad until the look is over, and a holder's Sparkplug node dies and is born again some 3 s later.

@@ -49,6 +49,8 @@ Those that are still open are in the README's known issues.
 - [A write whose client hung up replaces a later saved one](an-abandoned-write-replaces-a-saved-one.md)
 - [A backup missed the survivor's writes](a-backup-missed-the-survivors-writes.md)
 - [A backup came from a copy that was cut off](a-backup-came-from-a-cut-off-copy.md)
+- [A survivor's backup replaced the last good one](a-survivors-backup-replaced-a-good-one.md)
+- [A survivor with a hung disk kept every reader waiting](a-survivor-with-a-hung-disk-kept-readers-waiting.md)
 - [A backup of a provisional line lacked a saved write](a-backup-rested-on-a-provisional-copy.md)
 - [One start on a wrong file dropped saved values](a-wrong-file-dropped-saved-values.md)
 - [An earlier plant's disk replaced saved values](an-earlier-plants-disk-replaced-saved-values.md)

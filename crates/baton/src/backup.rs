@@ -20,6 +20,9 @@ const REREADS: usize = 5;
 pub struct Backup {
     pub line: String,
     pub taken: String,
+    /// No majority has confirmed it, so it may lack saved writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub from_survivor: bool,
     pub points: BTreeMap<String, f64>,
 }
 

@@ -1,6 +1,6 @@
 //! `baton backup`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::SystemTime;
 
@@ -17,7 +17,7 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The JSON file to write. One that is there already is replaced only by a whole backup
+    /// The JSON file to write. One that is there already is replaced only by a whole backup, and by a survivor's only if it is one too
     file: PathBuf,
     #[command(flatten)]
     target: Target,
@@ -46,7 +46,13 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
                  bring back a majority, or restore an earlier backup"
             );
         }
-        Ok(Backup { line: line.name().into(), taken, points })
+        let from_survivor = state == State::Survivor;
+        ensure!(
+            !from_survivor || may_take_a_survivors_backup(&file),
+            "{} may have saved writes that the survivor lacks: give this backup a name of its own",
+            file.display()
+        );
+        Ok(Backup { line: line.name().into(), taken, from_survivor, points })
     })?;
     files::write_named(&file, &backup)?;
 
@@ -58,4 +64,9 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
     );
     format.report(&json!({ "line": line, "points": points.len(), "file": file }), text)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn may_take_a_survivors_backup(file: &Path) -> bool {
+    let has_content = file.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+    !has_content || files::read_json(file, "a backup").is_ok_and(|it: Backup| it.from_survivor)
 }

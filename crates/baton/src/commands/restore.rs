@@ -43,6 +43,9 @@ struct Change<'a> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let backup: Backup = files::read_json(&args.file, "a backup")?;
+    if backup.from_survivor {
+        print::warning("this backup is a survivor's, and may lack writes that were saved");
+    }
     let (changes, saved) = block_on(async {
         let line = args.target.connect().await?;
         let (ours, theirs) = (line.name(), &backup.line);

@@ -14,6 +14,7 @@ use baton_files::load;
 use baton_model::{CopyId, Epoch};
 
 use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, id, text};
+use crate::health::Held;
 
 const GRANT: &str = "arbiter grant plant --line line-01 --survivor c";
 const REQUEST: &str = "arbiter request plant --line line-01 --survivor c";
@@ -528,8 +529,8 @@ fn copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value() 
     plant.assert_audit_is_clean();
 }
 
-#[test]
-fn a_survivor_whose_token_has_ended_says_serving_only_once_it_has_what_it_missed() {
+/// A line whose other copies have saved 77 without `c`, and are frozen.
+fn with_a_write_that_c_missed() -> Plant {
     let plant = Plant::start("");
     // A copy throws away what came while it was frozen.
     plant.freeze("c");
@@ -537,6 +538,48 @@ fn a_survivor_whose_token_has_ended_says_serving_only_once_it_has_what_it_missed
     ["a", "b"].into_iter().for_each(|copy| plant.freeze(copy));
     sleep(Duration::from_secs(1));
     plant.supervisor.resume(&id("c")).unwrap();
+    plant
+}
+
+#[test]
+fn a_survivors_backup_lacks_a_write_that_was_saved_without_it() {
+    let plant = with_a_write_that_c_missed();
+    plant.site.ok(&format!("{GRANT} --yes"));
+    let has_succeeded = plant.site.output("backup survivor.json").status.success();
+    let file = files::read_json::<serde_json::Value>(&plant.site.path("survivor.json"), "a backup");
+    baton_known::still_fails("a-survivors-backup-can-lack-a-write", "lacks a saved write", || {
+        let is_sound = !has_succeeded || file.unwrap()["points"][RECIPE] == 77.0;
+        assert!(is_sound, "the backup lacks a saved write");
+    });
+}
+
+#[test]
+fn a_survivor_whose_disk_hangs_as_the_majority_returns_answers_at_once_and_says_why() {
+    let plant = with_a_write_that_c_missed();
+    plant.site.ok(&format!("{GRANT} --yes"));
+    let held = Held::new(&plant, "c", "point-log");
+    ["a", "b"].into_iter().for_each(|copy| plant.supervisor.resume(&id(copy)).unwrap());
+
+    // A look at a majority ends only once the disk has what it brought, and readers wait for a look.
+    let hasty = plant.client("c").with_timeout(Duration::from_millis(200));
+    eventually(|| {
+        (0..20).try_for_each(|_| {
+            sleep(Duration::from_millis(20));
+            let status = block_on(hasty.status()).map_err(|error| error.to_string())?;
+            assert_ne!(status.state, State::Serving);
+            let says = |words| status.waiting.iter().any(|wait| wait.reason.contains(words));
+            let is_back = status.state == State::Provisional && !says("majority,");
+            (is_back && says("not finished a sync")).then_some(()).ok_or(format!("{status:?}"))
+        })
+    });
+    drop(held);
+    plant.site.wait_for_health("healthy");
+    wait_for_value_at_every_copy(&plant, 77.0);
+}
+
+#[test]
+fn a_survivor_whose_token_has_ended_says_serving_only_once_it_has_what_it_missed() {
+    let plant = with_a_write_that_c_missed();
     let after_the_token = || {
         eventually(|| match block_on(plant.client("c").read(&[RECIPE])) {
             Ok(read) if read.state != State::Survivor => Ok(read),

@@ -8,7 +8,7 @@ use baton_admin::files::read_json;
 use baton_admin::manifest::Manifest;
 use serde_json::Value;
 
-use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id};
+use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id, text};
 
 fn backed_up(site: &Site, flags: &str) -> Value {
     site.ok(&format!("backup backup.json {flags}"));
@@ -82,6 +82,25 @@ fn a_backup_from_a_copy_that_took_no_part_in_a_write_has_it_a_moment_later() {
     }
     save(&plant, "b", 70.0);
     assert_eq!(backed_up(&plant.site, "--plant far"), 70.0);
+}
+
+#[test]
+fn a_survivors_backup_leaves_the_last_good_one_alone_and_is_known_for_what_it_is() {
+    let plant = Plant::start("");
+    assert!(backed_up(&plant.site, "").is_number());
+    let good = fs::read(plant.site.path("backup.json")).unwrap();
+    plant.kill(&["a", "b"]);
+    plant.site.ok("arbiter grant plant --survivor c --yes");
+    plant.site.fails("backup backup.json", "a name of its own");
+    assert_eq!(fs::read(plant.site.path("backup.json")).unwrap(), good);
+
+    plant.site.ok("backup survivor.json");
+    plant.restart(&["a", "b"]);
+    plant.site.wait_for_health("healthy");
+    let warns = || text(plant.site.output("restore survivor.json").stderr).contains("a survivor's");
+    assert!(warns());
+    plant.site.ok("backup survivor.json");
+    assert!(!warns());
 }
 
 #[test]

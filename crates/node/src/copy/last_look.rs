@@ -43,12 +43,12 @@ impl LastLook {
         }
     }
 
-    /// Returns whether the replica is to begin a look. One that is out of touch with a majority would only keep readers waiting.
+    /// Returns whether the replica is to begin a look. One that cannot end would only keep readers waiting.
     pub fn advance(
         &mut self,
         now: LocalTime,
         fit: State,
-        is_out_of_touch: bool,
+        is_hopeless: bool,
         has_looked: bool,
         settled: u64,
     ) -> bool {
@@ -58,7 +58,7 @@ impl LastLook {
         *self = match before {
             _ if fit == State::Survivor => Self::AFTER_A_TOKEN,
             Self::Done => Self::Done,
-            _ if fit != State::Serving || is_out_of_touch => Self::NotDue(says),
+            _ if fit != State::Serving || is_hopeless => Self::NotDue(says),
             Self::NotDue(_) => begun(FIRST_PATIENCE),
             Self::Begun { .. } if has_looked => Self::Done,
             Self::Begun { deadline, .. } if now < deadline => before,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_api::State;
 use baton_lease::{Padding, Status};
 use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings};
 use baton_os::clock::SystemClock;
@@ -171,8 +172,12 @@ impl PointThread {
         self.start.note_points(now.local, points.standing, points.age);
         let (fit, has_looked) = (self.fitness(&points), self.replica.has_read_quorum());
         let settled = self.replica.settled_writes();
-        let is_out_of_touch = points.cut_off || !self.replica.is_in_touch(now);
-        if self.last_look.advance(now.local, fit, is_out_of_touch, has_looked, settled) {
+        // A look ends only once our disk has what it brought. One that has no readers yet may as well wait.
+        let has_readers = self.last_look.state(fit) != State::CatchingUp;
+        let is_disk_bad = points.disk_error.is_some() || points.is_disk_stalled;
+        let is_hopeless =
+            points.cut_off || !self.replica.is_in_touch(now) || (has_readers && is_disk_bad);
+        if self.last_look.advance(now.local, fit, is_hopeless, has_looked, settled) {
             self.replica.begin_quorum_read(now);
         }
     }
