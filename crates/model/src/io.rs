@@ -73,7 +73,7 @@ pub enum DeviceFault {
     RefusesWrites,
     /// It refuses to give an input.
     RefusesReads,
-    /// Commands come with too little of their lease left for a write to it.
+    /// Commands come with too little of their lease left for a write to it, or each is voided by a read-back.
     MissesCommands,
 }
 

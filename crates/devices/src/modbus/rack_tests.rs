@@ -21,6 +21,8 @@ struct Rack {
     registers: BTreeMap<u16, u8>,
     /// The registers whose writes it acknowledges and does not apply.
     held: Vec<u16>,
+    /// If every other read of the first register gives 0: whether the last one did.
+    flickers: Option<bool>,
     requests: Vec<(u8, Range<u16>)>,
 }
 
@@ -139,7 +141,9 @@ impl Rack {
             self.registers.extend(values.filter(|(at, _)| !self.held.contains(at)));
             return request[..5].to_vec();
         }
-        let words = (first..first + count).flat_map(|at| [0, self.value(at)]);
+        self.flickers = self.flickers.map(|was_off| was_off != (first == 0));
+        let shown = |at| if at == 0 && self.flickers == Some(true) { 0 } else { self.value(at) };
+        let words = (first..first + count).flat_map(|at| [0, shown(at)]);
         [READ_HOLDING, 2 * count as u8].into_iter().chain(words).collect()
     }
 
@@ -317,4 +321,20 @@ fn a_dose_whose_rest_is_not_its_safe_value_is_judged_by_its_rest() {
         put(value, false, 2);
         assert_eq!(put(rest, true, 1), None, "it is taken to have ended");
     }
+}
+
+#[test]
+fn a_device_whose_every_command_ends_in_a_read_back_is_faulty_and_goes_to_its_safe_state() {
+    let mut rig = Rig::new(&[Kind::Motor, Kind::Motor], AMPLE);
+    (0..2).for_each(|_| _ = rig.command(&[100.0, 100.0]));
+    // So it reads as stopped at each command's look, and as running at each read-back.
+    rig.rack().flickers = Some(false);
+    let mut was_faulty = false;
+    until(|| {
+        rig.io.scan(&mut Vec::new());
+        was_faulty |= rig.io.faults() == [("rack".into(), DeviceFault::MissesCommands)];
+        rig.io.write(&[100.0, 0.0]);
+        rig.rack().value(1) == 0
+    });
+    assert!(was_faulty);
 }

@@ -74,6 +74,7 @@ pub struct Link {
     /// Since when every command has come too late in its lease, and whether that is now a fault.
     dropping_since: Option<Deadline>,
     misses_commands: bool,
+    voided: Option<writing::Voided>,
     /// Since when the device has answered, with none of its outputs controlled.
     uncontrolled_since: Option<Deadline>,
     /// Whether it has told that the device is out of reach.
@@ -112,6 +113,7 @@ impl Link {
             commands: 0,
             dropping_since: None,
             misses_commands: false,
+            voided: None,
             uncontrolled_since: None,
             is_down: false,
             device,

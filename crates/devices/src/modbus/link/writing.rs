@@ -1,8 +1,10 @@
 //! The two things that move a device's outputs: the holder's commands, and retreats.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::Result;
+use baton_model::Deadline;
 use baton_model::modbus::Channel;
 use baton_os::clock::{left_until, moment, since};
 
@@ -13,6 +15,17 @@ use crate::modbus::mailbox::Command;
 
 /// A lease that merely runs out costs a timeout's worth of commands. This many cycles more is a fault.
 const MOST_MISSED_CYCLES: u32 = 2;
+/// A read-back voids the commands that were made before it, and a lost request may bring one or two.
+/// More than this, for longer than that, with no command carried out between them, are a fault.
+const MOST_VOIDING_READ_BACKS: usize = 2;
+const LONGEST_VOIDING: Duration = Duration::from_secs(1);
+
+/// The commands that doubt has voided, since the last that was carried out.
+pub(super) struct Voided {
+    began: Deadline,
+    /// The read-backs that the device had had at each.
+    read_backs: BTreeSet<u64>,
+}
 
 impl Link {
     pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
@@ -41,6 +54,7 @@ impl Link {
             result?;
         }
         (self.has_commanded, self.dropping_since, self.misses_commands) = (true, None, false);
+        self.voided = None;
         Ok(())
     }
 
@@ -55,6 +69,7 @@ impl Link {
         let orders = self.mailbox.orders();
         let Some(command) = &orders.command else { return Ok(None) };
         if command.read_back != self.knowledge.read_backs || !self.knowledge.is_sure() {
+            self.note_voided();
             return Ok(None);
         }
         if left_until(command.until) <= self.device.timeout {
@@ -307,6 +322,17 @@ impl Link {
             if is_stop && self.refusals.is_refused(&channel) {
                 self.owed.insert(at, value_at(at));
             }
+        }
+    }
+
+    /// Whatever the cause of the doubt, a stop must not wait behind it for ever on a line that looks healthy.
+    fn note_voided(&mut self) {
+        let first = || Voided { began: moment(), read_backs: BTreeSet::new() };
+        let Voided { began, read_backs } = self.voided.get_or_insert_with(first);
+        if read_backs.len() <= MOST_VOIDING_READ_BACKS {
+            read_backs.insert(self.knowledge.read_backs);
+        } else {
+            self.misses_commands |= since(*began) > LONGEST_VOIDING;
         }
     }
 

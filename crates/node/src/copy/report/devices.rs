@@ -25,8 +25,10 @@ fn explain(fault: DeviceFault) -> (&'static str, &'static str) {
             "check that it allows remote writes; the gateway's diagnostics name the addresses",
         ),
         DeviceFault::MissesCommands => (
-            "gets no commands, since they come too late in their lease to be written in time",
-            "mend the slow network between the nodes, or lower the device's timeout_ms",
+            "gets no commands, since they come too late in their lease to be written in time, \
+             or its outputs must be read back again and again",
+            "mend the slow network between the nodes, or lower the device's timeout_ms; \
+             if the network is sound, see why the device does not keep its outputs",
         ),
         DeviceFault::RefusesReads => (
             "refuses reads, so some of its sensors are bad",
