@@ -44,8 +44,8 @@ fn one_of_three_gateways_may_come_back_with_an_old_disk() {
 }
 
 #[test]
-fn limit_two_old_disks_confirm_each_other_unless_the_token_stayed_in_its_era() {
-    common::breaks(Guarantee::EpochsNeverFall, TWO_OLD_DISKS);
+fn both_gateways_may_come_back_with_old_disks() {
+    common::holds(TWO_OLD_DISKS);
     common::holds(Tokens { opens_generations: false, ..TWO_OLD_DISKS });
 }
 
@@ -148,6 +148,7 @@ common::each_rule_is_needed! {
     without_a_new_era: NewEra keeps EpochsNeverFall in IN_AN_ERA;
     without_most_gateways: MostGateways keeps EpochsNeverFall in FOUR;
     without_a_lone_gateways_wait: NotOnItsOwnDisk keeps EpochsNeverFall in LONE_AND_OLD;
+    without_a_sibling_that_is_no_image: NotOnOtherImages keeps EpochsNeverFall in TWO_OLD_DISKS;
     without_a_copy_owning_to_its_loss: ForgetfulCopySaysSo keeps EpochsNeverFall
         in Tokens { disks: Disks::Old, ..FORGETFUL };
     without_a_copy_owning_to_its_restart: RestartedCopySaysSo keeps EpochsNeverFall in LONE;

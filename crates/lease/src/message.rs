@@ -125,6 +125,9 @@ pub enum Memory {
     JustDriven(Epoch),
     /// As `Live`, from a copy that has heard it obey another as lately. Reports can be late, so this only seconds that.
     JustSeenDriven(Epoch),
+    /// It is starting too, and answers a gateway from a disk that may be an image: a gateway's fence, or a
+    /// copy's trace of the last generation.
+    Doubted(Epoch),
 }
 
 impl Memory {
@@ -135,6 +138,7 @@ impl Memory {
             | Self::JustSeenDriven(epoch)
             | Self::Restarted(epoch)
             | Self::Incomplete(epoch)
+            | Self::Doubted(epoch)
             | Self::Reseed(epoch) => Some(epoch),
             Self::Disk { saved, .. } => saved,
         }

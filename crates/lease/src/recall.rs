@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Epoch, LocalTime, NodeId, Now, PatientTime};
+use baton_model::{Copies, Epoch, LocalTime, NodeId, Now, PatientTime};
 
 use crate::Message;
 use crate::message::Memory;
@@ -21,6 +21,8 @@ pub(crate) struct Recall {
     pub grew_at: LocalTime,
     /// The newest token that any answer has named, for a gateway.
     pub newest_token: Epoch,
+    /// The copies that have answered a gateway before they could vote. They count toward no majority.
+    pub starting: Copies,
 }
 
 impl Recall {
@@ -31,6 +33,7 @@ impl Recall {
             answers: BTreeMap::new(),
             grew_at: now.local,
             newest_token: Epoch::NONE,
+            starting: Copies::default(),
         }
     }
 
@@ -55,8 +58,9 @@ impl Recall {
         }
         // Disks that were never all in that state together must not add up to a cold start.
         let is_fresh = |at: LocalTime| now.local - at < out.timing.cycle * 5;
-        self.answers
-            .retain(|_, (memory, at)| !matches!(memory, Memory::Disk { .. }) || is_fresh(*at));
+        let is_of_disk =
+            |memory: &Memory| matches!(memory, Memory::Disk { .. } | Memory::Doubted(_));
+        self.answers.retain(|_, (memory, at)| !is_of_disk(memory) || is_fresh(*at));
         if out.fires(now.local, &mut self.next_ask, out.timing.retry) {
             for source in sources {
                 out.send(source, Message::Recall { asker: out.boot });

@@ -151,7 +151,8 @@ impl<'a> Chance<'a> {
 
     /// A gateway that restarts on a sound disk, within one boot of its machine, needs only the majority that is to drive it.
     /// For G1's sake, one that has rebooted must hear from most gateways or from every copy, and a strict line's
-    /// only gateway is not "most". One that has lost its disk must hear from every node. A node that has lost its own may be no help.
+    /// only gateway is not "most", nor are gateways that have all rebooted while a copy is away.
+    /// One that has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
@@ -179,7 +180,11 @@ impl<'a> Chance<'a> {
             siblings().all(sibling_answers) && copies_answer && has_source
         } else {
             let heard = 1 + sound().filter(|sibling| sibling_answers(sibling)).count();
-            copies_vouch || heard > 1 && 2 * heard > gateways.len()
+            let is_sure = |sibling| sibling_answers(sibling) && !self.may_be_unsealed(sibling);
+            let none_is_away =
+                copies.iter().all(|copy| copy_answers(copy) || sibling_answers(copy));
+            let is_more_than_images = !self.run.is_strict || none_is_away || sound().any(is_sure);
+            copies_vouch || heard > 1 && 2 * heard > gateways.len() && is_more_than_images
         };
         self.is_calm_for(gateway) && is_enough
     }

@@ -323,6 +323,27 @@ fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it_unless_it_h
 }
 
 #[test]
+fn gateways_that_have_all_rebooted_are_owed_output_unless_a_strict_line_lacks_a_copy() {
+    let rebooted = |absent: &[&str], is_strict| {
+        let mut story = Story::watched(9000);
+        story.0.run.as_mut().unwrap().is_strict = is_strict;
+        story.drive("a", 1, 0..9000);
+        for gateway in ["g3", "g4", "g5"] {
+            story.0.run.as_mut().unwrap().gateways.push(gateway.into());
+            story.start(gateway, "first", 0).cut(0..9000, &["g1", "g2"], &[gateway]);
+            story.fault(0..1, FaultKind::Rebooted(gateway.into()));
+        }
+        for &copy in absent {
+            story.fault(0..9000, FaultKind::Down(copy.into()));
+        }
+        story
+    };
+    rebooted(&["c"], true).keeps(G1);
+    rebooted(&["c"], false).breaks(&[G4]);
+    rebooted(&[], true).breaks(&[G4]);
+}
+
+#[test]
 fn a_starting_gateway_that_has_once_reached_a_sibling_needs_none_later() {
     let mut story = Story::watched(12_000);
     story.0.run.as_mut().unwrap().gateways.push("g3".into());

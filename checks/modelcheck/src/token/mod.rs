@@ -77,6 +77,8 @@ pub enum Rule {
     MostGateways,
     /// A line's only gateway is not "most": its own disk alone proves nothing.
     NotOnItsOwnDisk,
+    /// Nor do gateways that all doubt their disks confirm each other, while a copy is away.
+    NotOnOtherImages,
     /// A copy that has lost its disk vouches for nothing to a gateway that has not reminded it.
     ForgetfulCopySaysSo,
     /// A blank gateway does not take the word of a copy that has restarted since it last heard it.

@@ -59,8 +59,15 @@ impl Tokens {
             && (2 * fences > self.gateways && (fences > 1 || !self.keeps(Rule::NotOnItsOwnDisk))
                 || heard > 1 && !self.keeps(Rule::MostGateways));
         let others = || siblings.iter().map(|sibling| state.gateways[sibling]);
+        let is_no_image =
+            |it: Gateway| !it.is_starting || it.saved_fence.is_some() && !it.is_restored;
+        let is_confirmed = of_most
+            && (every_copy
+                || siblings.is_empty()
+                || others().any(is_no_image)
+                || !self.keeps(Rule::NotOnOtherImages));
         require(match gateway.saved_fence {
-            Some(_) => copies_vouch || of_most || !gateway.is_restored,
+            Some(_) => copies_vouch || is_confirmed || !gateway.is_restored,
             None => {
                 (every_copy || !self.keeps(Rule::BlankDiskWaitsForCopies))
                     && (heard == self.gateways || !self.keeps(Rule::BlankDiskWaitsForSiblings))

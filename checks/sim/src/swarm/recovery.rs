@@ -124,9 +124,12 @@ fn admit_where_needed(world: &mut World, copies: &[CopyId], gateways: &[GatewayI
         && gateways.len() == usize::from(roster.gateways);
     let sound = gateways.iter().filter(|&&gateway| world.epoch_on_disk(gateway.into()).is_some());
     let is_lone_and_strict = roster.gateways == 1 && world.line.restart == Restart::Strict;
+    let may_all_be_images = world.line.restart == Restart::Strict
+        && copies.len() < roster.copies.into()
+        && !sound.clone().any(|&gateway| world.is_sealed(gateway));
     let are_enough = match is_lone_and_strict {
         true => are_all,
-        false => 2 * sound.count() > roster.gateways.into(),
+        false => 2 * sound.count() > roster.gateways.into() && !may_all_be_images,
     };
     for &gateway in gateways {
         let Some(awaited) = world.awaited_by(gateway, copies[0]) else { continue };

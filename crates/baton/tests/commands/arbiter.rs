@@ -413,6 +413,35 @@ fn beside_a_dead_machine_only_a_gateway_that_was_rebooted_or_restored_needs_the_
 }
 
 #[test]
+fn gateways_that_reboot_together_beside_a_dead_copy_say_what_ends_their_wait() {
+    let (plant, gateways) = (Plant::start(""), ["g1", "g2"]);
+    let obeys = |gateway, before| {
+        eventually(|| {
+            (plant.commands(gateway).len() > before).then_some(()).ok_or("a command".into())
+        })
+    };
+    gateways.into_iter().for_each(|gateway| obeys(gateway, 0));
+    plant.kill(&["c", "g1", "g2"]);
+    let before = gateways.map(|gateway| plant.commands(gateway).len());
+    for gateway in gateways {
+        fs::remove_file(plant.process(gateway).data.join("fence.seal")).unwrap();
+    }
+    // A reboot takes longer than a token would.
+    sleep(Duration::from_secs(3));
+    plant.restart(&gateways);
+    eventually(|| {
+        let status = text(plant.site.output("status").stdout);
+        let says = "gateway g1 was rebooted or restored, and needs every copy, but lacks c";
+        (status.contains(says) && status.contains("baton arbiter admit"))
+            .then_some(())
+            .ok_or(status)
+    });
+    assert_eq!(gateways.map(|gateway| plant.commands(gateway).len()), before);
+    plant.site.ok("arbiter admit plant --line line-01 --gateway g1");
+    gateways.into_iter().zip(before).for_each(|(gateway, before)| obeys(gateway, before));
+}
+
+#[test]
 fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reboot() {
     let plant = without_majority("");
     let nodes = ["c", "g1", "g2"];

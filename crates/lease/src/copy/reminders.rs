@@ -102,12 +102,20 @@ impl Elector {
         }
     }
 
-    /// A voter's answer to a starting gateway. A ceiling in a later generation is a token's trace.
+    /// A survivor's ceiling covers its token. This is the least epoch above the last that opened a generation.
+    pub(super) fn trace_of_generation(&self) -> Epoch {
+        match self.ceiling.saved().unwrap_or_default().generation() {
+            0 => Epoch::NONE,
+            generation => Epoch::of_generation(generation).rounds_later(1),
+        }
+    }
+
+    /// A voter's answer to a starting gateway.
     pub(super) fn memory_of_tokens(&self, now: LocalTime, asker: GatewayId) -> Memory {
-        let generation = self.ceiling.saved().unwrap_or_default().generation();
+        let trace = self.trace_of_generation();
         let mut newest = self.newest_epoch().max(self.reminders.newest);
-        if generation > newest.generation() {
-            newest = Epoch::of_token(generation, self.me).rounds_later(1);
+        if trace.generation() > newest.generation() {
+            newest = trace;
         }
         // An image that nobody finds old vouches too. So to hold one that was found against a gateway
         // with no sibling to turn to would not make its start certain, and would keep it dark.

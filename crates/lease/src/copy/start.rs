@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, LocalTime, NodeId, Now, Restart, Roster};
+use baton_model::{BootId, Epoch, GatewayId, LocalTime, NodeId, Now, Restart, Roster};
 
 use super::Elector;
 use super::role::Role;
@@ -155,8 +155,16 @@ impl Elector {
                 self.role.recall().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
             }
             (Some(_), NodeId::Gateway(gateway)) => Some(self.memory_of_tokens(now.local, gateway)),
-            (None, NodeId::Gateway(_)) => None,
+            (None, NodeId::Gateway(gateway)) => self
+                .doubts_its_disk(now.local, gateway)
+                .then(|| Memory::Doubted(self.trace_of_generation())),
         }
+    }
+
+    /// No other gateway has a use for the word of a copy that cannot vote yet.
+    fn doubts_its_disk(&self, now: LocalTime, gateway: GatewayId) -> bool {
+        let mut reports = self.detector.audible(now).map(|heard| heard.report);
+        reports.any(|it| it.quote.gateway == gateway && it.awaited.is_some_and(|it| it.doubts_disk))
     }
 
     pub(super) fn disk_memory(&self) -> Memory {

@@ -19,6 +19,7 @@ use self::pulse::Pulse;
 use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::Grants;
+use crate::message::Memory;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
 use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report, Start};
@@ -32,8 +33,7 @@ pub struct Gate {
     recall: Option<Recall>,
     /// Whether our files may be an image.
     doubts_disk: bool,
-    /// Whether we take an unsealed disk on trust, as the only gateway of a provisional line does.
-    may_guess: bool,
+    restart: Restart,
     start: Start,
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
@@ -99,7 +99,7 @@ impl Gate {
             out: Outbox::new(line, me.into(), boot, notary),
             recall: Some(Recall::new(now, line.timing.lease)),
             doubts_disk: false,
-            may_guess: line.gateways.len() == 1 && line.restart == Restart::Provisional,
+            restart: line.restart,
             start: Start::Undriven,
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
@@ -139,6 +139,9 @@ impl Gate {
                 self.out.send(from, Message::Memory { asker, memory: self.memory(), token });
             }
             (NodeId::Copy(_), Message::Admit(pass)) => self.handle_pass(&pass),
+            (NodeId::Copy(copy), Message::Memory { asker, memory: Memory::Doubted(trace), .. }) => {
+                self.hear_starting_copy(copy, asker, trace)
+            }
             (_, Message::Memory { asker, memory, token }) if asker == self.out.boot => {
                 if let Some(recall) = &mut self.recall {
                     recall.hear(now, from, memory);
@@ -189,7 +192,8 @@ impl Gate {
     /// Nothing shows that the fence on the disk is not an image, as after any reboot. Call this before
     /// any other input.
     pub fn handle_unsealed(&mut self) {
-        self.doubts_disk |= !self.may_guess;
+        let may_guess = self.out.roster.gateways == 1 && self.restart == Restart::Provisional;
+        self.doubts_disk |= !may_guess;
     }
 
     /// The fence of a [`Effect::Save`] is on disk.

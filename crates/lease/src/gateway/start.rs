@@ -7,7 +7,7 @@
 //! That does not pass a token which has opened a generation. It was saved by its survivor, by each
 //! gateway that it named, and by the arbiter, and a gateway waits for them unless it knows that its disk is no image.
 
-use baton_model::{Epoch, LocalTime, Now, Roster};
+use baton_model::{BootId, CopyId, Epoch, LocalTime, Now, Restart, Roster};
 
 use super::Gate;
 use super::handback::Handback;
@@ -37,12 +37,26 @@ impl Gate {
         }
     }
 
+    /// After a blackout a copy may take long to catch up, but its disk shows at once whether it was a survivor.
+    pub(super) fn hear_starting_copy(&mut self, copy: CopyId, asker: BootId, trace: Epoch) {
+        let is_wanted = self.doubts_disk && asker == self.out.boot;
+        if let Some(recall) = self.recall.as_mut().filter(|_| is_wanted) {
+            recall.starting.insert(copy);
+            if trace.generation() > self.fence.generation() {
+                self.fence = trace;
+            }
+        }
+    }
+
     /// Our answer to a node that asks what the newest epoch is.
     pub(super) fn memory(&self) -> Memory {
         // Our log may know more than our disk, though it cannot stand in for a lost one.
         let saved = self.saved_fence.map(|saved| saved.max(self.fence));
-        let is_sure = self.recall.is_none() && self.start.floor() == Epoch::NONE;
-        if is_sure { Memory::Live(self.fence) } else { Memory::Disk { saved, caught_up: false } }
+        match (&self.recall, saved) {
+            (None, _) if self.start.floor() == Epoch::NONE => Memory::Live(self.fence),
+            (Some(_), Some(saved)) if self.doubts_disk => Memory::Doubted(saved),
+            _ => Memory::Disk { saved, caught_up: false },
+        }
     }
 
     pub(super) fn awaited(&self, recall: &Recall) -> Awaited {
@@ -81,7 +95,9 @@ impl Gate {
         let has_waited = has_heard_all || all_confirm || has_asked(ASKS_BEFORE_MOST_WILL_DO);
         let has_sources = match absent {
             Awaited { has_forgotten: true, .. } => has_heard_all,
-            Awaited { doubts_disk: true, .. } => most_confirm || self.do_copies_vouch(recall),
+            Awaited { doubts_disk: true, .. } => {
+                most_confirm && self.is_more_than_images(recall) || self.do_copies_vouch(recall)
+            }
             _ if most_confirm => return has_waited.then_some(Start::Undriven),
             _ => true,
         };
@@ -90,6 +106,18 @@ impl Gate {
             return (has_sources && self.are_most_at_work(recall)).then_some(Start::Undriven);
         }
         (has_sources && has_majority && has_waited).then(|| self.start_on_voters_word(recall))
+    }
+
+    /// Siblings that doubt their disks may have forgotten the same token as we. So one must be sure, unless
+    /// no copy is away that can have been its survivor, or a majority has seen no time pass for it.
+    fn is_more_than_images(&self, recall: &Recall) -> bool {
+        let roster = self.out.roster;
+        let is_sure = |it| matches!(it, Memory::Live(_) | Memory::Disk { saved: Some(_), .. });
+        let is_recent = |it: &_| matches!(it, Memory::JustDriven(_) | Memory::JustSeenDriven(_));
+        roster.gateway_ids().filter_map(|sibling| recall.answer_of(sibling)).any(is_sure)
+            || self.awaited(recall).copies.without(recall.starting).is_empty()
+            || recall.answers().filter(is_recent).count() >= roster.majority()
+            || self.restart == Restart::Provisional
     }
 
     /// Whether we and the siblings that are at work make most of the gateways. Those have forgotten no token, in an era or not.

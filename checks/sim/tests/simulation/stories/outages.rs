@@ -126,7 +126,8 @@ fn after_a_token_that_the_majority_missed(restart: impl FnOnce(&mut Story)) {
     story.reconnect();
     story.part(&[A, B], &[G2]);
     story.wait(5_000);
-    assert!(story.holder().is_some() && story.epoch() > token);
+    assert!(story.holder().is_some(), "it stays dark");
+    assert!(story.epoch() > token);
     story.end();
 }
 
@@ -146,7 +147,29 @@ fn a_gateway_that_loses_its_disk_learns_of_the_token_from_the_arbiter() {
 fn a_starting_sibling_with_an_old_disk_answers_from_its_log() {
     after_a_token_that_the_majority_missed(|story| {
         story.world.keep_log(gateway(G2));
-        [G1, G2].into_iter().for_each(|gateway| story.restart_with(gateway, Damage::Old));
+        [G1, G2].into_iter().for_each(|gateway| story.respawn_on_a_snapshot(gateway));
+    });
+}
+
+fn both_reboot_on_old_disks(story: &mut Story) {
+    story.world.keep_log(gateway(G2));
+    [G1, G2].into_iter().for_each(|gateway| story.restart_with(gateway, Damage::Old));
+}
+
+#[test]
+fn so_it_does_when_both_have_rebooted() {
+    still_stays_dark_after_a_reboot(|_| {
+        after_a_token_that_the_majority_missed(both_reboot_on_old_disks)
+    });
+}
+
+/// The survivor's ceiling is gone, so that log is all that is left of the token.
+#[test]
+fn so_it_does_once_the_survivor_has_been_replaced() {
+    after_a_token_that_the_majority_missed(|story| {
+        both_reboot_on_old_disks(story);
+        story.world.damage(C, Damage::Empty);
+        story.start(&[C]);
     });
 }
 

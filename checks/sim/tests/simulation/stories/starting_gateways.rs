@@ -159,26 +159,105 @@ fn after_two_gateways_forget(
 
 #[test]
 fn two_gateways_on_images_do_not_confirm_each_other() {
-    let (story, token) = after_two_gateways_forget(&[], from_an_image);
-    assert!(story.epoch_at(G1) > Some(token));
-    let (story, token) = after_two_gateways_forget(&[G1], from_an_image);
-    baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
-        has_not_fallen(&story, token)
-    });
+    for restarted in [&[][..], &[G1]] {
+        let (mut story, token) = after_two_gateways_forget(restarted, from_an_image);
+        assert_eq!([G1, G2].map(|gateway| story.epoch_at(gateway)), [None; 2]);
+        story.world.admit(copy(A), gateway(G1));
+        story.within(4_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > Some(token));
+        story.end();
+    }
 }
 
-/// Every node that runs sees just what it sees in the story above.
 #[test]
-fn two_gateways_that_reboot_beside_a_dead_copy_are_driven_if_there_was_no_token() {
+fn a_survivor_that_cannot_catch_up_still_tells_two_images_of_its_generation() {
+    let (mut story, token) = after_two_gateways_forget(&[G1], from_an_image);
+    story.inject(Fault::Stall(C, Some(Plane::Points)));
+    story.part(&[C], &[A, B]);
+    story.start(&[C]);
+    story.within(4_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > Some(token));
+    story.end();
+}
+
+/// There is no token, but A and B cannot know that. Returns what keeps C down.
+fn after_both_gateways_start_beside_a_dead_copy(stop: Stop) -> (Story, Vec<FaultId>) {
     let mut story = with_gateways(2);
     story.part(&[A, B], &[C, G1, G2]);
     story.wait(6_500);
-    story.kill(&[C]);
-    story.restart(&[G1, G2]);
+    let absent = story.kill(&[C]);
+    [G1, G2].into_iter().for_each(|gateway| story.restart_by(stop, gateway));
     story.reconnect();
     story.wait(5_000);
-    assert!(story.epoch_at(G1).is_some());
+    (story, absent)
+}
+
+fn both_are_driven_beside_a_dead_copy(stop: Stop) {
+    let (story, _) = after_both_gateways_start_beside_a_dead_copy(stop);
+    assert!(story.epoch_at(G1).is_some(), "it stays dark");
     story.end();
+}
+
+#[test]
+fn two_gateways_that_restart_beside_a_dead_copy_are_driven() {
+    both_are_driven_beside_a_dead_copy(Fault::Kill);
+}
+
+/// Every node that runs sees just what it sees when the gateways are images, and C was a survivor.
+#[test]
+fn two_gateways_that_reboot_beside_a_dead_copy_are_driven_if_there_was_no_token() {
+    still_stays_dark_after_a_reboot(both_are_driven_beside_a_dead_copy);
+}
+
+#[test]
+fn their_wait_ends_when_the_copy_returns_or_is_replaced_or_either_is_admitted() {
+    let remedies: [fn(&mut Story, Vec<FaultId>); 3] = [
+        |story, absent| story.heal(absent),
+        |story, absent| {
+            story.world.damage(C, Damage::Empty);
+            story.heal(absent);
+        },
+        |story, _| story.world.admit(copy(A), gateway(G2)),
+    ];
+    for remedy in remedies {
+        let (mut story, absent) = after_both_gateways_start_beside_a_dead_copy(Fault::PowerCut);
+        remedy(&mut story, absent);
+        story.within(4_000, |story| story.epoch_at(G1).and(story.epoch_at(G2)).is_some());
+        story.wait(1_000);
+        story.end();
+    }
+}
+
+#[test]
+fn gateways_that_reboot_in_turn_beside_a_dead_copy_wait_for_nobody() {
+    for (copies, gateways) in [(3, 2), (3, 3), (5, 2), (5, 3)] {
+        let mut story = Story::driven(Setup { copies, gateways, ..Setup::default() });
+        story.kill(&[C]);
+        story.wait(3_000);
+        for gateway in [G1, G2, G3].into_iter().take(gateways.into()) {
+            let down = story.inject(Fault::PowerCut(gateway));
+            story.wait(5_000);
+            story.heal(down);
+            story.within(4_000, |story| story.epoch_at(gateway).is_some());
+        }
+        story.end();
+    }
+}
+
+#[test]
+fn nor_do_two_images_mislead_a_majority_whose_clocks_stood_still() {
+    let mut story = with_gateways(2);
+    story.back_up(G2);
+    let stalls = story.inject_at(&[A, B], |node| Fault::Stall(node, None));
+    let clocks = story.inject_at(&[A, B], |node| Fault::ClockRate(node, -100));
+    let token = story.drive_under_a_hidden_token(&[G1]);
+    story.kill(&[C]);
+    [G1, G2].into_iter().for_each(|gateway| from_an_image(&mut story, gateway));
+    story.wait(1_500);
+    story.heal([clocks, stalls].concat());
+    story.reconnect();
+    story.wait(5_000);
+    baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
+        has_not_fallen(&story, token)
+    });
 }
 
 #[test]
@@ -282,6 +361,24 @@ fn nor_if_the_backer_restarts_while_that_fence_is_on_its_way() {
     baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
         has_not_fallen(&story, token)
     });
+}
+
+/// C knows no more than that backer. If it named its ceiling, the next epoch would have to wait for the disks.
+#[test]
+fn a_copy_that_started_on_the_gateways_word_makes_no_later_start_wait_for_a_disk() {
+    let mut story = with_gateways(1);
+    story.kill(&[A]);
+    story.respawn(C);
+    story.wait(3_000);
+    assert!(story.epoch_at(G1).is_some());
+    story.start(&[A]);
+    story.wait(5_000);
+    story.inject_at(&[A, B, C], Fault::DiskStall);
+    story.respawn(G1);
+    story.wait(1);
+    story.forget();
+    story.within(2_000, |story| story.commands(G1).next().is_some());
+    story.end();
 }
 
 #[test]

@@ -158,16 +158,35 @@ fn one_gateway_restarts_and_one_is_emptied(stop: Stop) {
 }
 
 #[test]
+fn a_gateway_obeys_no_token_that_a_restart_could_make_it_forget() {
+    ends_with_the_majority_at_g1(after_a_token_that_no_gateway_could_save(Fault::Kill));
+}
+
+#[test]
 fn a_gateway_obeys_no_token_that_a_blackout_could_make_it_forget() {
+    baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "[None, None]", || {
+        ends_with_the_majority_at_g1(after_a_token_that_no_gateway_could_save(Fault::PowerCut))
+    });
+}
+
+#[test]
+fn nor_has_it_obeyed_one_when_the_survivor_is_replaced_after_that_blackout() {
+    let mut story = after_a_token_that_no_gateway_could_save(Fault::PowerCut);
+    story.world.damage(C, Damage::Empty);
+    story.start(&[C]);
+    ends_with_the_majority_at_g1(story);
+}
+
+fn after_a_token_that_no_gateway_could_save(stop: Stop) -> Story {
     let (mut story, away) = outage();
     let full = story.inject_at(&[G1, G2], Fault::DiskFull);
     let token = story.token_for(C, MINUTE);
     story.world.present(copy(C), token);
     story.wait(500);
     story.inject(Fault::Kill(C));
-    story.restart(&[G1, G2]);
+    [G1, G2].into_iter().for_each(|gateway| story.restart_by(stop, gateway));
     story.heal([full, away].concat());
-    ends_with_the_majority_at_g1(story);
+    story
 }
 
 #[test]

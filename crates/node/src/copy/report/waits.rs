@@ -318,7 +318,8 @@ fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
     let admit = format!("run `baton arbiter admit --line {} --gateway {gateway}`", line.name);
     let copies = awaited.copies.iter().map(NodeId::Copy);
     let absent = names(line, copies.chain(awaited.gateways.iter().map(NodeId::Gateway)));
-    let needed = if line.gateways.len() > 1 { "most gateways or every copy" } else { "every copy" };
+    let needed =
+        if awaited.gateways.is_empty() { "every copy" } else { "most gateways or every copy" };
     let (reason, remedy) = match (awaited.has_forgotten, absent.is_empty()) {
         (true, true) => (
             "has lost its memory, and a copy may have too: only the arbiter knows the newest epoch"
