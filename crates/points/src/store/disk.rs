@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -75,7 +75,7 @@ pub struct FileDisk {
     file: Option<File>,
     /// The attribute that we last gave it.
     note: Option<String>,
-    /// A file off its volume that notes each save, and the boot for which that is good.
+    /// A file off its volume that notes each save, and what it begins with: the boot, and its own birth.
     receipt: Option<(File, String)>,
 }
 
@@ -89,14 +89,18 @@ impl FileDisk {
     pub fn with_receipt(self, receipt: &Path, boot: String) -> Self {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(receipt);
-        Self { receipt: file.ok().zip(Some(boot)), ..self }
+        Self { receipt: file.ok().zip(Some(format!("{boot} {}", birth_of(receipt)))), ..self }
     }
 
+    /// One that has itself come from a backup is void: it was born later, or its times were set.
     fn read_receipt(&self) -> Option<Extent> {
-        let ((file, boot), mut text) = (self.receipt.as_ref()?, [0; 256]);
+        let ((file, prefix), mut text) = (self.receipt.as_ref()?, [0; 256]);
+        let times = file.metadata().ok()?;
+        ((times.mtime(), times.mtime_nsec()) == (times.ctime(), times.ctime_nsec()))
+            .then_some(())?;
         let length = file.read_at(&mut text, 0).ok()?;
         let line = str::from_utf8(&text[..length]).ok()?.split_once('\n')?.0;
-        let (born, length) = line.strip_prefix(boot)?.trim_start().split_once(' ')?;
+        let (born, length) = line.strip_prefix(prefix)?.strip_prefix(' ')?.split_once(' ')?;
         Some(Extent { born: born.parse().ok()?, length: length.parse().ok()? })
     }
 
@@ -168,9 +172,9 @@ impl Disk for FileDisk {
     }
 
     fn note_elsewhere(&mut self, Extent { born, length }: Extent) {
-        let Some((file, boot)) = &self.receipt else { return };
+        let Some((file, prefix)) = &self.receipt else { return };
         // In place and at one length, so that it needs no room.
-        if file.write_all_at(format!("{boot} {born:020} {length:020}\n").as_bytes(), 0).is_err() {
+        if file.write_all_at(format!("{prefix} {born:020} {length:020}\n").as_bytes(), 0).is_err() {
             _ = file.set_len(0);
         }
     }

@@ -30,7 +30,7 @@ fn loss_after(script: &str, is_image: bool) -> Option<Option<Loss>> {
     [true, false].into_iter().for_each(|is_image| store.save(&save(is_image)).unwrap());
     let Provenance { born: 1.., synced: 1.., .. } = store.disk.provenance() else { return None };
     // Files are timed by the kernel's tick, which is 10 ms at the longest.
-    run("sleep 0.02; cp -a data image; tar cf image.tar data");
+    run("sleep 0.02; cp -a data image; tar cf image.tar data; cp -a receipt receipt.old");
     store.save(&save(is_image)).unwrap();
     run(script);
     Some(open().1.loss())
@@ -44,6 +44,8 @@ fn each_way_of_putting_a_backup_back_is_noticed() {
         "tar xf image.tar",
         "cp image/* data",
         "cp -a image/. data",
+        "rm -r data receipt; cp -r image data; cp receipt.old receipt",
+        "cp -a image/. data; cp -a receipt.old receipt",
     ] {
         for loss in [false, true].into_iter().filter_map(|is_image| loss_after(script, is_image)) {
             assert_eq!(loss, Some(Loss::Old), "{script}");
@@ -65,7 +67,7 @@ fn a_faithful_copy_is_sound_for_as_long_as_its_machine_can_show_that() {
     for (then, expected) in [
         ("true", None),
         ("rm receipt", Some(Loss::Old)),
-        ("sed -i s/boot/next/ receipt", Some(Loss::Old)),
+        ("printf next 1<>receipt", Some(Loss::Old)),
         ("truncate -s -2 receipt", Some(Loss::Old)),
     ] {
         let script = format!("sleep 0.02; cp -r data moved; rm -r data; mv moved data; {then}");
