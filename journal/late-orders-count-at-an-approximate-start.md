@@ -22,7 +22,11 @@ out just as the state was lost could be taken back.
 At first the log gave up while over 128 alarms stood. Now it holds only the changes, and the scan packs them, so a line's 50,000 fit
 (`a_scan_carries_all_of_a_lines_alarms_unless_its_inputs_leave_no_room`, and on real processes `after_a_blackout_the_gateways_log_says_which_acknowledgements_stand_among_many_alarms`, which edits the log to make it differ from the saved points).
 
+That still left out the alarms of a gateway with nearly as many inputs as it may have: beside 15,000 inputs some 4,000 fitted. A message may now have 96 KiB and not 64, and the difference is kept for them
+(`a_scan_with_every_input_has_room_for_every_alarm_that_its_gateway_may_have`). Run by hand on real processes, with 15,996 inputs and the edited log: with 3,000 alarms raised the log's word was lost before and counts now, as it does with 15,980.
+It costs such a gateway a scan that is up to a quarter larger, or half with many lengths of shelf, until its first command. To refuse its file would have stopped plants that run today.
+
 **Still open,** as `an-acknowledgement-can-be-taken-back`. Take two runs in which an acknowledgement is saved and every node then loses its memory. In one, control had carried it out. In the other the alarm
 had cleared and been raised again, so control had refused it. If neither reply was saved, and the gateway's log has lost its end, every disk is the same (`yet_it_leaves_the_same_points_as_an_alarm_that_was_raised_again_and_must_ask`). To keep it in both hides an alarm that nobody has seen, so both ask again.
 Control cannot wait for its reply to be saved, since it never waits for a disk. Nor would it help to sync the log, or to believe what is left of it after a reboot: the record that it has lost may be the one that raised the alarm again.
-The log is of no help either if the alarms do not fit in the scan, where each input takes the room of four of them. With 15,000 inputs some 4,000 fit. That is a limit, not a proof: to send them in several messages would lift it, and was not built.
+The log is of no help either if the alarms do not fit in the scan. That takes thousands of alarms standing, with shelves of over 90 different lengths beside the most inputs, or of thousands of lengths beside few.

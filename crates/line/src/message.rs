@@ -108,8 +108,9 @@ pub struct Command {
 }
 
 impl Scan {
-    /// What the largest scan that a file allows has left for its alarms.
-    const BYTES_FOR_ALARMS: usize = 900;
+    /// What the largest scan that a file allows has left for its alarms. That is enough for as many as a
+    /// gateway may have, if their shelves have no more than 90 different lengths.
+    const BYTES_FOR_ALARMS: usize = 33_000;
 
     /// Leaves out the alarms if this gateway's scan has no room for them, since it could then never be sent.
     pub(crate) fn fit(latches: Latches, gateway: &GatewayConfig) -> Latches {
@@ -176,6 +177,17 @@ mod tests {
 
         gateway.inputs = vec![gateway.inputs[0]; gateway.most_inputs()];
         assert_eq!(Scan::fit(latches, &gateway), Latches { trips: vec![(1, 2)], alarms: None });
+    }
+
+    #[test]
+    fn a_scan_with_every_input_has_room_for_every_alarm_that_its_gateway_may_have() {
+        let mut gateway = baton_model::example(3).gateways.remove(0);
+        gateway.inputs = vec![gateway.inputs[0]; gateway.most_inputs()];
+        for lengths_of_shelf in [1, 90] {
+            let alarm = |nth: u16| (4 * nth, f32::from(nth % lengths_of_shelf + 1) / 2.0);
+            let alarms = Some((0..baton_model::Line::MOST_ALARMS as u16).map(alarm).collect());
+            assert!(Scan::fit(Latches { trips: Vec::new(), alarms }, &gateway).alarms.is_some());
+        }
     }
 
     #[test]

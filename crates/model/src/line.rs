@@ -141,7 +141,7 @@ impl Actuator {
 }
 
 impl GatewayConfig {
-    /// How many inputs fit in its scan, which is one message of 64 KiB at most. After an upset the
+    /// How many inputs fit in its scan, which takes 64 KiB at most, alarms aside. After an upset the
     /// scan also says of each actuator where it stands, and whether it was safe or is lost.
     pub fn most_inputs(&self) -> usize {
         const ROOM: usize = 64_000;

@@ -37,5 +37,5 @@ pub const PROTOCOL_VERSION: u8 = 8;
 /// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
 pub const MAX_DATAGRAM: usize = 1200;
 
-/// The largest encoded message.
-pub const MAX_MESSAGE: usize = 64 * 1024;
+/// The largest encoded message: a scan with every input that a file allows, and every alarm.
+pub const MAX_MESSAGE: usize = 96 * 1024;
