@@ -27,7 +27,15 @@ Every answer that the gateway gets, before and after, is the same in both. A rea
 Modbus has no write that depends on what it replaces, but for the mask write (function 22), which sets its bits whatever was there, and so cannot open a valve further without opening a shut one. Function 23 reads only after it has written.
 To look again only moves the instant, and to refuse is never to move a valve.
 Only the device can close this, by latching its trip.
-Where a motor runs on the same device, its stop shows the trip at the next command, and the valves go back. To leave a steady valve unwritten as such a witness would do the same where there are two valves. It would not keep the other from opening, and was not built.
+Nor do the valves go back. A motor on the same device stays off and trips, but a device counts as tripped only if *all* its outputs are found safe, and the write has seen to it that they are not.
+
+**Tried, to shut them again.** Both were built and run on real processes, with two valves at 40% and 30%, and a trip just ahead of the write that moves the first to 50%.
+
+- One steady valve is left unwritten, as a witness. It stayed shut, and the other stayed at 50%. So the device was left half tripped, with the choice of half made by register numbers. And loops in automatic have no steady valve.
+- Beside that, any one output that is found stopped counts as a trip. Both valves ended shut. But a valve that was shut at the device, or a pump that was stopped there, with no trip at all, then shut the other valve too.
+  The gateway gets the same answers in both cases. So one local stop would shut down a whole sound rack, to mend a race that takes a faulty watchdog or a freeze (`a_pump_that_is_stopped_at_its_device_does_not_shut_the_valve_beside_it`).
+
+Neither was kept.
 
 The same fix narrows `a-late-write-moves-machinery-again`: of all the writes during a dose or a motor's run, only the first now says "on" (`a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time`).
 [That one is no longer repeated](a-late-write-opens-a-dose-twice.md) for a dose.

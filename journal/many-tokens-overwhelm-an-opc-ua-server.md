@@ -27,4 +27,6 @@ Run once by hand: beside three viewers who took none of their large answers, an 
 So viewers could cut off a SCADA system that was being served, which is worse than to refuse a newcomer.
 
 **Still open,** as `greedy-tokens-crowd-an-opc-ua-server` (`eleven_tokens_that_watch_a_whole_line_leave_another_as_much`). Ten greedy viewers and ten sound screens send the same requests, and memory has an end, so either one of them or the newcomer goes without.
-Places in queues are not taken back either, and that was not built: it would shorten a queue that a client was promised, to lengthen another's.
+To take back places in queues was built and run on real processes: whoever had more than an equal share had its newest queues cut to two. Three viewers then all got queues of 100, where two of them had got one.
+But an operator with 50,000 queues of ten, which the server had granted, got 2 of an item's 7 values where it had got all. OPC UA cannot tell a client that its queue has shrunk, but by the mark of an overflow once values are lost.
+So viewers could make a historian lose changes, which is worse than to tell a newcomer truly that its queue is one. It was not kept.

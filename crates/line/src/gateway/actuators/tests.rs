@@ -41,6 +41,14 @@ impl Actuators {
     }
 }
 
+/// A watchdog that trips just ahead of a write to the valve leaves the same.
+#[test]
+fn a_pump_that_is_stopped_at_its_device_does_not_shut_the_valve_beside_it() {
+    let (mut actuators, pump) = (dosing(1_000), Found { position: 1, value: 0.0, has_moved: true });
+    actuators.find(at(100), &[valve(50.0, false)[0], pump]);
+    assert_eq!((actuators.each[0].commanded, actuators.each[0].was_safe), (50.0, false));
+}
+
 #[test]
 fn a_dose_is_done_only_if_its_device_has_acknowledged_it() {
     let mut actuators = dosing(20);
