@@ -8,6 +8,6 @@ The next brought both steps. The judge allowed for the steps of commands that we
 **Fix.** It adds what those commands moved the output by, but no more than the integral can in their time. The start's own command earns nothing, so a start that bumps is caught as before.
 Nor does a command whose scans all lacked the valve. At first it did, and the judge then passed a controller, broken on purpose, that wound up by 4% while it knew its valve to be away.
 
-**Test.** `a_loop_that_starts_beside_a_flapping_valve_moves_it_only_by_what_it_has_integrated`.
+**Test.** `a_loop_that_starts_beside_a_flapping_valve_moves_it_only_by_what_it_has_integrated`, and for the other side `a_loop_may_integrate_while_its_commands_miss_its_valve_but_not_while_it_knows_so`.
 
 **Cost.** None.

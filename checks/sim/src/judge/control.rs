@@ -336,3 +336,69 @@ impl Judge {
 fn station_value(outputs: &[f32]) -> f64 {
     (f64::from(outputs[STATION]) / 100.0 * SPAN).round()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use baton_control::Step;
+    use baton_model::{LocalTime, Stamp};
+
+    use super::*;
+    use crate::Setup;
+
+    /// For four seconds no command reaches the valve, and its output rises as fast as the integral may.
+    /// Then one does. The scans say all along that these actuators are `lost`.
+    fn is_taken_for_a_bump(lost: &[u16]) -> bool {
+        let (setup, gateway, epoch) =
+            (Setup { gateways: 1, ..Setup::default() }, GatewayId(0), Epoch(8));
+        let line = Arc::new(setup.line());
+        let mut judge = Judge::new(Arc::clone(&line), &[setup.tank(&line, gateway)], false);
+        for cycle in 0..=40 {
+            let now = Duration::from_millis(100 * cycle);
+            let sample = Sample {
+                taken: Stamp::new(BootId(1), LocalTime::default() + now),
+                number: cycle,
+                inputs: vec![50.0; line.gateways[0].inputs.len()],
+                lost: lost.to_vec(),
+                upsets: 0,
+                readback: None,
+                is_new: true,
+            };
+            let step = Step {
+                sample,
+                sample_age: Duration::ZERO,
+                downtime: Duration::ZERO,
+                remote: Vec::new(),
+                offers: Vec::new(),
+                is_confirmed: true,
+                epoch,
+            };
+            let id = StateId { epoch, cycle };
+            let parent = cycle.checked_sub(1).map(|cycle| StateId { epoch, cycle });
+            judge.stepped(now.into(), Trace { gateway, id, parent, step, is_refreshed: true });
+
+            let mut devices = Devices::new(&line, gateway);
+            devices.set_lost([cycle < 40, false]);
+            let mut values = devices.known.clone();
+            values[VALVE] += CREEP_PER_S * now.as_secs_f32();
+            let record = Record::Cycle {
+                epoch,
+                cycle,
+                input_age: Duration::ZERO,
+                values,
+                latches: Default::default(),
+                is_approximate: false,
+            };
+            judge.watch_outputs(now.into(), gateway, &record, &devices);
+        }
+        // The reference would share a fault in control's own code, so what it says does not count.
+        judge.violations.iter().any(|violation| violation.contains("bump:"))
+    }
+
+    #[test]
+    fn a_loop_may_integrate_while_its_commands_miss_its_valve_but_not_while_it_knows_so() {
+        assert!(!is_taken_for_a_bump(&[]));
+        assert!(is_taken_for_a_bump(&[VALVE as u16]));
+    }
+}
