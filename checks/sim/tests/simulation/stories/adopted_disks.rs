@@ -26,6 +26,13 @@ fn upgraded_after(setup: Setup, miss: &[NodeId], is_followed: bool) -> (Story, f
     (story, saved)
 }
 
+#[track_caller]
+fn all_start_and_end_on(mut story: Story, saved: f64) {
+    story.start_all();
+    story.expect_all(Standing::Serving);
+    story.end_with_all_on(saved);
+}
+
 /// C's file in another plant, which has saved this point more often than ours.
 fn foreign_file(setup: Setup, nth: usize) -> Vec<u8> {
     let mut other = Story::seeded(setup, 1).once_serving();
@@ -88,9 +95,7 @@ fn an_old_plant_starts_unaided_with_a_write_that_some_copies_missed_or_have_lost
         for is_followed in [false, true] {
             let (mut story, saved) = upgraded_after(small(copies), miss, is_followed);
             lost.iter().for_each(|&node| story.world.damage(node, Damage::Empty));
-            story.start_all();
-            story.expect_all(Standing::Serving);
-            story.end_with_all_on(saved);
+            all_start_and_end_on(story, saved);
         }
     }
 }
@@ -123,9 +128,7 @@ fn an_old_plant_starts_unaided_beside_an_image_that_the_gateways_know() {
     story.blackout();
     story.world.give_identity();
     story.world.damage(B, Damage::Old);
-    story.start_all();
-    story.expect_all(Standing::Serving);
-    story.end_with_all_on(saved);
+    all_start_and_end_on(story, saved);
 }
 
 #[test]
@@ -134,9 +137,7 @@ fn a_survivor_drives_on_a_disk_that_nobody_is_there_to_confirm() {
     story.start(&[C, G1, G2]);
     story.make_survivor(C);
     assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
-    story.start_all();
-    story.expect_all(Standing::Serving);
-    story.end_with_all_on(saved);
+    all_start_and_end_on(story, saved);
 }
 
 #[test]
@@ -150,9 +151,7 @@ fn a_reseed_waits_for_a_running_copy_that_has_yet_to_have_its_disk_confirmed() {
     assert_eq!(story.holder_at(G1), Some(D));
 
     story.world.damage(C, Damage::Empty);
-    story.start_all();
-    story.expect_all(Standing::Serving);
-    story.end_with_all_on(saved);
+    all_start_and_end_on(story, saved);
 }
 
 /// Nobody else need hold what a survivor took, in this plant either.

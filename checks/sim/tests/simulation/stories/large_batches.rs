@@ -108,12 +108,16 @@ fn darkness_on_a_line_of(
     story.world.now() - started
 }
 
-fn assert_driven_in_time_after_a_blackout(recipes: usize, points: u32, seeds: u64) {
-    let darkness = over_seeds(seeds, |seed| darkness_after(300, recipes, points, seed));
+#[track_caller]
+fn assert_none_is_too_long(darkness: &[Duration]) {
     assert!(
         darkness.iter().all(|&dark| dark < LONGEST_DARKNESS),
         "dark for too long: {darkness:?}"
     );
+}
+
+fn assert_driven_in_time_after_a_blackout(recipes: usize, points: u32, seeds: u64) {
+    assert_none_is_too_long(&over_seeds(seeds, |seed| darkness_after(300, recipes, points, seed)));
 }
 
 #[test]
@@ -135,11 +139,7 @@ fn nor_does_any_number_of_smaller_writes() {
 
 #[test]
 fn nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy() {
-    let darkness = over_seeds(24, |seed| darkness_after(1_000, 3, 5_000, 93 + seed));
-    assert!(
-        darkness.iter().all(|&dark| dark < LONGEST_DARKNESS),
-        "dark for too long: {darkness:?}"
-    );
+    assert_none_is_too_long(&over_seeds(24, |seed| darkness_after(1_000, 3, 5_000, 93 + seed)));
 }
 
 /// Few seeds are late. The first of these is, until the stories are drawn anew.
