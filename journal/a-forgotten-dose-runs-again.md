@@ -17,3 +17,5 @@ To trust a log that was closed cleanly before a reboot is not sound, since an im
 `a_log_from_an_image_or_from_before_a_power_cut_has_a_gap_for_75_minutes_of_running`, `after_a_reseed_and_a_lost_log_only_a_fresh_id_runs`.
 
 **Cost.** After both losses, new doses at that gateway need `fresh` for up to 75 minutes. Protocol 8: a byte in each report. Two fields and one kind of record in the log.
+
+**Still open** as `a-new-dose-is-refused-after-a-reseed`, since that refuses sound doses. `a_dose_that_nobody_has_asked_for_before_runs_after_a_reseed_and_a_lost_log` is expected to fail.

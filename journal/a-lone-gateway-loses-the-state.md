@@ -17,3 +17,6 @@ the holder's claims must also have followed one another round by round: had a ma
 
 **Cost.** If the holder has died too, its successor stands a cycle later. If the holder is slower than that to stand, or needs a token, the start is still approximate,
 and says so.
+
+**Still open** as `restarted-gateways-lose-a-living-state`. At 10% loss another copy wins in 4 or 5 runs of 60, and on a healthy network in none. `so_it_does_on_a_network_that_loses_a_tenth` is expected to fail.
+A longer head start for a holder that is known to be alive has not been tried.

@@ -13,3 +13,6 @@ And an output at 0.3% that its device took for off was thought to run on.
 
 **Cost.** One read after each stop. On a device that is slow to show a write, `done` comes that much later, and a dose that is shorter than that delay is `cut`. A dose of 200 ms or less that never opened is within the tolerance, and is still `done`.
 A device that will not go as low as a switch's off, or a dose's `rest`, is faulty whenever it is asked to.
+
+**Still open** as `a-dose-held-back-is-done`. A hold of under a second passes for a write that is slow to show. `a_dose_that_its_device_holds_back_is_not_counted_from_before_it_was_read_as_shut` is expected to fail.
+To date each move by the readings would cut sound doses on such devices, and has not been tried.

@@ -9,6 +9,7 @@ use std::thread;
 
 use baton_model::modbus::{Channel, Format, Table, WordOrder};
 use baton_model::{Actuator, ActuatorId};
+use baton_os::clock::{moment, since};
 
 use super::tests::{AMPLE, READ_HOLDING, WRITE_HOLDING, frame, until, until_found};
 use super::*;
@@ -236,6 +237,27 @@ fn a_dose_that_was_never_open_is_not_known_to_have_lasted() {
         let has_lasted = rig.end_the_dose().earliest != opening.latest;
         assert_eq!(has_lasted, kind == Kind::Dose && !is_held);
     }
+}
+
+/// A device that is only slow to show a write gives the same answers.
+#[test]
+fn a_dose_that_its_device_holds_back_is_not_counted_from_before_it_was_read_as_shut() {
+    let mut rig = Rig::new(&[Kind::Dose], AMPLE);
+    rig.rack().held.push(0);
+    rig.command(&[80.0]);
+    let still_shut = moment();
+    rig.command(&[80.0]);
+    rig.rack().held.clear();
+    rig.rack().registers.insert(0, 80);
+    rig.command(&[80.0]);
+    let opening = rig.io.last_move(0).unwrap();
+    let has_lasted = rig.end_the_dose().earliest != opening.latest;
+    baton_known::still_fails("a-dose-held-back-is-done", "counts as open", || {
+        assert!(
+            !has_lasted || since(still_shut) >= since(opening.latest),
+            "a shut valve counts as open"
+        );
+    });
 }
 
 #[test]

@@ -22,6 +22,24 @@ fn the_last_holder_gives_a_restarted_line_of_gateways_their_states_back() {
     }
 }
 
+/// About one seed in twelve starts approximately.
+#[test]
+fn so_it_does_on_a_network_that_loses_a_tenth() {
+    baton_known::still_fails("restarted-gateways-lose-a-living-state", "it is approximate", || {
+        for seed in 0..300 {
+            let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
+            story.inject(Fault::Network(Conditions { loss: 0.1, ..Conditions::HEALTHY }));
+            let down = story.kill(&[G1, G2]);
+            story.heal(down);
+            story.wait(5_000);
+            story.within(2_000, |story| story.holder_at(G1).is_some());
+            let is_approximate = story.is_approximate(G1);
+            story.end();
+            assert!(!is_approximate, "it is approximate with seed {seed}");
+        }
+    });
+}
+
 #[test]
 fn a_holder_that_missed_a_successor_does_not_bring_back_its_old_state() {
     let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);

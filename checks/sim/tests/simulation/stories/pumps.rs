@@ -203,6 +203,21 @@ fn after_a_reseed_that_gave_up_doses() -> Story {
 }
 
 #[test]
+fn a_dose_that_nobody_has_asked_for_before_runs_after_a_reseed_and_a_lost_log() {
+    let mut story = after_a_reseed_that_gave_up_doses();
+    story.world.lose_log(gateway(G1));
+    story.restart(&[G1]);
+    story.wait(10_000);
+    let call = story.dose_at(A, 3);
+    story.wait(2_000);
+    let (answer, runs) = (story.world.answer(call), story.times(Path::ActionRun));
+    story.end();
+    still_fails("a-new-dose-is-refused-after-a-reseed", "Untraceable", || {
+        assert_eq!(runs, 2, "{answer:?}");
+    });
+}
+
+#[test]
 fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack() {
     let mut story = after_a_reseed_that_gave_up_doses();
     story.world.lose_log(gateway(G1));
