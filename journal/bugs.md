@@ -113,6 +113,7 @@ Those that are still open are in the README's known issues.
 - [One lost Modbus request undoes a manual move](one-lost-request-undoes-a-manual-move.md)
 - [A motor starts seconds past its order's deadline, when its device returns](lost-start-outlives-its-order.md)
 - [A motor that was found off starts again, if its device is lost just then](a-motor-found-off-starts-when-its-device-returns.md)
+- [A motor starts on an order from before its watchdog stopped it](an-order-outlives-the-watchdog.md)
 - [A device that comes and goes stops its gateway's other outputs](a-flapping-device-stops-the-others.md)
 - [A pause in the commands lengthens the life of a lost start](a-pause-lengthens-a-lost-start.md)
 - [A dose runs on while one input request goes unanswered](dose-runs-on-behind-one-dead-read.md)

@@ -168,6 +168,11 @@ impl MotorBlock {
         if let Some(cause) = self.trip_before_the_start(scan) {
             self.latch(scan, Some(cause));
         }
+        // The safe state trips no motor that is told to stop, but an order may be on its way here.
+        let has_no_past = scan.is_start && !scan.is_approximate;
+        if upset.was_safe && self.stops_when_safe && !has_no_past {
+            self.command.cutoff.move_to_now(scan);
+        }
         if !is_known && upset.is_lost {
             // The gateway tells of the safe state only once.
             let cause = self.is_stopped_by_safe_state(scan).then_some(Trip::SafeState);
