@@ -344,8 +344,8 @@ impl<'a> Chance<'a> {
             && !self.faults.iter().any(hinders)
     }
 
-    /// On a strict line every gateway must tell a restarting copy the epoch. Its vote replaces no
-    /// survivor, and is of use only while the settings in use were confirmed lately.
+    /// On a strict line every gateway must tell a restarting copy the epoch. Its vote is of use only
+    /// while the settings in use were confirmed lately, and follows a survivor only with enough that have caught up.
     fn can_stand_in(&self, copy: &Name) -> bool {
         let lapse = self.until - Duration::from_secs(SETTINGS_LAPSE_AFTER_S);
         let bears_witness = |gateway: &Name| {
@@ -360,7 +360,7 @@ impl<'a> Chance<'a> {
                 && self.confirmed_cycles(gateway, lapse).next().is_some()
         };
         let follows_token = |fault: &Fault| {
-            matches!(fault.what, FaultKind::Token { .. })
+            matches!(&fault.what, FaultKind::Token { survivor, .. } if !self.can_make_up_for(survivor))
                 && fault.from < self.until
                 && self.run.gateways.iter().any(|gateway| {
                     self.confirmed_cycles(gateway, self.conditions.end_of_token(fault))
@@ -371,6 +371,22 @@ impl<'a> Chance<'a> {
         !self.conditions.was_running(copy, lapse, self.until)
             && self.run.gateways.iter().all(bears_witness)
             && !self.conditions.faults.iter().any(follows_token)
+    }
+
+    /// Whether a survivor and other copies that have caught up meet every majority. They must reach every
+    /// node that runs, so that any majority can have them in it.
+    fn can_make_up_for(&self, survivor: &Name) -> bool {
+        let Run { copies, gateways, .. } = self.run;
+        let others = || copies.iter().filter(|&copy| copy != survivor && self.is_fit(copy));
+        let is_at_hand = |copy: &&Name| {
+            self.is_caught_up(copy)
+                && self.has_working_disk(copy)
+                && copies
+                    .iter()
+                    .chain(gateways)
+                    .all(|it| !self.is_fit(it) || self.are_linked(copy, it))
+        };
+        others().filter(is_at_hand).count() + self.run.majority() >= copies.len()
     }
 
     /// The cycles of a gateway's present life, from that time on, for which a majority had caught

@@ -196,6 +196,20 @@ fn on_a_strict_line_a_restarting_copy_counts_while_every_gateway_can_tell_it_the
 }
 
 #[test]
+fn so_it_does_after_a_token_if_a_copy_other_than_the_survivor_has_caught_up() {
+    let after_a_token_for = |survivor: &str| {
+        let mut story = resumes_at(6000);
+        story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);
+        story.0.run.as_mut().unwrap().is_strict = true;
+        let survivor = survivor.into();
+        story.fault(0..1000, FaultKind::Token { survivor, without: vec![], reseed: false });
+        story
+    };
+    after_a_token_for("a").breaks(&[G4]);
+    after_a_token_for("b").has(G4, Status::NotExercised);
+}
+
+#[test]
 fn a_restarting_copy_counts_unless_its_disk_is_bad_or_it_catches_up_slowly() {
     let restarting = || {
         let mut story = resumes_at(6000);

@@ -125,6 +125,24 @@ fn a_stand_in_helps_to_replace_a_survivor_once_that_has_died_and_not_before() {
 }
 
 #[test]
+fn a_survivor_that_stood_still_for_a_lease_has_lost_its_token_and_a_new_one_works() {
+    let (mut story, _) = a_survivor_that_lacks_a_write(3);
+    story.restart(&[B]);
+    story.reconnect();
+    story.part(&[A], &[B, C]);
+    story.wait(3_000);
+    let stall = story.inject(Fault::Stall(A, None));
+    story.wait(1_500);
+    story.heal(stall);
+    story.wait(1_000);
+    assert_eq!(story.holder_at(G1), Some(C));
+    story.wait(32_000);
+    assert_eq!(story.holder_at(G1), None);
+    story.make_survivor(C);
+    story.end();
+}
+
+#[test]
 fn stand_ins_do_not_keep_a_survivors_superseded_settings_in_use_after_its_token() {
     for (copies, restarted, dead) in [(3, &[B][..], &[C][..]), (5, &[A, B], &[D, E])] {
         let mut story = Story::steady(Setup { copies, ..Setup::default() }, 0);
@@ -142,6 +160,38 @@ fn stand_ins_do_not_keep_a_survivors_superseded_settings_in_use_after_its_token(
         assert_eq!(story.commands(G1).count(), 0);
         story.end();
     }
+}
+
+/// A's token expires while C is dead. B, which may have saved a write with C, returns on an image from before.
+fn is_driven_after_a_token_beside_a_restart(has_missed_a_write: bool) -> bool {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.part(&[B, C], &[A, G1, G2]);
+    story.back_up(B);
+    if has_missed_a_write {
+        story.save(B);
+    }
+    story.make_survivor(A);
+    story.kill(&[C]);
+    story.wait(60_000);
+    match has_missed_a_write {
+        true => story.restart_with(B, Damage::Old),
+        false => story.restart(&[B]),
+    }
+    story.reconnect();
+    story.forget();
+    story.wait(5_000);
+    let is_driven = story.commands(G1).count() > 0;
+    story.end();
+    is_driven
+}
+
+#[test]
+fn a_survivor_whose_token_has_expired_drives_on_beside_a_restarted_copy_if_it_missed_nothing() {
+    assert!(!is_driven_after_a_token_beside_a_restart(true));
+    let is_driven = is_driven_after_a_token_beside_a_restart(false);
+    baton_known::still_fails("a-restart-after-a-token-stays-dark", "it stays dark", || {
+        assert!(is_driven, "it stays dark");
+    });
 }
 
 #[test]

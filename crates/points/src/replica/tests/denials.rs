@@ -46,3 +46,15 @@ fn a_denial_counts_only_if_it_was_asked_for_after_our_last_acknowledgement() {
         assert_eq!(pending.is_empty(), is_let_go);
     }
 }
+
+#[test]
+fn a_copy_that_has_denied_several_writes_ends_the_rounds_whichever_it_acknowledges() {
+    for acknowledged in 1..=3 {
+        let (mut cx, mut state) = starting_as(Standing::Serving);
+        let writes = [2, 3, 1].map(|counter| (write(counter, B, 7.0).version, POINT));
+        answer(&mut cx, &state.pending, state.values.registers(), C, ms(1), writes.into());
+        let batch = write(acknowledged, B, 7.0);
+        state.pending.take_proposal(&mut cx, &mut state.values, B, 0, batch, false);
+        assert_eq!(cx.peers.restarts_seen(), 1);
+    }
+}
