@@ -42,7 +42,9 @@ pub enum Rule {
 pub enum Step {
     /// A copy syncs a proposal, of the present round or of an earlier one, and acknowledges it.
     Acknowledge { copy: usize, is_current: bool },
-    /// The writer hears that.
+    /// A denier acknowledges some lower write, and ends the rounds for that.
+    AcknowledgeAnother { copy: usize },
+    /// The writer hears an acknowledgement.
     Count { copy: usize },
     /// The writer begins a new round.
     EndRound,
@@ -165,6 +167,7 @@ impl Specification for Denial {
         steps.extend(pairs(self.copies, self.copies).map(|(copy, to)| Step::Deny { copy, to }));
         for copy in 0..self.copies {
             steps.extend([true, false].map(|is_current| Step::Acknowledge { copy, is_current }));
+            steps.push(Step::AcknowledgeAnother { copy });
             steps.extend([Step::Count { copy }, Step::Dismiss { copy }]);
             steps.extend((copy != WRITER).then_some(Step::Restart { copy }));
             steps.extend(Set::all_below(self.copies).map(|from| Step::CatchUp { copy, from }));
@@ -176,6 +179,10 @@ impl Specification for Denial {
         match step {
             Step::Acknowledge { copy, is_current } => {
                 self.acknowledge(&mut state.copies[copy], is_current)?;
+            }
+            Step::AcknowledgeAnother { copy } => {
+                let copy = &mut state.copies[copy];
+                copy.has_news |= std::mem::take(&mut copy.has_denied);
             }
             Step::Count { copy } => {
                 require(!self.is_saved(state))?;
