@@ -5,6 +5,9 @@
 **Showed.** A holder is lost together with a gateway, so that its lease must be waited out. About 1 in 2,000 such takeovers passed 2 s [on the saturated network](a-state-is-handed-over-one-piece-at-a-time.md),
 and 1 in 1,000 on the congested one if the two [only went deaf](a-deaf-holder-with-a-gateway-is-replaced-late.md). A [restarting standby's silence](a-restarting-standby-is-late-under-congestion.md) is the same wait, for a lease that it may have signed.
 
+Ordinary congestion can be enough if the gateways are starting too. In seed 76040323, as it was drawn then, a blackout left one voter, a copy with an empty disk, and a third whose clock was 10% slow.
+Its silence took 1.67 s. Only then could the gateways hear a majority and become ready, and an election begin, so output returned after 2.09 s. No fix of that has been tried, and it has no story of its own.
+
 **Cause.** The wait takes up to 1.5 s, and spells of loss have no longest length.
 
 **Fix.** A spell [now costs only its own length](a-spell-of-loss-costs-a-successor-more-than-its-length.md), and a deaf holder's successor is elected before the wait ends. Of 9,000 runs of three hard cases on the saturated network none is late, and the worst takes 1.93 s.
