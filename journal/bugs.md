@@ -16,6 +16,7 @@ Those that are still open are in the README's known issues.
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 - [Stories of bad networks pass by luck](two-stories-pass-by-luck.md)
 - [More stories pass by luck](more-stories-pass-by-luck.md)
+- [Values go stale for a moment, ten seconds after heavy loss](values-go-stale-when-a-spell-of-loss-is-forgotten.md)
 - [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
 - [A test that counts cycles fails on a gateway's note that it is waiting](a-test-of-lost-cycles-fails-on-a-late-one.md)
 - [The test of clock offsets fails if the wall clock is stepped](a-test-of-clock-offsets-meets-a-step.md)
@@ -166,6 +167,7 @@ Those that are still open are in the README's known issues.
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
 - [Recipes that a blackout interrupted kept the line dark](interrupted-recipes-kept-the-line-dark.md)
 - [A stream of recipes holds up a gateway that has no state](recipes-hold-up-a-gateway-without-a-state.md)
+- [A survivor's control ignores a write after a preview](a-survivor-ignores-a-write-after-a-preview.md)
 - [Many writes in flight at a blackout keep the line dark](many-writes-in-a-blackout.md)
 - [Slow disks fail writes that take turns](slow-disks-fail-writes-that-take-turns.md)
 - [Each new holder waits for a token afresh](each-new-holder-waits-for-a-token-afresh.md)

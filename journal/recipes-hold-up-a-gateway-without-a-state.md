@@ -10,7 +10,7 @@ Large messages are paced so as not to fill a queue. A gateway that has its state
 In a story of this on the congested network, with a recipe of 5,000 values every 300 ms, the wait was 2.7 s or more in each of 12 runs. With one a second it was at most 1.35 s. With 2,500 values every 300 ms, 1 of 12 was late.
 On the healthy network it was at most 120 ms, even with ten recipes a second.
 
-**Fix.** While something large is arriving, a new holder also asks each copy for a *preview*: the saved values of only those points that control uses. They go to control, and are not shown.
+**Fix.** While something large is arriving, a new holder also asks each copy for a *preview*: the saved values of only those points that control uses. They go to control, and only [a survivor](a-survivor-ignores-a-write-after-a-preview.md) shows them.
 A large pending batch is only named if it is still left to its writer, and that writer's own answer then says whether it was saved. Any other comes whole. `points/src/replica/preview.rs` has the argument. The same story now waits 1.2 s at most.
 
 **Test.** `a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder`. Its judge checks that control starts from no older setting than was saved.

@@ -360,13 +360,11 @@ impl Driver {
 
     /// On a network that loses, the point plane's repeats are worth their bytes.
     fn look_for_a_queue(&mut self, now: LocalTime) {
-        if self.elector.network_is_lossy(now) {
-            return;
-        }
         let spans = self.tasks.iter().filter_map(|it| it.in_flight_for(now, &self.line.timing));
         // A gateway allows for twice its round trip.
         let round_trip = self.elector.round_trip(now).max(spans.max().unwrap_or_default() / 2);
-        self.effects.extend(self.queue_alarm.look(now, round_trip).map(DriverEffect::Points));
+        let alarm = self.queue_alarm.look(now, round_trip, self.elector.network_is_lossy(now));
+        self.effects.extend(alarm.map(DriverEffect::Points));
     }
 
     fn context(&self, now: LocalTime, epoch: Epoch, gateway: GatewayId) -> Context {

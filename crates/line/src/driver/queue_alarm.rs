@@ -18,12 +18,32 @@ pub(super) struct QueueAlarm {
 }
 
 impl QueueAlarm {
-    /// Takes the lease plane's round trip, and returns what to tell, if anything.
-    pub fn look(&mut self, now: LocalTime, round_trip: Duration) -> Option<Request> {
+    /// Takes the lease plane's round trip, and returns what to tell, if anything. On a network that `is_lossy`
+    /// a repeat may save time, so nothing is told. It is still watched, or its distance would seem a queue afterwards.
+    pub fn look(
+        &mut self,
+        now: LocalTime,
+        round_trip: Duration,
+        is_lossy: bool,
+    ) -> Option<Request> {
         self.watch.note(now, round_trip);
-        (self.watch.has_queue() && now - self.told_at >= REPEAT_AFTER).then(|| {
+        (self.watch.has_queue() && !is_lossy && now - self.told_at >= REPEAT_AFTER).then(|| {
             self.told_at = now;
             Request::MakeRoom(round_trip)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_round_trip_is_not_taken_for_a_queue_when_a_spell_of_loss_ends() {
+        let mut alarm = QueueAlarm::default();
+        for tenths in 0..100 {
+            let now = LocalTime::default() + Duration::from_millis(100) * tenths;
+            assert_eq!(alarm.look(now, Duration::from_millis(340), tenths < 50), None);
+        }
     }
 }

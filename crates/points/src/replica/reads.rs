@@ -83,10 +83,13 @@ impl Reader<'_> {
         Reading { unsaved, quality, age: Some(age), ..saved }
     }
 
-    /// A survivor may have missed a write that control has, and goes on using.
+    /// A survivor may have missed a write that control has from a gateway or a preview, and goes on using.
     fn with_in_use(&self, point: PointId, register: Register, reading: Reading) -> Reading {
         let (version, value) = self.values.latest(register);
-        let used = self.survivor.in_use(point);
+        let told = self.values.ahead(register).filter(|_| self.cx.is_surviving());
+        let told = told.map(|(version, value)| version.setting(value));
+        let used = self.survivor.in_use(point).copied().into_iter().chain(told);
+        let used = used.max_by_key(|used| used.place());
         match used.filter(|used| used.place() > version.setting(value).place()) {
             None => reading,
             Some(used) if reading.value.is_none() && reading.unsaved.is_none() => {

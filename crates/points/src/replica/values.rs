@@ -25,8 +25,8 @@ pub(super) struct Values {
     eras: Vec<u64>,
     /// Streams whose era has been saved since we were last asked.
     saved_eras: Vec<usize>,
-    /// Versions that control was told of before they were shown. It must never hear an older one.
-    ahead: BTreeMap<Register, Version>,
+    /// Values that control was told of before they were shown. It must never hear an older one.
+    ahead: BTreeMap<Register, (Version, f64)>,
     /// For each register, when we last showed a value that was not written through us.
     changed_elsewhere: Vec<LocalTime>,
 }
@@ -117,7 +117,7 @@ impl Values {
         }
         self.note_version(at, version);
         self.tell_control(cx, at, version, value);
-        if self.ahead.get(&at) == Some(&version) {
+        if self.ahead(at).is_some_and(|(told, _)| told == version) {
             self.ahead.remove(&at);
         }
         self.registers.raise(at, version, value);
@@ -156,11 +156,18 @@ impl Values {
 
     /// Lets control use a value that may not be saved yet, unless it has had a later one.
     pub fn tell_control(&mut self, cx: &mut Context, at: Register, version: Version, value: f64) {
-        let told = self.ahead.get(&at).copied().unwrap_or(self.registers.get(at).0);
+        let (told, _) = self.ahead(at).unwrap_or(self.registers.get(at));
         if let Some(update) = self.update_of(at, version, value).filter(|_| version > told) {
-            self.ahead.insert(at, version);
+            self.ahead.insert(at, (version, value));
+            // A survivor's next write must outrank it, even if we never come to hold it.
+            self.note_written(version.major);
             cx.effects.tell_control(update);
         }
+    }
+
+    /// What control has been told of a register, if that is later than its saved value here.
+    pub fn ahead(&self, at: Register) -> Option<(Version, f64)> {
+        self.ahead.get(&at).copied()
     }
 
     /// Puts all but the streams' eras back to their initial values, for control too.

@@ -39,6 +39,7 @@ mod orders;
 mod outages;
 mod point_files;
 mod points;
+mod previews;
 mod pulls;
 mod pumps;
 mod put_back;
