@@ -52,7 +52,8 @@ The lines offered 113% of their link around the gap, half of it on each plane, a
 **Tried.** With all of the following as well, 10 of 1,200 seeds were late, and 21 without: no pings and fewer displays behind a queue, starting nodes that ask ever more slowly, and lower limits for a queue on every network.
 The first two each failed a story, of a blocked port and of displays after a queue, and so did waiting for any round trip, however short. None but a lower limit for the heartbeats helped by itself, and unread heartbeats can pass that on an idle line.
 To have the point plane also send only at its ticks, on the leases' word, kept a distant line's displays stale for over 10 s with 7 sets of draws in 12, and was taken out.
-That word was at first given on lossy networks too, and one takeover of 400 on the saturated network was then 31 ms late. It is now given only where nothing is lost. That run was not traced, and may only have had other draws.
+That word was at first given on lossy networks too, and one takeover of 400 on the saturated network was then 31 ms late. It is now given only where nothing is lost. That run was not traced, and probably only had other draws: of 6,000 such takeovers 2 are still late, by 11 ms at most, after [a lease that is waited out](loss-after-a-waited-lease.md).
+Before these changes none was, and the median and the 99th percentile were the same.
 
 **Still open.** About 1 seed in 40 is late. Those links carry 50 to 200 kB/s. What fills them is what a stall has held back and must still send, the questions of several starting nodes, and
 the first half second of a takeover, before any answer has timed the queue. What is left to try is one budget of bytes for all that a node sends, in which commands and leases go first.

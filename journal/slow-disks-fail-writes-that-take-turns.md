@@ -18,6 +18,7 @@ The longest of 48 runs each is then 3.8, 2.8 and 3.8 s, and 1.8 s at 10 ms (4.6 
 
 **Still open** (`a-burst-outlasts-its-turns`). A burst can be more than the turns let through in time, with quick disks too. Of 450 writes of 80 points on three copies, with a round trip of 50 ms, 16 fail, and 79 if a sync takes up to 150 ms (25 and 323 before).
 With such disks and a round trip of 100 ms, 42 of 300 writes of 50 points fail (158 before). Whatever lets more through is pending at a blackout, which is the worse bug. Expected to fail: `so_are_hundreds_of_writes_that_each_fill_a_datagram`.
+On the busy network, 300 writes of 50 points take about 1.3 s, which leaves little of their time. In about 1 run of 800 the last few are held up and fail, as in `so_are_large_and_small_writes_there…` with one of sixteen `STORY_DRAWS`.
 
 **Tried.** A write that had waited for 0.5 s went out of turn if the round trip was under 20 ms, which left longer links as they were. To go by the queueing delay instead released more than the transport carries: after a blackout 1 s into seven recipes
 at each of five copies 100 ms apart, output took 22 s or more. To make room on arrival with no limit on what is pending kept the line dark for up to 11 s, after 200 small writes at each copy.
