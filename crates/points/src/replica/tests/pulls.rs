@@ -87,3 +87,26 @@ fn a_snapshot_brings_another_copy_to_the_same_state() {
     assert_eq!((shown(&ours), ours.digest()), (7.0, theirs.digest()));
     assert!(ours.pending.batches().eq([&write(2, B, 8.0)]));
 }
+
+#[test]
+fn a_starting_peer_gets_the_saved_value_in_place_of_a_set_aside_batch_that_it_has_replaced() {
+    let (mut cx, mut state) = starting_as(Standing::CatchingUp);
+    let [replaced, saved, later] = [1, 2, 3].map(|counter| Batch {
+        version: Version::written(counter, B, BootId(1)),
+        values: vec![(POINT, 1.0)],
+    });
+    state.withdrawals.set_aside(&cx, replaced);
+    state.withdrawals.set_aside(&cx, later.clone());
+    state.apply(&mut cx, Record::Shown(POINT, saved.version, 1.0));
+    let pull = Pull {
+        number: 1,
+        scope: Scope::All { open_since: 0 },
+        since: Cursor::default(),
+        digest: 0,
+        has: Vec::new(),
+        has_set_aside: Vec::new(),
+        has_first_hand: false,
+    };
+    let snapshot = state.snapshot(&cx, &pull);
+    assert_eq!((snapshot.shown, snapshot.set_aside), (vec![saved], vec![later]));
+}
