@@ -20,7 +20,6 @@ Three more faults of the first build were found by reading, and each has a story
 A token was refused every time if only a gateway that it left out had reached a new era, so it now opens a generation then. And the gateways of a new line that started one by one opened an era, which made the last ones start approximately.
 
 That wait for a lease could not begin until a majority voted. The audit, which used to owe such a gateway nothing, at first owed it output from the start of a restarting copy, and one seed in 4,000 (7403869) missed that by 13 ms. For a time it counted from when a majority had caught up. Now [the copies time that wait](a-gateway-waits-out-a-lease-for-nothing.md) during their own silence, and the excuse is gone.
-Copies could time the wait from when they first hear the gateway, which would be quicker. That was not built.
 
 **Test.** `a_majority_drives_a_lone_gateway_that_restarts_at_once_as_its_holder_dies`; `a_lone_gateway_that_starts_together_with_an_emptied_copy_needs_no_arbiter`; `a_new_era_costs_a_sibling_no_cycle_and_no_gateway_its_state_though_every_disk_hangs`.
 

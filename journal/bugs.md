@@ -21,6 +21,7 @@ Those that are still open are in the README's known issues.
 - [A test that counts cycles fails on a gateway's note that it is waiting](a-test-of-lost-cycles-fails-on-a-late-one.md)
 - [The test of clock offsets fails if the wall clock is stepped](a-test-of-clock-offsets-meets-a-step.md)
 - [A guide fails the last minute of the tests](a-guide-fails-the-last-minute-of-the-tests.md)
+- [The judge takes steps that missed the valve for a bump](the-judge-takes-missed-steps-for-a-bump.md)
 
 ## Saved data is lost
 
@@ -51,7 +52,6 @@ Those that are still open are in the README's known issues.
 - [A backup missed the survivor's writes](a-backup-missed-the-survivors-writes.md)
 - [A backup came from a copy that was cut off](a-backup-came-from-a-cut-off-copy.md)
 - [A survivor's backup replaced the last good one](a-survivors-backup-replaced-a-good-one.md)
-- [A survivor with a hung disk kept every reader waiting](a-survivor-with-a-hung-disk-kept-readers-waiting.md)
 - [A backup of a provisional line lacked a saved write](a-backup-rested-on-a-provisional-copy.md)
 - [One start on a wrong file dropped saved values](a-wrong-file-dropped-saved-values.md)
 - [An earlier plant's disk replaced saved values](an-earlier-plants-disk-replaced-saved-values.md)
@@ -195,7 +195,6 @@ Those that are still open are in the README's known issues.
 - [Output is late when a provisional majority is completed after a blackout](a-provisional-blackout-ends-late.md)
 - [A survivor that cannot drive holds up the majority](a-survivor-that-cannot-drive-holds-up-the-majority.md)
 - [A dead holder's late renewal holds up its successor](a-late-renewal-holds-up-a-successor.md)
-- [The judge takes steps that missed the valve for a bump](the-judge-takes-missed-steps-for-a-bump.md)
 
 ## An answer is wrong
 
@@ -210,6 +209,7 @@ Those that are still open are in the README's known issues.
 - [The journal names other alarms after the file is edited](the-journal-names-other-alarms.md)
 - [A second fault has no alarm](a-second-fault-has-no-alarm.md)
 - [A survivor whose token has ended says `serving` without a saved write](an-ex-survivor-says-serving.md)
+- [A survivor with a hung disk kept every reader waiting](a-survivor-with-a-hung-disk-kept-readers-waiting.md)
 - [A watch falls silent on a slow disk](a-watch-falls-silent-on-a-slow-disk.md)
 - [The audit left out a log that was a symbolic link](the-audit-skipped-a-linked-log.md)
 - [By the wall clock, the audit passed two holders at once](the-audit-mixed-two-clocks.md)
