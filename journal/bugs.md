@@ -32,6 +32,7 @@ Those that are still open are in the README's known issues.
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)
 - [Copies that start before the gateways overlook an old disk](copies-start-before-the-gateways-and-overlook-an-old-disk.md)
 - [A write's withdrawal dies with its writer](a-withdrawal-dies-with-its-writer.md)
+- [A survivor's superseded setting is driven again after its token has ended](a-survivors-settings-outlast-its-token.md)
 - [A survivor with a lost disk drives on old settings](a-survivor-with-a-lost-disk-drives-on-old-settings.md)
 - [After a blackout in a reseed, a valve never takes a saved write](a-blackout-in-a-reseed-leaves-the-line-dark.md)
 - [With most ceilings lost, the status advises reconnecting connected copies](status-advises-reconnecting-connected-copies.md)
@@ -183,6 +184,7 @@ Those that are still open are in the README's known issues.
 - [A standby with a half-working link makes a takeover late on a bad network](a-half-working-link-under-congestion.md)
 - [A spell of loss costs a successor more than its length](a-spell-of-loss-costs-a-successor-more-than-its-length.md)
 - [A starting copy's ceiling puts off one claimant after another](a-ceiling-puts-off-one-claimant-after-another.md)
+- [A dead survivor is replaced late, if the majority rests on a restarted copy](a-dead-survivor-is-replaced-late.md)
 - [A dead survivor gets a second turn](a-dead-survivor-gets-a-second-turn.md)
 - [A returning copy backs both rivals](a-returning-copy-backs-both-rivals.md)
 - [A gateway's last life passes for one that hears](a-gateways-last-life-passes-for-one-that-hears.md)

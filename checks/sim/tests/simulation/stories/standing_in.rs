@@ -277,3 +277,74 @@ fn nor_does_it_if_the_holder_dies_when_the_standby_has_only_its_sync_left() {
         }
     }
 }
+
+/// How long output stops when a survivor dies, at the worst of several moments. C has been asking for B's vote
+/// for `asked_for`, and the link between them is down from 1 s after the death until 1.7 s.
+fn longest_gap_after_a_survivor(asked_for: u64) -> Duration {
+    let gap = |later| {
+        let (mut story, _) = a_survivor_that_lacks_a_write(3);
+        story.restart(&[B]);
+        story.forget();
+        story.wait(3_000);
+        story.reconnect();
+        story.part(&[A], &[B, C]);
+        story.wait(asked_for + later);
+        story.kill(&[A]);
+        story.wait(1_000);
+        let spell = story.part(&[B], &[C]);
+        story.wait(700);
+        story.heal(spell);
+        story.wait(1_500);
+        assert_eq!(story.holder(), Some(C));
+        let gap = story.gap();
+        story.end();
+        gap
+    };
+    (0..800).step_by(50).map(gap).max().unwrap()
+}
+
+#[test]
+fn a_dead_survivor_is_replaced_in_time_however_long_its_successor_has_been_asking() {
+    let [fresh, weary] = [0, 10_000].map(longest_gap_after_a_survivor);
+    assert!(fresh < ms(2_000), "{fresh:?}");
+    baton_known::still_fails("a-dead-survivor-is-replaced-late", "output was late", || {
+        assert!(weary < ms(2_000), "output was late: {weary:?}");
+    });
+}
+
+/// A has missed a write, and nothing has been driven for some seconds. It then gets B's vote, and none of its points.
+/// Returns for how long it drives on the older setting.
+fn driven_on_a_superseded_setting(has_had_a_token: bool) -> Duration {
+    let mut story = Story::steady(Setup::default(), 0);
+    let apart = story.part(&[B, C], &[A, G1, G2]);
+    let saved = story.save(B);
+    if has_had_a_token {
+        story.make_survivor(A);
+    }
+    story.kill(&[C]);
+    story.wait(62_000);
+    assert_eq!(story.holder(), None);
+
+    story.part(&[B], &[G1, G2]);
+    story.plane = Some(Plane::Points);
+    story.part(&[A], &[B]);
+    story.heal(apart);
+    let mut driven = Duration::ZERO;
+    for _ in 0..350 {
+        story.wait(100);
+        if story.epoch_at(G1).is_some() && station_at(&story, G1) != saved {
+            driven += ms(100);
+        }
+    }
+    story.end();
+    driven
+}
+
+#[test]
+fn a_majority_that_cannot_exchange_points_does_not_go_on_with_a_survivors_superseded_settings() {
+    assert_eq!(driven_on_a_superseded_setting(false), Duration::ZERO);
+    let driven = driven_on_a_superseded_setting(true);
+    baton_known::still_fails("a-survivors-settings-outlast-its-token", "superseded", || {
+        assert!(driven.is_zero(), "it drove on a superseded setting for {driven:?}");
+    });
+}
