@@ -32,7 +32,7 @@ pub enum Notice {
     InTouch,
     /// Newer values of written points, to take effect together.
     Settings(Vec<Update>),
-    /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
+    /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings, as far as control uses it.
     Refreshed(Epoch),
     /// An action is saved and has not ended yet: pursue it.
     Action(Action),

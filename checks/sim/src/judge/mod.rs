@@ -99,7 +99,7 @@ impl Judge {
             watched,
             exchanges: Vec::new(),
             control: Control::new(&line, tanks),
-            scrutiny: scrutinises.then(Scrutiny::default),
+            scrutiny: scrutinises.then(|| Scrutiny::new(tanks)),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
             pulses: BTreeMap::new(),

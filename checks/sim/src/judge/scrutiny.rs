@@ -2,14 +2,14 @@
 //!
 //! The audit sees only what clients happen to read. This misses nothing, but is too slow for a large line.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_audit::Time;
 use baton_model::{Action, ActionId, CopyId, Epoch, PointId, PointKind, Rank, Serial, Update};
 use baton_points::{Notice, Reading, Request, Version};
 
 use super::{Answer, Asked, CallId, Judge};
-use crate::setup::SPAN;
+use crate::setup::{SPAN, Tank};
 
 type Versions = BTreeMap<PointId, Version>;
 type Finding = Result<(), String>;
@@ -24,6 +24,8 @@ pub(super) struct Scrutiny {
     actions: BTreeMap<ActionId, Action>,
     copies: BTreeMap<CopyId, Seen>,
     given_up: Option<GivenUp>,
+    /// No block reads these, so a refresh does not owe them to control. Reads of them are judged like any other.
+    recipes: BTreeSet<PointId>,
 }
 
 /// What the latest reseed may have given up.
@@ -47,6 +49,11 @@ struct Seen {
 }
 
 impl Scrutiny {
+    pub fn new(tanks: &[Tank]) -> Self {
+        let recipes = tanks.iter().flat_map(|tank| tank.recipe.iter().copied()).collect();
+        Self { recipes, ..Self::default() }
+    }
+
     pub fn started(&mut self, copy: CopyId) {
         let seen = self.copies.entry(copy).or_default();
         let (shown, saved_at_start) = (std::mem::take(&mut seen.shown), self.saved.clone());
@@ -140,7 +147,9 @@ impl Judge {
     pub fn scrutinise_request(&mut self, copy: CopyId, request: &Request) {
         if let (Some(scrutiny), &Request::Refresh(epoch)) = (&mut self.scrutiny, request) {
             let seen = scrutiny.copies.entry(copy).or_default();
-            seen.saved_at_refresh.insert(epoch, scrutiny.saved.clone());
+            let mut owed = scrutiny.saved.clone();
+            owed.retain(|point, _| !scrutiny.recipes.contains(point));
+            seen.saved_at_refresh.insert(epoch, owed);
         }
     }
 

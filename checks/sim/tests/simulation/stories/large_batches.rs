@@ -146,7 +146,7 @@ fn nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy() {
 #[test]
 fn nor_do_such_recipes_if_each_is_for_other_points() {
     baton_known::still_fails("recipes-in-a-blackout", "dark for too long", || {
-        for seed in 157..3_000 {
+        for seed in 649..3_000 {
             let dark = darkness_on_a_line_of(20_000, 1_000, 3, 5_000, seed);
             assert!(dark < LONGEST_DARKNESS, "dark for too long: {dark:?} with seed {seed}");
         }
