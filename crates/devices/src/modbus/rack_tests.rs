@@ -22,6 +22,8 @@ struct Rack {
     registers: BTreeMap<u16, u8>,
     /// The registers whose writes it acknowledges and does not apply.
     held: Vec<u16>,
+    /// The registers whose writes it refuses.
+    refused: Vec<u16>,
     /// If every other read of the first register gives 0: whether the last one did.
     flickers: Option<bool>,
     requests: Vec<(u8, Range<u16>)>,
@@ -138,6 +140,9 @@ impl Rack {
         let [first, count] = [request[2], request[4]].map(u16::from);
         self.requests.push((request[0], first..first + count));
         if request[0] == WRITE_HOLDING {
+            if self.refused.contains(&first) {
+                return vec![WRITE_HOLDING | 0x80, 2];
+            }
             let values = (first..first + count).zip(request[7..].iter().copied().step_by(2));
             self.registers.extend(values.filter(|(at, _)| !self.held.contains(at)));
             return request[..5].to_vec();
@@ -359,4 +364,21 @@ fn a_device_whose_every_command_ends_in_a_read_back_is_faulty_and_goes_to_its_sa
         rig.rack().value(1) == 0
     });
     assert!(was_faulty);
+}
+
+#[test]
+fn outputs_whose_writes_fail_do_not_take_the_rest_of_their_device_out_of_reach() {
+    let mut rig = Rig::altered(&[Kind::Motor, Kind::Loop, Kind::Loop], AMPLE, |line| {
+        let outputs = &mut line.gateways[0].devices[0].outputs;
+        outputs.iter_mut().for_each(|(_, channel)| channel.address *= 2);
+    });
+    // Each refusal brings a read-back, so no command ever gets as far as its last request.
+    rig.rack().refused = vec![2, 4];
+    let began = std::time::Instant::now();
+    until(|| {
+        rig.io.scan(&mut Vec::new());
+        assert_ne!(rig.io.faults(), [("rack".into(), DeviceFault::MissesCommands)]);
+        rig.io.write(&[100.0, 40.0, 40.0]);
+        began.elapsed() > Duration::from_millis(1_500) && rig.rack().value(0) == 100
+    });
 }

@@ -51,6 +51,11 @@ impl Link {
             let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
             let result = self.write_outputs(connection, &block, |at| values[at], false).await;
             self.owe_refused_stops(&block, |at| values[at]);
+            if !matches!(result, Ok(true)) {
+                // That read-back is no fault of the other outputs, which go first from now on.
+                self.voided = None;
+                self.misses_commands &= self.dropping_since.is_some();
+            }
             result?;
         }
         (self.has_commanded, self.dropping_since, self.misses_commands) = (true, None, false);
