@@ -14,7 +14,7 @@ On the healthy network it was at most 120 ms, even with ten recipes a second.
 A large pending batch is only named if it is still left to its writer, and that writer's own answer then says whether it was saved. Any other comes whole. `points/src/replica/preview.rs` has the argument. The same story now waits 1.2 s at most.
 
 **Test.** `a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holder`. Its judge checks that control starts from no older setting than was saved.
-The judge used to demand every saved point of a refresh, and failed seed 7732892 for a recipe that no block reads. It now leaves out the recipes, which it knows from the simulator's own setup.
+The judge used to demand every saved point of a refresh, and failed seed 7732892 for a recipe that no block reads. It now leaves out the recipes, which it knows from the simulator's own setup, but only at a copy that has had a preview.
 
 **Cost.** Two more messages. Such a holder's control can use a saved value a few seconds before that copy's own clients are shown it.
 

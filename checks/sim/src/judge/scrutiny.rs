@@ -24,7 +24,7 @@ pub(super) struct Scrutiny {
     actions: BTreeMap<ActionId, Action>,
     copies: BTreeMap<CopyId, Seen>,
     given_up: Option<GivenUp>,
-    /// No block reads these, so a refresh does not owe them to control. Reads of them are judged like any other.
+    /// No block reads these, so a preview leaves them out. Reads of them are judged like any other.
     recipes: BTreeSet<PointId>,
 }
 
@@ -147,9 +147,15 @@ impl Judge {
     pub fn scrutinise_request(&mut self, copy: CopyId, request: &Request) {
         if let (Some(scrutiny), &Request::Refresh(epoch)) = (&mut self.scrutiny, request) {
             let seen = scrutiny.copies.entry(copy).or_default();
-            let mut owed = scrutiny.saved.clone();
-            owed.retain(|point, _| !scrutiny.recipes.contains(point));
-            seen.saved_at_refresh.insert(epoch, owed);
+            seen.saved_at_refresh.insert(epoch, scrutiny.saved.clone());
+        }
+    }
+
+    /// A preview has reached the copy for this refresh, so only what control can read is owed.
+    pub fn note_preview(&mut self, copy: CopyId, epoch: Epoch) {
+        let Some(Scrutiny { copies, recipes, .. }) = &mut self.scrutiny else { return };
+        if let Some(owed) = copies.entry(copy).or_default().saved_at_refresh.get_mut(&epoch) {
+            owed.retain(|point, _| !recipes.contains(point));
         }
     }
 

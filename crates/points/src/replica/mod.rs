@@ -424,6 +424,11 @@ impl Replica {
         self.quorum_read.is_done(&self.cx, &self.state)
     }
 
+    /// Whether the latest refresh has had an answer with only the points that control uses.
+    pub fn has_a_preview(&self) -> bool {
+        self.previews.has_any()
+    }
+
     /// The counter of the newest write that this copy holds, above which it would count as a survivor.
     pub fn newest_counter(&self) -> u64 {
         self.state.values.newest().max(self.reports.landmarks.counter)

@@ -59,6 +59,10 @@ impl Previews {
         self.named.clear();
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.named.is_empty()
+    }
+
     /// A peer has restarted.
     pub fn forget(&mut self, peer: CopyId) {
         self.named.remove(&peer);
