@@ -146,6 +146,15 @@ def is_heard(record, gateway, cycle):
     return sum(command.epoch == cycle.epoch for command in between(record.commands[gateway], cycle.t - 10 * CYCLE, cycle.t)) >= 8
 
 
+@promise("C11 Gateways that keep restarting get their states back", "gateways that restarted twice while no copy failed")
+def crash_loops_lose_no_state(record, tally):
+    for loop in record.all("crash_loop"):
+        for gateway in record.gateways:
+            tally.exercised += 1
+            for cycle in between(cycles(record, gateway), loop.begun, loop.ended):
+                tally.require(not getattr(cycle, "approximate", False), cycle.t, lambda: f"{gateway}: {cycle.holder} began without its state")
+
+
 def first_cycles_after_restarts(record, gateway):
     has_run, has_restarted = False, False
     for entry in history(record, gateway):

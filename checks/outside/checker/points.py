@@ -34,15 +34,21 @@ class Saved:
 
 @promise("P1 A copy that reaches Serving shows every saved write", "returns of a copy")
 def returning_copy_has_saved_writes(record, tally):
-    """It owes all that was saved before it last said `catching_up`, and not only before it started."""
-    saved, catching_up, lives = Saved(record), {}, set()
+    """It owes all that was saved before it last said `catching_up`, and not only before it started.
+
+    When it says `serving`, it owes all that was saved before it last said anything else, such as `survivor`."""
+    saved, catching_up, not_serving, lives = Saved(record), {}, {}, set()
     for call in record.answered("status", "read"):
         started = record.world.started(call.copy, call.begun)
+        if call.state != "serving":
+            not_serving[call.copy] = call
         if call.state == "catching_up":
             catching_up[call.copy] = call.begun
         elif call.kind == "read" and call.state != "survivor":
+            other = not_serving.get(call.copy) if call.state == "serving" else None
+            since = max(started, catching_up.get(call.copy, 0), other.begun if other and other.ended < call.begun else 0)
             for point, (_, version, *_) in call.points.items():
-                if owed := saved.before(point, max(started, catching_up.get(call.copy, 0))):
+                if owed := saved.before(point, since):
                     lives.add((call.copy, started))
                     tally.require((version or "") >= owed, call.ended,
                                   lambda: f"{call.copy}, {call.state}, shows {point} at {version}; {owed} was saved")

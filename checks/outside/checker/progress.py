@@ -248,3 +248,19 @@ def handovers_work(record, tally):
             is_prompt = change.ended - change.begun <= 2 * record.timing.lease + CYCLE_SLACK
             has_moved = all(driver(g, change.ended + CYCLE_SLACK) not in change.nodes for g in record.gateways)
             tally.require(is_prompt and has_moved, change.ended, lambda: f"{change}")
+
+
+@promise("T7 Output returns within 2 s of a majority that follows a token", "such returns at a gateway")
+def output_follows_tokens(record, tally):
+    """T1 owes nothing for a restarting copy after a token. These episodes have set up all that the documents ask for.
+
+    What the survivor still drives is output too."""
+    token_epochs = {grant.epoch for grant in record.all("grant")}
+    for reunion in record.all("reunion"):
+        for gateway in reunion.gateways:
+            cycles = [c for c in record.commands[gateway] if c.kind == "cycle" and c.t > reunion.t]
+            back = next((c.t for c in cycles if c.epoch not in token_epochs), record.world.changes[-1].ended)
+            waited = max(last - first for first, last in pairwise([reunion.t, *(c.t for c in cycles if c.t < back), back]))
+            tally.exercised += 1
+            tally.took(waited)
+            tally.require(waited <= RESUME_LIMIT, reunion.t, lambda: f"{gateway} waited for {waited // MS} ms")

@@ -56,13 +56,22 @@ def empty_disks_make_no_majority(record, tally):
             tally.require(len(sound) > len(record.copies) - record.majority, served, lambda: f"{disk.node} heard only {sound}")
 
 
-@promise("S3 A waiting copy says why, and a strict line is never Provisional", "statuses of copies that do not serve")
+@promise("S3 A waiting copy says why, and a strict line is Provisional only after a token", "statuses of copies that do not serve")
 def status_explains(record, tally):
     for status in record.answered("status"):
         if status.state in ("catching_up", "provisional"):
             tally.exercised += 1
             tally.require(status.reasons > 0, status.ended, lambda: f"no reason in {status}")
-            tally.require((status.state, record.restart) != ("provisional", "strict"), status.ended, lambda: f"{status}")
+            is_guess = (status.state, record.restart) == ("provisional", "strict") and not is_back_from_a_token(record, status)
+            tally.require(not is_guess, status.ended, lambda: f"{status}")
+
+
+def is_back_from_a_token(record, status):
+    """Whether this life of the copy has had a token, and has not served since."""
+    started = record.world.started(status.copy, status.ended)
+    grants = [g for g in record.all("grant") if g.survivor == status.copy and started < g.begun < status.ended]
+    return bool(grants) and not any((s.copy, s.state) == (status.copy, "serving") and grants[-1].ended < s.begun and s.ended < status.begun
+                                    for s in record.all("status") if s.code == 200)
 
 
 def is_a_copy_short(record, read):

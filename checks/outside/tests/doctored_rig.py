@@ -29,6 +29,7 @@ def b_runs_on(files):
 END = 21_000
 
 DOCTORED_RIG = [
+    ("C11", "a restarted gateway's state is lost", edit("gateway-g1", "cycle", 14_500, approximate=True)),
     ("C1", "a takeover moves the bias by a thousandth", move(5100, END, MIRROR=by(0.001))),
     ("C1", "a successor repeats the last output", move(5100, 5100, MIRROR=100 - 41)),
     ("C1", "the loops do nothing", move(0, END, SHAKER=50, MIRROR=50)),

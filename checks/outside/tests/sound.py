@@ -80,6 +80,7 @@ def sound_files():
         {"kind": "admit", "begun": 1000 * MS, "ended": 1100 * MS, "gateway": "g2", "code": 0},
         emptied(6000, "a"), call("handover", 21_100, "c"),
         change(20_000, "mend", []), change(25_000, "kill", ["a", "b", "c"], down="abc"),
+        {"kind": "reunion", "t": 20_001 * MS, "gateways": ["g1", "g2"]},
         {"kind": "recovery", "begun": 20_000 * MS, "ended": 21_000 * MS, "whole": True, "statuses": None},
     ]
     clients = [status(ms, copy, "serving") for copy in "abc" for ms in (3000, 9000, 24_900)] + [

@@ -52,7 +52,7 @@ def rig_files():
     """b takes over from a. Then g2 is down for a while, and c takes over from b meanwhile."""
     faults = [sound_files()["faults"][0], change(0, "start", ["a", "b", "c", "g1", "g2"]), change(5010, "kill", ["a"], down="a"),
               change(5600, "start", ["a"]), change(10_950, "kill", ["g2"], down=["g2"]), change(14_000, "start", ["g2"]),
-              change(21_000, "kill", ["a", "b", "c"], down="abc")]
+              {"kind": "crash_loop", "begun": 10_900 * MS, "ended": 15_000 * MS}, change(21_000, "kill", ["a", "b", "c"], down="abc")]
     clients = [{"kind": "targets", "written": [], "groups": [], "sensors": [], "recipe": []},
                *(order(*each) for each in ORDERS.items()), *(setting(*each) for each in SETTINGS.items()),
                overview(6000, "b"), overview(18_500, "c", "g2"), *(overview(20_000, copy, "g2") for copy in "abc")]

@@ -53,6 +53,13 @@ class Checker(unittest.TestCase):
         provisional = tallies(old_disk, add("clients", stale | {"state": "provisional"}))["P1"]
         self.assertTrue(provisional.breaches)
 
+    def test_on_a_strict_line_only_a_survivor_whose_token_has_ended_may_say_provisional(self):
+        def strict(files):
+            files["faults"][0].update(restart="strict")
+
+        self.assertFalse(tallies(strict, add("clients", status(18_000, "b", "provisional", reasons=1)))["S3"].breaches)
+        self.assertTrue(tallies(strict, add("clients", status(18_000, "c", "provisional", reasons=1)))["S3"].breaches)
+
     def test_a_gateway_that_was_left_out_is_excused_from_the_lines_order_but_not_from_its_own(self):
         left_out = edit("faults", "grant", 14_900, isolated=["g2"])
         verdicts = tallies(left_out, add("gateway-g2", cycle(16_050, 3, "a")))
