@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Update};
+use baton_model::{
+    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Update,
+};
 use serde::{Deserialize, Serialize};
 
 /// How far a copy's points can be trusted.
@@ -34,6 +36,8 @@ pub enum Notice {
     Settings(Vec<Update>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings, as far as control uses it.
     Refreshed(Epoch),
+    /// The same, for the writes that these copies helped to save. They are not yet a majority.
+    Sources(Epoch, Copies),
     /// An action is saved and has not ended yet: pursue it.
     Action(Action),
     /// An action's outcome is known: pursue it no more.
@@ -48,6 +52,8 @@ pub enum Request {
     /// We have won this epoch: merge a majority's saved writes, without waiting for any disk.
     /// Under a token's epoch there is no majority, and what this copy has must do.
     Refresh(Epoch),
+    /// Control waits for that refresh, and part of it may do. So send [`Notice::Sources`] as it goes on.
+    ListSources(Epoch),
     /// What one cycle computed for one gateway's actuators.
     Computed {
         /// The holder's epoch.

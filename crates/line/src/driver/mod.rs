@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use baton_control::{Journal, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply, Stamp};
+use baton_model::{
+    BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply, Stamp,
+};
 use baton_points::{Notice, Request, Standing};
 
 use self::claim::Claim;
@@ -91,6 +93,8 @@ pub struct Driver {
     now: LocalTime,
     /// The newest epoch for which the point plane has delivered every saved setting, and when it did.
     refreshed: (Epoch, LocalTime),
+    /// The newest epoch for which we have asked whose saved settings it has delivered so far, and the answer.
+    sources: (Epoch, Copies),
     in_touch_at: Option<LocalTime>,
     /// Why we were last elected.
     cause: Option<Cause>,
@@ -131,6 +135,7 @@ impl Driver {
             claim: Claim::default(),
             now: now.local,
             refreshed: (Epoch::NONE, now.local),
+            sources: (Epoch::NONE, Copies::default()),
             in_touch_at: None,
             cause: None,
             pending_actions: PendingActions::default(),
@@ -233,8 +238,12 @@ impl Driver {
             Notice::Refreshed(epoch) if epoch > self.refreshed.0 => {
                 self.journal.iter_mut().for_each(Journal::resume);
                 self.refreshed = (epoch, now.local);
+                self.has_work |= epoch == self.sources.0;
             }
-            Notice::Refreshed(_) => {}
+            Notice::Sources(epoch, sources) if epoch == self.sources.0 => {
+                (self.sources.1, self.has_work) = (sources, true);
+            }
+            Notice::Refreshed(_) | Notice::Sources(..) => {}
             Notice::Action(action) => {
                 self.pending_actions.begin(action);
                 self.has_work = true;
@@ -314,8 +323,17 @@ impl Driver {
     fn drive(&mut self, now: LocalTime, gateway: GatewayId) {
         let Some(certificate) = self.elector.permit(now, gateway) else { return };
         let (epoch, timing) = (certificate.body.epoch, &self.line.timing);
-        if self.refreshed.0 < epoch && self.tasks.iter().any(|it| it.lacks_settings(epoch)) {
+        let has_given_up =
+            |task: &Task| task.has_held_too_long(epoch) && self.lacks_settings(now, epoch, task);
+        // It falls silent at all gateways at once, since any that it served would renew its lease.
+        if self.tasks.iter().any(has_given_up) {
             return;
+        }
+        if self.sources.0 < epoch
+            && self.lacks_writes_after_a_token(now, epoch, &self.tasks[gateway.index()])
+        {
+            self.sources = (epoch, Copies::default());
+            self.effects.push_back(DriverEffect::Points(Request::ListSources(epoch)));
         }
         if self.tasks[gateway.index()].is_due(now, epoch, timing) {
             let context = self.context(now, epoch, gateway);
@@ -334,6 +352,28 @@ impl Driver {
         if let Some(command) = task.command(now, permit, cause, in_flight_for, timing) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
+    }
+
+    /// Whether nothing may be computed for a gateway yet. With no state, the saved settings are all that
+    /// there is to start from.
+    fn lacks_settings(&self, now: LocalTime, epoch: Epoch, task: &Task) -> bool {
+        self.refreshed.0 < epoch && task.is_approximate()
+            || self.lacks_writes_after_a_token(now, epoch, task)
+    }
+
+    /// A survivor's steps count as confirmed, though it may lack saved writes. So its state is of use only
+    /// once a majority has confirmed our own settings, or it and our sources meet every majority.
+    fn lacks_writes_after_a_token(&self, now: LocalTime, epoch: Epoch, task: &Task) -> bool {
+        let Some(survivor) = task.last_survivor() else { return false };
+        let mut sources = if self.sources.0 == epoch { self.sources.1 } else { Copies::default() };
+        sources.insert(survivor);
+        !self.is_confirmed(now, epoch)
+            && self.refreshed.0 < epoch
+            && sources.len() < self.line.roster().witnesses()
+    }
+
+    fn is_confirmed(&self, now: LocalTime, epoch: Epoch) -> bool {
+        epoch.is_token() || self.in_touch_at.is_some_and(|at| now - at < IN_TOUCH_FOR)
     }
 
     /// An interlock must not go unwatched for as long as its sensor's gateway takes to start.
@@ -372,16 +412,17 @@ impl Driver {
         let tell =
             |(point, of): (_, GatewayId)| self.tasks[of.index()].tell(now, &self.line, point);
         let (is_refreshed, since) = (self.refreshed.0 >= epoch, now - self.refreshed.1);
-        let is_in_touch = self.in_touch_at.is_some_and(|at| now - at < IN_TOUCH_FOR);
+        let is_confirmed = self.is_confirmed(now, epoch);
         // By then a returning survivor has saved its writes, and no order can be carried out again.
         let has_waited =
             since >= self.line.timing.on_another_clock(self.line.timing.action_deadline);
         Context {
             epoch,
             remote: remote.map(tell).collect(),
+            lacks_settings: self.lacks_settings(now, epoch, &self.tasks[gateway.index()]),
             is_refreshed,
-            is_complete: is_refreshed && is_in_touch && has_waited && !epoch.is_token(),
-            is_confirmed: is_in_touch || epoch.is_token(),
+            is_complete: is_refreshed && is_confirmed && has_waited && !epoch.is_token(),
+            is_confirmed,
         }
     }
 

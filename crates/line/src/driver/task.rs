@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use baton_control::{Aged, Section, Settings, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report};
-use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update};
+use baton_model::{
+    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update,
+};
 
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
@@ -77,6 +79,8 @@ struct Answer {
 pub(super) struct Context {
     pub epoch: Epoch,
     pub remote: Vec<Option<Aged>>,
+    /// Whether nothing may be computed until the point plane has brought more.
+    pub lacks_settings: bool,
     /// Whether the point plane has brought every setting that was saved before this epoch,
     pub is_refreshed: bool,
     /// whether it has since had time to bring any other that was in use,
@@ -214,11 +218,19 @@ impl Task {
         Some(Aged { value: self.section.read(state, point).map(|value| value as f32), age })
     }
 
-    /// Whether it has waited too long for the saved settings. The holder then falls silent at all
-    /// gateways at once, since any that it served would renew its lease.
-    pub fn lacks_settings(&self, epoch: Epoch) -> bool {
+    /// Whether the next step begins from the blank state, or rests on one that did and is not committed.
+    pub fn is_approximate(&self) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.is_approximate)
-            && self.last_in(epoch).is_some_and(|last| last.holds > MOST_HOLDS)
+    }
+
+    /// The survivor that computed the state from which the next step begins, if one did.
+    pub fn last_survivor(&self) -> Option<CopyId> {
+        let StateId { epoch, .. } = self.lineage.as_ref()?.parent().id?;
+        epoch.is_token().then(|| epoch.owner())
+    }
+
+    pub fn has_held_too_long(&self, epoch: Epoch) -> bool {
+        self.last_in(epoch).is_some_and(|last| last.holds > MOST_HOLDS)
     }
 
     /// Whether the newest scan has yet to have anything computed from it. A hold does not use it up.
@@ -366,9 +378,7 @@ impl Task {
         transfers: &mut Transfers,
     ) -> Option<(Step, Stepped)> {
         let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
-        // With no state, the saved settings are all that there is to start from.
-        let lineage =
-            self.lineage.as_ref().filter(|it| context.is_refreshed || !it.is_approximate)?;
+        let lineage = self.lineage.as_ref().filter(|_| !context.lacks_settings)?;
         let (parent, base) = (lineage.parent().clone(), lineage.committed().cloned());
         let age = self.clock_bound.age(now, scan.sample.taken, timing);
         let mut step = Step {

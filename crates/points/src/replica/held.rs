@@ -215,6 +215,13 @@ impl Held {
         self.is_acknowledged || !self.may_be_dismissed()
     }
 
+    /// Whether a client may have been told that it is saved, on our word, and its writer is past saying so.
+    pub fn is_left_in_doubt(&self, cx: &Context) -> bool {
+        self.batch.version.is_a_clients(cx.roster())
+            && self.is_relied_on()
+            && self.in_doubt_since(cx).is_some_and(|since| cx.now.local - since >= LEFT_TO_WRITER)
+    }
+
     pub fn is_orphan(&self, cx: &Context) -> bool {
         self.may_be_dismissed()
             && cx.now.local >= self.overdue_at

@@ -271,6 +271,10 @@ impl Replica {
         match request {
             Request::Uses(points) => return self.previews.note_used(points),
             Request::Refresh(epoch) => self.refresh(epoch),
+            Request::ListSources(epoch) => {
+                self.previews.want_sources(epoch);
+                self.finish_refresh();
+            }
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }

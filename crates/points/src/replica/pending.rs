@@ -399,6 +399,11 @@ impl Pending {
         self.held.values().filter(|held| held.is_orphan(cx)).map(Held::batch)
     }
 
+    /// The clients' writes that we may have helped to save, and of which we have heard no more.
+    pub fn left_in_doubt(&self, cx: &Context) -> impl Iterator<Item = &Batch> {
+        self.held.values().filter(|held| held.is_left_in_doubt(cx)).map(Held::batch)
+    }
+
     pub fn revocable(&self, now: LocalTime) -> impl Iterator<Item = Revocable> {
         self.held.values().filter_map(move |held| held.as_revocable(now))
     }

@@ -11,20 +11,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, PointId};
+use baton_model::{Copies, CopyId, Epoch, PointId};
 
 use super::context::Context;
 use super::held::WRITER_SILENCE;
 use super::link::Subject;
 use super::pulls::Pulls;
 use super::state::State;
-use crate::Version;
 use crate::message::{Part, Preview, PreviewWanted};
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::record::Record;
 use crate::registers::{Batch, Register};
 use crate::retry::Retry;
 use crate::version::mix;
+use crate::{Notice, Version};
 
 /// Output may be waiting, so a preview is soon asked for again.
 const RETRY: Duration = Duration::from_millis(40);
@@ -38,6 +38,8 @@ pub(super) struct Previews {
     retry: Retry,
     /// For each peer whose present life has answered, the batches that it only named.
     named: BTreeMap<CopyId, Vec<Named>>,
+    /// The [sources](Notice::Sources) that we last told control of, if it has asked for them.
+    listed: Option<Copies>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +57,7 @@ impl Previews {
 
     /// A refresh has begun.
     pub fn begin(&mut self, epoch: Epoch) {
-        (self.epoch, self.retry) = (epoch, Retry::default());
+        (self.epoch, self.retry, self.listed) = (epoch, Retry::default(), None);
         self.named.clear();
     }
 
@@ -127,6 +129,34 @@ impl Previews {
         cx.is_majority(answers.count(), cx.is_caught_up())
     }
 
+    pub fn want_sources(&mut self, epoch: Epoch) {
+        if epoch == self.epoch {
+            self.listed = Some(Copies::default());
+        }
+    }
+
+    /// Tells control whose writes it has. A client's pending batch may be one of those, so it must be settled first.
+    pub fn list_sources(&mut self, cx: &mut Context, state: &State, pulls: &Pulls) {
+        if self.listed.is_none() || pulls.refresh_survey().is_none() || !cx.is_caught_up() {
+            return;
+        }
+        let answered = cx.others().filter(|&peer| self.counts(cx, state, pulls, peer));
+        let sources = answered.chain([cx.me]).collect();
+        let is_in_doubt = |batch: &Batch| {
+            let is_untold = |at| state.values.is_news_to_control(at, batch.version);
+            batch.version.is_a_clients(cx.roster())
+                && batch.values.iter().any(|&(at, _)| self.is_used(state, at) && is_untold(at))
+        };
+        if self.listed != Some(sources) && !state.pending.batches().any(is_in_doubt) {
+            self.listed = Some(sources);
+            cx.effects.notify(Notice::Sources(self.epoch, sources));
+        }
+    }
+
+    fn is_used(&self, state: &State, at: Register) -> bool {
+        self.used.as_ref().is_some_and(|(used, _)| is_among(used, state, at))
+    }
+
     fn counts(&self, cx: &Context, state: &State, pulls: &Pulls, peer: CopyId) -> bool {
         let survey = pulls.refresh_survey();
         let is_merged = |peer| survey.is_some_and(|it| pulls.has_caught_up_answer(peer, it));
@@ -145,12 +175,16 @@ impl Previews {
     }
 }
 
+/// Whether a register is one of these points, or says when an order to one was issued.
+fn is_among(points: &[PointId], state: &State, at: Register) -> bool {
+    let registers = state.values.registers();
+    let point = registers.point_of(at).or_else(|| registers.order_of(at));
+    point.is_some_and(|point| points.binary_search(&point).is_ok())
+}
+
 fn preview(cx: &Context, state: &State, used: &[PointId], wanted: &PreviewWanted) -> Preview {
     let registers = state.values.registers();
-    let is_used = |at: Register| {
-        let point = registers.point_of(at).or_else(|| registers.order_of(at));
-        point.is_some_and(|point| used.binary_search(&point).is_ok())
-    };
+    let is_used = |at| is_among(used, state, at);
     let mut saved = BTreeMap::<_, Vec<_>>::new();
     for (at, version, value) in registers.changed_since(wanted.since).filter(|it| is_used(it.0)) {
         saved.entry(version).or_default().push((at, value));

@@ -432,7 +432,7 @@ impl Replica {
         }
     }
 
-    fn finish_refresh(&mut self) {
+    pub(super) fn finish_refresh(&mut self) {
         let Self { cx, state, pulls, previews, .. } = self;
         let is_ready = |pulls: &_| {
             previews.are_from_a_majority(cx, state, pulls) && !state.pending.awaits_writers(cx)
@@ -442,6 +442,7 @@ impl Replica {
             self.state.pending.tell_control(&mut self.cx, &mut self.state.values);
             self.cx.effects.notify(Notice::Refreshed(epoch));
         }
+        self.previews.list_sources(&mut self.cx, &self.state, &self.pulls);
     }
 
     pub(super) fn advance_catch_up(&mut self) {

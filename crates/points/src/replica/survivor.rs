@@ -61,6 +61,16 @@ fn first_place(token: u32) -> u64 {
     (u64::from(token) * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2)
 }
 
+/// The next holder takes a survivor's control to have every write that the survivor helped to save. So one
+/// that came during the token is used too, like those that were pending when it began.
+fn use_writes_in_doubt(cx: &mut Context, state: &mut State) {
+    let is_unused = |batch: &&Batch| {
+        batch.values.iter().any(|&(at, _)| state.values.is_news_to_control(at, batch.version))
+    };
+    let unused: Vec<_> = state.pending.left_in_doubt(cx).filter(is_unused).cloned().collect();
+    unused.into_iter().for_each(|batch| state.show_unsaved(cx, batch, true));
+}
+
 impl Survivor {
     pub fn begin(&self, cx: &mut Context, state: &mut State, number: u32, reseed: bool) {
         let reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
@@ -155,6 +165,9 @@ impl Survivor {
 
     pub fn tick(&mut self, cx: &mut Context, state: &mut State, pulls: &Pulls) {
         self.drop_failed_writes(cx);
+        if cx.is_surviving() && !cx.peers.is_in_touch(cx.now.local) {
+            use_writes_in_doubt(cx, state);
+        }
         state.values.unsaved_mut().drop_overwritten();
         let back =
             cx.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp).count();

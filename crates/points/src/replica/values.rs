@@ -156,13 +156,17 @@ impl Values {
 
     /// Lets control use a value that may not be saved yet, unless it has had a later one.
     pub fn tell_control(&mut self, cx: &mut Context, at: Register, version: Version, value: f64) {
-        let (told, _) = self.ahead(at).unwrap_or(self.registers.get(at));
-        if let Some(update) = self.update_of(at, version, value).filter(|_| version > told) {
+        let is_news = self.is_news_to_control(at, version);
+        if let Some(update) = self.update_of(at, version, value).filter(|_| is_news) {
             self.ahead.insert(at, (version, value));
             // A survivor's next write must outrank it, even if we never come to hold it.
             self.note_written(version.major);
             cx.effects.tell_control(update);
         }
+    }
+
+    pub fn is_news_to_control(&self, at: Register, version: Version) -> bool {
+        version > self.ahead(at).unwrap_or(self.registers.get(at)).0
     }
 
     /// What control has been told of a register, if that is later than its saved value here.

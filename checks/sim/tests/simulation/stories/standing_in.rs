@@ -344,7 +344,94 @@ fn driven_on_a_superseded_setting(has_had_a_token: bool) -> Duration {
 fn a_majority_that_cannot_exchange_points_does_not_go_on_with_a_survivors_superseded_settings() {
     assert_eq!(driven_on_a_superseded_setting(false), Duration::ZERO);
     let driven = driven_on_a_superseded_setting(true);
-    baton_known::still_fails("a-survivors-settings-outlast-its-token", "superseded", || {
-        assert!(driven.is_zero(), "it drove on a superseded setting for {driven:?}");
-    });
+    assert!(driven.is_zero(), "it drove on a superseded setting for {driven:?}");
+}
+
+/// Reconnects everything but the points of these copies, which exchange none with any other. Nothing may be
+/// driven without the saved write, and once their points pass too, output must soon follow.
+fn end_without_superseded_output(mut story: Story, saved: f64, apart: &[NodeId]) {
+    story.reconnect();
+    story.plane = Some(Plane::Points);
+    for &copy in apart {
+        story.part(&[copy], &Vec::from_iter(story.copies().into_iter().filter(|&it| it != copy)));
+    }
+    for _ in 0..100 {
+        story.wait(50);
+        let is_majoritys = story.epoch_at(G1).is_some_and(|epoch| !epoch.is_token());
+        assert!(!is_majoritys || station_at(&story, G1) == saved, "the setting is superseded");
+    }
+    story.reconnect();
+    story.within(2_000, |story| story.epoch_at(G1).is_some() && station_at(story, G1) == saved);
+    story.end();
+}
+
+#[test]
+fn nor_does_another_holder_on_a_line_of_five_where_it_and_the_survivor_may_both_lack_a_write() {
+    let mut story = Story::steady(Setup { copies: 5, ..Setup::default() }, 0);
+    story.part(&[C, D, E], &[A, B, G1, G2]);
+    story.part(&[A], &[B]);
+    let saved = story.save(C);
+    story.make_survivor(A);
+    story.kill(&[A, E]);
+    story.wait(5_000);
+    end_without_superseded_output(story, saved, &[B, C, D]);
+}
+
+/// B saves a write with one helper, which never hears that it was saved, and dies.
+fn save_unbeknown_to(story: &mut Story, helper: NodeId) -> f64 {
+    let call = story.write_at(B);
+    story.the_moment(100, |story| story.status(helper).pending == 1);
+    story.cut(&[B], &[helper]);
+    assert!(story.await_answer(call).saved().is_some());
+    story.kill(&[B]);
+    call.value()
+}
+
+#[test]
+fn nor_one_that_holds_the_write_and_cannot_find_out_that_it_was_saved() {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.part(&[B, C], &[A, G1, G2]);
+    let saved = save_unbeknown_to(&mut story, C);
+    story.make_survivor(A);
+    story.wait(61_000);
+    end_without_superseded_output(story, saved, &[A]);
+}
+
+#[test]
+fn nor_one_that_lacks_a_write_which_the_survivor_helped_to_save_under_its_token() {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.part(&[C], &[A, B, G1, G2]);
+    let apart = story.part(&[B], &[A, G1, G2]);
+    story.make_survivor(A);
+    story.plane = Some(Plane::Lease);
+    story.part(&[B], &[A, G1, G2]);
+    story.plane = None;
+    story.heal(apart);
+    story.wait(2_000);
+    let saved = save_unbeknown_to(&mut story, A);
+    story.wait(40_000);
+    story.restart(&[A]);
+    story.wait(3_000);
+    end_without_superseded_output(story, saved, &[]);
+}
+
+#[test]
+fn a_write_that_failed_before_the_token_does_not_keep_stand_ins_from_replacing_its_survivor() {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.part(&[B, C], &[A, G1, G2]);
+    let call = story.write_at(B);
+    story.the_moment(100, |story| story.status(C).pending == 1);
+    story.part(&[B], &[C]);
+    assert!(story.await_answer(call).saved().is_none());
+    story.make_survivor(A);
+    story.restart(&[B]);
+    story.forget();
+    story.wait(3_000);
+    assert_eq!(story.status(C).pending, 1);
+    story.kill(&[A]);
+    story.reconnect();
+    story.wait(4_000);
+    assert_eq!(story.holder(), Some(C));
+    assert!(story.gap() < ms(2_000), "{:?}", story.gap());
+    story.end();
 }
