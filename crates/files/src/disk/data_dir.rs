@@ -10,7 +10,7 @@ use baton_os::retry::once_released;
 use baton_points::{Disk, FileDisk, Store};
 use baton_wire::{Origin, Origins};
 
-use super::{EpochFile, OriginsFile, fence_copy, positions_file, seal, sync_entry};
+use super::{EpochFile, OriginsFile, fence_copy, positions_file, receipt_link, seal, sync_entry};
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]
@@ -58,7 +58,8 @@ impl DataDir {
     /// A copy's point log, with a receipt by which a faithful copy of it is told from a backup.
     pub fn point_log(&self, line: &Line, copy: CopyId) -> FileDisk {
         let disk = FileDisk::new(&self.path);
-        match Self::receipt_of(&self.path, line, copy).zip(seal::host_boot()) {
+        let receipt = Self::receipt_of(&self.path, line, copy);
+        match receipt_link::point_to(&self.path, receipt).zip(seal::host_boot()) {
             Some((receipt, boot)) => disk.with_receipt(&receipt, boot),
             None => disk,
         }

@@ -8,6 +8,7 @@ mod fence_copy;
 mod kept_file;
 mod origins_file;
 mod positions_file;
+mod receipt_link;
 mod seal;
 
 use std::fs::{self, File};

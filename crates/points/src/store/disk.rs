@@ -1,12 +1,13 @@
-//! The little that the store asks of a file system, and the real one. This is the crate's only I/O.
+//! The little that the store asks of a file system, and the real one. With the receipt, this is the crate's only I/O.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, listxattr};
+
+use super::receipt::Receipt;
 
 /// An extended attribute's name is this, and then how much of the file was synced. A number in its value
 /// would be overwritten by `cp -a`.
@@ -64,8 +65,8 @@ pub trait Disk {
     /// Notes beside the contents that so much of them is synced. The note itself may be lost.
     fn note_synced(&mut self, _length: usize) {}
 
-    /// Notes a save where no backup of the file has it. The note may be lost, but is never an older one.
-    fn note_elsewhere(&mut self, _save: Extent) {}
+    /// Notes a save where no backup of the file has it, or erases that note. It may be lost, but is never an older one.
+    fn note_elsewhere(&mut self, _save: Option<Extent>) {}
 }
 
 /// The file `points.log` in a data directory.
@@ -75,8 +76,7 @@ pub struct FileDisk {
     file: Option<File>,
     /// The attribute that we last gave it.
     note: Option<String>,
-    /// A file off its volume that notes each save, and what it begins with: the boot, and its own birth.
-    receipt: Option<(File, String)>,
+    receipt: Option<Receipt>,
 }
 
 impl FileDisk {
@@ -87,21 +87,7 @@ impl FileDisk {
 
     /// Lets a faithful copy of the file be told from an old one, for as long as this `boot` lasts.
     pub fn with_receipt(self, receipt: &Path, boot: String) -> Self {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(receipt);
-        Self { receipt: file.ok().zip(Some(format!("{boot} {}", birth_of(receipt)))), ..self }
-    }
-
-    /// One that has itself come from a backup is void: it was born later, or its times were set.
-    fn read_receipt(&self) -> Option<Extent> {
-        let ((file, prefix), mut text) = (self.receipt.as_ref()?, [0; 256]);
-        let times = file.metadata().ok()?;
-        ((times.mtime(), times.mtime_nsec()) == (times.ctime(), times.ctime_nsec()))
-            .then_some(())?;
-        let length = file.read_at(&mut text, 0).ok()?;
-        let line = str::from_utf8(&text[..length]).ok()?.split_once('\n')?.0;
-        let (born, length) = line.strip_prefix(prefix)?.strip_prefix(' ')?.split_once(' ')?;
-        Some(Extent { born: born.parse().ok()?, length: length.parse().ok()? })
+        Self { receipt: Receipt::open(receipt, boot), ..self }
     }
 
     fn path(&self) -> PathBuf {
@@ -154,8 +140,8 @@ impl Disk for FileDisk {
         let length = listxattr(self.path(), &mut names).unwrap_or(0);
         let synced = |name| str::from_utf8(name).ok()?.strip_prefix(SYNCED)?.parse().ok();
         let synced = names[..length].split(|&byte| byte == 0).filter_map(synced).max();
-        let (born, last_save) = (birth_of(&self.path()), self.read_receipt());
-        Provenance { born, synced: synced.unwrap_or(0), last_save }
+        let last_save = self.receipt.as_ref().and_then(Receipt::read);
+        Provenance { born: birth_of(&self.path()), synced: synced.unwrap_or(0), last_save }
     }
 
     fn draft(&mut self) -> io::Result<u64> {
@@ -171,11 +157,9 @@ impl Disk for FileDisk {
         self.note = fsetxattr(file, &name, b"", XattrFlags::empty()).ok().map(|()| name);
     }
 
-    fn note_elsewhere(&mut self, Extent { born, length }: Extent) {
-        let Some((file, prefix)) = &self.receipt else { return };
-        // In place and at one length, so that it needs no room.
-        if file.write_all_at(format!("{prefix} {born:020} {length:020}\n").as_bytes(), 0).is_err() {
-            _ = file.set_len(0);
+    fn note_elsewhere(&mut self, save: Option<Extent>) {
+        if let Some(receipt) = &self.receipt {
+            receipt.write(save);
         }
     }
 }
@@ -226,7 +210,7 @@ impl<D: Disk> Disk for &mut D {
         D::note_synced(self, length);
     }
 
-    fn note_elsewhere(&mut self, save: Extent) {
+    fn note_elsewhere(&mut self, save: Option<Extent>) {
         D::note_elsewhere(self, save);
     }
 }

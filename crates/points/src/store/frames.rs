@@ -14,7 +14,7 @@ use serde::Serialize;
 const HEADER: usize = 8;
 
 const SEAL_TAG: [u8; 4] = *b"SEAL";
-const SEAL: usize = SEAL_TAG.len() + 8;
+pub(super) const SEAL: usize = SEAL_TAG.len() + 8;
 
 /// A frame to be written at `offset`. It is valid nowhere else.
 pub(super) fn frame(offset: usize, contents: &impl Serialize) -> Vec<u8> {

@@ -5,7 +5,7 @@
 //!
 //! A backup that is put back is either a new file, born later than its heading says, or is written over
 //! the old one, and is then shorter than that was. Its [`Provenance`] shows both, and it counts as old,
-//! unless a note off its volume shows that it ends with the last save.
+//! unless a note off its volume shows that it ends with the last save. So does any file that falls short of that note.
 
 mod disk;
 #[cfg(test)]
@@ -18,6 +18,7 @@ mod memory;
 mod names;
 #[cfg(test)]
 mod provenance_tests;
+mod receipt;
 mod retired;
 
 use std::{io, mem};
@@ -134,7 +135,9 @@ impl<D: Disk> Store<D> {
         };
         self.end = Some(length);
         // The last seal is not synced, but what its machine has not forgotten a copy has too.
-        self.disk.note_elsewhere(Extent { born: self.heading.born, length });
+        let extent = Extent { born: self.heading.born, length };
+        // A life on a lost disk, as when the volume is not mounted, says nothing against the real one.
+        self.disk.note_elsewhere(save.label.mark.is_none().then_some(extent));
         Ok(())
     }
 
@@ -184,13 +187,24 @@ fn recover(
     ours.accept(&found)?;
     let mut recovered = read_saves(format, &mut reader)?;
     recovered.is_adopted = ours.adopts(&found);
-    let is_put_back =
-        (1..provenance.born).contains(&found.born) || reader.offset() < provenance.synced;
-    let has = |save: Extent| save.born == found.born && save.length <= reader.offset();
-    if is_put_back && !provenance.last_save.is_some_and(has) && recovered.loss().is_none() {
+    let extent = Extent { born: found.born, length: reader.offset() };
+    if is_old(extent, provenance) && recovered.loss().is_none() {
         recovered.label.mark = Some(Loss::Old);
     }
     Ok(Recovered { records: ours.take_over(found, recovered.records), ..recovered })
+}
+
+fn is_old(file: Extent, provenance: Provenance) -> bool {
+    if let Some(save) = provenance.last_save {
+        if save.born == file.born && save.length <= file.length {
+            return false;
+        }
+        // The last seal was never synced. A file that names no birth has no place in the order.
+        if file.born > 0 && (file.born, file.length + frames::SEAL) < (save.born, save.length) {
+            return true;
+        }
+    }
+    (1..provenance.born).contains(&file.born) || file.length < provenance.synced
 }
 
 fn lost(loss: Loss, mut recovered: Recovered) -> Result<Recovered, OpenError> {

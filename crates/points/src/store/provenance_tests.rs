@@ -12,28 +12,44 @@ fn save(is_image: bool) -> Save {
     Save { is_image, label: Label::default(), records, then_send: Vec::new() }
 }
 
-/// `image` is a backup of `data`, which then took one more save: an image, or one that is appended.
-/// `None` if this file system keeps no such evidence.
-fn loss_after(script: &str, is_image: bool) -> Option<Option<Loss>> {
-    let (root, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
-    let run = |script: &str| {
-        let status = Command::new("sh").args(["-ec", script]).current_dir(&root).status();
+/// A directory in which a copy has made two saves in `data`, which has been backed up as `image`.
+struct Machine(tempfile::TempDir);
+
+impl Machine {
+    /// `None` if this file system keeps no such evidence.
+    fn new() -> Option<(Self, Store<FileDisk>)> {
+        let machine = Self(tempfile::tempdir().unwrap());
+        machine.run("mkdir data");
+        let (mut store, _) = machine.open("receipt");
+        [true, false].into_iter().for_each(|is_image| store.save(&save(is_image)).unwrap());
+        let Provenance { born: 1.., synced: 1.., .. } = store.disk.provenance() else {
+            return None;
+        };
+        // Files are timed by the kernel's tick, which is 10 ms at the longest.
+        machine
+            .run("sleep 0.02; cp -a data image; tar cf image.tar data; cp -a receipt receipt.old");
+        Some((machine, store))
+    }
+
+    fn run(&self, script: &str) {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&self.0).status();
         assert!(status.unwrap().success(), "{script}");
-    };
-    let open = || {
-        let disk = FileDisk::new(root.path().join("data"));
-        Store::open(disk.with_receipt(&root.path().join("receipt"), "boot".into()), &line, A)
-            .unwrap()
-    };
-    run("mkdir data");
-    let (mut store, _) = open();
-    [true, false].into_iter().for_each(|is_image| store.save(&save(is_image)).unwrap());
-    let Provenance { born: 1.., synced: 1.., .. } = store.disk.provenance() else { return None };
-    // Files are timed by the kernel's tick, which is 10 ms at the longest.
-    run("sleep 0.02; cp -a data image; tar cf image.tar data; cp -a receipt receipt.old");
+    }
+
+    fn open(&self, receipt: &str) -> (Store<FileDisk>, Option<Loss>) {
+        let disk = FileDisk::new(self.0.path().join("data"));
+        let disk = disk.with_receipt(&self.0.path().join(receipt), "boot".into());
+        let (store, found) = Store::open(disk, &baton_model::example(3), A).unwrap();
+        (store, found.loss())
+    }
+}
+
+/// `data` takes one more save before the script: an image, or one that is appended.
+fn loss_after(script: &str, is_image: bool) -> Option<Option<Loss>> {
+    let (machine, mut store) = Machine::new()?;
     store.save(&save(is_image)).unwrap();
-    run(script);
-    Some(open().1.loss())
+    machine.run(script);
+    Some(machine.open("receipt").1)
 }
 
 #[test]
@@ -46,6 +62,8 @@ fn each_way_of_putting_a_backup_back_is_noticed() {
         "cp -a image/. data",
         "rm -r data receipt; cp -r image data; cp receipt.old receipt",
         "cp -a image/. data; cp -a receipt.old receipt",
+        "cp -a image/. data; cp receipt.old receipt",
+        "rm -r data; cp -r image data; cat receipt.old >receipt",
     ] {
         for loss in [false, true].into_iter().filter_map(|is_image| loss_after(script, is_image)) {
             assert_eq!(loss, Some(Loss::Old), "{script}");
@@ -75,6 +93,44 @@ fn a_faithful_copy_is_sound_for_as_long_as_its_machine_can_show_that() {
             assert_eq!(loss, expected, "{then}");
         }
     }
+}
+
+#[test]
+fn files_that_were_set_aside_are_old_if_the_copy_has_caught_up_without_them() {
+    for (mark, expected) in [(None, Some(Loss::Old)), (Some(Loss::Empty), None)] {
+        let Some((machine, _)) = Machine::new() else { return };
+        machine.run("mv data aside; mkdir data");
+        let label = Label { mark, ..Label::default() };
+        machine.open("receipt").0.save(&Save { label, ..save(true) }).unwrap();
+        machine.run("rm -r data; mv aside data");
+        assert_eq!(machine.open("receipt").1, expected);
+    }
+}
+
+/// As if the copy had run as a user who cannot reach the first receipt.
+#[test]
+fn a_backup_is_noticed_after_a_life_that_could_not_empty_the_receipt() {
+    let Some((machine, _)) = Machine::new() else { return };
+    machine.open("another-receipt").0.save(&save(true)).unwrap();
+    machine.run("rm -r data; cp -a image data");
+    baton_known::still_fails(
+        "two-bad-disks-can-lose-a-write-unnoticed",
+        "passes for sound",
+        || {
+            assert!(machine.open("receipt").1.is_some(), "the backup passes for sound");
+        },
+    );
+}
+
+/// A snapshot of a volume has the birth and the attribute that go with its contents.
+#[test]
+fn a_snapshot_is_old_if_it_lacks_more_than_the_last_seal_of_the_save_on_the_receipt() {
+    let save = Some(Extent { born: 7, length: 500 });
+    let counts_as_old = |born, length| {
+        is_old(Extent { born, length }, Provenance { born, synced: 0, last_save: save })
+    };
+    assert!(counts_as_old(6, 900) && counts_as_old(7, 499 - frames::SEAL));
+    assert!(!counts_as_old(7, 500 - frames::SEAL) && !counts_as_old(8, 100));
 }
 
 #[test]
