@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use flate2::read::MultiGzDecoder;
 use serde::{Deserialize, Serialize};
 
 use super::read::Lines;
@@ -58,7 +59,11 @@ pub(super) struct Found {
 pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<Found, FileError> {
     let mut search = Search::default();
     for path in paths.iter().map(AsRef::as_ref) {
+        let met = search.met;
         search.take(&with_its_own_name(path).map_err(FileError::at(path))?)?;
+        if search.met == met && paths.len() > 1 {
+            search.flaws.push(format!("{}: it has no .jsonl or .jsonl.gz file", path.display()));
+        }
     }
     let files: BTreeSet<_> = search.files.into_values().collect();
     let length =
@@ -66,10 +71,10 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     let lengths: Vec<_> = files.iter().map(length).collect();
     let mut found = Found { flaws: search.flaws, ..Found::default() };
     let mut previous: Option<(&Path, Name, Name)> = None;
-    // A file that is being compressed exists twice for a moment, and the plain one is whole.
-    let is_half_compressed =
-        |path: &Path| is_compressed(path) && files.contains(&path.with_extension(""));
-    for (path, length) in files.iter().zip(lengths).filter(|(path, _)| !is_half_compressed(path)) {
+    let twins =
+        files.iter().filter(|it| is_compressed(it) && files.contains(&it.with_extension("")));
+    let spare: BTreeSet<_> = twins.map(|compressed| lesser_twin(compressed)).collect();
+    for (path, length) in files.iter().zip(lengths).filter(|(path, _)| !spare.contains(*path)) {
         let directory = path.parent().unwrap_or(path);
         let (line, gateway) = match heading(path).map_err(FileError::at(path))? {
             Heading::Empty => continue,
@@ -96,10 +101,28 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     if found.lines.is_empty() && found.flaws.is_empty() {
         return Err(FileError::NothingFound);
     }
+    if let Some([source, ..]) = found.lines.get(UNNAMED_LINE).map(Vec::as_slice)
+        && found.lines.len() > 1
+    {
+        let path = source.path.display();
+        found
+            .flaws
+            .push(format!("{path}: with no `start`, it cannot be compared with the other logs"));
+    }
     for list in &search.process_lists {
         found.flaws.extend(whole::missing_logs(list, &found.lines)?);
     }
     Ok(found)
+}
+
+/// A file exists twice for a moment while it is compressed. So it does for good among logs that have been
+/// collected twice, and the plain one may then be from before it was finished.
+fn lesser_twin(compressed: &Path) -> PathBuf {
+    let plain = compressed.with_extension("");
+    let unpack = |file| io::copy(&mut MultiGzDecoder::new(file), &mut io::sink());
+    let unpacked = fs::File::open(compressed).and_then(unpack).unwrap_or(0);
+    let is_short = fs::metadata(&plain).map_or(true, |it| it.len() < unpacked);
+    if is_short { plain } else { compressed.into() }
 }
 
 pub(super) fn is_readable(path: &Path) -> bool {
@@ -126,6 +149,8 @@ struct Search {
     /// The name that each file was found by, by its real path.
     files: BTreeMap<PathBuf, PathBuf>,
     entered: BTreeSet<PathBuf>,
+    /// How often it has come to a file, or again to a directory.
+    met: usize,
     process_lists: Vec<PathBuf>,
     flaws: Vec<String>,
 }
@@ -140,8 +165,9 @@ impl Search {
                 *name = path.into();
             }
         } else if self.entered.insert(real) {
-            self.enter(path)?;
+            return self.enter(path);
         }
+        self.met += 1;
         Ok(())
     }
 

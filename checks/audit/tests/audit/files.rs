@@ -69,6 +69,31 @@ fn a_file_that_is_being_compressed_is_read_once() {
 }
 
 #[test]
+fn a_file_that_was_collected_unfinished_does_not_hide_its_compressed_whole() {
+    let early = start("one", "g1") + &cycle(1, "b", 2);
+    let whole = early.clone() + &cycle(2, "a", 1);
+    let report = audit(directory(&[("1.jsonl", early), ("1.jsonl.gz", whole)]));
+    assert_eq!(report.broken().next(), Some(Promise::G1));
+}
+
+#[test]
+fn a_log_that_names_no_line_fails_beside_others() {
+    let (g1, g2) = (start("one", "g1") + &cycle(1, "b", 2), cycle(2, "a", 1));
+    let root = directory(&[("g1/1.jsonl", g1), ("g2/1.jsonl", g2)]);
+    assert!(audit(root.path().join("g2")).is_clean() && !audit(&root).is_clean());
+}
+
+#[test]
+fn each_directory_that_is_named_must_have_records() {
+    let log = start("one", "g1") + &cycle(1, "a", 1);
+    let root = directory(&[("g1/1.jsonl", log), ("g2/notes", String::new())]);
+    let is_clean = |names: [&str; 2]| {
+        audit_paths(&names.map(|it| root.path().join(it)), &Options::default()).unwrap().is_clean()
+    };
+    assert!(is_clean(["g1", "g1"]) && !is_clean(["g1", "g2"]));
+}
+
+#[test]
 fn half_a_record_is_forgiven_only_at_the_end_of_a_file() {
     let torn = start("one", "g1") + &cycle(1, "a", 1) + r#"{"t": 2000000000, "ki"#;
     let report = audit(directory(&[("1.jsonl", torn.clone())]));
