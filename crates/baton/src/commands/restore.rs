@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_admin::client::{Catalog, LineClient, MAX_BATCH};
+use baton_admin::client::{Catalog, CopyClient, LineClient, MAX_BATCH, State};
 use baton_admin::files;
 use serde::Serialize;
 use serde_json::json;
@@ -14,6 +14,9 @@ use crate::backup::{self, Backup, Purpose};
 use crate::block_on;
 use crate::print::{self, Format, count};
 use crate::target::Target;
+
+/// An output is shown to within half of this, in percent.
+const OUTPUT_STEP: f64 = 0.1;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,9 +63,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         crate::points::warn_unless_serving(state);
         let change =
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
-        let changes: Vec<_> =
-            names.into_iter().map(change).filter(|it| it.from != Some(it.to)).collect();
-        let saved = !args.dry_run && write(&line, &changes).await?;
+        let (same, changes): (Vec<_>, Vec<_>) =
+            names.into_iter().map(change).partition(|it| it.from == Some(it.to));
+        warn_of_outputs_that_stay(copy, &backup, &same).await?;
+        // What a survivor has already may be on its disk alone.
+        let is_settled = !changes.is_empty() || state != State::Survivor;
+        let saved = !args.dry_run && write(&line, &changes).await? && is_settled;
         Ok((changes, saved))
     })?;
 
@@ -100,6 +106,33 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
         }
     }
     Ok(names)
+}
+
+/// No change of mode moves an output. Nor is an equal `.MAN` written again, since it may have been out of
+/// use when the backup was taken, and would then move a valve to where it never was.
+async fn warn_of_outputs_that_stay(
+    copy: &CopyClient,
+    backup: &Backup,
+    same: &[Change<'_>],
+) -> Result<()> {
+    let in_manual = |name: &str| backup.points.get(&format!("{name}.MODE")) == Some(&0.0);
+    let outputs: BTreeMap<_, _> = same
+        .iter()
+        .filter_map(|it| Some((it.point.strip_suffix(".MAN").filter(|name| in_manual(name))?, it)))
+        .map(|(name, it)| (format!("{name}.OUT"), it))
+        .collect();
+    let names: Vec<_> = outputs.keys().map(String::as_str).collect();
+    for (name, reading) in crate::points::read(copy, &names).await?.points {
+        if let Some(Change { point, to, .. }) = outputs.get(&name)
+            && let Some(output) = reading.unsaved.or(reading.value)
+            && (output - to).abs() > OUTPUT_STEP
+        {
+            print::warning(format!(
+                "{name} stays at {output:.1}, since {point} is {to} already: `baton set {point}={to}` moves it"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether a majority has it all.

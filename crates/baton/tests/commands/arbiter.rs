@@ -298,6 +298,7 @@ fn a_survivor_that_lost_its_disk_gives_no_backup_but_takes_one() {
     assert!(!plant.site.output("backup after.json").status.success());
     assert!(plant.site.ok("restore before.json").contains("restored, NOT SAVED"));
     assert_eq!(recipe_reading(&plant)["unsaved"], 77.0);
+    assert_eq!(plant.site.json("restore before.json")["saved"], false);
 }
 
 #[test]

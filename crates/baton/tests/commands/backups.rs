@@ -104,6 +104,25 @@ fn a_survivors_backup_leaves_the_last_good_one_alone_and_is_known_for_what_it_is
 }
 
 #[test]
+fn a_restore_of_modes_says_which_manual_outputs_it_leaves_elsewhere() {
+    let plant = Plant::start("");
+    let warnings = || text(plant.site.output("restore backup.json --with-modes").stderr);
+    eventually(|| {
+        plant.site.ok("set R01-FIC101.MODE=0 R01-FIC101.MAN=5");
+        let shown = &plant.site.json("get R01-FIC101.OUT")["points"]["R01-FIC101.OUT"];
+        (shown["value"] == 5.0).then_some(()).ok_or(shown.to_string())
+    });
+    plant.site.ok("backup backup.json");
+    eventually(|| Some(warnings()).filter(|it| !it.contains("FIC101")).ok_or("it warns".into()));
+    eventually(|| {
+        plant.site.ok("set R01-FIC101.MODE=1");
+        thread::sleep(Duration::from_millis(500));
+        let said = warnings();
+        said.contains("`baton set R01-FIC101.MAN=5` moves it").then_some(()).ok_or(said)
+    });
+}
+
+#[test]
 fn under_a_token_the_commands_read_from_the_survivor_and_not_from_its_companion() {
     let plant = Plant::start("--copies 5");
     plant.kill(&["a", "b", "c"]);
