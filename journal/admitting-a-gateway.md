@@ -97,4 +97,4 @@ A pass is as good as the arbiter's count. If `arbiter/grants` is lost too, it ca
 
 One limit has nothing to do with tokens, and stays. With clocks beyond the margin, a copy's silent start can end before its last life's vote arrives. Two such restarts in one takeover let a
 majority forget an epoch, and a gateway that then loses its fence obeys the older one (15 steps, in the `lease` model). That can be closed, but only by syncing each promise or fence before it is used, so that every takeover
-waits for a disk, or by having every restart of a copy force a takeover. We judged both on paper, and built neither.
+waits for a disk, or by having every restart of a copy force a takeover. We judged both on paper, and built neither. It is listed as `wrong-clocks-let-an-epoch-fall`.

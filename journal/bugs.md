@@ -157,6 +157,7 @@ Those that are still open are in the README's known issues.
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
 - [Thousands of trips at once are late, and stop output](thousands-of-trips-are-late.md)
+- [A large scan is lost on a lossy network](a-large-scan-is-lost.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)
 - [Thousands of standing alarms keep a restarted line dark](standing-alarms-keep-a-line-dark.md)
 - [On a very large line, a restarted copy never caught up](a-very-large-line-never-caught-up.md)
@@ -200,6 +201,8 @@ Those that are still open are in the README's known issues.
 
 ## An answer is wrong
 
+- [The audit passes a breach in records that it was given](the-audit-reads-the-lesser-of-two-files.md)
+- [A restore says more than it did](a-restore-says-more-than-it-did.md)
 - [`--help` exited with 0 though it could not be written](help-that-was-not-written-succeeded.md)
 - [A line was `healthy` though two gateways could not reach each other](healthy-with-gateways-cut-apart.md)
 - [A line was `healthy` though long datagrams were lost, and its sensors were stale](healthy-without-long-datagrams.md)

@@ -65,4 +65,4 @@ a snapshot of 100 kB had not arrived after 20 s, so a starting copy would not ha
 
 ## What remains
 
-A copy that has been cut off pulls from all its peers at once when it returns, and gets what it missed from each of them.
+A copy that had been cut off pulled from all its peers at once when it returned. It now [pulls from one at a time](a-lagging-copy-gets-a-recipe-from-every-peer.md).

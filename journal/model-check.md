@@ -83,8 +83,7 @@ No panic was found that a message from an honest node can reach.
 The last but one was found by hand and is beyond the bounds searched, and its fix narrows the window without closing it: it needs three bad disks within
 one start, two of them within 500 ms. Rounds, as the point plane has them, would close it.
 
-Still open: `Io::is_settled` is asked by nobody. That is harmless while writes to devices are synchronous, and wrong as soon as one can be in flight
-when a fence is reported.
+`Io::is_settled` was then asked by nobody, which became wrong once a write could be in flight when a fence is reported. [A gateway now asks it](a-fence-and-a-write-in-flight.md).
 
 **What the reading missed.** Later tests found that a leaving holder looped for ever once its successor had fenced, and that a token's
 refresh could displace a later epoch's. Both were in code that had been read for just such faults, and the second had been seen and judged harmless.

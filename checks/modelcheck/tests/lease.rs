@@ -79,7 +79,11 @@ fn on_any_clocks_epochs_never_fall_if_one_copy_restarts() {
 
 #[test]
 fn limit_wild_clocks_two_restarts_and_a_lost_fence_let_an_epoch_fall() {
-    common::breaks(Guarantee::EpochsNeverFall, Leases { copy_restarts: AtMost(2), ..WILD });
+    let model = Leases { copy_restarts: AtMost(2), ..WILD };
+    baton_known::still_fails("wrong-clocks-let-an-epoch-fall", "an epoch falls", || {
+        let story = baton_modelcheck::refute(&model, Guarantee::EpochsNeverFall);
+        story.inspect(|story| panic!("an epoch falls: {model:?}\n{story}"));
+    });
 }
 
 #[test]

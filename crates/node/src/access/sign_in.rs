@@ -84,7 +84,33 @@ fn note(path: &Path, nonce: &str) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use arc_swap::ArcSwap;
+    use baton_files::layout::LineDir;
+    use baton_files::sign_in::sign_in_code;
+    use baton_wire::NodeKey;
+
     use super::*;
+
+    #[test]
+    fn a_link_from_a_machine_whose_clock_is_ahead_stays_used_when_its_copys_host_is_replaced() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = LineDir::new(root.path()).node("a");
+        fs::create_dir(dir.path()).unwrap();
+        fs::write(dir.key(), NodeKey::from_seed([1; 32]).to_text()).unwrap();
+        let code = sign_in_code(&dir, "sesame", None).unwrap();
+        let is_taken_by_a_new_host = |lost_at| {
+            let keys = ArcSwap::from_pointee(read_keys(&dir.key()).unwrap()).into();
+            let copy =
+                SignIn { keys, used: Mutex::default(), lost_at, path: dir.path().join(USED) };
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+            runtime.unwrap().block_on(copy.redeem(&code)).is_some()
+        };
+        let now = unix_seconds(clock::wall());
+        assert!(is_taken_by_a_new_host(None) && !is_taken_by_a_new_host(Some(now + 60)));
+        baton_known::still_fails("a-link-from-a-fast-clock-works-twice", "worked twice", || {
+            assert!(!is_taken_by_a_new_host(Some(now - 3_600)), "the link has worked twice");
+        });
+    }
 
     #[test]
     fn a_torn_line_does_not_make_the_other_codes_good_again() {

@@ -143,3 +143,23 @@ fn as_many_alarms_as_a_file_may_have_trip_their_motors_in_time_each_on_a_noisy_s
         assert_eq!(running(&mut story), 0, "seed {seed}");
     });
 }
+
+/// A scan is one message, which is lost with any one of its datagrams.
+#[test]
+fn a_gateway_with_nearly_as_many_inputs_as_a_file_may_have_is_driven_on_a_lossy_network() {
+    let interlocks: Vec<_> = (1..=32).map(|nth| format!("'TE{nth:02} > 99'")).collect();
+    let tables = format!(
+        "sensors = [{{ name = 'TE{{01..32}}', span = [0, 100] }}]
+        actuators = [{{ name = 'M', safe = 0 }}]
+        motors = [{{ actuator = 'M', interlocks = [{}] }}]",
+        interlocks.join(", ")
+    );
+    let mut story = with_units(400, &tables, 0);
+    story.wait(500);
+    assert!(story.gap() < ms(200));
+    story.inject(Fault::Network(Conditions::LOSSY));
+    story.wait(15_000);
+    baton_known::still_fails("many-inputs-stop-output-under-loss", "output stopped", || {
+        assert!(story.gap() < ms(2_000), "output stopped for {:?}", story.gap());
+    });
+}
