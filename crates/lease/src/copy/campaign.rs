@@ -240,7 +240,11 @@ impl Campaign {
             needed_for >= figures::detection_cycle(out.timing.cycle) * figures::OVERDUE_CYCLES;
         let retry = match self.phase {
             _ if !overdue => detector.retry(now),
-            Phase::PreVoting { .. } => figures::overdue_retry(needed_for, &out.timing),
+            Phase::PreVoting { .. } => {
+                // Stand-ins answer only once a survivor's lease is over, so the wait counts from then.
+                let anew = detector.since_a_survivors_lease(now).unwrap_or(needed_for);
+                figures::overdue_retry(needed_for.min(anew), &out.timing)
+            }
             _ => out.timing.retry,
         };
         if out.fires(now, &mut self.next_retry, retry) {

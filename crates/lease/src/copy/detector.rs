@@ -243,6 +243,13 @@ impl Detector {
         self.those(now, |it| it.report.idle.is_none() && it.uncommanded_for.is_none_or(is_long))
     }
 
+    /// If a survivor has stopped commanding, for how long its last lease has surely been over. Until then it is zero.
+    pub fn since_a_survivors_lease(&self, now: LocalTime) -> Option<Duration> {
+        let has_stopped = self.newest_fence.is_token() && self.served(now, |_| true).is_empty();
+        let dark_for = self.ready(now).filter_map(|heard| heard.uncommanded_for).min()?;
+        has_stopped.then(|| dark_for.saturating_sub(self.timing.lease))
+    }
+
     /// Whether every gateway in reach has gone without a command for longer than a takeover usually takes.
     pub fn is_output_overdue(&self, now: LocalTime) -> bool {
         let span = figures::detection_cycle(self.timing.cycle) * figures::OVERDUE_CYCLES;

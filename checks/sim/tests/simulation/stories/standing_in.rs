@@ -307,9 +307,29 @@ fn longest_gap_after_a_survivor(asked_for: u64) -> Duration {
 fn a_dead_survivor_is_replaced_in_time_however_long_its_successor_has_been_asking() {
     let [fresh, weary] = [0, 10_000].map(longest_gap_after_a_survivor);
     assert!(fresh < ms(2_000), "{fresh:?}");
-    baton_known::still_fails("a-dead-survivor-is-replaced-late", "output was late", || {
-        assert!(weary < ms(2_000), "output was late: {weary:?}");
+    assert!(weary < ms(2_000), "output was late: {weary:?}");
+}
+
+/// Both stand-ins must answer, and each lost datagram used to cost 400 ms.
+#[test]
+fn so_is_one_on_a_lossy_line_of_four() {
+    let mut gaps = over_seeds(60, |seed| {
+        let setup = Setup { copies: 4, encodes: false, ..Setup::default() };
+        let mut story = Story::steady(setup, seed);
+        story.part(&[B, C, D], &[A, G1, G2]);
+        story.save(B);
+        story.make_survivor(A);
+        story.restart(&[B, D]);
+        story.wait(3_000);
+        story.reconnect();
+        story.part(&[A], &[B, C, D]);
+        story.inject(Fault::Network(Conditions::LOSSY));
+        story.wait(7_000 + seed * 13 % 800);
+        story.kill(&[A]);
+        story.darkest(&[G1, G2])
     });
+    gaps.retain(|&gap| gap >= ms(2_000));
+    assert_eq!(gaps, []);
 }
 
 /// A has missed a write, and nothing has been driven for some seconds. It then gets B's vote, and none of its points.
