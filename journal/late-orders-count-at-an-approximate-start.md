@@ -20,13 +20,16 @@ out just as the state was lost could be taken back.
 (`an_acknowledgement_or_a_shelf_that_was_carried_out_stands_though_control_could_not_save_that`, `but_not_for_an_alarm_that_has_been_raised_again_since`, `its_alarms_are_found_though_they_last_changed_in_an_earlier_cycle_or_file`).
 
 At first the log gave up while over 128 alarms stood. Now it holds only the changes, and the scan packs them, so a line's 50,000 fit
-(`a_scan_carries_all_of_a_lines_alarms_unless_its_inputs_leave_no_room`, and on real processes `after_a_blackout_the_gateways_log_says_which_acknowledgements_stand_among_many_alarms`, which edits the log to make it differ from the saved points).
+(on real processes `after_a_blackout_the_gateways_log_says_which_acknowledgements_stand_among_many_alarms`, which edits the log to make it differ from the saved points).
 
-That still left out the alarms of a gateway with nearly as many inputs as it may have: beside 15,000 inputs some 4,000 fitted. A message may now have 96 KiB and not 64, and the difference is kept for them
-(`a_scan_with_every_input_has_room_for_every_alarm_that_its_gateway_may_have`). Run by hand on real processes, with 15,996 inputs and the edited log: with 3,000 alarms raised the log's word was lost before and counts now, as it does with 15,980.
+That still left out the alarms of a gateway with nearly as many inputs as it may have: beside 15,000 inputs some 4,000 fitted. A message may now have 96 KiB and not 64, and the difference is kept for them.
+Run by hand on real processes, with 15,996 inputs and the edited log: with 3,000 alarms raised the log's word was lost before and counts now, as it does with 15,980.
 It costs such a gateway a scan that is up to a quarter larger, or half with many lengths of shelf, until its first command. To refuse its file would have stopped plants that run today.
+
+Shelves of over 90 different lengths could still leave no room, and the log's word was then dropped. Alarms that share few values now go one by one, at five bytes each, and a message may have 144 KiB. So the largest scan holds every
+alarm that its gateway may have, and the rule that dropped them is gone (`the_largest_scan_that_a_file_allows_fits_in_a_message_even_after_an_upset`, `alarms_arrive_as_they_were_sent_and_a_flood_takes_a_byte_for_each`).
+It costs protocol 9. Such a scan has up to 126 datagrams, all of which must arrive, so on a lossy network that gateway's first command comes later.
 
 **Still open,** as `an-acknowledgement-can-be-taken-back`. Take two runs in which an acknowledgement is saved and every node then loses its memory. In one, control had carried it out. In the other the alarm
 had cleared and been raised again, so control had refused it. If neither reply was saved, and the gateway's log has lost its end, every disk is the same (`yet_it_leaves_the_same_points_as_an_alarm_that_was_raised_again_and_must_ask`). To keep it in both hides an alarm that nobody has seen, so both ask again.
 Control cannot wait for its reply to be saved, since it never waits for a disk. Nor would it help to sync the log, or to believe what is left of it after a reboot: the record that it has lost may be the one that raised the alarm again.
-The log is of no help either if the alarms do not fit in the scan. That takes thousands of alarms standing, with shelves of over 90 different lengths beside the most inputs, or of thousands of lengths beside few.

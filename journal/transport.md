@@ -13,7 +13,7 @@ too. So a reliable transport would add a second layer of retries and remove none
 comparison. Each plane has its own socket, and so its own kernel queue: a catch-up cannot stand in front of a renewal.
 
 Messages are cut into datagrams of 1,200 bytes, and one lost fragment loses its message. Reassembly keeps at most 8
-incomplete messages of 96 KiB for each peer, and only of fragments that have already been authenticated.
+incomplete messages of 144 KiB for each peer, and only of fragments that have already been authenticated.
 
 ## Replay without a disk
 | Idea | Why not, or why |

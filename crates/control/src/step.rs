@@ -50,6 +50,7 @@ pub struct Latches {
 
 /// A flood leaves thousands of alarms with one value, and a starting gateway sends them with each scan.
 /// So each value goes once, with the steps from one of its alarms to the next: about a byte for each.
+/// If few share a value it is shorter to give each its own, so none takes much over five.
 mod packed {
     use std::collections::BTreeMap;
 
@@ -59,12 +60,41 @@ mod packed {
     /// By the bits of the value.
     type Steps = BTreeMap<u32, Vec<u16>>;
 
+    #[derive(Serialize, Deserialize)]
+    enum Packed {
+        Unknown,
+        ByValue(Steps),
+        /// Each with the step from the last.
+        OneByOne(Vec<(u16, f32)>),
+    }
+
+    /// What an alarm takes with a value of its own, and a value takes before its steps.
+    const BYTES_ALONE: usize = 5;
+    const BYTES_OF_VALUE: usize = 6;
+
     pub fn serialize<S: Serializer>(alarms: &Alarms, to: S) -> Result<S::Ok, S::Error> {
-        alarms.as_deref().map(pack).serialize(to)
+        let Some(alarms) = alarms else { return Packed::Unknown.serialize(to) };
+        let steps = pack(alarms);
+        let bytes_of_step = |step: &u16| 1 + step.checked_ilog2().unwrap_or(0) as usize / 7;
+        let bytes = steps.values().flatten().map(bytes_of_step).sum::<usize>();
+        if bytes + steps.len() * BYTES_OF_VALUE <= alarms.len() * BYTES_ALONE {
+            return Packed::ByValue(steps).serialize(to);
+        }
+        let mut before = 0;
+        let step = |&(number, taken): &(u16, f32)| {
+            (number.wrapping_sub(std::mem::replace(&mut before, number)), taken)
+        };
+        Packed::OneByOne(alarms.iter().map(step).collect()).serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Alarms, D::Error> {
-        Ok(Option::deserialize(from)?.map(unpack))
+        let mut alarms = match Packed::deserialize(from)? {
+            Packed::Unknown => return Ok(None),
+            Packed::ByValue(steps) => unpack(steps),
+            Packed::OneByOne(steps) => numbered(steps).collect(),
+        };
+        alarms.sort_by_key(|&(number, _)| number);
+        Ok(Some(alarms))
     }
 
     fn pack(alarms: &[(u16, f32)]) -> Steps {
@@ -77,16 +107,17 @@ mod packed {
     }
 
     fn unpack(steps: Steps) -> Vec<(u16, f32)> {
-        let mut alarms = Vec::new();
-        for (taken, steps) in steps {
-            let mut number = 0_u16;
-            for step in steps {
-                number = number.wrapping_add(step);
-                alarms.push((number, f32::from_bits(taken)));
-            }
-        }
-        alarms.sort_by_key(|&(number, _)| number);
-        alarms
+        let of_value = |(taken, steps): (u32, Vec<u16>)| {
+            numbered(steps.into_iter().map(move |step| (step, f32::from_bits(taken))))
+        };
+        steps.into_iter().flat_map(of_value).collect()
+    }
+
+    fn numbered(steps: impl IntoIterator<Item = (u16, f32)>) -> impl Iterator<Item = (u16, f32)> {
+        steps.into_iter().scan(0_u16, |number, (step, taken)| {
+            *number = number.wrapping_add(step);
+            Some((*number, taken))
+        })
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use baton_control::{Latches, Patch, Sample};
+use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Padding, Proof, Report};
-use baton_model::{Action, ActionId, BootId, Epoch, GatewayConfig, Loops, Outcome, Stamp};
+use baton_model::{Action, ActionId, BootId, Epoch, Loops, Outcome, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -107,21 +107,6 @@ pub struct Command {
     pub computed: Option<Computed>,
 }
 
-impl Scan {
-    /// What the largest scan that a file allows has left for its alarms. That is enough for as many as a
-    /// gateway may have, if their shelves have no more than 90 different lengths.
-    const BYTES_FOR_ALARMS: usize = 33_000;
-
-    /// Leaves out the alarms if this gateway's scan has no room for them, since it could then never be sent.
-    pub(crate) fn fit(latches: Latches, gateway: &GatewayConfig) -> Latches {
-        let spare_inputs = gateway.most_inputs().saturating_sub(gateway.inputs.len());
-        let room = Self::BYTES_FOR_ALARMS + spare_inputs * size_of::<f32>();
-        let alone = Latches { trips: Vec::new(), alarms: latches.alarms };
-        let fits = postcard::to_stdvec(&alone).is_ok_and(|bytes| bytes.len() <= room);
-        Latches { trips: latches.trips, alarms: alone.alarms.filter(|_| fits) }
-    }
-}
-
 impl Command {
     /// The name of the state that it brings.
     pub fn id(&self) -> StateId {
@@ -158,42 +143,39 @@ pub struct Computed {
 
 #[cfg(test)]
 mod tests {
-    use baton_control::Readback;
-    use baton_model::LocalTime;
+    use baton_control::{Latches, Readback};
+    use baton_model::{Line, LocalTime};
 
     use super::*;
 
     /// More than the rest of a scan takes.
     const BESIDE_THE_SAMPLE: usize = 512;
 
-    #[test]
-    fn a_scan_carries_all_of_a_lines_alarms_unless_its_inputs_leave_no_room() {
-        let taken = |at| if at % 100 == 7 { f32::from(at % 3) + 0.5 } else { -1.0 };
-        let alarms = Some((0..50_000).map(|at| (at, taken(at))).collect());
-        let latches = Latches { trips: vec![(1, 2)], alarms };
-        let mut gateway = baton_model::example(3).gateways.remove(0);
-        let sent = postcard::to_stdvec(&Scan::fit(latches.clone(), &gateway)).unwrap();
-        assert!(postcard::from_bytes::<Latches>(&sent).unwrap() == latches);
-
-        gateway.inputs = vec![gateway.inputs[0]; gateway.most_inputs()];
-        assert_eq!(Scan::fit(latches, &gateway), Latches { trips: vec![(1, 2)], alarms: None });
+    /// As many as a gateway may have, spread over the line's numbers, with shelves of so many lengths.
+    fn most_alarms(lengths: u16) -> Option<Vec<(u16, f32)>> {
+        let alarm = |nth: u16| (4 * nth, f32::from(nth % lengths + 1) / 1000.0);
+        Some((0..Line::MOST_ALARMS as u16).map(alarm).collect())
     }
 
     #[test]
-    fn a_scan_with_every_input_has_room_for_every_alarm_that_its_gateway_may_have() {
-        let mut gateway = baton_model::example(3).gateways.remove(0);
-        gateway.inputs = vec![gateway.inputs[0]; gateway.most_inputs()];
-        for lengths_of_shelf in [1, 90] {
-            let alarm = |nth: u16| (4 * nth, f32::from(nth % lengths_of_shelf + 1) / 2.0);
-            let alarms = Some((0..baton_model::Line::MOST_ALARMS as u16).map(alarm).collect());
-            assert!(Scan::fit(Latches { trips: Vec::new(), alarms }, &gateway).alarms.is_some());
+    fn alarms_arrive_as_they_were_sent_and_a_flood_takes_a_byte_for_each() {
+        let sent = |alarms| {
+            let latches = Latches { trips: vec![(1, 2)], alarms };
+            let bytes = postcard::to_stdvec(&latches).unwrap();
+            assert!(postcard::from_bytes::<Latches>(&bytes).unwrap() == latches);
+            bytes.len()
+        };
+        assert!(sent(None) < 8 && sent(Some(Vec::new())) < 8);
+        assert!(sent(most_alarms(3)) < Line::MOST_ALARMS + 32);
+        for lengths in [90, 1_000, 5_000, 5_400, 8_000, 16_000] {
+            assert!(sent(most_alarms(lengths)) < 5 * Line::MOST_ALARMS + 32, "{lengths}");
         }
     }
 
     #[test]
     fn the_largest_scan_that_a_file_allows_fits_in_a_message_even_after_an_upset() {
         let mut gateway = baton_model::example(3).gateways.remove(0);
-        for actuators in [0, 400, 4_000] {
+        for (actuators, lengths) in [(0, 16_000), (0, 5_400), (400, 16_000), (4_000, 16_000)] {
             gateway.actuators = 0..actuators;
             let all = || Vec::from_iter(0..actuators);
             let sample = Sample {
@@ -207,9 +189,7 @@ mod tests {
                     safe: all(),
                     latches: Some(Box::new(Latches {
                         trips: all().into_iter().map(|at| (at, u8::MAX)).collect(),
-                        alarms: Some(
-                            (0..Scan::BYTES_FOR_ALARMS as u16).map(|at| (at, -1.0)).collect(),
-                        ),
+                        alarms: most_alarms(lengths),
                     })),
                 }),
                 is_new: false,

@@ -32,10 +32,10 @@ pub use queue_watch::QueueWatch;
 pub use reliable::{MAX_CARRIED, Packet, Patience, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
-pub const PROTOCOL_VERSION: u8 = 8;
+pub const PROTOCOL_VERSION: u8 = 9;
 
 /// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
 pub const MAX_DATAGRAM: usize = 1200;
 
 /// The largest encoded message: a scan with every input that a file allows, and every alarm.
-pub const MAX_MESSAGE: usize = 96 * 1024;
+pub const MAX_MESSAGE: usize = 144 * 1024;

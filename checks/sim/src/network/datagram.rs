@@ -7,7 +7,7 @@ use std::rc::Rc;
 use crate::thread::Input;
 
 /// The most that the transport carries as one message.
-const LARGEST_MESSAGE: usize = 96 * 1024;
+const LARGEST_MESSAGE: usize = 144 * 1024;
 /// The bytes of a message that one datagram carries.
 const LARGEST_FRAGMENT: usize = 1_172;
 /// What the seal adds to each, and UDP and IPv4.

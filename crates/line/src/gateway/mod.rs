@@ -150,9 +150,11 @@ impl Gateway {
     }
 
     /// The log is sure that these were the latches of the last command that was obeyed.
-    pub fn handle_logged_latches(&mut self, latches: Latches) {
-        let config = &self.line.gateways[self.me.index()];
-        self.actuators.latches = Some(Scan::fit(latches, config));
+    pub fn handle_logged_latches(&mut self, mut latches: Latches) {
+        // A scan has room for all that are ours, whatever the log says.
+        let is_ours = |&(at, _): &(u16, _)| self.line.alarms[usize::from(at)].gateway == self.me;
+        latches.alarms.iter_mut().for_each(|alarms| alarms.retain(is_ours));
+        self.actuators.latches = Some(latches);
     }
 
     /// The log of earlier lives shows these actions.
