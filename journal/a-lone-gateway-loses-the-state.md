@@ -18,5 +18,11 @@ the holder's claims must also have followed one another round by round: had a ma
 **Cost.** If the holder has died too, its successor stands a cycle later. If the holder is slower than that to stand, or needs a token, the start is still approximate,
 and says so.
 
-**Still open** as `restarted-gateways-lose-a-living-state`. At 10% loss another copy wins in 4 or 5 runs of 60, and on a healthy network in none. `so_it_does_on_a_network_that_loses_a_tenth` is expected to fail.
-A longer head start for a holder that is known to be alive has not been tried.
+**On a lossy network** another copy still won: at 10% loss in 20 to 50 runs of 100, by the number of gateways. The holder had probed the gateways while they were down, took their silence for a queue, and so repeated
+its first questions only after 200 ms. It now forgets those probes when it hears a gateway's new life. Once all the gateways are back it also stands at once, since it needs no complaint to know that nobody drives.
+None of 720 runs at 10% loss is approximate now (`so_it_does_on_a_network_that_loses_a_tenth`).
+
+**Tried.** A head start of eight cycles for a holder that says that it is standing. If it need only say so, it puts output off by 0.7 s whenever the gateways cannot hear it, which is past the 2 s.
+If it must also have been answered by every gateway, it saved 5 of 53 approximate starts in 720 congested runs.
+
+**Still open** as `restarted-gateways-lose-a-living-state`. On the congested network another copy wins in 1 run of 10, where it was 4. `and_on_a_congested_one` is expected to fail.

@@ -28,6 +28,11 @@ impl RoundTrips {
         self.probed_at.get_or_insert(now);
     }
 
+    /// A gateway has restarted, so it was no queue that kept its answers away.
+    pub fn forget_probes(&mut self) {
+        self.probed_at = None;
+    }
+
     pub fn note_answer(&mut self, now: LocalTime, from: NodeId, took: Duration) {
         let before = self.answers.get(&from).map_or(took, |answers| answers.took[0]);
         self.answers.insert(from, Answers { at: now, took: [took, before] });

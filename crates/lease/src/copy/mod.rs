@@ -231,10 +231,15 @@ impl Elector {
     /// Takes the report that came with a gateway's scan.
     pub fn handle_report(&mut self, now: Now, from: GatewayId, report: Report) {
         self.out.wake_at(now.local);
+        let has_restarted = self.detector.last_heard(from).is_some()
+            && !self.knows_life(from, report.quote.stamp.boot());
         if report.fits(self.out.roster, from)
             && self.sanity_limit.admits(now.local, report.highest_epoch())
             && self.detector.hear(now, report)
         {
+            if has_restarted {
+                self.out.round_trips.forget_probes();
+            }
             self.aging[from.index()].hear(now.patient, report.quote.stamp, self.out.timing.lease);
             self.witnesses.hear_report(&report, &self.out);
             self.reminders.hear_report(now.local, &report);

@@ -61,7 +61,9 @@ impl Elector {
         self.suspecting_since = suspicion.and(self.suspecting_since.or(Some(now)));
         let rest = self.out.timing.cycle * figures::REST_CYCLES * u32::from(is_resting);
         let since = self.suspecting_since.unwrap_or(now) + rest;
-        let suspicion = self.in_turn(now, suspicion);
+        // Its time to make do with fewer gateways still counts from their complaints.
+        let resumption = self.resumption(now).filter(|_| !is_taken && !self.is_leaving);
+        let suspicion = self.in_turn(now, resumption.or(suspicion));
 
         let campaign = match (self.campaign.take(), suspicion) {
             (Some(campaign), _) if campaign.epoch().is_some() => {
@@ -105,6 +107,19 @@ impl Elector {
     /// votes and no commands, so the others go first.
     fn is_resting(&self) -> bool {
         self.elected_in > self.detector.newest_obeyed()
+    }
+
+    /// If we were the last to drive the gateways, and all have restarted since, only we have their
+    /// states. We need no complaint to know that nobody drives, and that time is our lead on a lossy network.
+    fn resumption(&self, now: LocalTime) -> Option<Suspicion> {
+        let (epoch, reach) = (self.elected_in, self.detector.reach(now));
+        let was_last = epoch != Epoch::NONE
+            && epoch == self.detector.newest_fence()
+            && self.term.is_none()
+            && !self.is_resting();
+        let are_back =
+            reach.len() == self.out.roster.gateways.into() && self.detector.have_all_restarted(now);
+        (was_last && are_back).then(|| Suspicion::proven(epoch, reach, Cause::Vacant))
     }
 
     /// A copy acts on proof only after those ahead of it have had their chance.

@@ -22,19 +22,33 @@ fn the_last_holder_gives_a_restarted_line_of_gateways_their_states_back() {
     }
 }
 
-/// About one seed in twelve starts approximately.
+/// Whether the line's first gateway starts approximately, if they all restart at once on this network.
+fn is_approximate_after_a_restart(network: Conditions, seed: u64) -> bool {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
+    story.inject(Fault::Network(network));
+    let down = story.kill(&[G1, G2]);
+    story.heal(down);
+    story.wait(5_000);
+    story.within(2_000, |story| story.holder_at(G1).is_some());
+    let is_approximate = story.is_approximate(G1);
+    story.end();
+    is_approximate
+}
+
 #[test]
 fn so_it_does_on_a_network_that_loses_a_tenth() {
+    over_seeds(300, |seed| {
+        let is_approximate = is_approximate_after_a_restart(Conditions::LOSSY, seed);
+        assert!(!is_approximate, "it is approximate with seed {seed}");
+    });
+}
+
+/// About one seed in ten starts approximately.
+#[test]
+fn and_on_a_congested_one() {
     baton_known::still_fails("restarted-gateways-lose-a-living-state", "it is approximate", || {
         for seed in 0..300 {
-            let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
-            story.inject(Fault::Network(Conditions { loss: 0.1, ..Conditions::HEALTHY }));
-            let down = story.kill(&[G1, G2]);
-            story.heal(down);
-            story.wait(5_000);
-            story.within(2_000, |story| story.holder_at(G1).is_some());
-            let is_approximate = story.is_approximate(G1);
-            story.end();
+            let is_approximate = is_approximate_after_a_restart(Conditions::CONGESTED_LINKS, seed);
             assert!(!is_approximate, "it is approximate with seed {seed}");
         }
     });
