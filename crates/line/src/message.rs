@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Padding, Proof, Report};
 use baton_model::{Action, ActionId, BootId, Epoch, Loops, Outcome, Stamp};
+use baton_points::Refill;
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,8 @@ pub enum Message {
     LongPing(Padding),
     /// The answer.
     LongPong(Padding),
+    /// Between a gateway and a copy, when one may have lost the ids of some actions.
+    Refill(Refill),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

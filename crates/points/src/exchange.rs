@@ -7,6 +7,8 @@ use baton_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Refill;
+
 /// How far a copy's points can be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
@@ -42,6 +44,8 @@ pub enum Notice {
     Action(Action),
     /// An action's outcome is known: pursue it no more.
     Settled(ActionId),
+    /// Send this to that gateway.
+    Refill(GatewayId, Refill),
 }
 
 /// From the side of the copy that drives to the point plane.
@@ -73,6 +77,8 @@ pub enum Request {
     MakeRoom(Duration),
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
+    /// A gateway has sent this.
+    Refill(GatewayId, Refill),
     /// The arbiter says that an earlier survivor held a write with this counter.
     CountOnFrom(u64),
     /// A token has made this copy the survivor.

@@ -6,14 +6,15 @@
 //! logged, spread and recovered like everything else.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use baton_model::{Action, ActionId, BootId, CopyId, Outcome, PatientTime};
 use serde::{Deserialize, Serialize};
 
-use crate::Version;
 use crate::record::Record;
 use crate::version::mix;
+use crate::{MAX_ACTION_ID, Version};
 
 /// How long an id is remembered after its last change, in running time. This is an hour even on
 /// a clock that is a quarter fast.
@@ -23,6 +24,9 @@ pub const ACTION_RETENTION: Duration = Duration::from_secs(75 * 60);
 pub(crate) const MAX_IDS: usize = 65_536;
 
 const GAP: ActionId = ActionId(String::new());
+
+/// A promise from this ballot up says that a gateway has known the id. No contest of copies gets so far.
+const USED: u64 = 1 << 40;
 
 /// An acceptor's state for one id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +77,23 @@ impl Entry {
 
     pub fn is_saved(&self) -> bool {
         matches!(self, Self::Saved { .. })
+    }
+
+    /// What is known of an id that only its gateway has remembered. Later ballots are higher, so it lasts.
+    pub fn used() -> Self {
+        Self::promise(USED)
+    }
+
+    pub fn is_used(&self) -> bool {
+        self.promised() >= Some(USED)
+    }
+
+    fn promise(number: u64) -> Self {
+        Self::Open { promised: Version::written(number, CopyId(0), BootId(0)), proposal: None }
+    }
+
+    fn promised(&self) -> Option<u64> {
+        if let Self::Open { promised, .. } = self { Some(promised.major) } else { None }
     }
 
     /// The action, if it is saved and has not ended yet.
@@ -141,13 +162,33 @@ impl Ledger {
     /// The entry that says that a reseed may have given up ids. It is a promise under the empty id,
     /// which no client can use, so it is logged and recovered like those ids, and ends when they would have.
     pub fn gap(generation: u32) -> (ActionId, Entry) {
-        let promised = Version::written(generation.into(), CopyId(0), BootId(0));
-        (GAP, Entry::Open { promised, proposal: None })
+        (GAP, Entry::promise(generation.into()))
     }
 
-    /// Whether an id that it lacks may have been used all the same.
-    pub fn has_gap(&self) -> bool {
-        self.entries.contains_key(&GAP)
+    /// The generation of the last reseed, while ids that it gave up may still be owed.
+    pub fn gap_generation(&self) -> Option<u64> {
+        self.get(&GAP)?.promised()
+    }
+
+    /// The entry that says that we have taken all of a gateway's ids since that reseed. Its id is too long
+    /// for a client. It is open, so it leaves this copy only in a snapshot that has those ids too.
+    pub fn refilled(gateway: &str, generation: u64) -> (ActionId, Entry) {
+        (ActionId(" ".repeat(MAX_ACTION_ID) + gateway), Entry::promise(generation))
+    }
+
+    /// Whether an id that it lacks may have been used at this gateway all the same.
+    pub fn has_gap(&self, gateway: &str) -> bool {
+        let refilled = self.gap_generation().map(|it| Self::refilled(gateway, it));
+        refilled.is_some_and(|(id, entry)| self.get(&id) != Some(&entry))
+    }
+
+    /// In the order of their ids.
+    pub fn entries_after(
+        &self,
+        id: &ActionId,
+    ) -> impl Iterator<Item = (&ActionId, &Entry)> + Clone + use<'_> {
+        let later = self.entries.range::<ActionId, _>((Bound::Excluded(id), Bound::Unbounded));
+        later.map(|(id, kept)| (id, &kept.entry))
     }
 
     pub fn len(&self) -> usize {

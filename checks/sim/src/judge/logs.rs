@@ -61,6 +61,7 @@ impl Judge {
             Record::ActionRefused { .. }
             | Record::ActionExpired { .. }
             | Record::LogGap
+            | Record::LogRefilled { .. }
             | Record::Uncommanded => LogEvent::Other,
             Record::SafeState => LogEvent::SafeState,
         };

@@ -90,6 +90,7 @@ impl Path {
             | Record::ActionRefused { .. }
             | Record::ActionExpired { .. }
             | Record::LogGap
+            | Record::LogRefilled { .. }
             | Record::Uncommanded => return None,
         })
     }

@@ -206,6 +206,9 @@ impl Driver {
             {
                 self.request(Request::Outcome(id, outcome));
             }
+            (NodeId::Gateway(gateway), Message::Refill(refill)) => {
+                self.request(Request::Refill(gateway, refill));
+            }
             (NodeId::Gateway(gateway), Message::HolderHistory(history)) => {
                 self.effects.push_back(DriverEffect::HolderHistory(gateway, history));
             }
@@ -250,6 +253,9 @@ impl Driver {
             }
             Notice::Settled(id) => {
                 self.pending_actions.end(&id);
+            }
+            Notice::Refill(gateway, refill) => {
+                self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Refill(refill)));
             }
         }
     }

@@ -7,6 +7,7 @@ mod inputs;
 mod leeway;
 mod recent;
 mod record;
+mod refill;
 mod round_trip;
 mod scan_timer;
 mod states;
@@ -23,7 +24,7 @@ use baton_model::{
     Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, Move,
     NodeId, Now, Outcome, Stamp,
 };
-use baton_points::ACTION_RETENTION;
+use baton_points::{ACTION_RETENTION, Refill};
 
 use self::actuators::Actuators;
 use self::dose::Ended;
@@ -34,6 +35,7 @@ use self::leeway::Leeway;
 pub use self::recent::{LoggedAction, LoggedActions, RecentActions};
 pub use self::record::Record;
 use self::record::Rejections;
+use self::refill::Refilling;
 use self::round_trip::RoundTrip;
 use self::scan_timer::ScanTimer;
 use self::states::States;
@@ -87,6 +89,7 @@ pub struct Gateway {
     transfers: Transfers,
     actuators: Actuators,
     verdicts: Verdicts,
+    refilling: Option<Refilling>,
     rejections: Rejections,
     history_keeper: HistoryKeeper,
     effects: VecDeque<GatewayEffect>,
@@ -124,6 +127,7 @@ impl Gateway {
             transfers: Transfers::new(boot),
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
+            refilling: None,
             rejections: Rejections::default(),
             history_keeper: HistoryKeeper::new(line.timing.cycle),
             effects: VecDeque::new(),
@@ -195,6 +199,7 @@ impl Gateway {
         self.leeway.look(now.local, &self.round_trip, &self.line.timing);
         self.catch_up(now.local);
         self.tell_copies(now, Audience::Everyone);
+        self.ask_for_ids(now.local);
         if let Some(history) = self.history_keeper.due(now.local) {
             for copy in self.line.roster().copy_ids() {
                 self.send(copy, Message::HolderHistory(history.clone()));
@@ -250,6 +255,7 @@ impl Gateway {
                 self.handle_action(now.local, copy, action, epoch);
                 self.hear_the_time(now.local, Testimony { copy, theirs, ours });
             }
+            (NodeId::Copy(copy), Message::Refill(it)) => self.handle_refill(now.local, copy, it),
             (NodeId::Copy(copy), Message::Time { asked: ours, at: theirs }) => {
                 self.hear_the_time(now.local, Testimony { copy, theirs, ours });
             }
@@ -439,6 +445,30 @@ impl Gateway {
         }
         self.log_verdicts();
         self.tell_outcome(&action.id, outcome);
+    }
+
+    /// It begins a while after the start, whose network is needed for the first commands.
+    fn ask_for_ids(&mut self, now: LocalTime) {
+        let report = self.gate.report(now);
+        if self.verdicts.are_complete(now) || !report.ready {
+            return;
+        }
+        let begin = || Refilling::new(self.line.roster(), now + self.line.timing.action_deadline);
+        let refilling = self.refilling.get_or_insert_with(begin);
+        for (copy, want) in refilling.poll(now, report.quote.stamp.boot()) {
+            self.send(copy, Message::Refill(want));
+        }
+    }
+
+    fn handle_refill(&mut self, now: LocalTime, from: CopyId, refill: Refill) {
+        if let Refill::Want { asked, after } = refill {
+            let page = self.verdicts.page(now, asked, &after);
+            let page = page.filter(|_| self.report(now).knows_its_actions);
+            page.into_iter().for_each(|page| self.send(from, Message::Refill(page)));
+        } else if let Some(ids) = self.refilling.as_mut().and_then(|it| it.take(from, refill)) {
+            self.verdicts.refill(now, ids);
+            self.log_verdicts();
+        }
     }
 
     fn log_verdicts(&mut self) {

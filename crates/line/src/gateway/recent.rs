@@ -67,6 +67,7 @@ impl RecentActions {
             Record::ActionRefused { ref id } => self.note(t, id, Outcome::Refused),
             Record::ActionExpired { ref id } => self.note(t, id, Outcome::Expired),
             Record::LogGap => self.note_gap(t),
+            Record::LogRefilled { ref ids } => self.note_refill(t, ids),
             _ => {}
         }
     }
@@ -83,6 +84,12 @@ impl RecentActions {
     /// Any action from before `t` may be missing.
     pub fn note_gap(&mut self, t: Duration) {
         self.gap_until = t + ACTION_RETENTION;
+    }
+
+    /// These were all that was missing. Nobody knows how they ended.
+    pub fn note_refill(&mut self, t: Duration, ids: &[ActionId]) {
+        ids.iter().for_each(|id| self.note(t, id, Outcome::Unknown));
+        self.gap_until = t;
     }
 
     /// Forgets those that ended too long ago, and gives the rest as they stand at `t`. If they are

@@ -33,6 +33,8 @@ pub enum Record {
     ActionExpired { id: ActionId },
     /// The log has turned out not to reach back to the gateway's first action.
     LogGap,
+    /// With these ids, which the copies have remembered, the log has no gap any more.
+    LogRefilled { ids: Vec<ActionId> },
     /// The end of a window.
     WindowClosed { epoch: Epoch, why: Closure },
     /// Commands that were not obeyed.

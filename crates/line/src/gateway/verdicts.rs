@@ -1,11 +1,12 @@
 //! What this life of a gateway has decided about one-shot actions. A decision is never changed,
 //! except that a running action ends.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use baton_model::{Action, ActionId, BootId, Cut, LocalTime, Outcome, Stamp};
-use baton_points::ACTION_RETENTION;
+use baton_points::{ACTION_RETENTION, Refill};
 
 use super::Record;
 
@@ -68,6 +69,37 @@ impl Verdicts {
     /// Whether every id that should still be taken is.
     pub fn are_complete(&self, now: LocalTime) -> bool {
         now >= self.gap_until
+    }
+
+    /// Our answer to a copy that asks which ids are taken, if we are sure.
+    pub fn page(&self, now: LocalTime, asked: Stamp, after: &ActionId) -> Option<Refill> {
+        let later = (Bound::Excluded(after), Bound::Unbounded);
+        // An action ends within an hour of its stamp, or so.
+        let is_recent = |&(stamp, outcome): &(Stamp, Outcome)| {
+            !outcome.is_final() || stamp.age(self.boot, now) < Some(ACTION_RETENTION * 2)
+        };
+        let ours = self.by_id.range::<ActionId, _>(later);
+        let ours = ours.filter(|(_, uses)| uses.iter().any(is_recent)).map(|(id, _)| id);
+        let earlier = self.earlier.range::<ActionId, _>(later);
+        let earlier = earlier.filter(|(_, it)| now < it.taken_until).map(|(id, _)| id);
+        let enough = Refill::MOST_IDS + 1;
+        let ids: BTreeSet<_> = ours.take(enough).chain(earlier.take(enough)).collect();
+        self.are_complete(now).then(|| Refill::page(asked, ids))
+    }
+
+    /// Earlier lives have decided no ids but these. That closes the gap, unless this life or its log
+    /// may have had to drop some for want of room.
+    pub fn refill(&mut self, now: LocalTime, ids: BTreeSet<ActionId>) {
+        let ids: Vec<_> = ids.into_iter().filter(|id| !self.is_taken(now, id)).collect();
+        let all = self.by_id.len() + self.earlier.len() + ids.len();
+        if self.forgotten_up_to.is_some() || all > MOST_REMEMBERED {
+            return;
+        }
+        for id in &ids {
+            self.inherit(self.boot, id.clone(), Outcome::Unknown, now + ACTION_RETENTION);
+        }
+        self.gap_until = now;
+        self.unlogged.push(Record::LogRefilled { ids });
     }
 
     /// What has become of the action, or `None` if it has not run and still may.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use baton_line::{LoggedActions, RecentActions, Record};
-use baton_model::{BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
+use baton_model::{ActionId, BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
 use baton_os::clock::{self, host_time};
 use baton_os::{random, threads};
 use serde::{Deserialize, Serialize};
@@ -239,6 +239,9 @@ enum Entry<'a> {
         id: &'a str,
     },
     LogGap,
+    LogRefilled {
+        ids: &'a [ActionId],
+    },
     WindowClosed {
         epoch: Epoch,
         holder: &'a str,
@@ -323,6 +326,7 @@ impl<'a> Entry<'a> {
                 Self::Rejected { epoch, holder: line.name_of(holder), why: why.into(), count }
             }
             Record::LogGap => Self::LogGap,
+            Record::LogRefilled { ref ids } => Self::LogRefilled { ids },
             Record::Uncommanded => Self::Uncommanded,
             Record::SafeState => Self::SafeState,
         }

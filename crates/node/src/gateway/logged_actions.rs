@@ -91,6 +91,7 @@ struct Logged {
     kind: String,
     boot: Option<String>,
     id: Option<ActionId>,
+    ids: Option<Vec<ActionId>>,
     #[serde(default)]
     ran_ms: u64,
     why: Option<serde_json::Value>,
@@ -125,6 +126,8 @@ fn of_file(file: &[u8]) -> Option<LoggedActions> {
             recent.note(t, id, outcome);
         } else if record.kind == "log_gap" {
             recent.note_gap(t);
+        } else if let Some(ids) = record.ids.filter(|_| record.kind == "log_refilled") {
+            recent.note_refill(t, &ids);
         }
     }
     Some(recent.list(t))
@@ -206,6 +209,22 @@ mod tests {
 
         live(4, &[], 25);
         assert_eq!(read(dir.path()).unwrap().each, []);
+    }
+
+    #[test]
+    fn a_log_that_has_been_refilled_has_those_ids_and_no_gap_in_later_lives() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let start = |boot, earlier| {
+            Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &earlier)
+                .unwrap()
+        };
+        let mut log = start(1, LoggedActions::of_no_log(false));
+        assert!(!read(dir.path()).unwrap().gap.is_zero());
+        let ids = vec![ActionId("dose".into())];
+        log.write(host_time(), &Record::LogRefilled { ids: ids.clone() }).unwrap();
+        start(2, read(dir.path()).unwrap());
+        let LoggedActions { each, gap } = read(dir.path()).unwrap();
+        assert!(gap.is_zero() && each.into_iter().map(|it| it.id).eq(ids));
     }
 
     #[test]

@@ -46,6 +46,7 @@ impl Meter {
             | Record::ActionRefused { .. }
             | Record::ActionExpired { .. }
             | Record::LogGap
+            | Record::LogRefilled { .. }
             | Record::Uncommanded
             | Record::WindowClosed { .. } => {}
         }

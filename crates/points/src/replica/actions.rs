@@ -210,7 +210,7 @@ impl Actions {
             return;
         }
         // An earlier proposal may be saved already, so it goes before any of our own.
-        match entry.action().cloned().or_else(|| self.new_action(id)) {
+        match entry.action().cloned().or_else(|| self.new_action(cx, id)) {
             Some(action) if attempt.is_proposing => self.decide(cx, action, None),
             Some(action) => self.begin_phase(cx, id, attempt.ballot, Some(action)),
             None => {
@@ -223,10 +223,12 @@ impl Actions {
         }
     }
 
-    fn new_action(&self, id: &ActionId) -> Option<Action> {
+    fn new_action(&self, cx: &Context, id: &ActionId) -> Option<Action> {
         self.clients.get(id)?.iter().find_map(|client| {
             let Client { command: Command { actuator, value, duration }, heard, .. } = *client;
-            let heard = heard.filter(|heard| heard.is_vouched_for || !self.ledger.has_gap())?;
+            let gateway = cx.line.name_of(cx.line.actuators[actuator.index()].gateway);
+            let is_new = !self.ledger.has_gap(gateway) && !self.ledger.get(id)?.is_used();
+            let heard = heard.filter(|heard| heard.is_vouched_for || is_new)?;
             Some(Action { id: id.clone(), actuator, value, duration, stamp: heard.stamp })
         })
     }

@@ -14,6 +14,7 @@
 //! | [`withdrawal`] | writes that failed |
 //! | [`denials`] | nothing: it asks whether a write whose writer is silent can have been saved |
 //! | [`actions`] | the ledger, and ballots for ids |
+//! | [`refills`] | how far the gateways' ids have been read, after a reseed |
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
 //! | [`preview`] | the points that control uses, and who has told a new holder of them |
@@ -44,6 +45,7 @@ mod queries;
 mod quorum;
 mod quorum_read;
 mod reads;
+mod refills;
 mod reports;
 mod reseeds;
 mod rivals;
@@ -80,6 +82,7 @@ use self::pulls::Pulls;
 use self::queries::Queries;
 use self::quorum_read::QuorumRead;
 use self::reads::Reader;
+use self::refills::Refills;
 use self::reports::Reports;
 use self::rivals::Rivals;
 use self::state::State;
@@ -111,6 +114,7 @@ pub struct Replica {
     previews: Previews,
     streams: Streams,
     reports: Reports,
+    refills: Refills,
     survivor: Survivor,
     catch_up: CatchUp,
     opening: Opening,
@@ -150,6 +154,7 @@ impl Replica {
             previews: Previews::default(),
             streams,
             reports: Reports::new(roster),
+            refills: Refills::default(),
             survivor: Survivor::default(),
             catch_up: CatchUp::default(),
             opening: Opening::new(now.local),
@@ -282,6 +287,7 @@ impl Replica {
             Request::InUse(settings) => self.note_in_use(settings),
             Request::MakeRoom(round_trip) => cx.link.note_leases_queue(round_trip),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
+            Request::Refill(from, it) => self.refills.take(cx, &mut state.actions, from, it),
             Request::CountOnFrom(counter) => {
                 let theirs = Landmarks { counter, ..Landmarks::default() };
                 self.validator.hear_landmarks(cx, &mut self.reports.landmarks, theirs);

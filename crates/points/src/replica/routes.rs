@@ -286,6 +286,7 @@ impl Replica {
         denials::ask(cx, &state.pending, state.values.registers());
         state.note_age(cx);
         state.actions.sweep_ledger(cx);
+        self.refills.tick(cx, state.actions.ledger());
         self.survivor.tick(cx, state, &self.pulls);
         let is_due = !cx.link.spares_heartbeats();
         for peer in cx.others().filter(|_| is_due) {

@@ -191,14 +191,23 @@ fn a_dose_does_not_run_again_after_a_reseed_though_its_gateway_has_lost_the_reco
     assert_eq!(story.doses_and_outcome(1).0, 1, "the dose has run twice");
 }
 
+/// A repeat of an id that a reseed gave up gets 409: because nobody knows, or because its gateway does.
+const UNTRACEABLE: Option<Answer> = Some(Answer::Failed(Error::Untraceable));
+const REUSED: Option<Answer> = Some(Answer::Acted(Some(Outcome::Reused)));
+
 /// C misses a dose that runs and one that is refused, and the line is reseeded from it.
 fn after_a_reseed_that_gave_up_doses() -> Story {
+    let mut story = after_doses_that_a_copy_has_missed();
+    story.reseed_after_a_blackout();
+    story
+}
+
+fn after_doses_that_a_copy_has_missed() -> Story {
     let mut story = Story::of(3, Fence);
     story.part(&[C], &[A, B, G1, G2]);
     story.begin_dose();
     assert_eq!(story.doses_and_outcome(2), (1, Some(Outcome::Refused)));
     story.wait(2_000);
-    story.reseed_after_a_blackout();
     story
 }
 
@@ -212,14 +221,123 @@ fn a_dose_that_nobody_has_asked_for_before_runs_after_a_reseed_and_a_lost_log() 
     story.wait(2_000);
     let (answer, runs) = (story.world.answer(call), story.times(Path::ActionRun));
     story.end();
+    assert_eq!(runs, 2, "{answer:?}");
+}
+
+#[test]
+fn and_after_a_blackout_and_a_lost_disk_too_though_none_that_was_given_up_does() {
+    let mut story = after_a_reseed_that_gave_up_doses();
+    story.blackout();
+    story.world.lose_log(gateway(G1));
+    story.world.damage(C, Damage::Empty);
+    story.start_all();
+    story.wait(4_000);
+    for (node, new) in [(A, 3), (B, 4), (C, 5)] {
+        let calls = [1, 2, new].map(|id| story.dose_at(node, id));
+        story.wait(2_000);
+        let [ran, refused, _] = calls.map(|call| story.world.answer(call));
+        assert!([ran, refused].iter().all(|it| [UNTRACEABLE, REUSED].contains(it)), "{ran:?}");
+        assert_eq!(story.times(Path::ActionRun), u64::from(new) - 1);
+    }
+    story.end();
+}
+
+#[test]
+fn and_if_the_log_was_lost_first() {
+    let mut story = Story::of(3, Fence);
+    story.part(&[C], &[A, B]);
+    story.begin_dose();
+    assert_eq!(story.doses_and_outcome(2), (1, Some(Outcome::Refused)));
+    story.wait(2_000);
+    story.world.lose_log(gateway(G1));
+    story.restart(&[G1]);
+    story.wait(10_000);
+    story.reseed_after_a_blackout();
+    assert_eq!([1, 2].map(|id| story.doses_and_outcome(id)), [(1, Some(Outcome::Reused)); 2]);
+    assert_eq!(story.doses_and_outcome(3), (2, Some(Outcome::Running)));
+    story.end();
+}
+
+#[test]
+fn a_log_is_not_refilled_from_a_copy_that_has_missed_a_dose() {
+    let mut story = Story::of(3, Fence);
+    story.part(&[C], &[A, B]);
+    story.begin_dose();
+    story.wait(2_000);
+    story.world.lose_log(gateway(G1));
+    story.restart(&[G1]);
+    story.wait(3_000);
+    story.kill(&[A, B]);
+    story.wait(10_000);
+    story.reseed_after_a_blackout();
+    assert_eq!(story.doses_and_outcome(1).0, 1, "the dose has run twice");
+    story.end();
+}
+
+#[test]
+fn the_ids_that_were_read_after_one_reseed_do_not_do_for_the_next() {
+    let mut story = after_a_reseed_that_gave_up_doses();
+    story.part(&[C], &[A, B, G1, G2]);
+    story.wait(3_000);
+    assert_eq!(story.doses_and_outcome(3), (2, Some(Outcome::Running)));
+    story.wait(2_000);
+    story.world.lose_log(gateway(G1));
+    story.reseed_after_a_blackout();
+    assert_eq!(story.doses_and_outcome(3).0, 2, "the dose has run twice");
+    story.end();
+}
+
+#[test]
+fn a_dose_that_waits_while_its_gateways_log_is_refilled_still_runs() {
+    let mut story = Story::of(3, Fence);
+    story.world.lose_log(gateway(G1));
+    story.restart(&[G1]);
+    story.wait(5_000);
+    story.world.forge(|plane, bytes| {
+        let is_order = || matches!(postcard::from_bytes(bytes), Ok(Message::Pursue(..)));
+        if plane == Plane::Lease && is_order() {
+            bytes.clear();
+        }
+    });
+    story.dose_at(A, 1);
+    story.wait(3_000);
+    story.world.forge(|_, _| {});
+    story.wait(500);
+    assert_eq!(story.times(Path::ActionRun), 1);
+}
+
+/// The same as [`a_dose_does_not_run_again_after_a_reseed_though_its_gateway_has_lost_the_record`], but for
+/// a first request that only the lost disks and the lost log could show.
+#[test]
+fn a_new_dose_runs_though_the_log_was_lost_together_with_most_disks() {
+    let mut story = Story::of(3, Fence);
+    story.part(&[C], &[A, B, G1, G2]);
+    story.wait(2_000);
+    story.world.lose_log(gateway(G1));
+    story.reseed_after_a_blackout();
+    let call = story.dose_at(A, 1);
+    story.wait(2_000);
+    let (answer, runs) = (story.world.answer(call), story.times(Path::ActionRun));
+    story.end();
     still_fails("a-new-dose-is-refused-after-a-reseed", "Untraceable", || {
-        assert_eq!(runs, 2, "{answer:?}");
+        assert_eq!(runs, 1, "{answer:?}");
     });
 }
 
 #[test]
 fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack() {
-    let mut story = after_a_reseed_that_gave_up_doses();
+    lose_the_log_and_repeat_the_doses(after_a_reseed_that_gave_up_doses(), REUSED);
+}
+
+#[test]
+fn nor_does_one_that_had_no_ids_to_give_the_copies() {
+    let mut story = after_doses_that_a_copy_has_missed();
+    story.world.lose_log(gateway(G1));
+    story.reseed_after_a_blackout();
+    lose_the_log_and_repeat_the_doses(story, UNTRACEABLE);
+}
+
+fn lose_the_log_and_repeat_the_doses(mut story: Story, refusal: Option<Answer>) {
     story.world.lose_log(gateway(G1));
     for restarted in [vec![G1], vec![A], story.nodes()] {
         story.restart(&restarted);
@@ -227,7 +345,6 @@ fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack
         for node in [A, B, C] {
             let calls = [1, 2].map(|id| story.dose_at(node, id));
             story.wait(500);
-            let refusal = Some(Answer::Failed(Error::Untraceable));
             calls.into_iter().for_each(|call| assert_eq!(story.world.answer(call), refusal));
         }
     }
@@ -238,10 +355,19 @@ fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack
 
 #[test]
 fn nor_at_a_copy_that_was_away_for_the_reseed_or_has_lost_its_disk_since() {
+    repeat_a_dose_at_copies_that_missed_the_reseed(false, REUSED);
+    repeat_a_dose_at_copies_that_missed_the_reseed(true, UNTRACEABLE);
+}
+
+fn repeat_a_dose_at_copies_that_missed_the_reseed(is_log_lost_too: bool, refusal: Option<Answer>) {
     let mut story = Story::of(5, Fence);
     story.part(&[C, E], &[A, B, D, G1, G2]);
     story.begin_dose();
     story.wait(2_000);
+    if is_log_lost_too {
+        story.world.lose_log(gateway(G1));
+        story.restart(&[G1]);
+    }
     story.kill(&[A, B, D]);
     [A, B, D].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
     story.reconnect();
@@ -261,8 +387,9 @@ fn nor_at_a_copy_that_was_away_for_the_reseed_or_has_lost_its_disk_since() {
     for node in [A, E] {
         let call = story.dose_at(node, 1);
         story.wait(500);
-        assert_eq!(story.world.answer(call), Some(Answer::Failed(Error::Untraceable)), "{node:?}");
+        assert_eq!(story.world.answer(call), refusal, "{node:?}");
     }
+    assert_eq!(story.times(Path::ActionRun), 1);
 }
 
 #[test]
