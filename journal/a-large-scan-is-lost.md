@@ -12,7 +12,8 @@
 | 14,592 | 0.3 s | 0.6 s | all 8 s |
 
 **Cause.** A scan is one message, with a datagram for about 290 inputs, and is lost with any of them. Each repeat starts afresh. At 10% loss one scan in 200 of the largest arrives.
-The alarms that a restarted gateway's scans [carry until its first command](late-orders-count-at-an-approximate-start.md) add to that.
+The alarms that a restarted gateway's scans [carry until its first command](late-orders-count-at-an-approximate-start.md) add to that. With 15,000 standing, at 10% loss, its first command came 2.4 to 6.2 s after its start in eight runs,
+and 2.1 to 2.9 s if its log was removed first. With 8,000 they made no clear difference. The simulator's gateways have no such log.
 
 **Test.** `a_gateway_with_nearly_as_many_inputs_as_a_file_may_have_is_driven_on_a_lossy_network` is expected to fail.
 

@@ -169,6 +169,7 @@ Those that are still open are in the README's known issues.
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
 - [Recipes that a blackout interrupted kept the line dark](interrupted-recipes-kept-the-line-dark.md)
 - [A stream of recipes holds up a gateway that has no state](recipes-hold-up-a-gateway-without-a-state.md)
+- [A survivor forgets a setting that it inherited](a-survivor-forgets-what-it-inherited.md)
 - [A survivor's control ignores a write after a preview](a-survivor-ignores-a-write-after-a-preview.md)
 - [Many writes in flight at a blackout keep the line dark](many-writes-in-a-blackout.md)
 - [Slow disks fail writes that take turns](slow-disks-fail-writes-that-take-turns.md)

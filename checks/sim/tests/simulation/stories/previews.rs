@@ -52,3 +52,32 @@ fn a_survivor_says_that_it_drives_on_a_setting_that_came_in_a_preview() {
     assert_eq!((reading.unsaved, reading.quality), (Some(saved), Quality::Unsaved));
     story.end();
 }
+
+/// B is cut off while a setting is saved, and has it only from the state that G1 hands to it as a survivor.
+fn survivor_with_only_a_gateways_word() -> (Story, f64) {
+    let mut story = Story::serving(small(3));
+    story.part(&[B], &[A, C]);
+    let saved = story.save(A);
+    story.wait(500);
+    story.kill(&[A, C]);
+    story.make_survivor(B);
+    (story, saved)
+}
+
+#[test]
+fn a_survivor_does_not_go_below_a_setting_that_only_its_control_had_before_a_blackout() {
+    let stories = [survivor_with_only_a_preview(3), survivor_with_only_a_gateways_word()];
+    for (mut story, saved) in stories {
+        story.wait(1_000);
+        assert_eq!(story.read(B, story.recipe(0)).unwrap().unsaved, Some(saved));
+        story.blackout();
+        story.start(&[B, G1, G2]);
+        story.wait(3_000);
+        story.make_survivor(B);
+        story.wait(2_000);
+        let station = story.world.last_accepted(gateway(G1)).unwrap().station;
+        baton_known::still_fails("a-survivor-forgets-what-it-inherited", "went back", || {
+            assert_eq!(station, saved, "the valve went back");
+        });
+    }
+}
