@@ -15,7 +15,7 @@ Between them they have every saved write. The survivor's own, saved or not, are 
 
 **Cost.** A pre-vote's answer has one more byte. While such a majority drives, which is for up to 30 s, no write is taken and no token either.
 A survivor that stands still for about a second cannot be told from a dead one. If such a majority is there, it loses its token for good, and after those 30 s the line needs a new one.
-A holder that has the missing write only as pending uses it once it is written back, which took under a second.
+A holder that has the missing write only as pending [computes nothing](a-survivors-settings-outlast-its-token.md) until it is written back, which took under a second.
 A survivor that was accepted with a lost disk may lack a write that it once helped to save, and the settings then lack it for those 30 s too.
 
 ## What remains
@@ -25,5 +25,8 @@ A survivor that was accepted with a lost disk may lack a write that it once help
 A is cut off and drives under a token, which expires. C dies, and B restarts and meets A. Either B and C saved a write meanwhile, or they did not.
 B's disk may be an image from before that write, so nothing that A and B hold can rule it out. To drive is right in one history, and keeps a superseded setting in use in the other.
 `a_survivor_whose_token_has_expired_drives_on_beside_a_restarted_copy_if_it_missed_nothing` tells both, and is expected to fail.
+
+If only B's process has restarted, its [receipt](a-copys-backup-passes-for-its-disk.md) speaks for its disk, unless the whole machine went back to a snapshot. To count on that was not built.
+It would gain only the 30 s for which B stands in, and after such a snapshot they would be 30 s on a superseded setting.
 
 The audit owes a stand-in's vote once a token's whole duration and a lease have passed, if enough other copies have caught up, and a majority had in the last 27 s. It cannot tell when a token ends early.

@@ -32,3 +32,18 @@ That write must win there, and so it wins here, and C's is above it. No order th
 
 Nor does the arbiter know how many writes C took, and each token begins only 1,024 further into the gap. Wherever B begins, C may have counted beyond it, unless C refuses writes sooner.
 The only way out of either is for survivors to refuse writes, a stop among them. That is worse than a logged conflict between two writes of which neither was called saved.
+
+## A new version for the beaten write
+
+If no order that is fixed beforehand will do, B's write might get a new version once C's is known. A write's place in its gap says roughly under which token it was taken. Three such rules were built, and each made a worse bug.
+
+| The rule | What went wrong | Story |
+|---|---|---|
+| B keeps its write even when it is beaten, and writes it again just above an earlier token's | This cured the story above, but values went backward. The valve went from B's value to the saved one, and back. With the saved write on another point, every copy showed B's value, then C's, and then B's again | `the_second_survivors_write_never_comes_back_once_it_has_been_replaced` |
+| The same, only while B's write is neither beaten nor proposed | It helped in one of six orders of return. And once the arbiter had lost its record and numbered its tokens afresh, an old unsaved write replaced later ones that were saved, with no disk lost | `a_first_survivor_does_not_replace_later_writes_if_tokens_were_numbered_afresh_since` |
+| C gives way, and writes a later token's value again just above its own | It did not cure the story above. A first survivor that had taken 2,500 writes passed for the later one, and won, with no disk lost | `a_second_survivor_does_not_give_way_to_a_first_that_has_counted_further_into_its_gap` |
+
+To put the token's number in every version would spare the last rule its mistake, but not that of the second, since it too would trust those numbers.
+
+If the saved write is on the same point, no rule can work. B meets A while C is still away, and must take the saved value over its own, as in the history in which C's token was never used.
+C has already shown that value, and then its own. So B's write is below the saved one, and that is below C's, in any order through which values never go backward.

@@ -14,5 +14,5 @@
 
 Under a name of its own, a survivor's backup succeeds and can lack a saved write: `a_survivors_backup_lacks_a_write_that_was_saved_without_it`.
 
-No copy can know. In one history `c` is cut off, `a` and `b` save 77, and they die. In the other nobody writes. `c` holds the same in both, and so do the gateways, which are told no recipes.
+No copy can know. In one history `c` is cut off, `a` and `b` save 77, and they die. In the other nobody writes. `c` holds the same in both, and so do the gateways, which are told no recipes. `a_survivor_that_has_missed_a_saved_write_looks_like_one_that_has_missed_nothing` runs both.
 The backup could only fail in both, and then [what the survivor is given](a-backup-missed-the-survivors-writes.md) would have no second copy.

@@ -451,6 +451,114 @@ fn so_it_does_if_the_first_has_learned_of_a_saved_write_since_it_asked_for_its_t
     });
 }
 
+/// C saves a write to this point after it has asked for its token, takes one as a survivor, and dies. A is cut off,
+/// every gateway forgets, and B takes the next. Returns the three values.
+fn with_a_saved_write_between_two_survivors(point: usize) -> (Story, [f64; 3]) {
+    let (mut story, token) = with_a_token_for_c();
+    let (saved, answer) = story.write(C, &[story.recipe(point)]);
+    assert!(answer.unwrap().saved);
+    story.wait(500);
+    story.part(&[A], &[B, C, G1, G2]);
+    story.world.present(copy(C), token);
+    assert_eq!(story.until(Path::Surviving), C);
+    story.wait(1);
+    assert_eq!(story.read(C, story.recipe(point)).unwrap().value, Some(saved));
+    let earlier = story.write_as_survivor(C);
+    assert_eq!(story.read(C, story.recipe(0)).unwrap().latest(), Some(earlier));
+    story.inject(Fault::PowerCut(C));
+    let (later, _) = write_at_b_as_second_survivor(&mut story);
+    story.wait(300);
+    (story, [saved, earlier, later])
+}
+
+/// The first point's values that G1 is given over some seconds, and those that A shows, each without repeats.
+fn driven_and_shown(story: &mut Story, values: &mut [Vec<f64>; 2]) {
+    for _ in 0..4_000 {
+        values[0].extend(story.world.last_accepted(gateway(G1)).map(|last| last.station));
+        values[1].extend(story.read(A, story.recipe(0)).ok().and_then(|reading| reading.value));
+        values.iter_mut().for_each(Vec::dedup);
+        story.wait(1);
+    }
+}
+
+/// The cure would be worse. With the saved write on the same point, C has shown its own write after that one,
+/// which has replaced B's before anybody could know of C's. So B's is the lowest in any fixed order.
+#[test]
+fn the_second_survivors_write_never_comes_back_once_it_has_been_replaced() {
+    for point in [0, 1] {
+        let (mut story, [saved, earlier, later]) = with_a_saved_write_between_two_survivors(point);
+        let mut seen = [vec![], vec![]];
+        story.reconnect();
+        driven_and_shown(&mut story, &mut seen);
+        let at_b = story.read(B, story.recipe(0)).unwrap().latest();
+        assert_eq!(at_b, Some(if point == 0 { saved } else { later }));
+        story.start_all();
+        driven_and_shown(&mut story, &mut seen);
+        for values in seen {
+            let times = values.iter().filter(|&&value| value == later).count();
+            assert!(times <= 1, "{later} came back, after {saved} or {earlier}: {values:?}");
+        }
+        story.end();
+    }
+}
+
+/// B takes writes as a survivor. Behind a cut, A and C then save a write to this point, and C takes one as a
+/// survivor, whose value is returned. Neither survivor has met a majority since.
+fn two_survivors_in_order(writes: usize, point: usize, is_record_lost: bool) -> (Story, f64) {
+    let mut story = line(3, Restart::Strict);
+    let apart = story.part(&[A, C], &[B, G1, G2]);
+    story.wait(2_000);
+    if is_record_lost {
+        story.token_for(B, ms(60_000));
+    }
+    story.survive(B, false);
+    for _ in 1..writes {
+        story.world.write(copy(B), &[story.recipe(0)]);
+        story.world.run_for(ms(1) / 4);
+    }
+    story.write_as_survivor(B);
+    story.wait(300);
+    story.part(&[B], &[A, C, G1, G2]);
+    assert!(story.write(C, &[story.recipe(point)]).1.unwrap().saved);
+    story.part(&[A], &[C, G1, G2]);
+    story.heal(apart);
+    story.wait(4_000);
+    let mut terms = story.world.petition(copy(C), ms(60_000), false).unwrap();
+    if is_record_lost {
+        terms.number = 1;
+    }
+    let token = story.world.grant(terms);
+    story.world.present(copy(C), token);
+    assert_eq!(story.until(Path::Surviving), C);
+    story.wait(1);
+    let later = story.write_as_survivor(C);
+    (story, later)
+}
+
+/// Joins two copies alone for long enough to save what they hold.
+fn let_meet(story: &mut Story, copies: [NodeId; 2]) {
+    story.reconnect();
+    let rest = story.nodes().into_iter().filter(|node| !copies.contains(node));
+    story.part(&copies, &Vec::from_iter(rest));
+    story.wait(4_000);
+}
+
+#[test]
+fn a_second_survivor_does_not_give_way_to_a_first_that_has_counted_further_into_its_gap() {
+    let (mut story, later) = two_survivors_in_order(2_500, 1, false);
+    let_meet(&mut story, [A, B]);
+    story.reconnect();
+    story.end_with_all_on(later);
+}
+
+#[test]
+fn a_first_survivor_does_not_replace_later_writes_if_tokens_were_numbered_afresh_since() {
+    let (mut story, later) = two_survivors_in_order(1, 0, true);
+    let_meet(&mut story, [A, C]);
+    story.reconnect();
+    story.end_with_all_on(later);
+}
+
 #[test]
 fn a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk() {
     for emptied in [&[A, B][..], &[A, B, G1], &[A, G1, G2], &[B, G1, G2]] {

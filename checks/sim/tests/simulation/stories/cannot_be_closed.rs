@@ -1,7 +1,7 @@
 //! Values that surprise, where no node can tell the history from one in which they are right.
 
 use baton_known::still_fails;
-use baton_points::Standing;
+use baton_points::{Disk, MemoryDisk, Standing, Store};
 
 use super::clients::*;
 use super::failed_writes::line_of;
@@ -32,6 +32,50 @@ fn a_failed_write_stays_failed_even_if_its_writer_dies() {
         story.end_with_station_at(ended_at);
         assert_ne!(ended_at, write.value(), "a write that failed a minute ago has moved its valve");
     });
+}
+
+/// All that a copy would find on its disk.
+fn on_disk(story: &Story, node: NodeId) -> String {
+    let (mut disk, file) = (MemoryDisk::default(), story.world.point_file(copy(node)));
+    disk.replace(&file, file.len()).unwrap();
+    let (_, found) = Store::open(disk, story.world.line(), copy(node)).unwrap();
+    format!("{found:?}")
+}
+
+#[test]
+fn a_failed_write_looks_like_a_saved_one_to_all_but_its_writer() {
+    let [failed, saved] = [false, true].map(|is_acknowledged| {
+        let mut story = line_of(3);
+        story.part(&[A], &[B, C]);
+        let write = story.write_at(B);
+        story.the_moment(100, |story| story.status(C).pending == 1);
+        story.cut(&[B], &[A, C, G1, G2]);
+        if !is_acknowledged {
+            story.cut(&[C], &[B]);
+        }
+        story.wait(2_500);
+        assert_eq!(story.await_answer(write).saved().is_some(), is_acknowledged);
+        [A, C].map(|node| (on_disk(&story, node), story.status(node).pending))
+    });
+    assert_eq!(failed, saved);
+}
+
+/// So its backup can lack that write, or else no survivor's can be taken.
+#[test]
+fn a_survivor_that_has_missed_a_saved_write_looks_like_one_that_has_missed_nothing() {
+    let [missed, whole] = [true, false].map(|has_missed_a_write| {
+        let mut story = line_of(3);
+        story.plane = None;
+        story.part(&[A, B], &[C, G1, G2]);
+        if has_missed_a_write {
+            story.save(A);
+        }
+        story.kill(&[A, B]);
+        story.make_survivor(C);
+        let reading = story.read(C, story.recipe(0)).unwrap();
+        (reading.latest(), reading.version, reading.quality, valve(&story))
+    });
+    assert_eq!(missed, whole);
 }
 
 #[test]
