@@ -103,6 +103,7 @@ Those that are still open are in the README's known issues.
 - [A pump restarts after a trip that the gateway's clock did not show](pump-restarts-after-an-unseen-trip.md)
 - [A write starts again what a watchdog has just stopped](a-write-undoes-a-watchdog.md)
 - [One coarse output keeps a stop from its device](a-coarse-output-freezes-its-device.md)
+- [A stop waits behind a write that always fails, and no fault is shown](a-stop-waits-behind-a-failing-write.md)
 - [Running motors trip when every other one runs](running-motors-starve-the-poll.md)
 - [A motor with no safe value starts again by itself](a-motor-with-no-safe-value-restarts.md)
 - [A watchdog that writes feed starves between commands](a-watchdog-starves-between-commands.md)

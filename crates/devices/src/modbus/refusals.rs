@@ -1,7 +1,7 @@
 //! What a device will not do.
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
+use std::ops::RangeInclusive;
 
 use baton_model::DeviceFault;
 use baton_model::modbus::{Channel, Table};
@@ -20,62 +20,89 @@ pub struct Refusals {
     device: String,
     reads: Failures,
     writes: Failures,
+    /// The same for commands alone. A device may take the writes between them, which have other
+    /// lengths and values, and those must not put a block that always fails ahead of the rest again.
+    commands: Failures,
 }
 
 impl Refusals {
     pub fn new(device: String) -> Self {
-        Self { device, reads: Failures::new(), writes: Failures::new() }
+        Self { device, reads: Failures::new(), writes: Failures::new(), commands: Failures::new() }
     }
 
     pub fn note_read<T, A>(&mut self, block: &Block<'_, T>, answer: &Answer<A>) {
-        match answer {
-            Ok(_) => forget(&mut self.reads, block),
-            Err(why) => count(&mut self.reads, (&self.device, "read"), block, REFUSED, why),
+        let Err(why) = answer else { return forget(&mut self.reads, block) };
+        if count(&mut self.reads, block, REFUSED) {
+            tracing::error!("device {} will not read {block}: {why}", self.device);
         }
     }
 
-    pub fn note_write<T>(&mut self, block: &Block<'_, T>, result: &anyhow::Result<Answer<()>>) {
-        let (writes, what) = (&mut self.writes, (&*self.device, "write"));
-        match result {
-            Ok(Ok(())) => forget(writes, block),
-            Ok(Err(why)) => count(writes, what, block, REFUSED, why),
-            Err(why) => count(writes, what, block, 1, why.root_cause()),
+    pub fn note_write<T>(
+        &mut self,
+        block: &Block<'_, T>,
+        result: &anyhow::Result<Answer<()>>,
+        is_command: bool,
+    ) {
+        let (weight, why) = match result {
+            Ok(Ok(())) if is_command => {
+                forget(&mut self.commands, block);
+                return forget(&mut self.writes, block);
+            }
+            Ok(Ok(())) => return forget(&mut self.writes, block),
+            Ok(Err(why)) => (REFUSED, why.to_string()),
+            Err(why) => (1, why.root_cause().to_string()),
+        };
+        let was_told = worst(&self.commands, block) >= REFUSED;
+        let is_news = count(&mut self.writes, block, weight);
+        if (is_command && count(&mut self.commands, block, weight) || is_news) && !was_told {
+            tracing::error!("device {} will not write {block}: {why}", self.device);
         }
     }
 
     /// How badly the writes of an output have been failing.
     pub fn failures(&self, output: &Channel) -> u32 {
-        self.writes.get(&(output.table, output.address)).copied().unwrap_or(0)
+        of(&self.writes, output).max(of(&self.commands, output))
     }
 
     pub fn is_refused(&self, output: &Channel) -> bool {
         self.failures(output) >= REFUSED
     }
 
+    /// Whether the device takes some writes of an output, though perhaps not those of commands.
+    pub fn takes_a_write(&self, output: &Channel) -> bool {
+        of(&self.writes, output) < REFUSED
+    }
+
     pub fn fault(&self) -> Option<DeviceFault> {
         let refuses = |failures: &Failures| failures.values().any(|&count| count >= REFUSED);
-        let writes = refuses(&self.writes).then_some(DeviceFault::RefusesWrites);
+        let writes = refuses(&self.writes) || refuses(&self.commands);
+        let writes = writes.then_some(DeviceFault::RefusesWrites);
         writes.or(refuses(&self.reads).then_some(DeviceFault::RefusesReads))
     }
 }
 
-/// A refusal is told of once, until the device has relented.
-fn count<T>(
-    failures: &mut Failures,
-    (device, verb): (&str, &str),
-    block: &Block<'_, T>,
-    weight: u32,
-    why: impl Display,
-) {
-    let before = failures.get(&(block.table, block.first)).copied().unwrap_or(0);
-    let after = before.saturating_add(weight);
-    if before < REFUSED && after >= REFUSED {
-        tracing::error!("device {device} will not {verb} {block}: {why}");
+fn of(failures: &Failures, output: &Channel) -> u32 {
+    failures.get(&(output.table, output.address)).copied().unwrap_or(0)
+}
+
+fn worst<T>(failures: &Failures, block: &Block<'_, T>) -> u32 {
+    failures.range(addresses(block)).map(|(_, &count)| count).max().unwrap_or(0)
+}
+
+/// Returns whether that makes a refusal, which is told of once, until the device has relented.
+fn count<T>(failures: &mut Failures, block: &Block<'_, T>, weight: u32) -> bool {
+    let before = worst(failures, block);
+    for offset in 0..block.count {
+        let count = failures.entry((block.table, block.first + offset)).or_default();
+        *count = count.saturating_add(weight);
     }
-    failures.extend((0..block.count).map(|offset| ((block.table, block.first + offset), after)));
+    before < REFUSED && worst(failures, block) >= REFUSED
 }
 
 fn forget<T>(failures: &mut Failures, block: &Block<'_, T>) {
-    let addresses = (block.table, block.first)..=(block.table, block.first + (block.count - 1));
-    failures.extract_if(addresses, |_, _| true).for_each(drop);
+    failures.extract_if(addresses(block), |_, _| true).for_each(drop);
+}
+
+fn addresses<T>(block: &Block<'_, T>) -> RangeInclusive<(Table, u16)> {
+    (block.table, block.first)..=(block.table, block.first + (block.count - 1))
 }

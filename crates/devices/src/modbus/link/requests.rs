@@ -8,6 +8,16 @@ use super::{FEED_WITHIN_CYCLES, Link};
 use crate::modbus::channels::Block;
 use crate::modbus::connection::{Answer, Connection, is_from_bridge};
 
+/// What a write is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Command,
+    /// The gateway's own: a retreat, or food for the watchdog.
+    Own,
+    /// A retreat that is made though the outputs are not known.
+    Blind,
+}
+
 impl Link {
     pub(super) async fn read<T>(
         &mut self,
@@ -24,16 +34,17 @@ impl Link {
         Ok(answer)
     }
 
-    /// Returns whether the device took it. `is_blind` if the outputs were not known beforehand.
+    /// Returns whether the device took it.
     pub(super) async fn write_outputs(
         &mut self,
         connection: &mut Connection,
         block: &Block<'_, usize>,
         value_at: impl Fn(usize) -> f32,
-        is_blind: bool,
+        purpose: Purpose,
     ) -> Result<bool> {
         let sent = self.knowledge.begin_request();
-        let result = self.write(connection, block, block.encode(&value_at)).await;
+        let result = self.write(connection, block, block.encode(&value_at), purpose).await;
+        let is_blind = purpose == Purpose::Blind;
         for &(at, _) in block.channels {
             match result {
                 Ok(true) => self.knowledge.note_written(at, value_at(at), sent, is_blind),
@@ -56,7 +67,7 @@ impl Link {
         self.beat = self.beat.wrapping_add(1);
         let block = Block::<usize> { table: Table::Holding, first, count: 1, channels: &[] };
         let sent = self.knowledge.begin_request();
-        if self.write(connection, &block, vec![self.beat]).await? {
+        if self.write(connection, &block, vec![self.beat], Purpose::Own).await? {
             self.knowledge.note_fed(sent);
         }
         Ok(())
@@ -73,9 +84,10 @@ impl Link {
         connection: &mut Connection,
         block: &Block<'_, usize>,
         words: Vec<u16>,
+        purpose: Purpose,
     ) -> Result<bool> {
         let result = connection.write(block, words).await;
-        self.refusals.note_write(block, &result);
+        self.refusals.note_write(block, &result, purpose == Purpose::Command);
         let is_taken = result?.is_ok();
         if !is_taken {
             self.knowledge.doubt();

@@ -8,6 +8,7 @@ use baton_model::Deadline;
 use baton_model::modbus::Channel;
 use baton_os::clock::{left_until, moment, since};
 
+use super::requests::Purpose;
 use super::{FEED_WITHIN_CYCLES, Link};
 use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::Connection;
@@ -15,12 +16,12 @@ use crate::modbus::mailbox::Command;
 
 /// A lease that merely runs out costs a timeout's worth of commands. This many cycles more is a fault.
 const MOST_MISSED_CYCLES: u32 = 2;
-/// A read-back voids the commands that were made before it, and a lost request may bring one or two.
-/// More than this, for longer than that, with no command carried out between them, are a fault.
-const MOST_VOIDING_READ_BACKS: usize = 2;
+/// A lost request breaks off a command, and the read-back that follows voids those made before it.
+/// To miss commands at more read-backs than this, for longer than that, with none carried out, is a fault.
+const MOST_VOIDING_READ_BACKS: usize = 3;
 const LONGEST_VOIDING: Duration = Duration::from_secs(1);
 
-/// The commands that doubt has voided, since the last that was carried out.
+/// The commands that doubt has voided or broken off, since the last that was carried out.
 pub(super) struct Voided {
     began: Deadline,
     /// The read-backs that the device had had at each.
@@ -30,6 +31,10 @@ pub(super) struct Voided {
 impl Link {
     pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
         let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
+        self.carry_out_command(connection).await.inspect_err(|_| self.note_voided())
+    }
+
+    async fn carry_out_command(&mut self, connection: &mut Connection) -> Result<()> {
         let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
         let (device, began, mut seen) = (self.device.clone(), moment(), BTreeSet::new());
         for block in self.witnesses(&device.outputs, |at| self.stays_on(at, values[at])) {
@@ -49,11 +54,16 @@ impl Link {
                 self.renew_the_oldest_readings(connection).await?;
             }
             let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
-            let result = self.write_outputs(connection, &block, |at| values[at], false).await;
+            let result =
+                self.write_outputs(connection, &block, |at| values[at], Purpose::Command).await;
             self.owe_refused_stops(&block, |at| values[at]);
             if !matches!(result, Ok(true)) {
                 // That read-back is no fault of the other outputs, which go first from now on.
                 self.voided = None;
+                if block.channels.iter().any(|(_, channel)| self.refusals.is_refused(channel)) {
+                    // Such outputs go last, so the command has come in time for the others.
+                    self.dropping_since = None;
+                }
                 self.misses_commands &= self.dropping_since.is_some();
             }
             result?;
@@ -232,10 +242,10 @@ impl Link {
             return Ok(());
         }
         let idle = self.device.outputs.iter().find_map(|&(at, channel)| {
-            let safe = self.knowledge.safe(at).filter(|_| !self.refusals.is_refused(&channel))?;
+            let safe = self.knowledge.safe(at).filter(|_| self.refusals.takes_a_write(&channel))?;
             (self.knowledge.value(at) == Some(safe)).then_some((at, safe))
         });
-        self.write_some(connection, &idle.into_iter().collect(), false).await
+        self.write_some(connection, &idle.into_iter().collect(), Purpose::Own).await
     }
 
     /// It repeats them, since a write that timed out could undo one by landing late.
@@ -248,7 +258,7 @@ impl Link {
             }
             let standing = |&(at, _): &(usize, _)| Some((at, self.standing_retreat(at)?));
             let values = block.channels.iter().filter_map(standing).collect();
-            self.write_some(connection, &values, false).await?;
+            self.write_some(connection, &values, Purpose::Own).await?;
         }
         Ok(())
     }
@@ -270,7 +280,7 @@ impl Link {
     /// Returns whether the device has now taken every retreat.
     pub(super) async fn write_owed(&mut self, connection: &mut Connection) -> Result<bool> {
         self.take_retreats();
-        self.write_some(connection, &self.owed.clone(), false).await?;
+        self.write_some(connection, &self.owed.clone(), Purpose::Own).await?;
         Ok(self.owed.is_empty())
     }
 
@@ -278,7 +288,7 @@ impl Link {
     pub(super) async fn write_owed_blindly(&mut self, connection: &mut Connection) -> Result<bool> {
         let safe =
             self.owed.iter().map(|(&at, &value)| (at, self.knowledge.safe(at).unwrap_or(value)));
-        self.write_some(connection, &safe.collect(), true).await?;
+        self.write_some(connection, &safe.collect(), Purpose::Blind).await?;
         Ok(self.owed.is_empty())
     }
 
@@ -300,12 +310,12 @@ impl Link {
         &mut self,
         connection: &mut Connection,
         values: &BTreeMap<usize, f32>,
-        is_blind: bool,
+        purpose: Purpose,
     ) -> Result<()> {
         let mut outputs = self.device.outputs.clone();
         outputs.retain(|(position, _)| values.contains_key(position));
         for block in self.soundest_first(&outputs) {
-            if self.write_outputs(connection, &block, |at| values[&at], is_blind).await? {
+            if self.write_outputs(connection, &block, |at| values[&at], purpose).await? {
                 block.channels.iter().for_each(|(position, _)| _ = self.owed.remove(position));
             }
         }
@@ -315,7 +325,8 @@ impl Link {
     /// A write that fails ends the run of them, and must not keep the others from ever being tried.
     fn soundest_first<'a>(&self, outputs: &'a [(usize, Channel)]) -> Vec<Block<'a, usize>> {
         let mut blocks: Vec<_> = channels::blocks(outputs).collect();
-        blocks.sort_by_key(|block| self.refusals.failures(&block.channels[0].1));
+        let failures = |(_, channel): &(usize, Channel)| self.refusals.failures(channel);
+        blocks.sort_by_cached_key(|block| block.channels.iter().map(failures).max());
         blocks
     }
 

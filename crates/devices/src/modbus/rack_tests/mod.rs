@@ -1,5 +1,7 @@
 //! Whole commands and rounds, against a rack that notes its requests and can hold an output.
 
+mod failing_writes;
+
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -24,9 +26,20 @@ struct Rack {
     held: Vec<u16>,
     /// The registers whose writes it refuses.
     refused: Vec<u16>,
+    /// Sees each write's registers and values, and may keep it from being applied.
+    mishap: Option<Box<Mishaps>>,
     /// If every other read of the first register gives 0: whether the last one did.
     flickers: Option<bool>,
     requests: Vec<(u8, Range<u16>)>,
+}
+
+type Mishaps = dyn FnMut(Range<u16>, &[u8]) -> Option<Mishap> + Send;
+
+#[derive(Clone, Copy)]
+enum Mishap {
+    Refused,
+    /// The connection is closed, which the gateway takes as it does a timeout.
+    Unanswered,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -61,10 +74,12 @@ impl Rig {
         let rack = Arc::<Mutex<Rack>>::default();
         let served = rack.clone();
         thread::spawn(move || {
-            let (mut device, mut bytes) = (listener.accept().unwrap().0, [0; 260]);
-            while device.read(&mut bytes).is_ok_and(|length| length > 0) {
-                let body = served.lock().unwrap().answer(&bytes[7..]);
-                _ = device.write_all(&frame(&bytes, &body));
+            for mut device in listener.incoming().flatten() {
+                let mut bytes = [0; 260];
+                while device.read(&mut bytes).is_ok_and(|length| length > 0) {
+                    let Some(body) = served.lock().unwrap().answer(&bytes[7..]) else { break };
+                    _ = device.write_all(&frame(&bytes, &body));
+                }
             }
         });
         let mut io = Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap();
@@ -136,21 +151,26 @@ fn line_of(kinds: &[Kind], listener: &TcpListener) -> Line {
 }
 
 impl Rack {
-    fn answer(&mut self, request: &[u8]) -> Vec<u8> {
+    fn answer(&mut self, request: &[u8]) -> Option<Vec<u8>> {
         let [first, count] = [request[2], request[4]].map(u16::from);
         self.requests.push((request[0], first..first + count));
         if request[0] == WRITE_HOLDING {
-            if self.refused.contains(&first) {
-                return vec![WRITE_HOLDING | 0x80, 2];
+            let values: Vec<_> =
+                request[7..].iter().copied().step_by(2).take(count.into()).collect();
+            let mishap = self.mishap.as_mut().and_then(|it| it(first..first + count, &values));
+            match mishap.or(self.refused.contains(&first).then_some(Mishap::Refused)) {
+                Some(Mishap::Refused) => return Some(vec![WRITE_HOLDING | 0x80, 2]),
+                Some(Mishap::Unanswered) => return None,
+                None => {}
             }
-            let values = (first..first + count).zip(request[7..].iter().copied().step_by(2));
+            let values = (first..).zip(values);
             self.registers.extend(values.filter(|(at, _)| !self.held.contains(at)));
-            return request[..5].to_vec();
+            return Some(request[..5].to_vec());
         }
         self.flickers = self.flickers.map(|was_off| was_off != (first == 0));
         let shown = |at| if at == 0 && self.flickers == Some(true) { 0 } else { self.value(at) };
         let words = (first..first + count).flat_map(|at| [0, shown(at)]);
-        [READ_HOLDING, 2 * count as u8].into_iter().chain(words).collect()
+        Some([READ_HOLDING, 2 * count as u8].into_iter().chain(words).collect())
     }
 
     fn value(&self, register: u16) -> u8 {
