@@ -103,7 +103,8 @@ pub struct Found {
 pub struct Move<T> {
     /// Where it has stood since.
     pub value: f32,
-    /// When it was last known to stand where it did before.
+    /// When it was last known to stand where it did before, less any time for which its device
+    /// may have held back the move that took it there.
     pub earliest: T,
     /// When it was first known to stand here.
     pub latest: T,

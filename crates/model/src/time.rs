@@ -117,6 +117,12 @@ impl Deadline {
     pub fn overdue(self, readings: [Duration; 2]) -> Duration {
         readings[0].saturating_sub(self.0[0]).max(readings[1].saturating_sub(self.0[1]))
     }
+
+    /// The one that comes `span` before it.
+    #[must_use]
+    pub fn earlier_by(self, span: Duration) -> Self {
+        Self(self.0.map(|reading| reading.saturating_sub(span)))
+    }
 }
 
 /// A clock reading inside a message. Others can echo it, or compare it with another from the same life,

@@ -17,6 +17,9 @@ use super::mailbox::Output;
 
 /// Some devices are slow to show a write. One that has not shown it after so long has undone it.
 const SHOWN_WITHIN: Duration = Duration::from_secs(1);
+/// A dose's move that has not shown is looked for this often, for as long as the dose can still be on time.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const LOOK_FOR: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Certainty {
@@ -37,6 +40,7 @@ struct Wiring {
     rest: f32,
     /// Whether a loop moves it. Anything else may be a switch.
     modulates: bool,
+    is_dosed: bool,
 }
 
 pub struct Knowledge {
@@ -63,6 +67,10 @@ pub struct Knowledge {
     astray: BTreeSet<usize>,
     /// The switches that read as running though they are put off: since when, and for how long.
     running_on: BTreeMap<usize, (Deadline, Duration)>,
+    /// The doses whose opening or end no reading has shown yet, and when the last one lacked it.
+    unshown: BTreeMap<usize, Option<Deadline>>,
+    /// For how long after its acknowledgement each open dose may still have been shut.
+    held_back: BTreeMap<usize, Duration>,
     pub read_backs: u64,
 }
 
@@ -78,7 +86,8 @@ impl Knowledge {
             let actuator = &actuators[at];
             let (safe, off) = (actuator.safe, actuator.fallback().unwrap_or(0.0));
             let rest = if actuator.actions { actuator.rest } else { off };
-            (at, Wiring { channel, safe, off, rest, modulates: modulated.contains(&at) })
+            let (modulates, is_dosed) = (modulated.contains(&at), actuator.actions);
+            (at, Wiring { channel, safe, off, rest, modulates, is_dosed })
         };
         Self {
             longest_pause: feed_within + device.timeout,
@@ -93,6 +102,8 @@ impl Knowledge {
             has_left_rest: BTreeMap::new(),
             astray: BTreeSet::new(),
             running_on: BTreeMap::new(),
+            unshown: BTreeMap::new(),
+            held_back: BTreeMap::new(),
             read_backs: 0,
         }
     }
@@ -156,16 +167,35 @@ impl Knowledge {
         self.astray.contains(&position)
     }
 
+    /// Whether it takes doses, and was left away from its rest.
+    pub fn is_dosing(&self, position: usize) -> bool {
+        self.wiring[&position].is_dosed && self.is_started(position)
+    }
+
+    /// The doses that are to be read without waiting for a command, and how soon.
+    pub fn looks_due(&self) -> impl Iterator<Item = (usize, Duration)> {
+        self.unshown.iter().filter_map(|(&at, lacked_at)| match *lacked_at {
+            None => Some((at, Duration::ZERO)),
+            Some(_) if since(self.outputs[&at].last_move.latest) > LOOK_FOR => None,
+            Some(lacked_at) => Some((at, LOOK_AGAIN_AFTER.saturating_sub(since(lacked_at)))),
+        })
+    }
+
     /// Takes a reading of an output between two read-backs.
     pub fn note_glimpse(&mut self, position: usize, found: f32) {
+        self.date_move(position, found);
         self.astray.remove(&position);
         let Some(output) = self.outputs.get(&position) else { return };
         let Move { value, latest, .. } = output.last_move;
         let Wiring { channel, rest, modulates, .. } = self.wiring[&position];
         let (is_running, is_started) = (self.is_running(position), self.is_started(position));
         if is_started {
-            *self.has_left_rest.entry(position).or_default() |=
-                !stands_safe(found, rounded(&channel, rest));
+            let is_at_rest = stands_safe(found, rounded(&channel, rest));
+            let has_left_rest = self.has_left_rest.entry(position).or_default();
+            *has_left_rest |= !is_at_rest;
+            if *has_left_rest && is_at_rest && self.is_dosing(position) {
+                self.doubt();
+            }
         }
         if !(is_running && is_started) {
             let is_elsewhere = (found - rounded(&channel, value)).abs() > ROUNDING;
@@ -179,9 +209,28 @@ impl Knowledge {
         }
     }
 
+    /// A dose's move that a reading has lacked is known only from the first that shows it. That changes the
+    /// verdict, and not when the dose is ended, so a device that is only slow to show writes gives the right amount.
+    fn date_move(&mut self, position: usize, found: f32) {
+        let Some(lacked_at) = self.unshown.remove(&position) else { return };
+        let Wiring { channel, rest, .. } = self.wiring[&position];
+        let (rest, is_opening) = (rounded(&channel, rest), self.is_started(position));
+        let is_shown =
+            if is_opening { !stands_safe(found, rest) } else { (found - rest).abs() <= ROUNDING };
+        let Some(Output { last_move, .. }) = self.outputs.get_mut(&position) else { return };
+        match lacked_at {
+            _ if !is_shown => _ = self.unshown.insert(position, Some(moment())),
+            Some(_) if is_opening => _ = self.held_back.insert(position, since(last_move.latest)),
+            Some(_) => last_move.latest = moment(),
+            None => {}
+        }
+    }
+
     /// Takes a reading of an output that is put off.
     fn note_stop(&mut self, position: usize, runs_on: bool) {
-        self.outputs.entry(position).and_modify(|it| it.is_stopping = runs_on);
+        // A dose to the safe value is timed from its write, like any other.
+        let is_stopping = runs_on && !self.is_dosing(position);
+        self.outputs.entry(position).and_modify(|it| it.is_stopping = is_stopping);
         if runs_on {
             let (began, lasted) =
                 self.running_on.entry(position).or_insert_with(|| (moment(), Duration::ZERO));
@@ -217,7 +266,7 @@ impl Knowledge {
             return;
         }
         // What was only ever read at rest, or was rounded to it, is not known to have run at all.
-        let Wiring { channel, rest, modulates, .. } = self.wiring[&position];
+        let Wiring { channel, rest, modulates, is_dosed, .. } = self.wiring[&position];
         let has_not_run = |before: &Move<_>| {
             self.has_left_rest.get(&position) == Some(&false)
                 || rounded(&channel, before.value) == rounded(&channel, rest)
@@ -228,6 +277,9 @@ impl Knowledge {
         self.note_move(position, value, in_vain.map_or(earliest, |start| start.latest));
         let is_stopping = was_started && !self.is_started(position) && !modulates;
         self.outputs.entry(position).and_modify(|it| it.is_stopping = is_stopping);
+        if is_dosed && was_started != self.is_started(position) {
+            self.unshown.insert(position, None);
+        }
     }
 
     pub fn note_failed(&mut self, position: usize, value: f32) {
@@ -253,6 +305,7 @@ impl Knowledge {
         let may_have_tripped = since(self.seen_at) > self.quickest_watchdog
             && found.iter().all(|&(at, value)| self.safe(at).is_none() || self.is_safe(at, value));
         for &(at, found) in found {
+            self.date_move(at, found);
             let attempted = self.attempted.remove(&at).filter(|&it| Some(it) != self.value(at));
             let explains = |value: &f32| self.explains(at, *value, found);
             // A write may have started a motor, and the watchdog have stopped it again.
@@ -297,7 +350,10 @@ impl Knowledge {
         // Nobody has seen where it stood before.
         let upset_at = self.outputs.get(&position).map_or(self.read_backs + 1, |it| it.upset_at);
         let stray = self.outputs.get(&position).and_then(|it| it.last_move.stray);
+        // A dose is known to have lasted from its opening's `latest` to its end's `earliest`.
+        let earliest = earliest.earlier_by(self.held_back.remove(&position).unwrap_or_default());
         let last_move = Move { value, earliest, latest: moment(), stray };
+        self.unshown.remove(&position);
         self.outputs.insert(position, Output { last_move, upset_at, is_stopping: false });
         self.running_on.remove(&position);
         if !self.is_running(position) {

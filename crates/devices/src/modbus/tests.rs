@@ -282,10 +282,14 @@ fn a_device_with_no_heartbeat_is_written_to_though_all_its_outputs_are_on() {
     io.write(&[100.0, 80.0]);
     show_valve(&mut device, 100);
     written(&mut device).1(&mut device);
+    let show_open = |device: &mut TcpStream| {
+        let look = request(device);
+        answer(device, &look, &[READ_HOLDING, 2, 0, 80]);
+    };
+    show_open(&mut device);
     io.write(&[100.0, 80.0]);
     show_valve(&mut device, 100);
-    let look = request(&mut device);
-    answer(&mut device, &look, &[READ_HOLDING, 2, 0, 80]);
+    show_open(&mut device);
     assert_eq!(written(&mut device).0, (0, 100), "the dose is the last to be repeated");
 }
 
@@ -419,6 +423,8 @@ fn neither_write_of_a_dose_waits_for_the_rest_of_a_poll() {
     read(&mut device, &mut || io.write(&[0.0, 80.0]));
     let (opening, acknowledge) = written(&mut device);
     acknowledge(&mut device);
+    // The valve is read first, and then the poll goes on.
+    read(&mut device, &mut || ());
     read(&mut device, &mut || io.retreat(&[(1, 0.0)]));
     assert_eq!([opening, written(&mut device).0], [(10, 80), (10, 0)]);
 }
@@ -458,11 +464,13 @@ fn a_dose_that_reads_as_shut_is_not_the_output_that_is_written_for_the_watchdog(
     io.write(&[0.0, 80.0]);
     written(&mut device).1(&mut device);
     io.write(&[0.0, 80.0]);
-    show_shut(&mut device);
     device.set_nonblocking(true).unwrap();
     until(|| {
         let mut next = [0; 8];
-        assert!(device.peek(&mut next).is_err() || next[7] != WRITE_HOLDING, "it is opened again");
+        if device.peek(&mut next).is_ok() {
+            assert_ne!(next[7], WRITE_HOLDING, "it is opened again");
+            show_shut(&mut device);
+        }
         io.is_settled()
     });
 }

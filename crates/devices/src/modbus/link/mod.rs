@@ -195,10 +195,16 @@ impl Link {
         loop {
             self.write_retreats(connection).await?;
             self.write_command(connection).await?;
+            self.look_at_a_dose(connection).await?;
             let lead = self.poll_took * 3 / 2 + POLL_MARGIN;
             let scan = self.mailbox.orders().next_scan.filter(|&it| Some(it) != self.polled_for);
-            match scan.map(|scan| left_until(scan).saturating_sub(lead)) {
-                Some(wait) if wait.is_zero() || !self.knowledge.is_sure() => return Ok(()),
+            let round = scan.map(|scan| left_until(scan).saturating_sub(lead));
+            let is_sure = self.knowledge.is_sure();
+            if round.is_some_and(|wait| wait.is_zero() || !is_sure) {
+                return Ok(());
+            }
+            let looks = self.knowledge.looks_due().filter(|_| is_sure).map(|(_, wait)| wait);
+            match looks.chain(round).min() {
                 Some(wait) => tokio::select! {
                     () = self.waker.wait() => {}
                     () = self.timer.sleep(wait) => {}
@@ -237,6 +243,7 @@ impl Link {
             if self.command_moves_a_dose() {
                 self.write_command(connection).await?;
             }
+            self.look_at_a_dose(connection).await?;
         }
         self.poll_took = since(began);
         Ok(())

@@ -98,7 +98,7 @@ impl Link {
 
     /// The clock does not show every trip: the watchdog may be very quick, the device may have been reset
     /// behind a bridge, or the gateway frozen together with its clock. One running output shows them all.
-    /// Those that `stay_on` must be read too, since no write will mend them, and so must a stop.
+    /// Those that `stay_on` must be read too, since no write will mend them, and so must a stop or a dose.
     fn witnesses<'a>(
         &self,
         outputs: &'a [(usize, Channel)],
@@ -107,7 +107,10 @@ impl Link {
         let can_trip = |at| self.knowledge.is_running(at) && self.knowledge.safe(at).is_some();
         let first = outputs.iter().map(|&(at, _)| at).find(|&at| can_trip(at));
         let is_needed = |&(at, _): &(usize, _)| {
-            Some(at) == first || stay_on(at) || self.knowledge.is_stopping(at)
+            Some(at) == first
+                || stay_on(at)
+                || self.knowledge.is_stopping(at)
+                || self.knowledge.is_dosing(at)
         };
         channels::blocks(outputs).filter(|block| block.channels.iter().any(is_needed)).collect()
     }
@@ -171,6 +174,22 @@ impl Link {
             Err(_) => self.knowledge.doubt(),
         }
         Ok(())
+    }
+
+    /// Makes one request for a dose whose move is due to be looked for.
+    pub(super) async fn look_at_a_dose(&mut self, connection: &mut Connection) -> Result<()> {
+        let Some((due, _)) = self.knowledge.looks_due().find(|(_, wait)| wait.is_zero()) else {
+            return Ok(());
+        };
+        self.feed_if_due(connection).await?;
+        let device = self.device.clone();
+        let block =
+            channels::blocks(&device.outputs).find(|it| it.channels.iter().any(|it| it.0 == due));
+        match block.filter(|_| self.knowledge.is_sure()) {
+            Some(block) => self.look_for_a_trip(connection, &block).await?,
+            None => return Ok(()),
+        }
+        self.write_retreats(connection).await
     }
 
     pub(super) fn command_moves_a_dose(&self) -> bool {

@@ -264,25 +264,50 @@ fn a_dose_that_was_never_open_is_not_known_to_have_lasted() {
     }
 }
 
-/// A device that is only slow to show a write gives the same answers.
+/// For how long the gateway takes a dose to have been open, at least.
+fn known_to_have_lasted(opening: Move<Deadline>, end: Move<Deadline>) -> Duration {
+    since(opening.latest).saturating_sub(since(end.earliest))
+}
+
 #[test]
 fn a_dose_that_its_device_holds_back_is_not_counted_from_before_it_was_read_as_shut() {
     let mut rig = Rig::new(&[Kind::Dose], AMPLE);
     rig.rack().held.push(0);
     rig.command(&[80.0]);
+    let opening = rig.io.last_move(0).unwrap();
+    thread::sleep(Duration::from_millis(50));
     let still_shut = moment();
     rig.command(&[80.0]);
     rig.rack().held.clear();
     rig.rack().registers.insert(0, 80);
     rig.command(&[80.0]);
-    let opening = rig.io.last_move(0).unwrap();
-    let has_lasted = rig.end_the_dose().earliest != opening.latest;
-    baton_known::still_fails("a-dose-held-back-is-done", "counts as open", || {
-        assert!(
-            !has_lasted || since(still_shut) >= since(opening.latest),
-            "a shut valve counts as open"
-        );
-    });
+    let lasted = known_to_have_lasted(opening, rig.end_the_dose());
+    assert!(lasted <= since(still_shut), "a shut valve counts as open");
+}
+
+/// No commands come meanwhile, as on a line with a long cycle.
+#[test]
+fn both_moves_of_a_dose_are_read_and_are_known_only_once_they_have_shown() {
+    for safe in [0.0, 80.0] {
+        let mut rig =
+            Rig::altered(&[Kind::Dose], AMPLE, |line| line.actuators[0].safe = Some(safe));
+        let mut move_late = |value: u8| {
+            rig.rack().held = vec![0];
+            rig.command(&[value.into()]);
+            until(|| rig.rack().requests.last() == Some(&(READ_HOLDING, 0..1)));
+            thread::sleep(Duration::from_millis(100));
+            let made_at = moment();
+            rig.rack().registers.insert(0, value);
+            rig.command(&[value.into()]);
+            (made_at, rig.io.last_move(0).unwrap())
+        };
+        let (opened_at, opening) = move_late(80);
+        assert!(since(opened_at) < since(opening.earliest), "it is no longer timed from its write");
+        let (shut_at, end) = move_late(0);
+        assert!(since(end.latest) <= since(shut_at), "an open valve counts as shut");
+        let lasted = known_to_have_lasted(opening, end) + since(shut_at);
+        assert!(lasted <= since(opened_at), "a shut valve counts as open");
+    }
 }
 
 #[test]
@@ -367,6 +392,20 @@ fn a_dose_whose_rest_is_not_its_safe_value_is_judged_by_its_rest() {
 
         put(value, false, 2);
         assert_eq!(put(rest, true, 1), None, "it is taken to have ended");
+    }
+}
+
+#[test]
+fn a_dose_that_its_device_puts_back_to_a_rest_that_is_not_safe_is_not_opened_again() {
+    for value in [0.0, 80.0] {
+        let mut rig = Rig::altered(&[Kind::Dose], AMPLE, |line| line.actuators[0].rest = 20.0);
+        for value in [20.0, 20.0, value, value] {
+            rig.command(&[value]);
+        }
+        rig.rack().registers.insert(0, 20);
+        rig.command(&[value]);
+        assert_eq!(rig.rack().value(0), 20, "it has opened again");
+        assert_eq!(until_found(&mut rig.io), [Found { position: 0, value: 20.0, has_moved: true }]);
     }
 }
 
