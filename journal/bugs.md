@@ -183,6 +183,7 @@ Those that are still open are in the README's known issues.
 - [A worse claimant holds up a better one](a-worse-claimant-holds-up-a-better-one.md)
 - [A standby whose disk hangs stops voting](a-standby-whose-disk-hangs-stops-voting.md)
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
+- [Gateways that wait for a majority are driven late on a congested network](waiting-gateways-are-driven-late.md)
 - [A spell of loss after a lease is waited out makes output late](loss-after-a-waited-lease.md)
 - [A standby with a half-working link makes a takeover late on a bad network](a-half-working-link-under-congestion.md)
 - [A spell of loss costs a successor more than its length](a-spell-of-loss-costs-a-successor-more-than-its-length.md)

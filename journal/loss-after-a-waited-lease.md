@@ -5,8 +5,7 @@
 **Showed.** A holder is lost together with a gateway, so that its lease must be waited out. About 1 in 2,000 such takeovers passed 2 s [on the saturated network](a-state-is-handed-over-one-piece-at-a-time.md),
 and 1 in 1,000 on the congested one if the two [only went deaf](a-deaf-holder-with-a-gateway-is-replaced-late.md). A [restarting standby's silence](a-restarting-standby-is-late-under-congestion.md) is the same wait, for a lease that it may have signed.
 
-Ordinary congestion can be enough if the gateways are starting too. In seed 76040323, as it was drawn then, a blackout left one voter, a copy with an empty disk, and a third whose clock was 10% slow.
-Its silence took 1.67 s. Only then could the gateways hear a majority and become ready, and an election begin, so output returned after 2.09 s. No fix of that has been tried, and it has no story of its own.
+So is [the wait for a dead survivor](a-dead-survivor-is-replaced-late.md). Seed 76040323 was first put down to this, and is [a bug of its own](waiting-gateways-are-driven-late.md).
 
 **Cause.** The wait takes up to 1.5 s, and spells of loss have no longest length.
 
@@ -16,7 +15,7 @@ Of 3,000 with a deaf holder 2 are, by up to 0.12 s. There a spell had put off th
 No design closes the rest. Take two runs. In one the holder and a gateway die. In the other they are only cut off from the rest, and it goes on driving that gateway until the lease ends.
 No other node can tell them apart, so in neither may another copy drive before that end. If nothing reaches a gateway from then until the 2 s are over, no command does.
 One cannot be sent ahead, to be obeyed later: only that gateway's clock could time it, and [a gateway's clock may be fast](a-fast-gateway-lets-two-copies-drive.md). Stopping is no way out, since output has stopped already.
-A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy holder's lease. A spell on only one link could be bypassed through another node, which was not built: it would take a signature on every command.
+A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy holder's lease.
 
 **Test.** Three are expected to fail. `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late` has a spell of 350 ms on the saturated network, which still makes 5 of 400 runs late.
 `nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional` has the congested network's own spells after a restarting standby's silence, and one that is placed there. Neither allows a late run.
@@ -24,3 +23,16 @@ A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy ho
 `a_holder_that_is_only_cut_off_with_a_gateway_drives_it_for_as_long_as_a_dead_one_is_waited_for` shows its two runs.
 
 **Cost.** None.
+
+**Tried.** A spell on only one link can be bypassed. So a relay was built, in which a gateway passes on a second copy of what others send while the line is dark. It was unsigned, which is its cheapest form: a real one would have to prove who sent each message.
+
+| What is relayed | Late of 400, with the spell of 350 ms | Late of 2,400, beside a restart and a dead gateway | Behind a deep queue |
+|---|---|---|---|
+| Nothing | 18 | 1 | 10 storms of 420 are late |
+| First commands, and their scans | 3 | 1 | Three stories of `deep_queues.rs` fail, with gaps of up to 2.7 s |
+| Those, and the copies' lease messages | 0 | 0 | The same three fail, mostly with no output in their 4 s. A swamped network gets 2.7 times the messages |
+| The first of these, only after recent loss | | | 25 storms are late |
+| The second, likewise | 0 | 0 | 49 storms are late |
+
+A full queue drops datagrams too, so it passes for a lossy link, and a relay triples what crosses it just when it must drain. That trades a rare tenth of a second for [outages of seconds](a-burst-fills-a-deep-queue.md), so it was not kept.
+Nor did it help where a gateway hears nobody.

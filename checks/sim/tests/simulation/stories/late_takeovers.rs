@@ -270,6 +270,41 @@ fn nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional() {
     });
 }
 
+/// After a blackout only A votes, C has an empty disk, and the gateways wait for a majority. Then B starts.
+fn majority_returns_to_waiting_gateways(network: Conditions, drift: i32, seed: u64) -> Duration {
+    let setup = provisional(Setup { gateways: 3, encodes: false, ..Setup::default() });
+    let mut story = Story::steady(setup, seed);
+    story.blackout();
+    story.world.damage(C, Damage::Empty);
+    story.inject(Fault::Network(network));
+    story.inject(Fault::ClockRate(B, drift));
+    story.start(&[A, B]);
+    story.wait(4_000);
+    story.inject(Fault::PowerCut(B));
+    story.start(&[C, G1, G2, G3]);
+    story.wait(3_000 + seed * 37 % 100);
+    story.start(&[B]);
+    let darkest = story.darkest_of(&[G1, G2, G3]);
+    story.assert_that_epochs_never_overlapped();
+    darkest
+}
+
+/// With the slow clock and the congested network, this is the story of seed 76040323.
+#[test]
+fn gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return() {
+    let late_on = |network, drift| {
+        late_of(24, |seed| majority_returns_to_waiting_gateways(network, drift, seed))
+    };
+    assert_eq!([Conditions::HEALTHY, Conditions::BUSY].map(|it| late_on(it, 0)), [[], []]);
+    for drift in [0, -10] {
+        let late = late_on(Conditions::congested(HEALTHY_RATE), drift);
+        assert!(late.iter().all(|&(gap, _)| gap < ms(4_000)), "it stayed dark: {late:?}");
+        baton_known::still_fails("waiting-gateways-are-driven-late", "are late", || {
+            assert!(late.is_empty(), "{late:?} are late");
+        });
+    }
+}
+
 /// A's renewals to C are held up while G1 restarts. They name its first life, so no fence could release a
 /// grant for them, and they come while C still waits for B's vote.
 fn renewals_come_late(restarts: u32, each_ms: u64) {

@@ -1,0 +1,27 @@
+# Gateways that wait for a majority are driven late on a congested network
+
+**Still open.**
+
+**Showed.** Seed 76040323. A blackout left one voter, a copy with an empty disk, and gateways that waited for a majority. The third copy's clock was 10% slow, and output returned 2.09 s after that copy did.
+It is rare among the seeds, and usual in its own story. Of 400 runs on the congested network 239 were late, by up to 0.6 s, and with the slow clock all were, by up to 1 s. On the busy network none was, or 4 with the slow clock.
+
+**Cause.** The copy's silence takes 1.5 s, or 1.67 on that clock. Then come nine hops at the least, one after another: it recalls the epoch, answers the gateways, they report their [floor](../docs/protocol.md#eras), a candidate claims an epoch above that, fences and gets its lease, and commands.
+A hop takes 30 ms on average on that network, and one in ten is lost. A pre-vote and the gateways' complaints add to them.
+
+Safety rests on that order. A gateway that is out of hearing may still be driven on the vote of the copy's last life, so the silence cannot be cut short.
+A floor is the era after all that a majority has promised, so an election that was held during the silence would only raise it, and have to be held again.
+
+**Tried.** All that safety leaves free was built, and measured on such a line with its third copy dead.
+
+| Late of 200 on the congested network | True clocks | The slow clock |
+|---|---|---|
+| As it was | 179 | 200 |
+| A gateway complains as soon as it is ready | 136 | 200 |
+| Candidates also gather pre-votes and prove their links while the gateways wait | 111 | 196 |
+| And everything is also [relayed](loss-after-a-waited-lease.md) | 33 | 182 |
+
+None closes it. The early pre-votes made the worst run worse, 3.1 s for 2.6, and the relay fills deep queues, so neither was kept.
+
+**Test.** `gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return` and the seed, in `seeds.rs`, are expected to fail. The story also holds the healthy and the busy network to their 2 s.
+
+**Cost.** None.
