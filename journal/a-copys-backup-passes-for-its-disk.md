@@ -36,7 +36,7 @@ The receipt is never synced, and a failure to write it fails no save. Outside sy
 These leave no sign, so only other nodes can find them out:
 
 - An image or snapshot of a whole volume, or the original files, set aside and later moved back, once the receipt is gone, as after a reboot. That is just what the disk would be had nothing happened since. `an_image_of_a_whole_disk_looks_like_a_sound_disk_after_no_write` shows both histories, and [no design can act differently in them](what-no-design-can-save.md).
-- A backup that ends just where a stale receipt does, with no reboot since. That takes a life in between that could not empty the receipt: it ran on another machine, on a data directory that did not name the receipt, or as a user who cannot reach it, as a unit cannot reach root's.
+- A backup that ends just where a stale receipt does, with no reboot since. That takes a life in between that could not empty the receipt: it ran on another machine, on a data directory that did not name the receipt, or where it cannot reach it: as another user than root, or as a unit between two runs by hand.
   Such a life leaves nothing that the first user's next life can find, so that sees just a faithful move. `a_backup_is_noticed_after_a_life_that_could_not_empty_the_receipt` is expected to fail. Only to believe no receipt would close it, and every line whose data is moved would then wait for a reseed.
 - A backup from before the copy first ran this release, which names no birth.
 - A file system that keeps no birth times or extended attributes, or a clock that was behind the file's birth when it was put back. Only a *later* birth counts, so that a file system which forgets one does not stop a sound line.

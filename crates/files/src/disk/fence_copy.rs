@@ -16,13 +16,17 @@ use baton_model::{Owner, fingerprint_of_bytes};
 /// Its name comes of the owner and the path, since one machine may run many plants, and make one afresh.
 pub fn place_for(file: &Path, owner: &Owner) -> Option<PathBuf> {
     let user = baton_os::user();
-    let of_systemd = std::env::var_os("RUNTIME_DIRECTORY");
-    let of_systemd = of_systemd.and_then(|all| std::env::split_paths(&all).next());
-    let dir = of_systemd.unwrap_or_else(|| std::env::temp_dir().join(format!("baton-{user}")));
+    let dir =
+        unit_directory().unwrap_or_else(|| std::env::temp_dir().join(format!("baton-{user}")));
     let (stem, file) = (file.file_stem()?.display(), std::path::absolute(file).ok()?);
     let name = [owner.to_string().as_bytes(), file.as_os_str().as_bytes()].concat();
     make_private(&dir, user)
         .then(|| dir.join(format!("{stem}-{:016x}", fingerprint_of_bytes(&name))))
+}
+
+/// The directory that systemd keeps for this node, if it runs as a unit.
+pub fn unit_directory() -> Option<PathBuf> {
+    std::env::split_paths(&std::env::var_os("RUNTIME_DIRECTORY")?).next()
 }
 
 /// Whether the directory is this user's alone, once it has been made if need be.

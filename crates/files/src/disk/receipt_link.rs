@@ -11,6 +11,8 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use super::fence_copy::unit_directory;
+
 /// Returns the receipt, once the data directory names it. Otherwise none is kept.
 pub fn point_to(data: &Path, receipt: Option<PathBuf>) -> Option<PathBuf> {
     let link = data.join("receipt-path");
@@ -18,7 +20,9 @@ pub fn point_to(data: &Path, receipt: Option<PathBuf>) -> Option<PathBuf> {
     if last == receipt {
         return receipt;
     }
-    if let Some(last) = last {
+    // A unit's sandbox lets it write to no such directory but its own.
+    let is_in_reach = |last: &PathBuf| unit_directory().is_none_or(|dir| last.starts_with(dir));
+    if let Some(last) = last.filter(is_in_reach) {
         empty(&last);
     }
     let receipt = receipt?;
