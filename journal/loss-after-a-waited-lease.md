@@ -17,7 +17,7 @@ No other node can tell them apart, so in neither may another copy drive before t
 One cannot be sent ahead, to be obeyed later: only that gateway's clock could time it, and [a gateway's clock may be fast](a-fast-gateway-lets-two-copies-drive.md). Stopping is no way out, since output has stopped already.
 A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy holder's lease.
 
-**Test.** Three are expected to fail. `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late` has a spell of 350 ms on the saturated network, which still makes 5 of 400 runs late.
+**Test.** Three are expected to fail. `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late` has a spell of 350 ms on the saturated network, which still makes about one run in 60 late.
 `nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional` has the congested network's own spells after a restarting standby's silence, and one that is placed there. Neither allows a late run.
 `nor_does_a_spell_that_takes_all_that_the_wait_leaves` is the case that no design closes, and
 `a_holder_that_is_only_cut_off_with_a_gateway_drives_it_for_as_long_as_a_dead_one_is_waited_for` shows its two runs.
@@ -25,6 +25,7 @@ A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy ho
 **Cost.** None.
 
 **Tried.** A spell on only one link can be bypassed. So a relay was built, in which a gateway passes on a second copy of what others send while the line is dark. It was unsigned, which is its cheapest form: a real one would have to prove who sent each message.
+In these runs candidates still threw away good proofs of their links, which made the first figure 18 and not 7.
 
 | What is relayed | Late of 400, with the spell of 350 ms | Late of 2,400, beside a restart and a dead gateway | Behind a deep queue |
 |---|---|---|---|

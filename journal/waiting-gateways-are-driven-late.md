@@ -22,6 +22,7 @@ A floor is the era after all that a majority has promised, so an election that w
 
 None closes it. The early pre-votes made the worst run worse, 3.1 s for 2.6, and the relay fills deep queues, so neither was kept.
 
-**Test.** `gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return` and the seed, in `seeds.rs`, are expected to fail. The story also holds the healthy and the busy network to their 2 s.
+**Test.** `gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return` tells the seed's story with 24 draws, and is expected to fail. It also holds the healthy and the busy network to their 2 s.
+The seed itself is in time once a gateway says at once that it is ready, but only by its draws, so it is no test either way.
 
 **Cost.** None.

@@ -36,18 +36,6 @@ fn few_storms_fill_such_a_queue() {
     assert!(summary.failures.len() < 24, "{summary}");
 }
 
-/// If other draws ever let it pass, it belongs in `failed-seeds.txt`. Its story is in `late_takeovers.rs`.
-#[test]
-fn a_seed_whose_gateways_wait_for_a_slow_copy_after_a_blackout_is_driven_in_time() {
-    baton_known::still_fails(
-        "waiting-gateways-are-driven-late",
-        "accepted no computed command",
-        || {
-            run_all([76_040_323].into_iter(), Hazard::ALL);
-        },
-    );
-}
-
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../../failed-seeds.txt").lines();

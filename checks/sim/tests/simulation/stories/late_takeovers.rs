@@ -56,7 +56,7 @@ fn a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gatew
     assert!(late.len() <= 3, "{late:?}");
 }
 
-/// This is the spell that the stories above meet now and then. It makes one run in 80 late, so if 120
+/// This is the spell that the stories above meet now and then. It makes about one run in 60 late, so if 120
 /// seeds happen to have none, more are tried.
 #[test]
 fn a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late() {
