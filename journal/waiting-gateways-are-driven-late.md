@@ -11,7 +11,7 @@ A hop takes 30 ms on average on that network, and one in ten is lost. A pre-vote
 Safety rests on that order. A gateway that is out of hearing may still be driven on the vote of the copy's last life, so the silence cannot be cut short.
 A floor is the era after all that a majority has promised, so an election that was held during the silence would only raise it, and have to be held again.
 
-**Tried.** All that safety leaves free was built, and measured on such a line with its third copy dead.
+**Tried.** The steps that safety leaves free were taken out of that chain, and measured on such a line with its third copy dead.
 
 | Late of 200 on the congested network | True clocks | The slow clock |
 |---|---|---|
@@ -20,7 +20,7 @@ A floor is the era after all that a majority has promised, so an election that w
 | Candidates also gather pre-votes and prove their links while the gateways wait | 111 | 196 |
 | And everything is also [relayed](loss-after-a-waited-lease.md) | 33 | 182 |
 
-None closes it. The early pre-votes made the worst run worse, 3.1 s for 2.6, and the relay fills deep queues, so neither was kept.
+None closes it, and two waits of at most 50 ms that are left could not. The early pre-votes made the worst run worse, 3.1 s for 2.6, and the relay fills deep queues, so neither was kept.
 
 **Test.** `gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return` tells the seed's story with 24 draws, and is expected to fail. It also holds the healthy and the busy network to their 2 s.
 The seed itself is in time once a gateway says at once that it is ready, but only by its draws, so it is no test either way.
