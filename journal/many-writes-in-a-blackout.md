@@ -19,6 +19,19 @@ The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each.
 A copy that came level with a starting peer gave up that peer's snapshot as needless, though it brought batches that were set aside, and fetched them again from the start. And snapshots brought set-aside batches
 whose every point had a later saved value. Neither happens now, and the slowest of 120 runs took 4.1 s (`nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy`).
 
-**Still open** (`recipes-in-a-blackout`). If the recipes are for different points, 20,000 in all, none replaces another, and 3 runs of 240 still take 5.0 to 5.4 s. A starting copy pulls from its four peers at once, and gets each recipe about three times.
-To pull from one at a time left 2 of 120 late. To ask afresh for a snapshot with far to go, whenever another had brought a recipe, left 1 of 240 late, and was not kept.
-What is left to try is to have snapshots only name their large batches, and to fetch each from one peer. `nor_do_such_recipes_if_each_is_for_other_points` is expected to fail.
+## Outlines
+
+**Showed.** If the recipes are for different points, 20,000 in all, none replaces another, and 3 runs of 240 still took 5.0 to 5.4 s. With 200 writes of 80 different points at each copy, and a round trip of 100 ms, every run took 7 s or more.
+
+**Cause.** A starting copy pulls from its four peers at once, and got each batch about three times, even if it had a small one already.
+
+**Fix.** A snapshot or a preview with over 500 values in its batches comes as an *outline*, which names them in slices, each by a digest. The asker fills in those that it has, and fetches each of the rest from one of the
+peers that have named it (`points/src/replica/outlines.rs`). What it then merges is exactly what the source would have sent, so no rule of catching up has changed. An outline is dropped on news of a reseed, as the pieces of a message would be.
+The slowest of 300 runs with recipes now takes 3.7 s, and of 12 with small writes 2.5 s.
+
+**Test.** `nor_do_such_recipes_if_each_is_for_other_points`, `a_burst_for_many_points_does_not_keep_the_line_dark…`, and `points/src/replica/tests/outlines.rs`.
+
+**Cost.** Protocol 9. Such a snapshot takes one more round trip, and its source keeps the slices for 6 s. Batches of under five values are not named, and still come from every peer.
+
+**Tried.** To pull from one peer at a time left 2 of 120 late. To ask afresh for a snapshot with far to go, whenever another had brought a recipe, left 1 of 240 late.
+With outlines, but no more peers asked while the first snapshot was arriving, 1 of 1,500 was late.

@@ -1,7 +1,5 @@
 # A stream of recipes holds up a gateway that has no state
 
-**Partly open:** see the end.
-
 **Showed.** In simulation, on a congested network, a copy was elected just after a cut of its links had healed, while batches of thousands of values were being written at several copies. A gateway that had no state got only holds, for 3 s.
 
 **Cause.** With no state to go on from, control starts from the saved settings, so the new holder must first have a snapshot from each of a majority. Those carry every write that it has missed, and share its links with the batches that are still being written.
@@ -18,5 +16,5 @@ The judge used to demand every saved point of a refresh, and failed seed 7732892
 
 **Cost.** Two more messages. Such a holder's control can use a saved value a few seconds before that copy's own clients are shown it.
 
-**Still open.** If the holder that died was itself writing a recipe, nobody can say that it was not saved, so it comes whole from each copy that holds it. 3 of 144 such runs were late, by up to 0.3 s.
-What is left to try is to fetch it from one copy only. `nor_does_one_whose_writer_dies_with_it` is expected to fail.
+**Later.** If the holder that died was itself writing a recipe, nobody can say that it was not saved, so it came whole from each copy that held it. 3 of 144 such runs were late, by up to 0.3 s.
+Now it comes once, [in slices from all of them](many-writes-in-a-blackout.md#outlines), and the slowest of 1,500 runs waits 1.9 s (`nor_does_one_whose_writer_dies_with_it`).

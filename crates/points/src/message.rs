@@ -122,7 +122,8 @@ pub(crate) enum Part {
     Holdings(Box<Holdings>),
 
     /// That batch has come, and is on its way to my disk. This vouches for nothing: it only makes room for the next.
-    Arrived(Version),
+    /// The sender holds so much weight of `others`' writes.
+    Arrived { version: Version, others: usize },
 
     /// Have you acknowledged these writes? Each is named with one of its points. `asked` is the asker's uptime.
     Question { asked: Duration, writes: Vec<(Version, Register)> },
@@ -133,6 +134,67 @@ pub(crate) enum Part {
     WantPreview(PreviewWanted),
     /// The answer, from a copy that has caught up.
     Preview(Box<Preview>),
+
+    /// In place of a snapshot or a preview that has many values in its batches.
+    Outline(Box<Outline>),
+    /// Asks for some of the slices that an outline names.
+    WantSlices(SlicesWanted),
+    /// The answer, less any that the source no longer has.
+    Slices { request: u64, slices: Vec<Batch> },
+}
+
+/// An answer that may bring many batches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Bulky {
+    Snapshot(Box<Snapshot>),
+    Preview(Box<Preview>),
+}
+
+impl Bulky {
+    /// All its batches, in an order that both ends know.
+    pub fn batches(&mut self) -> impl Iterator<Item = &mut Batch> {
+        let (first, records, last) = match self {
+            Self::Snapshot(it) => (&mut it.shown, &mut it.records[..], &mut it.set_aside),
+            Self::Preview(it) => (&mut it.saved, &mut [][..], &mut it.pending),
+        };
+        let pending = records.iter_mut().filter_map(|record| match record {
+            Record::Pending(batch) => Some(batch),
+            _ => None,
+        });
+        first.iter_mut().chain(pending).chain(last)
+    }
+}
+
+impl From<Bulky> for Part {
+    fn from(bulky: Bulky) -> Self {
+        match bulky {
+            Bulky::Snapshot(snapshot) => Self::Snapshot(snapshot),
+            Bulky::Preview(preview) => Self::Preview(preview),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    /// Some of its batches have been emptied.
+    pub bulky: Bulky,
+    /// The slices of those in order, each with its batch's place among [them all](Bulky::batches).
+    pub names: Vec<(usize, SliceName)>,
+}
+
+/// Stands for some values of one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SliceName {
+    /// How many they are.
+    pub values: u16,
+    pub digest: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SlicesWanted {
+    /// Rises with each new request of the asker's.
+    pub request: u64,
+    pub names: Vec<SliceName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

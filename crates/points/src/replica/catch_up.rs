@@ -79,7 +79,9 @@ impl CatchUp {
     ) -> Option<Scope> {
         let is_wanted = match self.stage {
             // The first snapshot is large. After it, digests spare us most of the others.
-            Stage::Fetching => may_fetch && !pulls.is_flowing(cx.now.local),
+            Stage::Fetching => {
+                may_fetch && (!pulls.is_flowing(cx.now.local) || cx.link.outlines.want_help())
+            }
             Stage::Merging(survey) => again || pulls.merged_from(peer, survey).is_none(),
             Stage::WritingBack { .. } | Stage::Syncing { .. } => again,
             Stage::Done => false,

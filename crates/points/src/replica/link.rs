@@ -9,9 +9,10 @@ use std::time::Duration;
 use baton_model::{BootId, CopyId, Epoch, LocalTime, NodeId, Roster};
 use baton_wire::{Packet, ReliableTransport};
 
+use super::outlines::{Offers, Outlines, subject_of};
 use crate::congestion::Congestion;
 use crate::log::{Log, SaveNumber};
-use crate::message::{Echo, Message, Part};
+use crate::message::{Bulky, Echo, Message, Part, SlicesWanted};
 use crate::outbox::Outbox;
 use crate::record::Reseeds;
 use crate::retry::RoundTrip;
@@ -28,12 +29,16 @@ pub(super) enum Subject {
     Snapshot(u64),
     /// The one for the holder of this epoch.
     Preview(Epoch),
+    /// The answer to the request of this number.
+    Slices(u64),
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Link {
     outbox: Outbox,
     reliable: ReliableTransport<Subject>,
+    offers: Offers,
+    pub outlines: Outlines,
     withheld: VecDeque<Withheld>,
     round_trip: RoundTrip,
     congestion: Congestion,
@@ -56,6 +61,8 @@ impl Link {
         Self {
             outbox: Outbox::new(roster, boot),
             reliable: ReliableTransport::paced(),
+            offers: Offers::default(),
+            outlines: Outlines::default(),
             withheld: VecDeque::new(),
             round_trip: RoundTrip::default(),
             congestion: Congestion::default(),
@@ -70,6 +77,7 @@ impl Link {
         let is_new = self.outbox.meet(node, life);
         if is_new && let NodeId::Copy(copy) = node {
             self.reliable.forget(node);
+            self.forget_outlines(copy);
             self.withheld.retain(|withheld| withheld.to != copy);
         }
         is_new
@@ -148,6 +156,32 @@ impl Link {
         }
     }
 
+    /// Sends a large snapshot or preview, or its [outline](super::outlines).
+    pub fn send_bulky(&mut self, now: LocalTime, to: CopyId, bulky: Bulky) {
+        let subject = subject_of(&bulky);
+        let part = self.offers.outline(now, to, bulky);
+        self.send_large(now, to, subject, &part);
+    }
+
+    pub fn send_slices(&mut self, now: LocalTime, to: CopyId, wanted: &SlicesWanted) {
+        let subject = Subject::Slices(wanted.request);
+        if !self.has_in_hand(to, subject) {
+            let part = self.offers.answer(now, to, wanted);
+            self.send_large(now, to, subject, &part);
+        }
+    }
+
+    pub fn ask_for_slices(&mut self, now: LocalTime) {
+        for (to, wanted) in self.outlines.ask(now, self.congestion.grace()) {
+            self.outbox.send(to, Part::WantSlices(wanted));
+        }
+    }
+
+    fn forget_outlines(&mut self, peer: CopyId) {
+        self.offers.forget(peer);
+        self.outlines.cancel(peer, |_| true);
+    }
+
     pub fn is_sending(&self, to: CopyId, subject: Subject) -> bool {
         self.reliable.is_sending(to.into(), &subject)
     }
@@ -163,7 +197,10 @@ impl Link {
 
     /// Drops all that has yet to be sent to these peers, or to anybody in one datagram.
     pub fn drop_unsent(&mut self, peers: impl Iterator<Item = CopyId>) {
-        peers.for_each(|peer| self.cancel(peer, |_| true));
+        for peer in peers {
+            self.cancel(peer, |_| true);
+            self.forget_outlines(peer);
+        }
         self.outbox.clear();
         self.withheld.clear();
     }
@@ -175,15 +212,19 @@ impl Link {
         from: CopyId,
         packet: Packet,
     ) -> Option<postcard::Result<Part>> {
-        self.reliable.handle_packet(now, from.into(), packet).map(|all| postcard::from_bytes(&all))
+        let whole = self.reliable.handle_packet(now, from.into(), packet);
+        if whole.is_some() || self.reliable.is_receiving(now, from.into()) {
+            self.outlines.note_heard(now, from);
+        }
+        whole.map(|all| postcard::from_bytes(&all))
     }
 
     pub fn is_receiving(&self, now: LocalTime, from: CopyId) -> bool {
-        self.reliable.is_receiving(now, from.into())
+        self.reliable.is_receiving(now, from.into()) || self.outlines.is_filling(now, from)
     }
 
     pub fn expects_more(&self, now: LocalTime) -> bool {
-        self.reliable.expects_more(now)
+        self.reliable.expects_more(now) || !self.outlines.is_empty()
     }
 
     pub fn round_trip(&self) -> RoundTrip {
@@ -216,10 +257,13 @@ impl Link {
     }
 
     /// `heartbeats` is the round trip that they show.
-    pub fn tick(&mut self, heartbeats: Option<Duration>) {
+    pub fn tick(&mut self, now: LocalTime, heartbeats: Option<Duration>) {
         self.has_just_ticked = true;
         self.is_odd_tick = !self.is_odd_tick;
         self.congestion.note_round_trip(heartbeats);
+        self.offers.expire(now, |to, subject| self.reliable.is_sending(to.into(), &subject));
+        self.outlines.expire(now);
+        self.ask_for_slices(now);
     }
 
     /// On a small line heartbeats are much of the traffic, so while a queue may stand every other is left out.

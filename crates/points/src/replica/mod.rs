@@ -6,7 +6,7 @@
 //!
 //! | Part | Owns |
 //! |---|---|
-//! | [`Context`] | the peers and rounds, the link to them, the log, tickets and effects |
+//! | [`Context`] | the peers and rounds, the link to them with its [`outlines`], the log, tickets and effects |
 //! | [`values`] | the registers, a survivor's unsaved values, what readers get until our disk has synced, and what control was told |
 //! | [`reseeds`] | nothing: it keeps the log's label up to date with reseeds |
 //! | [`queries`] | writes that wait for their versions to be reserved |
@@ -37,6 +37,7 @@ mod held;
 mod large;
 mod link;
 mod opening;
+mod outlines;
 mod peers;
 mod pending;
 mod preview;

@@ -32,7 +32,9 @@ pub(super) struct Pending {
     held: BTreeMap<Version, Held>,
     /// How many batches have become pending in this life.
     arrivals: u64,
+    /// Of all that is held, and of each writer's part of it.
     weight: usize,
+    weights: BTreeMap<CopyId, usize>,
     /// How many large batches have ceased to be pending without being shown.
     dropped_large: u64,
     /// From a proposal to its quorum's acknowledgement, so its sync included.
@@ -95,6 +97,7 @@ impl Pending {
         cx.log.record(Record::Pending(batch.clone()));
         self.arrivals += 1;
         self.weight += batch.weight();
+        *self.weights.entry(batch.version.writer()).or_default() += batch.weight();
         self.held.insert(batch.version, Held::new(cx, batch, self.arrivals));
     }
 
@@ -152,15 +155,20 @@ impl Pending {
         cx.peers.note_acknowledged(version);
         let is_awaited = |held: &Held| may_hold_others_up(held.batch(), self.weight);
         if !write_back && cx.is_caught_up() && self.held.get(&version).is_some_and(is_awaited) {
-            cx.link.send(from, Part::Arrived(version));
+            cx.link.send(from, Part::Arrived { version, others: self.weight_but(from) });
         }
         if write_back || cx.is_caught_up() {
             cx.link.send_once_synced(&cx.log, from, Part::Synced { round, version });
         }
     }
 
-    pub fn take_arrived(&mut self, cx: &Context, from: CopyId, version: Version) {
-        self.turns.note_arrived(cx, from, version);
+    pub fn take_arrived(&mut self, cx: &Context, from: CopyId, version: Version, others: usize) {
+        self.turns.note_arrived(cx, from, version, others.max(self.weight_but(cx.me)));
+    }
+
+    /// The weight of what we hold, less one copy's writes.
+    fn weight_but(&self, writer: CopyId) -> usize {
+        self.weight - self.weights.get(&writer).copied().unwrap_or_default()
     }
 
     /// Says whether the acknowledgement counts, so that the batch may now be saved.
@@ -329,6 +337,7 @@ impl Pending {
     fn take(&mut self, version: Version) -> Option<Held> {
         let held = self.held.remove(&version)?;
         self.weight -= held.batch().weight();
+        *self.weights.entry(version.writer()).or_default() -= held.batch().weight();
         self.turns.end(version);
         Some(held)
     }

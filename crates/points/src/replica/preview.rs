@@ -18,7 +18,7 @@ use super::held::WRITER_SILENCE;
 use super::link::Subject;
 use super::pulls::Pulls;
 use super::state::State;
-use crate::message::{Part, Preview, PreviewWanted};
+use crate::message::{Bulky, Part, Preview, PreviewWanted};
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::record::Record;
 use crate::registers::{Batch, Register};
@@ -61,6 +61,10 @@ impl Previews {
         self.named.clear();
     }
 
+    pub fn awaits(&self, preview: &Preview) -> bool {
+        preview.epoch == self.epoch
+    }
+
     pub fn has_any(&self) -> bool {
         !self.named.is_empty()
     }
@@ -78,7 +82,8 @@ impl Previews {
             self.retry.wait_at_least(cx.now.local, RETRY);
             let (epoch, has) = (self.epoch, state.pending.large_batches());
             for peer in cx.others() {
-                if !self.counts(cx, state, pulls, peer) {
+                let is_answered = cx.link.outlines.has(peer, Subject::Preview(epoch));
+                if !is_answered && !self.counts(cx, state, pulls, peer) {
                     let since = pulls.cursor_of(peer).values;
                     let wanted = PreviewWanted { epoch, used, since, has: has.clone() };
                     cx.link.send(peer, Part::WantPreview(wanted));
@@ -94,10 +99,10 @@ impl Previews {
         let may_answer = cx.is_caught_up() && !cx.link.has_in_hand(from, subject);
         let used = self.used.as_ref().filter(|&&(_, digest)| may_answer && digest == wanted.used);
         let Some((used, _)) = used else { return };
-        let part = Part::Preview(Box::new(preview(cx, state, used, wanted)));
-        match size_of_encoded(&part) {
-            ..=ROUTINE_BYTES => cx.link.send(from, part),
-            _ => cx.link.send_large(cx.now.local, from, subject, &part),
+        let bulky = Bulky::Preview(Box::new(preview(cx, state, used, wanted)));
+        match size_of_encoded(&bulky) {
+            ..=ROUTINE_BYTES => cx.link.send(from, bulky.into()),
+            _ => cx.link.send_bulky(cx.now.local, from, bulky),
         }
     }
 

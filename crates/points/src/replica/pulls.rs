@@ -10,7 +10,7 @@ use super::TICK;
 use super::context::Context;
 use super::link::Subject;
 use super::state::State;
-use crate::message::{Cursor, Heartbeat, Part, Pull, Scope, Source};
+use crate::message::{Bulky, Cursor, Heartbeat, Part, Pull, Scope, Source};
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::retry::Retry;
 use crate::{Event, Standing};
@@ -89,6 +89,11 @@ impl Pulls {
 
     pub fn is_pulling_from(&self, peer: CopyId) -> bool {
         self.peers[peer.index()].transfer.is_some()
+    }
+
+    /// Whether a snapshot answers our latest pull from a peer.
+    pub fn awaits(&self, peer: CopyId, source: &Source) -> bool {
+        self.peers[peer.index()].transfer.as_ref().is_some_and(|it| it.pull.number == source.pull)
     }
 
     /// We hold all that this peer knew to be saved up to here.
@@ -227,6 +232,7 @@ impl Pulls {
             return;
         }
         self.begun += 1;
+        cx.link.outlines.cancel(peer, |subject| matches!(subject, Subject::Snapshot(_)));
         let Progress { cursor, open_cursor, ref merged, .. } = self.peers[peer.index()];
         let all = Scope::All { open_since: open_cursor };
         let pull = Pull {
@@ -257,7 +263,8 @@ impl Pulls {
         };
         for peer in cx.others() {
             let Some(transfer) = &mut self.peers[peer.index()].transfer else { continue };
-            if transfer.retry.fire(cx.now.local, grace) {
+            let is_answered = cx.link.outlines.has(peer, Subject::Snapshot(transfer.pull.number));
+            if transfer.retry.fire(cx.now.local, grace) && !is_answered {
                 cx.link.send(peer, Part::Pull(transfer.pull.clone()));
             }
             cx.link.wake_at(transfer.retry.at());
@@ -277,22 +284,24 @@ impl Pulls {
         // A saved batch that is still on its way to that peer would otherwise go twice.
         cx.link.cancel(from, |older| match older {
             Subject::Snapshot(_) => true,
-            Subject::Preview(_) => false,
+            Subject::Preview(_) | Subject::Slices(_) => false,
             Subject::Batch(version) => snapshot.shown.iter().any(|it| it.version == *version),
         });
-        let part = Part::Snapshot(Box::new(snapshot));
-        match size_of_encoded(&part) {
-            ..=ROUTINE_BYTES => cx.link.send(from, part),
-            size if size <= MAX_CARRIED => cx.link.send_large(cx.now.local, from, subject, &part),
+        let bulky = Bulky::Snapshot(Box::new(snapshot));
+        match size_of_encoded(&bulky) {
+            ..=ROUTINE_BYTES => cx.link.send(from, bulky.into()),
+            size if size <= MAX_CARRIED => cx.link.send_bulky(cx.now.local, from, bulky),
             _ if is_repeat => {}
             size => cx.effects.report(Event::SnapshotTooLarge(size)),
         }
     }
 
-    /// A piece of something large counts as an answer.
+    /// A piece of something large counts as an answer, also from those whose outlines it may help to fill.
     pub fn note_packet(&mut self, cx: &Context, from: CopyId) {
-        if cx.link.is_receiving(cx.now.local, from) {
-            self.peers[from.index()].answered = cx.now.local;
+        let now = cx.now.local;
+        if cx.link.is_receiving(now, from) {
+            let answers = |&peer: &CopyId| peer == from || cx.link.outlines.is_filling(now, peer);
+            cx.others().filter(answers).for_each(|peer| self.peers[peer.index()].answered = now);
         }
     }
 

@@ -4,9 +4,9 @@ use baton_model::{CopyId, Epoch, GatewayId, NodeId, PointId, Reply, Setting};
 use baton_wire::Packet;
 
 use super::state::State;
-use super::{Replica, adoption, denials, queries, reseeds};
+use super::{Replica, adoption, denials, outlines, queries, reseeds};
 use crate::ledger::Origin;
-use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
+use crate::message::{Bulky, Heartbeat, Message, Outline, Part, Preview, Scope, Snapshot};
 use crate::record::{Record, Reseeds};
 use crate::registers::Batch;
 use crate::stream::{Delivery, Mark};
@@ -187,7 +187,7 @@ impl Replica {
                 }
             }
             Part::Want(version) => pending.take_want(cx, from, version),
-            Part::Arrived(version) => pending.take_arrived(cx, from, version),
+            Part::Arrived { version, others } => pending.take_arrived(cx, from, version, others),
             Part::Synced { round, version } => {
                 if pending.take_synced(cx, from, round, version) {
                     self.finish_if_saved(version);
@@ -206,10 +206,10 @@ impl Replica {
             Part::Pull(pull) => self.pulls.answer(cx, &self.state, from, &pull),
             Part::Snapshot(snapshot) => self.merge(from, *snapshot),
             Part::WantPreview(wanted) => self.previews.answer(cx, &self.state, from, &wanted),
-            Part::Preview(preview) => {
-                self.previews.take(cx, &mut self.state, from, *preview);
-                self.finish_refresh();
-            }
+            Part::Preview(preview) => self.take_preview(from, *preview),
+            Part::Outline(outline) => self.take_outline(from, *outline),
+            Part::WantSlices(wanted) => cx.link.send_slices(cx.now.local, from, &wanted),
+            Part::Slices { request, slices } => self.take_slices(from, request, &slices),
             Part::Packet(packet) => self.take_packet(from, packet),
 
             Part::Consider { round, id, entry } => actions.consider(cx, from, round, id, &entry),
@@ -236,13 +236,53 @@ impl Replica {
         self.pulls.note_packet(&self.cx, from);
         match whole {
             None => {}
-            Some(Ok(part @ (Part::Propose { .. } | Part::Snapshot(_) | Part::Preview(_))))
-                if self.fits(&part) =>
-            {
-                self.take_from_copy(from, part);
-            }
-            Some(_) => self.cx.effects.report(Event::Misfit(from.into())),
+            Some(Ok(part)) => self.take_large(from, part),
+            Some(Err(_)) => self.cx.effects.report(Event::Misfit(from.into())),
         }
+    }
+
+    fn take_large(&mut self, from: CopyId, part: Part) {
+        let may_be_large = matches!(
+            part,
+            Part::Propose { .. }
+                | Part::Snapshot(_)
+                | Part::Preview(_)
+                | Part::Outline(_)
+                | Part::Slices { .. }
+        );
+        if may_be_large && self.fits(&part) {
+            self.take_from_copy(from, part);
+        } else {
+            self.cx.effects.report(Event::Misfit(from.into()));
+        }
+    }
+
+    fn take_outline(&mut self, from: CopyId, mut outline: Outline) {
+        let is_awaited = match &outline.bulky {
+            Bulky::Snapshot(snapshot) => self.pulls.awaits(from, &snapshot.source),
+            Bulky::Preview(preview) => self.previews.awaits(preview),
+        };
+        if is_awaited {
+            let (cx, ours) = (&mut self.cx, outlines::named_versions(&mut outline));
+            cx.link.outlines.note_reseeds(cx.log.label.reseeds);
+            cx.link.outlines.take(cx.now.local, from, outline, &self.state.batches_of(&ours));
+            self.fill_outlines();
+        }
+    }
+
+    fn take_slices(&mut self, from: CopyId, request: u64, slices: &[Batch]) {
+        let cx = &mut self.cx;
+        cx.link.outlines.note_reseeds(cx.log.label.reseeds);
+        cx.link.outlines.take_slices(cx.now.local, from, request, slices);
+        self.fill_outlines();
+    }
+
+    fn fill_outlines(&mut self) {
+        let now = self.cx.now.local;
+        while let Some((from, part)) = self.cx.link.outlines.poll_filled(now) {
+            self.take_large(from, part);
+        }
+        self.cx.link.ask_for_slices(now);
     }
 
     pub(super) fn hear_gateway(&mut self, from: GatewayId, message: Message) {
@@ -269,7 +309,7 @@ impl Replica {
     pub(super) fn tick(&mut self) {
         let (now, cx) = (self.cx.now.local, &mut self.cx);
         cx.log.tick();
-        cx.link.tick(cx.peers.shortest_round_trip(now));
+        cx.link.tick(now, cx.peers.shortest_round_trip(now));
         self.state.actions.answer_waiting_actors(cx);
         while let Some(failure) = cx.tickets.poll_expired(now) {
             cx.effects.push(failure);
@@ -431,6 +471,11 @@ impl Replica {
             self.previews.begin(epoch);
             self.finish_refresh();
         }
+    }
+
+    fn take_preview(&mut self, from: CopyId, preview: Preview) {
+        self.previews.take(&mut self.cx, &mut self.state, from, preview);
+        self.finish_refresh();
     }
 
     pub(super) fn finish_refresh(&mut self) {

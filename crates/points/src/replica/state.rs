@@ -1,6 +1,6 @@
 //! The parts whose data is replicated, taken together: as records, as a snapshot, and as a digest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_model::{CopyId, LocalTime};
@@ -166,6 +166,18 @@ impl State {
         let revocable = self.pending.revocable(cx.now.local);
         let revocable = revocable.filter(|_| pull.scope >= Scope::Pending).collect();
         Snapshot { source, shown, saved, pending, records, revocable, set_aside }
+    }
+
+    /// What we have of these versions: shown, pending or set aside.
+    pub fn batches_of(&self, versions: &BTreeSet<Version>) -> Vec<Batch> {
+        let mut shown = BTreeMap::<_, Vec<_>>::new();
+        let all = self.values.registers().changed_since(0);
+        for (at, version, value) in all.filter(|(_, version, _)| versions.contains(version)) {
+            shown.entry(version).or_default().push((at, value));
+        }
+        let whole = self.pending.batches().chain(self.withdrawals.batches());
+        let whole = whole.filter(|batch| versions.contains(&batch.version)).cloned();
+        shown.into_iter().map(|(version, values)| Batch { version, values }).chain(whole).collect()
     }
 
     /// Returns the records of a peer's snapshot, which the caller must [apply](Self::apply) at once.

@@ -6,8 +6,13 @@
 //!
 //! One sync serves any number of writes, so the next need not wait for it. A write that has *arrived* at a
 //! majority makes room already, for as long as all that is pending could soon be fetched again.
+//!
+//! A blackout leaves the sum of what all the copies have pending, so one may borrow the room that the others
+//! are not using. Any two majorities meet, so within a round trip it hears of every other that is writing.
 
 use std::collections::{BTreeMap, VecDeque};
+
+use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
@@ -23,6 +28,12 @@ const SMALL_WEIGHT: usize = 1_250;
 /// The weight that may await slow disks, times the round trip in seconds. Copies fetch a fixed amount
 /// in each round trip, so this takes them equally long on any network.
 const FETCHED_SOON: f64 = 250.0;
+
+/// A copy that alone is writing may borrow the room of so many others, for its small writes.
+const LENDERS: usize = 3;
+
+/// A write that takes so much longer to arrive than another of its burst has met a queue.
+const QUEUED: Duration = Duration::from_millis(80);
 
 /// Large and small writes have a lane each, so that no stop waits for a recipe.
 #[derive(Clone, Debug, Default)]
@@ -40,6 +51,10 @@ struct Lane {
     arrived: usize,
     /// How long they take to arrive.
     round_trip: RoundTrip,
+    /// The room that it has beyond its own, from copies that are not writing.
+    borrowed: usize,
+    /// The least that any has taken to arrive since it was last empty.
+    quickest: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,7 +86,9 @@ impl Turns {
             while lane.pop_if(|_, ticket| !cx.tickets.is_open(ticket)).is_some() {}
             let (next, _) = lane.waiting.front()?;
             let fetching = (pending + next.weight()) as f64 * lane.round_trip.mean().as_secs_f64();
-            let used = lane.used - if fetching <= FETCHED_SOON { lane.arrived } else { 0 };
+            let scale = 1.0 + lane.borrowed as f64 / most as f64;
+            let used = lane.used - if fetching <= FETCHED_SOON * scale { lane.arrived } else { 0 };
+            let most = most + lane.borrowed;
             lane.pop_if(|batch, _| used == 0 || used + share_of(cx, batch) <= most)
         })
     }
@@ -84,15 +101,18 @@ impl Turns {
         lane.turns.insert(batch.version, turn);
     }
 
-    /// Another copy has a batch, and has yet to sync it.
-    pub fn note_arrived(&mut self, cx: &Context, at: CopyId, version: Version) {
-        for lane in &mut self.lanes {
+    /// Another copy has a batch, and has yet to sync it. It or we hold so much weight of `others`' writes.
+    pub fn note_arrived(&mut self, cx: &Context, at: CopyId, version: Version, others: usize) {
+        let unused = SMALL_WEIGHT.saturating_sub(others) * LENDERS;
+        // It is the transport that limits large writes.
+        for (lane, unused) in self.lanes.iter_mut().zip([unused, 0]) {
             let Some(turn) = lane.turns.get_mut(&version) else { continue };
             turn.arrived_at.iter_mut().for_each(|copies| copies.insert(at));
             if turn.arrived_at.take_if(|copies| cx.is_majority(copies.len(), true)).is_some() {
-                lane.arrived += turn.share;
-                lane.round_trip.sample(cx.now.local - turn.began);
+                let (share, took) = (turn.share, cx.now.local - turn.began);
+                lane.note_arrived(share, took);
             }
+            lane.borrowed = lane.borrowed.min(unused);
         }
     }
 
@@ -104,6 +124,9 @@ impl Turns {
             };
             lane.used -= share;
             lane.arrived -= if arrived_at.is_none() { share } else { 0 };
+            if lane.turns.is_empty() && lane.waiting.is_empty() {
+                (lane.borrowed, lane.quickest) = (0, None);
+            }
         }
     }
 
@@ -128,6 +151,17 @@ fn share_of(cx: &Context, batch: &Batch) -> usize {
 }
 
 impl Lane {
+    /// Its room doubles in each round trip, for as long as that shows no queue.
+    fn note_arrived(&mut self, share: usize, took: Duration) {
+        self.arrived += share;
+        self.round_trip.sample(took);
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
+        self.borrowed = match took - quickest < QUEUED {
+            true => self.borrowed + share,
+            false => self.borrowed.saturating_sub(share),
+        };
+    }
+
     fn pop_if(&mut self, test: impl FnOnce(&Batch, Ticket) -> bool) -> Option<(Batch, Ticket)> {
         let first = self.waiting.pop_front_if(|(batch, ticket)| test(batch, *ticket));
         first.inspect(|(batch, _)| self.waiting_weight -= batch.weight())

@@ -142,15 +142,10 @@ fn nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy() {
     assert_none_is_too_long(&over_seeds(24, |seed| darkness_after(1_000, 3, 5_000, 93 + seed)));
 }
 
-/// Few seeds are late. The first of these is, until the stories are drawn anew.
 #[test]
 fn nor_do_such_recipes_if_each_is_for_other_points() {
-    baton_known::still_fails("recipes-in-a-blackout", "dark for too long", || {
-        for seed in 649..3_000 {
-            let dark = darkness_on_a_line_of(20_000, 1_000, 3, 5_000, seed);
-            assert!(dark < LONGEST_DARKNESS, "dark for too long: {dark:?} with seed {seed}");
-        }
-    });
+    let dark = |seed| darkness_on_a_line_of(20_000, 1_000, 3, 5_000, 649 + seed);
+    assert_none_is_too_long(&over_seeds(12, dark));
 }
 
 /// How many are saved, if so many clients write so many points each at one moment.
@@ -204,12 +199,46 @@ fn so_are_large_and_small_writes_there_even_if_the_network_is_busy() {
     }
 }
 
+const FARTHER: Conditions = Conditions { latency: ms(50), ..FAR_APART };
+
 #[test]
 fn so_are_hundreds_of_writes_that_each_fill_a_datagram() {
-    let saved = saved_of(&mut on_slow_disks(with_recipes(), FAR_APART, 0), 450, 80);
-    baton_known::still_fails("a-burst-outlasts-its-turns", "have failed", || {
+    for network in [FAR_APART, FARTHER] {
+        let saved = saved_of(&mut on_slow_disks(with_recipes(), network, 0), 450, 80);
         assert_eq!(saved, 450, "some writes have failed");
+    }
+}
+
+#[test]
+fn so_they_are_if_they_come_to_two_copies_at_once() {
+    let mut story = on_slow_disks(with_recipes(), FARTHER, 0);
+    let recipe = story.world.writable_points();
+    (0..400).for_each(|_| _ = story.world.write(copy(A), &recipe[100..180]));
+    let saved = saved_of(&mut story, 400, 80);
+    baton_known::still_fails("a-burst-outlasts-its-turns", "have failed", || {
+        assert_eq!(saved, 400, "some writes have failed");
     });
+}
+
+/// No write replaces another here, so each must reach every copy.
+#[test]
+fn a_burst_for_many_points_does_not_keep_the_line_dark_at_however_many_copies_it_came() {
+    for (writers, writes, points) in [(5, 200, 80), (5, 1_000, 8), (1, 450, 80), (1, 1_000, 4)] {
+        assert_none_is_too_long(&over_seeds(3, |seed| {
+            let setup = Setup { copies: 5, recipe_points: 9_999, ..Setup::default() };
+            let mut story = on_slow_disks(setup, FARTHER, seed);
+            let (all, turns) =
+                (story.world.writable_points(), story.copies()[..writers].repeat(writes));
+            for (at, recipe) in turns.into_iter().zip(all.chunks(points).cycle()) {
+                story.world.write(copy(at), recipe);
+            }
+            story.wait(700);
+            story.restart(&story.nodes());
+            story.wait(300);
+            let is_driven = |it: &mut Story| [G1, G2].iter().all(|&at| it.holder_at(at).is_some());
+            ms(300) + story.within(30_000, is_driven)
+        }));
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod denials;
 mod largest_snapshot;
 mod link;
 mod opening;
+mod outlines;
 mod peers;
 mod pending;
 mod pulls;
