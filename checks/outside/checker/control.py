@@ -13,6 +13,8 @@ TOP = 89
 GLIDE = 0.99
 # After the safe state the ramp is at most one long step, of five cycles, off its line.
 FASTEST_GLIDE = 6 * STEP * (1 - GLIDE)
+# An actuator that restarts this close to where control left it counts as not having moved.
+UNMOVED_WITHIN = 0.5
 ALARM_DELAY = 6000 * MS
 # A bad reading trips an interlock after 2 s. One cycle is allowed at each end.
 TRIP_AFTER_CYCLES = 22
@@ -41,13 +43,16 @@ def bias_stands(record, tally):
 
 @promise("C2 An integral and a ramp go on exactly", "takeovers")
 def integral_and_ramp_go_on(record, tally):
-    """Both climb by a whole number of steps: at least one for each command, and no more than there was time for."""
+    """Both climb by a whole number of steps: at least one for each command, and no more than there was time for.
+
+    A long gap starts the ramp again. If its actuator has not moved, the loop glides back to its bias from there."""
     for stretch in stretches(record):
+        left_at = stretch[0].rig["RAMP"] if stretch[0].rig["RAMP"] <= UNMOVED_WITHIN else 0
         for before, after in pairwise(cycle for cycle in stretch[1:] if not has_climbed_to_top(stretch, cycle)):
             tally.exercised += after.holder != before.holder
             steps, most = steps_between(before, after), (scanned(after) - scanned(before)) * 1.1 / CYCLE + 1
             integral, ramp = (after.rig[name] - before.rig[name] - steps * STEP for name in ("INTEGRAL", "RAMP"))
-            gliding = steps * FASTEST_GLIDE * GLIDE**steps_between(stretch[0], before)
+            gliding = steps * (FASTEST_GLIDE + left_at * (1 - GLIDE)) * GLIDE**steps_between(stretch[0], before)
             tally.require(1 <= steps <= most and abs(integral) < ROUNDING and abs(ramp) < ROUNDING + gliding, after.t,
                           lambda: f"{after.gateway}, {before.holder} to {after.holder}: {steps} steps in {(scanned(after) - scanned(before)) // MS} ms, "
                           f"the integral off by {integral:.5f} and the ramp by {ramp:.5f}")
