@@ -1,4 +1,4 @@
-//! Two lines on one device.
+//! Two lines, or two gateways of one line, on one device.
 //!
 //! Each line has a holder of its own, and neither one's fence stops the other. Even a line that only
 //! reads would feed the watchdog that guards the other's outputs.
@@ -51,6 +51,18 @@ impl Line {
             address: ours.address,
             unit_id: ours.unit_id,
         })
+    }
+
+    /// A device of another of our gateways that may be this one.
+    pub(crate) fn device_shared_with(
+        &self,
+        gateway: GatewayId,
+        device: &Device,
+    ) -> Option<&Device> {
+        let ours = Reached { device, from: self.gateways[gateway.index()].lease.ip() };
+        let others = self.roster().gateway_ids().filter(|&other| other != gateway);
+        let mut theirs = others.flat_map(|other| self.reached_from(other));
+        theirs.find(|&theirs| ours.clashes_with(theirs)).map(|theirs| theirs.device)
     }
 
     fn reached_from(&self, gateway: GatewayId) -> impl Iterator<Item = Reached<'_>> {

@@ -44,3 +44,22 @@ fn a_channel_that_could_not_work_is_refused_where_it_is() {
         assert!(message.contains(words), "{message}");
     }
 }
+
+#[test]
+fn two_gateways_cannot_share_a_device_by_calling_it_any_unit() {
+    let with = |gateway: &str, unit_id: u8| {
+        let gateways = "}, { name = 'g2', address = '127.21.0.6' }]";
+        let device = format!(
+            "[[modbus]]\nname = 'x'\ngateway = '{gateway}'\naddress = '127.21.0.5'\nport = 5020\n\
+             unit_id = {unit_id}\nheartbeat = 9\n"
+        );
+        let other = "[[modbus]]\nname = 'y'\ngateway = 'g2'\naddress = '127.21.0.7'\n";
+        edited("}]\n\n[[unit]]", &format!("{gateways}\n{device}{other}[[unit]]"))
+    };
+    for any in [0, 255] {
+        let message = with("g2", any).unwrap_err().to_string();
+        assert!(message.contains("x and rack1 may be one device"), "{message}");
+        with("g1", any).unwrap();
+    }
+    with("g2", 2).unwrap();
+}

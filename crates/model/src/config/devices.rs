@@ -22,6 +22,13 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
     for table in &file.modbus {
         let gateway = scope::gateway(line, &table.gateway)?;
         let device = taken.device(table, gateway, line)?;
+        if let Some(other) = line.device_shared_with(gateway, &device) {
+            let (one, other) = (&device.name, &other.name);
+            let problem =
+                format!("{other} and {one} may be one device, as units 0 and 255 stand for any");
+            let remedy = "give each its true `unit_id`, or put both under one gateway";
+            return Err(Mistake::at(&table.name, problem, remedy));
+        }
         line.gateways[gateway.index()].devices.push(device);
     }
     for table in &file.modbus {
