@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use baton_model::{CopyId, Epoch, Line, NodeId, Owner, fingerprint_of_bytes};
+use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner, fingerprint_of_bytes};
 use baton_os::retry::once_released;
 use baton_points::{Disk, FileDisk, Store};
 use baton_wire::{Origin, Origins};
@@ -68,6 +68,12 @@ impl DataDir {
     /// Where that receipt lies, if this machine has a place for it.
     pub fn receipt_of(path: &Path, line: &Line, copy: CopyId) -> Option<PathBuf> {
         fence_copy::place_for(&path.join("points"), &Owner::of(line, copy))
+    }
+
+    /// Where a gateway notes that it has yet to be commanded: here, and in a place that outlasts this directory.
+    pub fn notes_of_waiting(&self, line: &Line, gateway: GatewayId) -> Vec<PathBuf> {
+        let here = self.path.join("uncommanded");
+        fence_copy::place_for(&here, &Owner::of(line, gateway)).into_iter().chain([here]).collect()
     }
 
     /// Says whether the node would refuse the directory, without taking it.

@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use baton_files::disk::{DataDir, EpochSaver};
-use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions};
+use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Record};
 use baton_model::{BootId, Epoch, GatewayId, Io, Move, Now, PointId};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
@@ -16,7 +16,7 @@ use baton_points::Scanned;
 use super::log::{self, Log};
 use super::meter::Meter;
 use super::siblings::Siblings;
-use super::uncommanded::uncommanded_for;
+use super::uncommanded::{Note, uncommanded_for};
 use super::{logged_actions, logged_latches};
 use crate::node::Node;
 use crate::queue;
@@ -42,6 +42,7 @@ pub struct DriveThread {
 struct Life {
     gateway: Gateway,
     log: Log,
+    note: Note,
 }
 
 impl DriveThread {
@@ -77,7 +78,8 @@ impl DriveThread {
         let actions = logged_actions::read(&self.log_dir)
             .unwrap_or_else(|| LoggedActions::of_no_log(fence == Some(Epoch::NONE)));
         let hold = line.timing.hold;
-        let uncommanded = if is_safe { hold } else { uncommanded_for(&self.log_dir, hold) };
+        let (note, noted) = Note::keep(self.data.notes_of_waiting(&line, self.me))?;
+        let uncommanded = if is_safe { hold } else { uncommanded_for(&self.log_dir, noted, hold) };
         let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot, &actions)?;
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
@@ -95,7 +97,7 @@ impl DriveThread {
         }
         gateway.handle_logged_actions(now, actions);
         gateway.handle_uncommanded(uncommanded);
-        Ok(Life { gateway, log })
+        Ok(Life { gateway, log, note })
     }
 
     fn live(&mut self, life: &mut Life, inputs: &mut Inputs) -> io::Result<Infallible> {
@@ -147,6 +149,9 @@ impl DriveThread {
                 GatewayEffect::Log(record) => {
                     life.log.write(t, &record)?;
                     self.meter.count(now.local, &record);
+                    if matches!(record, Record::Cycle { .. }) {
+                        life.note.end();
+                    }
                 }
                 GatewayEffect::Permit(until) => {
                     self.io.permit(until.map(|until| self.clock.deadline(until)));

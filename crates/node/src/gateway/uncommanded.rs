@@ -1,9 +1,12 @@
-//! What a gateway's log tells its next life about how long the outputs have been left to hold.
+//! What a gateway tells its next life about how long the outputs have been left to hold.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::Duration;
+use std::{fs, io};
 
 use baton_os::clock::{self, host_time};
+use baton_os::threads;
 use serde::Deserialize;
 
 use super::log_files;
@@ -17,7 +20,8 @@ struct Logged {
 
 /// For how long a life went on after the last computed command, and how long ago the next began.
 /// It is `hold` if the outputs have gone to their safe state since, and zero after an ordinary stop.
-pub fn uncommanded_for(dir: &Path, hold: Duration) -> Duration {
+/// If the log does not reach back to a command, it is at least what a [`Note`] has `noted`.
+pub fn uncommanded_for(dir: &Path, noted: Duration, hold: Duration) -> Duration {
     let mut span = Duration::ZERO;
     for file in log_files::read_backward(dir) {
         let mut last_wait = None;
@@ -38,7 +42,42 @@ pub fn uncommanded_for(dir: &Path, hold: Duration) -> Duration {
             }
         }
     }
-    span
+    span.max(noted).min(hold)
+}
+
+/// The start of the first life that has obeyed no command, kept in case the log is lost at every start.
+///
+/// A thread of its own writes and empties the files, so that the drive thread waits for no disk.
+pub struct Note {
+    commanded: Option<mpsc::Sender<()>>,
+}
+
+impl Note {
+    /// Begins a life, and says how long ago the first began, if any of these places knows.
+    pub fn keep(places: Vec<PathBuf>) -> io::Result<(Self, Duration)> {
+        let age = |place: &PathBuf| {
+            Some(serde_json::from_slice::<Logged>(&fs::read(place).ok()?).ok()?.age())
+        };
+        let ages: Vec<_> = places.iter().map(age).collect();
+        let oldest = ages.iter().flatten().max().copied().unwrap_or_default();
+        let (t, wall) = (host_time().as_nanos(), humantime::format_rfc3339_millis(clock::wall()));
+        let start = format!(r#"{{"t":{t},"wall":"{wall}","kind":"start"}}"#);
+        let (commanded, news) = mpsc::channel();
+        threads::spawn("uncommanded", move || {
+            for (place, _) in places.iter().zip(ages).filter(|(_, age)| age.is_none()) {
+                _ = fs::write(place, &start);
+            }
+            if news.recv().is_ok() {
+                places.iter().for_each(|place| _ = fs::write(place, ""));
+            }
+        })?;
+        Ok((Self { commanded: Some(commanded) }, oldest))
+    }
+
+    /// This life has obeyed a computed command.
+    pub fn end(&mut self) {
+        self.commanded.take().into_iter().for_each(|commanded| _ = commanded.send(()));
+    }
 }
 
 impl Logged {
@@ -71,7 +110,7 @@ mod tests {
                 writeln!(file, r#"{{"t":{t},"wall":"{wall}","kind":"{kind}"}}"#).unwrap();
             }
         }
-        uncommanded_for(dir.path(), HOLD).as_secs() / 60
+        uncommanded_for(dir.path(), Duration::ZERO, HOLD).as_secs() / 60
     }
 
     #[test]
@@ -92,6 +131,24 @@ mod tests {
             let t = (MINUTE * minute).as_nanos();
             writeln!(file, r#"{{"t":{t},"wall":"","kind":"{kind}"}}"#).unwrap();
         }
-        assert_eq!(uncommanded_for(dir.path(), HOLD), MINUTE * 5);
+        assert_eq!(uncommanded_for(dir.path(), HOLD, HOLD), MINUTE * 5, "a note outranks no log");
+    }
+
+    #[test]
+    fn a_note_in_either_place_lasts_until_a_command() {
+        let dir = tempfile::tempdir().unwrap();
+        let places = ["lost", "kept"].map(|name| dir.path().join(name));
+        let (t, wall) = (host_time().as_nanos(), humantime::format_rfc3339(clock::wall() - MINUTE));
+        fs::write(&places[1], format!(r#"{{"t":{t},"wall":"{wall}","kind":"start"}}"#)).unwrap();
+        let (mut note, noted) = Note::keep(places.to_vec()).unwrap();
+        assert!(uncommanded_for(dir.path(), noted, HOLD) >= MINUTE);
+        note.end();
+        // The second is emptied last.
+        let is_ended = |_| {
+            std::thread::sleep(Duration::from_millis(10));
+            fs::read(&places[1]).unwrap().is_empty()
+        };
+        assert!((0..6_000).any(is_ended));
+        assert_eq!(Note::keep(places.to_vec()).unwrap().1, Duration::ZERO);
     }
 }

@@ -47,6 +47,16 @@ fn a_stop_that_a_device_ignores_degrades_the_line_and_starves_the_watchdog() {
 
 #[test]
 fn a_gateway_that_keeps_crashing_takes_its_outputs_to_their_safe_state() {
+    keep_crashing(&[]);
+}
+
+#[test]
+fn so_does_one_that_finds_its_log_gone_at_each_start() {
+    keep_crashing(&["log"]);
+}
+
+/// The gateway lives for a moment, again and again, and loses these directories each time.
+fn keep_crashing(lost: &[&str]) {
     let rig = Rig::pumping();
     rig.plant.kill(&["a", "b", "c", "g1"]);
     let beats = Arc::new(AtomicUsize::new(0));
@@ -57,6 +67,12 @@ fn a_gateway_that_keeps_crashing_takes_its_outputs_to_their_safe_state() {
     });
     // Each life lasts for a few cycles, which is far less than the hold.
     eventually(|| {
+        if !lost.is_empty() {
+            rig.plant.kill(&["g1"]);
+        }
+        for name in lost {
+            std::fs::remove_dir_all(rig.plant.process("g1").data.with_file_name(name)).unwrap();
+        }
         beats.store(0, Ordering::SeqCst);
         rig.plant.restart(&["g1"]);
         eventually(|| (beats.load(Ordering::SeqCst) >= 3).then_some(()).ok_or("a beat".into()));
