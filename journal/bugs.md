@@ -134,6 +134,9 @@ Those that are still open are in the README's known issues.
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 - [A new line's pumps are tripped at its first start](a-new-lines-first-start-is-approximate.md)
+- [A dose opens though its interlock was saved first](a-dose-outruns-its-saved-interlock.md)
+- [A gateway that keeps crashing, and loses its log each time, never stops its pumps](a-crash-loop-without-a-log-feeds-the-watchdog.md)
+- [Two gateways of one line write to one device](two-gateways-share-a-device.md)
 
 ## An epoch falls, or output is late
 
@@ -256,6 +259,7 @@ Those that are still open are in the README's known issues.
 - [The guides promise shorter gaps than were seen](the-guides-promise-shorter-gaps.md)
 - [After a reseed, a dose is refused though its gateway's log is whole](a-dose-is-refused-beside-a-whole-log.md)
 - [A line is `healthy` while a slow disk keeps a copy stale](healthy-beside-a-slow-disk.md)
+- [A gateway's old outputs read `good` when it is heard again](an-old-output-is-good-after-a-cut.md)
 
 ## Security, crashes and hangs
 

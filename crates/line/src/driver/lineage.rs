@@ -23,6 +23,15 @@ pub(super) struct Named {
     pub state: Arc<State>,
     /// When we computed it, if we did. The gateway can have obeyed it no sooner.
     pub made_at: Option<LocalTime>,
+    /// Whether we computed it from every setting that we had, and none was known to be missing.
+    pub has_all_settings: bool,
+}
+
+impl Named {
+    /// One that we did not compute.
+    pub fn given(id: Option<StateId>, state: State) -> Self {
+        Self { id, state: state.into(), made_at: None, has_all_settings: false }
+    }
 }
 
 #[derive(Debug)]
@@ -167,8 +176,9 @@ mod tests {
     use super::*;
 
     fn named(epoch: Epoch, cycle: u64) -> Named {
-        let state = Section::new(&baton_model::example(3), GatewayId(0)).blank().into();
-        Named { id: Some(StateId { epoch, cycle }), state, made_at: Some(LocalTime::default()) }
+        let state = Section::new(&baton_model::example(3), GatewayId(0)).blank();
+        let id = Some(StateId { epoch, cycle });
+        Named { made_at: Some(LocalTime::default()), ..Named::given(id, state) }
     }
 
     #[test]

@@ -15,7 +15,8 @@ use std::time::Duration;
 use baton_control::{Journal, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
-    BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply, Stamp,
+    Action, BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointKind,
+    Reply, Stamp, Timing,
 };
 use baton_points::{Notice, Request, Standing};
 
@@ -248,7 +249,7 @@ impl Driver {
             }
             Notice::Refreshed(_) | Notice::Sources(..) => {}
             Notice::Action(action) => {
-                self.pending_actions.begin(action);
+                self.pending_actions.begin(now.local, action);
                 self.has_work = true;
             }
             Notice::Settled(id) => {
@@ -284,8 +285,10 @@ impl Driver {
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         self.look_for_a_queue(now.local);
         let (least, timing) = (self.least_repeat(now.local), &self.line.timing);
-        for action in self.pending_actions.due(now.local, epoch.is_some(), least, timing) {
+        for (action, came_at) in self.pending_actions.due(now.local, epoch.is_some(), least, timing)
+        {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
+            let epoch = epoch.filter(|_| self.may_start(&action, came_at));
             let message = Message::Pursue(action, epoch, Stamp::new(self.boot, now.local));
             self.effects.push_back(DriverEffect::Send(gateway.into(), message));
         }
@@ -301,6 +304,14 @@ impl Driver {
     pub fn deadline(&self) -> LocalTime {
         let work = self.has_work.then(LocalTime::default).into_iter();
         work.chain(self.transfers.deadline()).fold(self.elector.deadline(), LocalTime::min)
+    }
+
+    /// An interlock that was written just before an action was asked for must reach the gateway first.
+    fn may_start(&self, action: &Action, came_at: LocalTime) -> bool {
+        let actuator = &self.line.actuators[action.actuator.index()];
+        let is_sensor = |point| matches!(self.line.catalog.kind(point), PointKind::Measured(_));
+        actuator.interlocks.iter().all(|interlock| is_sensor(interlock.point))
+            || self.tasks[actuator.gateway.index()].has_settings_from(came_at)
     }
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
@@ -438,7 +449,12 @@ impl Driver {
         let replies = reporter.replies(now, section, settings, &committed.state);
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.ahead(section, &committed.state).collect());
-        if let Some(StateId { cycle, .. }) = committed.id.filter(|id| id.epoch == epoch) {
+        // The last commit before a gateway was cut off becomes known only when it is back.
+        let Timing { max_input_age, cycle, .. } = self.line.timing;
+        let is_current = committed.made_at.is_some_and(|at| now - at <= max_input_age + cycle * 2);
+        if let Some(StateId { cycle, .. }) =
+            committed.id.filter(|id| id.epoch == epoch && is_current)
+        {
             let values = reporter.changes(section, &committed.state);
             self.request(Request::Computed { epoch, gateway, cycle, values });
         }

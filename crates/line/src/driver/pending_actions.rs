@@ -16,15 +16,16 @@ pub(super) struct PendingActions {
 #[derive(Debug)]
 struct PendingAction {
     action: Action,
+    came_at: LocalTime,
     asked_at: Option<LocalTime>,
     /// Its gateway tells of its end unasked, so asking only makes up for a loss or a restart.
     is_running: bool,
 }
 
 impl PendingActions {
-    pub fn begin(&mut self, action: Action) {
+    pub fn begin(&mut self, now: LocalTime, action: Action) {
         if self.open.get(&action.id).is_none_or(|pending| pending.action != action) {
-            let pending = PendingAction { action, asked_at: None, is_running: false };
+            let pending = PendingAction { action, came_at: now, asked_at: None, is_running: false };
             self.open.insert(pending.action.id.clone(), pending);
         }
     }
@@ -42,15 +43,15 @@ impl PendingActions {
         self.open.remove(id).is_some()
     }
 
-    /// The actions to ask after now, none twice within `least`. Scans wake a copy often enough that this
-    /// needs no timer.
+    /// The actions to ask after now, each with when it came, and none twice within `least`. Scans wake a
+    /// copy often enough that this needs no timer.
     pub fn due(
         &mut self,
         now: LocalTime,
         is_holder: bool,
         least: Duration,
         timing: &Timing,
-    ) -> Vec<Action> {
+    ) -> Vec<(Action, LocalTime)> {
         let is_due = |pending: &&mut PendingAction| {
             let interval =
                 if is_holder && !pending.is_running { timing.retry } else { timing.renew };
@@ -58,7 +59,7 @@ impl PendingActions {
         };
         let ask = |pending: &mut PendingAction| {
             pending.asked_at = Some(now);
-            pending.action.clone()
+            (pending.action.clone(), pending.came_at)
         };
         self.open.values_mut().filter(is_due).map(ask).collect()
     }

@@ -59,6 +59,8 @@ pub(super) struct Task {
     fetched: Option<Snapshot>,
     lineage: Option<Lineage>,
     staging: Staging,
+    /// The gateway has committed every setting that we were given before this.
+    settings_committed_to: LocalTime,
     pub reporter: Reporter,
     /// The last name that we gave to a command or a snapshot.
     last_id: StateId,
@@ -116,6 +118,7 @@ impl Task {
             fetched: None,
             lineage: None,
             staging: Staging::Idle,
+            settings_committed_to: LocalTime::default(),
             reporter: Reporter::default(),
             last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
             last: None,
@@ -200,7 +203,16 @@ impl Task {
             self.staging.settle(id);
             self.fetched = None;
         }
+        let with_all_settings = committed.iter().filter(|it| it.has_all_settings);
+        self.settings_committed_to = with_all_settings
+            .filter_map(|it| it.made_at)
+            .fold(self.settings_committed_to, Ord::max);
         Some(Followed::Committed(committed))
+    }
+
+    /// Whether the gateway is known to have committed every setting that we had been given by then.
+    pub fn has_settings_from(&self, time: LocalTime) -> bool {
+        self.settings_committed_to > time
     }
 
     /// What this gateway's scans or its committed state say of a point, for another section.
@@ -252,7 +264,8 @@ impl Task {
     ) -> Option<Trace> {
         let (epoch, scan) = (context.epoch, self.scan.as_ref()?.0.sample.taken);
         let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
-        let Some((step, stepped)) = self.take_step(now, timing, context, transfers) else {
+        let Some((step, stepped, took_all)) = self.take_step(now, timing, context, transfers)
+        else {
             self.hold(epoch, scan);
             return None;
         };
@@ -280,7 +293,8 @@ impl Task {
             faulted: stepped.faulted,
         };
         let read = scan.earlier_by(input_lag);
-        lineage.push(Named { id: Some(id), state: stepped.state.into(), made_at: Some(now) }, read);
+        let (state, has_all_settings) = (stepped.state.into(), took_all && is_refreshed);
+        lineage.push(Named { id: Some(id), state, made_at: Some(now), has_all_settings }, read);
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
         self.is_answered = false;
         Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })
@@ -356,7 +370,7 @@ impl Task {
         }
         self.staging = Staging::Idle;
         let Some(id) = named else {
-            let blank = Named { id: None, state: blank.into(), made_at: None };
+            let blank = Named::given(None, blank);
             self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
             return Followed::Committed(Vec::new());
         };
@@ -364,19 +378,20 @@ impl Task {
         let Some(state) = fetched.and_then(|snapshot| blank.patched(&snapshot.patch)) else {
             return Followed::Lacks(id);
         };
-        let held = Named { id: Some(id), state: state.into(), made_at: None };
+        let held = Named::given(Some(id), state);
         self.lineage = Some(Lineage::from_held(epoch, life, held.clone()));
         Followed::Committed(vec![held])
     }
 
     /// Runs the blocks, unless there is nothing to run them from, or no way yet to send the result.
+    /// Says too whether the step took all the new settings, or left them to a snapshot.
     fn take_step(
         &mut self,
         now: LocalTime,
         timing: &Timing,
         context: Context,
         transfers: &mut Transfers,
-    ) -> Option<(Step, Stepped)> {
+    ) -> Option<(Step, Stepped, bool)> {
         let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
         let lineage = self.lineage.as_ref().filter(|_| !context.lacks_settings)?;
         let (parent, base) = (lineage.parent().clone(), lineage.committed().cloned());
@@ -396,7 +411,7 @@ impl Task {
         self.staging.look(|id| transfers.has_arrived(to, id));
         let base = base.map(|base| base.state);
         if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
-            return Some((step, stepped));
+            return Some((step, stepped, true));
         }
         if self.staging.is_free() {
             let id = self.next_id(epoch);
@@ -408,7 +423,7 @@ impl Task {
         let stepped = self.section.step(&parent.state, &step);
         let must_wait =
             self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state);
-        (!must_wait && parent.id.is_some()).then_some((step, stepped))
+        (!must_wait && parent.id.is_some()).then_some((step, stepped, false))
     }
 
     /// Shows the gateway that we are at work, so that it does not have us replaced.

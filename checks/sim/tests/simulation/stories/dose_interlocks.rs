@@ -1,5 +1,6 @@
 //! A takeover cuts no dose whose interlock is clear, but a dead sensor does.
 
+use baton_model::Outcome;
 use baton_model::Takeover::Wait;
 use baton_sim::PUMP;
 
@@ -51,6 +52,30 @@ fn no_dose_begins_while_its_interlock_is_in_doubt() {
     let mut story = dosing(Setup::default(), 0);
     story.world.set_sensor("T1-TE", f32::NAN);
     story.wait(200);
-    assert_eq!(story.doses_and_outcome(2), (1, Some(baton_model::Outcome::Refused)));
+    assert_eq!(story.doses_and_outcome(2), (1, Some(Outcome::Refused)));
     story.end();
+}
+
+#[test]
+fn a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for() {
+    let amendments = &[("actions = true", "actions = true, interlocks = ['RCP0001 > 0.5']")];
+    let cases = [(0.0, 1.0, (0, Some(Outcome::Refused))), (1.0, 0.0, (1, Some(Outcome::Done)))];
+    // With the setpoints, the write is too large for a command.
+    for ((before, after, expected), setpoints) in cases.iter().flat_map(|it| [(it, 0), (it, 150)]) {
+        let outcomes = over_seeds(12, |seed| {
+            let setup = Setup { amendments, more_loops: 150, ..Setup::default() };
+            let mut story = Story::steady(setup, seed);
+            let (lock, asked) = (story.world.point("T1-RCP0001"), [A, B, C][seed as usize % 3]);
+            story.world.write_values(copy(asked), &[(lock, *before)]);
+            story.wait(2_000 + seed * 8);
+            let setpoint = |n| (story.world.point(&format!("T1-XIC{n}.SP")), 61.0);
+            let batch: Vec<_> = (1..=setpoints).map(setpoint).chain([(lock, *after)]).collect();
+            let write = story.world.write_values(copy(asked), &batch);
+            assert!(story.await_answer(write).saved().is_some());
+            story.dose_at(asked, 1);
+            story.wait(2_500);
+            story.doses_and_outcome(1)
+        });
+        assert_eq!(outcomes, [*expected; 12], "{setpoints} setpoints");
+    }
 }

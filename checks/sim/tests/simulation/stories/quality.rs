@@ -91,3 +91,30 @@ fn readings_that_spend_seconds_on_their_way_are_not_good() {
         story.within(4_000, |story| story.read(C, point).unwrap().quality == Quality::Good);
     }
 }
+
+#[test]
+fn an_output_from_before_a_gateway_was_cut_off_is_not_good_when_it_is_heard_again() {
+    for is_deaf in [false, true] {
+        let mut story = Story::driven(Setup::default());
+        story.wait(3_000);
+        let output = story.world.point("T1-FIC.OUT");
+        story.part(&[G1], &[A, B, C]);
+        story.wait(5_000);
+        assert_eq!(story.outputs(G1)[baton_sim::VALVE], 0.0);
+        story.reconnect();
+        if is_deaf {
+            story.cut(&[A, B, C], &[G1]);
+        }
+        let mut was_good = false;
+        for _ in 0..300 {
+            story.wait(10);
+            for node in [A, B, C] {
+                let reading = story.world.look(copy(node), &[output]).unwrap()[0];
+                let is_good = reading.quality == Quality::Good;
+                assert!(!is_good || reading.value < Some(10.0), "{reading:?}");
+                was_good |= is_good;
+            }
+        }
+        assert_eq!(was_good, !is_deaf);
+    }
+}

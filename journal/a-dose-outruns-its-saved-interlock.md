@@ -1,0 +1,13 @@
+# A dose opens though its interlock was saved first
+
+**Showed.** A client saved `LOCK = 1`, and then asked for a dose that this interlocks. With no fault at all, the valve opened for up to a cycle, and a
+short dose was `done`. After saving `LOCK = 0`, a dose was `refused`.
+
+**Cause.** The holder ordered an action the moment that it came, while a setting waits for the next step. The gateway went by the interlocks of its last command.
+
+**Fix.** If an interlock is on a written or computed point, the holder gives the order only once the gateway has committed a step that was computed after the
+action came, from all the settings. A step that leaves a large write to a snapshot does not count.
+
+**Test.** `a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for`.
+
+**Cost.** Such a dose begins one or two cycles later. Like any setting, a write that is lost on its way to the holder counts from when it gets there.
