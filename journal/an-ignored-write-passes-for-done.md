@@ -28,5 +28,34 @@ the dose is still ended by the time of its write. A dose that is found back at a
 
 **Cost.** One read after each opening, and up to four more for each move that is slow to show. A device that only *shows* its writes late gives the same readings as one that holds the valve shut.
 Its doses give the right amount, but are `cut` if that delay and three requests can pass 200 ms. A delay of 80 ms was `done` with requests of 20 ms, and `cut` with 60 ms.
+With 13 doses at once on a device that takes 40 ms, 10 of 234 were `cut`, against 9 before. But 7 of those, all of 300 ms, now never opened. To let a waiting opening go ahead of the read did not help.
 
 **Tried.** To forgive any reading of the first 100 ms cut fewer sound doses. But on a device that takes 60 ms for a request, it called a dose `done` that was 260 ms too long.
+
+## A dose that its device shuts or throttles is written again
+
+**Showed.** A device put a dose back to its rest after 0.8 s of 3, or held it at 5% for 80%. The gateway opened it again, and the answer was `done`. It took a `rest` that is not the safe value, a dose of under 0.5%, or the throttling.
+And a dose *to* the safe value was written in every cycle, so that a late write opened it twice.
+
+**Cause.** A dose counted as running only while it was over 0.5% from its safe value. Found anywhere else, it was put right like a valve.
+
+**Fix.** A dose is any value over 0.1% from `rest`. It is written once, and read at each command. Back at rest it has ended. Anywhere else it runs its time, since the device may only be slow, but that time does not count towards `done`.
+
+**Test.** `a_dose_is_written_once_whatever_its_value_and_wherever_its_device_puts_it`, `a_dose_does_not_count_as_open_while_its_device_throttles_it`, `the_end_of_a_dose_of_less_than_a_devices_rounding_is_told_only_once_it_shows`.
+
+**Cost.** A device that never reads back within 0.5% of a dose's value gives its doses, and they are `cut`, with a `ran_ms` of 0.
+
+## A valve that ignores its writes looks healthy
+
+**Showed.** A device kept a loop's valve at 60%, while a tracking interlock had it shut. `.OUT` read 0, and the line was `healthy`.
+The other way round, the second valve of a split range, which would not go below 3%, was put out of reach, and its loop stood still.
+
+**Cause.** Only a switch's stop was checked. And of a split range only the first valve was known not to be a switch.
+
+**Fix.** Any output that reads over 5% from where it is put, and does not move for 2 s, makes its device faulty. It stays in reach, so its loop goes on trying.
+Blocks of outputs that no command reads are read in turn, one for every ten commands. Every leg of a loop counts as a valve.
+
+**Test.** `a_valve_that_does_not_follow_its_writes_is_a_fault_and_stays_in_reach`, `no_leg_of_a_split_range_is_faulty_for_a_lower_limit_or_for_being_slow`.
+
+**Cost.** That read. While an output runs, it is left out on a device so slow that it would let the sensors go bad, since interlocks would then stop sound motors. On such a device only the blocks that commands read are checked.
+A device that will not go within 5% of a value is faulty whenever it is asked to.

@@ -13,13 +13,11 @@ use baton_model::{Actuator, Deadline, Move, ROUNDING, stands_safe};
 use baton_os::clock::{moment, since};
 
 use super::channels::rounded;
+use super::evidence::{Evidence, Stuck};
 use super::mailbox::Output;
 
 /// Some devices are slow to show a write. One that has not shown it after so long has undone it.
 const SHOWN_WITHIN: Duration = Duration::from_secs(1);
-/// A dose's move that has not shown is looked for this often, for as long as the dose can still be on time.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
-const LOOK_FOR: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Certainty {
@@ -67,10 +65,9 @@ pub struct Knowledge {
     astray: BTreeSet<usize>,
     /// The switches that read as running though they are put off: since when, and for how long.
     running_on: BTreeMap<usize, (Deadline, Duration)>,
-    /// The doses whose opening or end no reading has shown yet, and when the last one lacked it.
-    unshown: BTreeMap<usize, Option<Deadline>>,
-    /// For how long after its acknowledgement each open dose may still have been shut.
-    held_back: BTreeMap<usize, Duration>,
+    /// For the doses that are open, or whose end no reading has shown yet.
+    evidence: BTreeMap<usize, Evidence>,
+    pub stuck: Stuck,
     pub read_backs: u64,
 }
 
@@ -102,8 +99,8 @@ impl Knowledge {
             has_left_rest: BTreeMap::new(),
             astray: BTreeSet::new(),
             running_on: BTreeMap::new(),
-            unshown: BTreeMap::new(),
-            held_back: BTreeMap::new(),
+            evidence: BTreeMap::new(),
+            stuck: Stuck::default(),
             read_backs: 0,
         }
     }
@@ -154,13 +151,15 @@ impl Knowledge {
         self.running_on.get(&position).is_some_and(|&(_, lasted)| lasted > SHOWN_WITHIN)
     }
 
-    /// Whether it was left running, at just this value.
+    /// Whether it was left running or dosing, at just this value.
     pub fn runs_at(&self, position: usize, value: f32) -> bool {
-        self.is_running(position) && self.value(position) == Some(value)
+        (self.is_running(position) || self.is_dosing(position))
+            && self.value(position) == Some(value)
     }
 
     pub fn is_seen_running(&self, position: usize) -> bool {
         self.seen_running.contains(&position)
+            || self.is_dosing(position) && self.has_left_rest.get(&position) == Some(&true)
     }
 
     pub fn is_astray(&self, position: usize) -> bool {
@@ -169,20 +168,29 @@ impl Knowledge {
 
     /// Whether it takes doses, and was left away from its rest.
     pub fn is_dosing(&self, position: usize) -> bool {
-        self.wiring[&position].is_dosed && self.is_started(position)
+        self.value(position).is_some_and(|value| self.is_a_dose(position, value))
+    }
+
+    /// Whether this value would open a dose.
+    pub fn is_a_dose(&self, position: usize, value: f32) -> bool {
+        let Wiring { channel, rest, is_dosed, .. } = &self.wiring[&position];
+        *is_dosed && !stands_safe(rounded(channel, value), rounded(channel, *rest))
     }
 
     /// The doses that are to be read without waiting for a command, and how soon.
     pub fn looks_due(&self) -> impl Iterator<Item = (usize, Duration)> {
-        self.unshown.iter().filter_map(|(&at, lacked_at)| match *lacked_at {
-            None => Some((at, Duration::ZERO)),
-            Some(_) if since(self.outputs[&at].last_move.latest) > LOOK_FOR => None,
-            Some(lacked_at) => Some((at, LOOK_AGAIN_AFTER.saturating_sub(since(lacked_at)))),
-        })
+        self.evidence.iter().filter_map(|(&at, evidence)| Some((at, evidence.look_due_in()?)))
+    }
+
+    /// Takes a reading of an output, only to see whether its device follows the writes.
+    pub fn note_standing(&mut self, position: usize, found: f32) {
+        let Some(value) = self.value(position) else { return };
+        self.stuck.note(position, rounded(&self.wiring[&position].channel, value), found);
     }
 
     /// Takes a reading of an output between two read-backs.
     pub fn note_glimpse(&mut self, position: usize, found: f32) {
+        self.note_standing(position, found);
         self.date_move(position, found);
         self.astray.remove(&position);
         let Some(output) = self.outputs.get(&position) else { return };
@@ -199,7 +207,7 @@ impl Knowledge {
         }
         if !(is_running && is_started) {
             let is_elsewhere = (found - rounded(&channel, value)).abs() > ROUNDING;
-            self.note_stop(position, is_elsewhere && !modulates);
+            self.note_stop(position, is_elsewhere && !modulates || self.lacks_its_end(position));
         }
         if !(is_running && self.is_off(position, found)) {
             self.seen_running.extend(is_running.then_some(position));
@@ -209,21 +217,28 @@ impl Knowledge {
         }
     }
 
-    /// A dose's move that a reading has lacked is known only from the first that shows it. That changes the
-    /// verdict, and not when the dose is ended, so a device that is only slow to show writes gives the right amount.
+    /// Readings change a dose's verdict, and not when it is ended. So a device that is only slow
+    /// to show writes gives the right amount.
     fn date_move(&mut self, position: usize, found: f32) {
-        let Some(lacked_at) = self.unshown.remove(&position) else { return };
-        let Wiring { channel, rest, .. } = self.wiring[&position];
-        let (rest, is_opening) = (rounded(&channel, rest), self.is_started(position));
+        let Some(value) = self.value(position) else { return };
+        let (is_open, is_explained) =
+            (self.is_dosing(position), self.explains(position, value, found));
+        let Some(evidence) = self.evidence.get_mut(&position) else { return };
+        let channel = &self.wiring[&position].channel;
+        let [from, to] = [evidence.from, value].map(|it| rounded(channel, it));
+        // The smallest doses are within a device's rounding of their rest.
+        let has_left = !stands_safe(found, from) || stands_safe(found, to);
         let is_shown =
-            if is_opening { !stands_safe(found, rest) } else { (found - rest).abs() <= ROUNDING };
-        let Some(Output { last_move, .. }) = self.outputs.get_mut(&position) else { return };
-        match lacked_at {
-            _ if !is_shown => _ = self.unshown.insert(position, Some(moment())),
-            Some(_) if is_opening => _ = self.held_back.insert(position, since(last_move.latest)),
-            Some(_) => last_move.latest = moment(),
-            None => {}
+            has_left && if is_open { is_explained } else { (found - to).abs() <= ROUNDING };
+        if is_open || !is_shown {
+            evidence.note(is_shown);
+        } else if self.evidence.remove(&position).is_some_and(|it| it.is_lacking()) {
+            self.outputs.entry(position).and_modify(|it| it.last_move.latest = moment());
         }
+    }
+
+    fn lacks_its_end(&self, position: usize) -> bool {
+        !self.is_dosing(position) && self.evidence.contains_key(&position)
     }
 
     /// Takes a reading of an output that is put off.
@@ -266,19 +281,22 @@ impl Knowledge {
             return;
         }
         // What was only ever read at rest, or was rounded to it, is not known to have run at all.
-        let Wiring { channel, rest, modulates, is_dosed, .. } = self.wiring[&position];
+        let Wiring { channel, rest, modulates, .. } = self.wiring[&position];
         let has_not_run = |before: &Move<_>| {
             self.has_left_rest.get(&position) == Some(&false)
                 || rounded(&channel, before.value) == rounded(&channel, rest)
         };
         let in_vain = before.filter(|before| value == rest && has_not_run(before));
         let earliest = if is_blind { self.seen_at } else { sent };
+        self.stuck.note_given(position, rounded(&channel, value));
         let was_started = self.is_started(position);
+        let ends_a_dose = was_started && self.evidence.contains_key(&position);
         self.note_move(position, value, in_vain.map_or(earliest, |start| start.latest));
         let is_stopping = was_started && !self.is_started(position) && !modulates;
         self.outputs.entry(position).and_modify(|it| it.is_stopping = is_stopping);
-        if is_dosed && was_started != self.is_started(position) {
-            self.unshown.insert(position, None);
+        if let Some(before) = before.filter(|_| ends_a_dose || self.is_dosing(position)) {
+            let acknowledged_at = self.outputs[&position].last_move.latest;
+            self.evidence.insert(position, Evidence::new(before.value, acknowledged_at));
         }
     }
 
@@ -305,7 +323,6 @@ impl Knowledge {
         let may_have_tripped = since(self.seen_at) > self.quickest_watchdog
             && found.iter().all(|&(at, value)| self.safe(at).is_none() || self.is_safe(at, value));
         for &(at, found) in found {
-            self.date_move(at, found);
             let attempted = self.attempted.remove(&at).filter(|&it| Some(it) != self.value(at));
             let explains = |value: &f32| self.explains(at, *value, found);
             // A write may have started a motor, and the watchdog have stopped it again.
@@ -318,10 +335,12 @@ impl Knowledge {
                 self.note_move(at, value, self.seen_at);
                 self.note_upset(at);
             }
+            self.date_move(at, found);
+            self.note_standing(at, found);
             if let Some(value) = attempted.filter(|_| landed.is_none()) {
                 self.note_stray(at, value);
             }
-            self.note_stop(at, false);
+            self.note_stop(at, self.lacks_its_end(at));
         }
         self.seen_at = began;
     }
@@ -351,9 +370,9 @@ impl Knowledge {
         let upset_at = self.outputs.get(&position).map_or(self.read_backs + 1, |it| it.upset_at);
         let stray = self.outputs.get(&position).and_then(|it| it.last_move.stray);
         // A dose is known to have lasted from its opening's `latest` to its end's `earliest`.
-        let earliest = earliest.earlier_by(self.held_back.remove(&position).unwrap_or_default());
+        let earliest =
+            self.evidence.remove(&position).map_or(earliest, |it| it.counts_until(earliest));
         let last_move = Move { value, earliest, latest: moment(), stray };
-        self.unshown.remove(&position);
         self.outputs.insert(position, Output { last_move, upset_at, is_stopping: false });
         self.running_on.remove(&position);
         if !self.is_running(position) {
@@ -365,7 +384,7 @@ impl Knowledge {
     }
 
     fn is_started(&self, position: usize) -> bool {
-        self.was_left_far_from(position, self.wiring[&position].rest)
+        self.is_dosing(position) || self.was_left_far_from(position, self.wiring[&position].rest)
     }
 
     fn was_left_far_from(&self, position: usize, place: f32) -> bool {
@@ -376,8 +395,10 @@ impl Knowledge {
 
     /// Whether a device that was given `value` could read it back as `found`.
     fn explains(&self, position: usize, value: f32, found: f32) -> bool {
-        let given = rounded(&self.wiring[&position].channel, value);
-        let has_stopped = self.is_off(position, found) && !self.is_off(position, given);
+        let Wiring { channel, rest, .. } = &self.wiring[&position];
+        let given = rounded(channel, value);
+        let has_stopped = self.is_off(position, found) && !self.is_off(position, given)
+            || self.is_a_dose(position, value) && stands_safe(found, rounded(channel, *rest));
         (found - given).abs() <= ROUNDING && !has_stopped
     }
 

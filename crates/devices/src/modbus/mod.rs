@@ -5,6 +5,7 @@
 
 mod channels;
 mod connection;
+mod evidence;
 mod knowledge;
 mod link;
 mod mailbox;
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use baton_model::modbus::Device;
 use baton_model::{
-    Deadline, DeviceFault, Finding, Found, GatewayId, Io, Line, Loop, Move, PointId,
+    Deadline, DeviceFault, Finding, Found, GatewayId, Io, Leg, Line, Loop, Move, PointId, Target,
 };
 use baton_os::clock::{deadline_in, since};
 use baton_os::threads::{self, Waker};
@@ -70,8 +71,8 @@ impl Modbus {
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let (ours, actuators) = (&line.gateways[gateway.index()], line.actuators_of(gateway));
-        let position = |it: &Loop| it.actuator.index().checked_sub(ours.actuators.start.into());
-        let modulated = line.loops.iter().filter_map(position).collect();
+        let position = |it: &Leg| it.actuator.index().checked_sub(ours.actuators.start.into());
+        let modulated = line.loops.iter().flat_map(legs).filter_map(position).collect();
         let mut devices = Vec::new();
         for config in ours.devices.iter().cloned().map(Arc::new) {
             let _timers_are_its_own = runtime.enter();
@@ -92,6 +93,13 @@ impl Modbus {
             good_for: line.timing.max_input_age.mul_f32(GOOD_FOR),
             has_scanned: false,
         })
+    }
+}
+
+fn legs(of: &Loop) -> &[Leg] {
+    match &of.target {
+        Target::Legs(legs) => legs,
+        Target::Inner(_) => &[],
     }
 }
 

@@ -71,6 +71,9 @@ pub struct Link {
     /// When the device last took a write of outputs, and how many commands it has been given.
     written_at: Deadline,
     commands: usize,
+    /// The outputs that have yet to be read in this survey, and `commands` at its last step.
+    unread: BTreeSet<usize>,
+    surveyed_after: usize,
     /// Since when every command has come too late in its lease, and whether that is now a fault.
     dropping_since: Option<Deadline>,
     misses_commands: bool,
@@ -111,6 +114,8 @@ impl Link {
             has_commanded: false,
             written_at: moment(),
             commands: 0,
+            unread: BTreeSet::new(),
+            surveyed_after: 0,
             dropping_since: None,
             misses_commands: false,
             voided: None,
@@ -196,6 +201,7 @@ impl Link {
             self.write_retreats(connection).await?;
             self.write_command(connection).await?;
             self.look_at_a_dose(connection).await?;
+            self.survey(connection).await?;
             let lead = self.poll_took * 3 / 2 + POLL_MARGIN;
             let scan = self.mailbox.orders().next_scan.filter(|&it| Some(it) != self.polled_for);
             let round = scan.map(|scan| left_until(scan).saturating_sub(lead));
@@ -320,6 +326,7 @@ impl Link {
             Reach::Refusing => self.refusals.fault().or(Some(DeviceFault::Silent)),
             _ if self.misses_commands => Some(DeviceFault::MissesCommands),
             _ if self.device.outputs.iter().any(is_ignored) => Some(DeviceFault::RefusesWrites),
+            _ if self.knowledge.stuck.any() => Some(DeviceFault::RefusesWrites),
             _ => self.refusals.fault(),
         }
     }

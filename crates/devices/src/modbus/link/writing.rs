@@ -10,6 +10,7 @@ use baton_os::clock::{left_until, moment, since};
 
 use super::requests::Purpose;
 use super::{FEED_WITHIN_CYCLES, Link};
+use crate::modbus::GOOD_FOR;
 use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::Connection;
 use crate::modbus::mailbox::Command;
@@ -20,6 +21,8 @@ const MOST_MISSED_CYCLES: u32 = 2;
 /// To miss commands at more read-backs than this, for longer than that, with none carried out, is a fault.
 const MOST_VOIDING_READ_BACKS: usize = 3;
 const LONGEST_VOIDING: Duration = Duration::from_secs(1);
+/// About once a second, at the usual cycle.
+const SURVEY_EVERY_COMMANDS: usize = 10;
 
 /// The commands that doubt has voided or broken off, since the last that was carried out.
 pub(super) struct Voided {
@@ -124,8 +127,10 @@ impl Link {
     fn due_for_a_write(&self, values: &[f32], seen: &BTreeSet<usize>) -> Vec<(usize, Channel)> {
         let outputs = self.device.outputs.iter().copied();
         let is_due = |&(at, channel): &(usize, Channel)| {
+            // What its device has done to a dose must stand. The safe state is no dose.
+            let can_mend = !self.knowledge.is_dosing(at) || self.standing_retreat(at).is_some();
             !self.stays_on(at, values[at])
-                || self.knowledge.is_astray(at)
+                || self.knowledge.is_astray(at) && can_mend
                 || self.refusals.is_refused(&channel)
         };
         let is_repeat = |&(at, channel): &(usize, Channel)| {
@@ -168,6 +173,7 @@ impl Link {
             Ok(words) => {
                 for (at, found) in block.decode_outputs(&words) {
                     self.knowledge.note_glimpse(at, found);
+                    self.unread.remove(&at);
                 }
                 self.report();
             }
@@ -190,6 +196,40 @@ impl Link {
             None => return Ok(()),
         }
         self.write_retreats(connection).await
+    }
+
+    /// Now and then reads a block of outputs that no command has, to see that they follow their writes.
+    /// Where commands make reads of their own, that must leave time to keep the sensors good.
+    pub(super) async fn survey(&mut self, connection: &mut Connection) -> Result<()> {
+        if self.commands.wrapping_sub(self.surveyed_after) < SURVEY_EVERY_COMMANDS {
+            return Ok(());
+        }
+        let device = self.device.clone();
+        let ages =
+            self.mailbox.readings.iter().filter_map(|it| Some(since(it.load().as_ref()?.asked_at)));
+        let renewed_at_age =
+            ages.max().unwrap_or_default() + since(self.written_at) * 2 + self.poll_took;
+        let is_idle = !device.outputs.iter().any(|&(at, _)| self.knowledge.is_running(at));
+        if !is_idle && renewed_at_age > self.timing.max_input_age.mul_f32(GOOD_FOR) {
+            return Ok(());
+        }
+        self.surveyed_after = self.commands;
+        let is_unread = |(at, _): &(usize, _)| self.unread.contains(at);
+        let block = channels::blocks(&device.outputs).find(|it| it.channels.iter().any(is_unread));
+        if let Some(block) = block.filter(|_| self.knowledge.is_sure()) {
+            self.feed_if_due(connection).await?;
+            // A refusal is left for the next read-back to meet.
+            let words = self.read(connection, &block).await?;
+            for (at, found) in words.iter().flat_map(|words| block.decode_outputs(words)) {
+                self.knowledge.note_standing(at, found);
+            }
+            block.channels.iter().for_each(|(at, _)| _ = self.unread.remove(at));
+            self.write_retreats(connection).await?;
+        }
+        if self.unread.is_empty() {
+            self.unread.extend(device.outputs.iter().map(|&(at, _)| at));
+        }
+        Ok(())
     }
 
     pub(super) fn command_moves_a_dose(&self) -> bool {
@@ -260,10 +300,11 @@ impl Link {
         if !is_due || self.device.heartbeat.is_some() || !self.knowledge.is_sure() {
             return Ok(());
         }
-        let idle = self.device.outputs.iter().find_map(|&(at, channel)| {
+        let idle = self.device.outputs.iter().filter_map(|&(at, channel)| {
             let safe = self.knowledge.safe(at).filter(|_| self.refusals.takes_a_write(&channel))?;
             (self.knowledge.value(at) == Some(safe)).then_some((at, safe))
         });
+        let idle = idle.min_by_key(|&(at, _)| self.knowledge.is_dosing(at));
         self.write_some(connection, &idle.into_iter().collect(), Purpose::Own).await
     }
 
@@ -354,7 +395,10 @@ impl Link {
         for &(at, channel) in block.channels {
             let wanted = Some(value_at(at));
             let is_stop = wanted == self.knowledge.safe(at) && wanted != self.knowledge.value(at);
-            if is_stop && self.refusals.is_refused(&channel) {
+            if is_stop
+                && !self.knowledge.is_a_dose(at, value_at(at))
+                && self.refusals.is_refused(&channel)
+            {
                 self.owed.insert(at, value_at(at));
             }
         }

@@ -1,6 +1,7 @@
 //! Whole commands and rounds, against a rack that notes its requests and can hold an output.
 
 mod failing_writes;
+mod ignored_writes;
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -124,8 +125,12 @@ fn line_of(kinds: &[Kind], listener: &TcpListener) -> Line {
     };
     line.actuators = kinds.iter().map(actuator).collect();
     let looped = (0..).zip(kinds).filter(|(_, kind)| **kind == Kind::Loop);
-    line.loops =
-        looped.map(|(at, _)| Loop { actuator: ActuatorId(at), ..line.loops[0].clone() }).collect();
+    let moving = |(at, _)| {
+        let actuator = ActuatorId(at);
+        let target = Target::Legs(vec![Leg { actuator, closed_at: 0.0, open_at: 100.0 }]);
+        Loop { actuator, target, ..line.loops[0].clone() }
+    };
+    line.loops = looped.map(moving).collect();
     let channel = |address, top| Channel {
         table: Table::Holding,
         address,
