@@ -92,6 +92,8 @@ pub struct Elector {
     outranked_by: Epoch,
     /// The newest in which we were elected, and then won a lease or gave up.
     elected_in: Epoch,
+    /// The gateways that have restarted since then.
+    restarted: Gateways,
     newest_rival: Epoch,
 
     handover: Option<Handover>,
@@ -143,6 +145,7 @@ impl Elector {
             proven_since: None,
             outranked_by: Epoch::NONE,
             elected_in: Epoch::NONE,
+            restarted: Gateways::default(),
             newest_rival: Epoch::NONE,
             handover: None,
             invitation: None,
@@ -239,6 +242,7 @@ impl Elector {
         {
             if has_restarted {
                 self.out.round_trips.forget_probes();
+                self.restarted.insert(from);
             }
             self.aging[from.index()].hear(now.patient, report.quote.stamp, self.out.timing.lease);
             self.witnesses.hear_report(&report, &self.out);

@@ -53,7 +53,7 @@ impl Elector {
     pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
         let Some(voter) = self.role.voter().filter(|_| self.is_caught_up) else { return };
         let newest = voter.promised().max(self.detector.newest_fence()).max(self.outranked_by);
-        let is_resting = self.is_resting();
+        let is_resting = self.is_resting(now);
         let rival =
             (self.me, if is_resting { Gateways::default() } else { self.detector.reach(now) });
         let is_taken = voter.knows_takeover_under_way(now, rival, &self.detector, &self.out);
@@ -89,14 +89,14 @@ impl Elector {
             Progress::Running(campaign) => self.campaign = Some(campaign),
             Progress::Abandoned => self.out.wake_at(now),
             Progress::Withdrawn(epoch) => {
-                self.elected_in = epoch;
+                (self.elected_in, self.restarted) = (epoch, Gateways::default());
                 (self.suspecting_since, self.proven_since) = (None, None);
                 self.out.wake_at(now);
             }
             Progress::Won(term) => {
                 self.end_term(Closure::Fenced);
                 self.out.tell(Event::Leased(term.epoch));
-                self.elected_in = term.epoch;
+                (self.elected_in, self.restarted) = (term.epoch, Gateways::default());
                 self.term = Some(*term);
                 (self.suspecting_since, self.proven_since) = (None, None);
             }
@@ -104,9 +104,12 @@ impl Elector {
     }
 
     /// Whether no gateway has obeyed us, or anybody else, since we were last elected. Our links may carry
-    /// votes and no commands, so the others go first.
-    fn is_resting(&self) -> bool {
-        self.elected_in > self.detector.newest_obeyed()
+    /// votes and no commands, so the others go first. But gateways that have all restarted since may have
+    /// obeyed us, and died before they said so.
+    fn is_resting(&self, now: LocalTime) -> bool {
+        let reach = self.detector.reach(now);
+        let may_have_obeyed = !reach.is_empty() && reach.without(self.restarted).is_empty();
+        self.elected_in > self.detector.newest_obeyed() && !may_have_obeyed
     }
 
     /// If we were the last to drive the gateways, and all have restarted since, only we have their
@@ -116,7 +119,7 @@ impl Elector {
         let was_last = epoch != Epoch::NONE
             && epoch == self.detector.newest_fence()
             && self.term.is_none()
-            && !self.is_resting();
+            && !self.is_resting(now);
         let are_back =
             reach.len() == self.out.roster.gateways.into() && self.detector.have_all_restarted(now);
         (was_last && are_back).then(|| Suspicion::proven(epoch, reach, Cause::Vacant))
@@ -165,12 +168,12 @@ impl Elector {
     /// over the absent. So none is elected twice before each has had a turn.
     fn wait_for_turn(&self, now: LocalTime, suspicion: Suspicion) -> Duration {
         let Suspicion { suspect, cause, .. } = suspicion;
-        if matches!(cause, Cause::Handover | Cause::Outranked) && !self.is_resting() {
+        if matches!(cause, Cause::Handover | Cause::Outranked) && !self.is_resting(now) {
             return Duration::ZERO;
         }
         // Gateways that have restarted have lost their states, which only their last holder has.
         let only_holder_remembers = self.detector.have_all_restarted(now);
-        if only_holder_remembers && suspect.owner() == self.me && !self.is_resting() {
+        if only_holder_remembers && suspect.owner() == self.me && !self.is_resting(now) {
             return Duration::ZERO;
         }
         let head_start = self.out.timing.cycle * figures::HEAD_START_CYCLES;

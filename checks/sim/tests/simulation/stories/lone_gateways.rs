@@ -22,6 +22,20 @@ fn the_last_holder_gives_a_restarted_line_of_gateways_their_states_back() {
     }
 }
 
+#[test]
+fn so_it_does_to_a_gateway_that_dies_of_its_first_command() {
+    let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
+    for _ in 0..4 {
+        story.respawn(G1);
+        story.wait(500);
+        story.within(1_500, |story| story.holder_at(G1).is_some());
+        assert_eq!(story.holder_at(G1), Some(A));
+    }
+    story.wait(2_000);
+    assert!(!story.is_approximate(G1));
+    story.end();
+}
+
 /// Whether the line's first gateway starts approximately, if they all restart at once on this network.
 fn is_approximate_after_a_restart(network: Conditions, seed: u64) -> bool {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
