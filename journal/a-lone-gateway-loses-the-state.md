@@ -15,7 +15,7 @@ the holder's claims must also have followed one another round by round: had a ma
 **Test.** `the_last_holder_gives_a_restarted_line_of_gateways_their_states_back`, and
 `a_holder_that_missed_a_successor_does_not_bring_back_its_old_state` and `nor_does_it_when_the_gateway_has_forgotten_that_successor` for the other side.
 
-**Cost.** If the holder has died too, its successor stands a cycle later. If the holder is slower than that to stand, or needs a token, the start is still approximate,
+**Cost.** If the holder has died too, its successor stands a cycle later. If the holder needs a token, the start is still approximate,
 and says so.
 
 **On a lossy network** another copy still won: at 10% loss in 20 to 50 runs of 100, by the number of gateways. The holder had probed the gateways while they were down, took their silence for a queue, and so repeated
@@ -25,4 +25,14 @@ None of 720 runs at 10% loss is approximate now (`so_it_does_on_a_network_that_l
 **Tried.** A head start of eight cycles for a holder that says that it is standing. If it need only say so, it puts output off by 0.7 s whenever the gateways cannot hear it, which is past the 2 s.
 If it must also have been answered by every gateway, it saved 5 of 53 approximate starts in 720 congested runs.
 
-**Still open** as `restarted-gateways-lose-a-living-state`. On the congested network another copy wins in 1 run of 10, where it was 4. `and_on_a_congested_one` is expected to fail.
+**A gateway that died of its first command** had never said that it obeyed, so its holder rested as one that cannot drive, and another won. A holder no longer rests if every gateway in reach has restarted
+since its election (`so_it_does_to_a_gateway_that_dies_of_its_first_command`).
+
+**If another copy is elected all the same,** as in 1 congested run of 10, the last holder now sends it the states: a *bequest*. Each is for one life of its gateway, and names the last epoch up to which nobody else has driven.
+Voters tell a claimant the newest epoch whose lease they have signed, so it knows whether any later one can have. It waits for a bequest only if the last holder has just shown that it is the same process, that it hears the
+gateways and that it hears the claimant, and for 0.5 s from its claim at most, or 0.15 s on a quiet network. That costs a field in each promise, in protocol 9, and one transfer between copies at such a takeover
+(`a_last_holder_that_cannot_drive_gives_the_states_to_the_copy_that_can` and the two after it).
+At 10% loss, with a last holder that the gateways cannot hear, the wait put output up to 70 ms past 2 s from their restart in 3 runs of 400. All 400 had been approximate, and 12 still are.
+
+**Still open** as `restarted-gateways-lose-a-living-state`: 7 of 720 congested runs are approximate, where 4 in 10 were. If nothing of the last holder's gets through as the gateways come back, the others hear just what they would
+if it had died. Then the state is gone and output is owed, so they cannot wait (`the_states_are_kept_though_nobody_hears_the_last_holder_just_then` runs both, and is expected to fail).

@@ -40,7 +40,9 @@ impl Message {
             }
             Self::Cosign { lease, token } => lease.fits(roster) && token.terms.fits(roster),
             Self::Offer(token) => token.terms.fits(roster),
-            Self::Promise { epoch, rival, .. } => roster.could_draw(*epoch) && rival <= epoch,
+            Self::Promise { epoch, rival, leased, .. } => {
+                roster.could_draw(*epoch) && rival.max(leased) <= epoch
+            }
             Self::Vote { epoch, remainders, .. } => {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
             }

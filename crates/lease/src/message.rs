@@ -32,8 +32,9 @@ pub enum Message {
 
     /// A candidate asks for a promise to sign no older epoch.
     Claim(Epoch),
-    /// The promise. The voter has promised no other copy anything after `rival`.
-    Promise { epoch: Epoch, signature: Signature, rival: Epoch },
+    /// The promise. The voter has promised no other copy anything after `rival`, and has signed no
+    /// lease between `leased` and this epoch.
+    Promise { epoch: Epoch, signature: Signature, rival: Epoch, leased: Epoch },
     /// A majority has promised: the gateway is to accept nothing older.
     Fence(Certificate<Epoch>),
     /// The owner of this epoch was elected, and has given up. No copy need wait for it any longer.

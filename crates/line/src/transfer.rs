@@ -7,6 +7,7 @@ use baton_control::Patch;
 use baton_lease::Report;
 use baton_model::{BootId, Epoch, LocalTime, NodeId};
 use baton_wire::{Packet, Patience, ReliableTransport};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, StateId};
@@ -50,13 +51,13 @@ impl Transfers {
     }
 
     /// Begins to send a snapshot, in place of any other to that peer, unless it is on its way.
-    pub fn send(
+    pub fn send<T: Serialize>(
         &mut self,
         now: LocalTime,
         (to, fence): (NodeId, Epoch),
         id: StateId,
         patience: Patience,
-        snapshot: impl FnOnce() -> Snapshot,
+        snapshot: impl FnOnce() -> T,
     ) {
         self.reliable.set_patience(patience);
         self.reliable.cancel_everywhere(|&(under, _)| under < fence);
@@ -72,12 +73,12 @@ impl Transfers {
     }
 
     /// Takes a packet, and returns the snapshot that it completes.
-    pub fn handle_packet(
+    pub fn handle_packet<T: DeserializeOwned>(
         &mut self,
         now: LocalTime,
         (from, life): (NodeId, BootId),
         packet: Packet,
-    ) -> Option<Snapshot> {
+    ) -> Option<T> {
         // What we send is never for an earlier life of its peer: it has another fence or another name.
         if self.lives.insert(from, life).is_some_and(|last| last != life) {
             self.reliable.forget_received(from);

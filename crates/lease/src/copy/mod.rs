@@ -95,6 +95,7 @@ pub struct Elector {
     /// The gateways that have restarted since then.
     restarted: Gateways,
     newest_rival: Epoch,
+    last_driver: Epoch,
 
     handover: Option<Handover>,
     /// The epoch that we were last asked to replace, and when.
@@ -147,6 +148,7 @@ impl Elector {
             elected_in: Epoch::NONE,
             restarted: Gateways::default(),
             newest_rival: Epoch::NONE,
+            last_driver: Epoch::NONE,
             handover: None,
             invitation: None,
             is_leaving: false,
@@ -251,6 +253,9 @@ impl Elector {
             if fence.owner() != self.me || fence.is_token() {
                 self.newest_rival = self.newest_rival.max(fence);
             }
+            if fence.is_token() || fence.owner() != self.me && report.idle.is_some() {
+                self.last_driver = self.last_driver.max(fence);
+            }
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.detector);
@@ -346,6 +351,23 @@ impl Elector {
         self.newest_rival
     }
 
+    /// Between this epoch and the last in which we were elected, none has had a lease, and we know of no token.
+    pub fn last_driver(&self) -> Epoch {
+        self.last_driver
+    }
+
+    /// The epoch that another copy has claimed, while some gateway has obeyed nobody since it started.
+    pub fn heir(&self, now: LocalTime) -> Option<Epoch> {
+        let newest = self.newest_epoch();
+        let is_wanted = self.detector.audible(now).any(|heard| !heard.report.has_obeyed());
+        (is_wanted && newest.owner() != self.me && !newest.is_token()).then_some(newest)
+    }
+
+    /// Whether this life has been elected, and has seen no gateway obey a later epoch.
+    pub fn was_last_holder(&self) -> bool {
+        self.elected_in != Epoch::NONE && self.elected_in >= self.detector.newest_obeyed()
+    }
+
     /// Every command needs this. We can stall after getting it, so the gateway checks too.
     pub fn permit(&self, now: LocalTime, gateway: GatewayId) -> Option<&Certificate<Lease>> {
         let report = &self.detector.last_heard(gateway)?.report;
@@ -424,9 +446,7 @@ impl Elector {
         let (stands_in, ceiling, out) = (!self.is_caught_up, &mut self.ceiling, &mut self.out);
         match (self.role.voter_mut().filter(|_| may_vote), &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory, .. }) if asker == out.boot => {
-                if let Some(recall) = self.role.recall_mut() {
-                    recall.hear(now, from.into(), memory);
-                }
+                self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from.into(), memory));
             }
             (None, _, Message::PreVote(PreVote { attempt, .. })) if is_about_to_vote => {
                 if let Some(promised) = self.expected_promise(now.local) {
@@ -449,7 +469,7 @@ impl Elector {
                 ceiling.covers(epoch, out);
                 self.reminders.note_backed(epoch);
                 let signature = out.sign(&epoch);
-                out.send(from, Message::Promise { epoch, signature, rival: epoch });
+                out.send(from, Message::Promise { epoch, signature, rival: epoch, leased: epoch });
             }
             (None, _, request @ Message::Renew { .. }) if is_about_to_vote => {
                 self.early_request = Some((from, request));
@@ -470,8 +490,9 @@ impl Elector {
             (_, Some(campaign), Message::PreVoteReply { attempt, promised, bound, stands_in }) => {
                 campaign.handle_pre_vote_reply(from, attempt, promised, bound, stands_in);
             }
-            (_, Some(campaign), Message::Promise { epoch, signature, rival }) => {
+            (_, Some(campaign), Message::Promise { epoch, signature, rival, leased }) => {
                 self.newest_rival = self.newest_rival.max(rival);
+                self.last_driver = self.last_driver.max(leased);
                 campaign.handle_promise(from.into(), epoch, signature);
             }
             (_, _, Message::Outranked(epoch)) => self.outranked_by = self.outranked_by.max(epoch),

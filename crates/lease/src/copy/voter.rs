@@ -19,6 +19,10 @@ pub(super) struct Voter {
     promised_at: LocalTime,
     /// Nothing later was promised to any copy but the owner of that.
     rival: Epoch,
+    /// The newest epoch below the promised one in which we may have signed a lease.
+    leased_before: Epoch,
+    /// The same, with the promised one.
+    leased: Epoch,
     /// When the owner of that epoch last asked for anything in it.
     claimant_heard_at: Option<LocalTime>,
     /// When a vote of ours first counts for it without a fence. It is set once that time is near.
@@ -46,6 +50,8 @@ impl Voter {
             promised: Epoch::NONE,
             promised_at: now,
             rival: Epoch::NONE,
+            leased_before: Epoch::NONE,
+            leased: Epoch::NONE,
             claimant_heard_at: None,
             first_vote_counts_at: None,
             last_renewal: None,
@@ -62,6 +68,8 @@ impl Voter {
     pub fn recall(&mut self, now: LocalTime, epoch: Epoch) {
         self.take_as_promised(now, epoch);
         self.rival = self.rival.max(epoch);
+        self.leased = self.leased.max(epoch);
+        self.leased_before = self.leased_before.max(epoch);
     }
 
     fn take_as_promised(&mut self, now: LocalTime, epoch: Epoch) {
@@ -69,6 +77,7 @@ impl Voter {
             if epoch.owner() != self.promised.owner() {
                 self.rival = self.promised;
             }
+            self.leased_before = self.leased;
             (self.promised, self.promised_at) = (epoch, now);
             (self.claimant_heard_at, self.first_vote_counts_at) = (None, None);
         }
@@ -154,8 +163,8 @@ impl Voter {
         out: &mut Outbox,
     ) {
         if self.promise(now.local, epoch, ceiling, out) {
-            let (signature, rival) = (out.sign(&epoch), self.rival);
-            out.send(epoch.owner(), Message::Promise { epoch, signature, rival });
+            let (signature, rival, leased) = (out.sign(&epoch), self.rival, self.leased_before);
+            out.send(epoch.owner(), Message::Promise { epoch, signature, rival, leased });
         }
     }
 
@@ -176,7 +185,7 @@ impl Voter {
         if is_straggler || !self.promise(now.local, lease.epoch, ceiling, out) {
             return;
         }
-        self.last_renewal = Some(renewal);
+        (self.last_renewal, self.leased) = (Some(renewal), lease.epoch);
 
         let remainders = self.grants.remainders(now.patient, lease, renewal.release);
         let wait = remainders.iter().map(|remainder| remainder.left).max().unwrap_or_default();

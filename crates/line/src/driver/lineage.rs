@@ -25,12 +25,19 @@ pub(super) struct Named {
     pub made_at: Option<LocalTime>,
     /// Whether we computed it from every setting that we had, and none was known to be missing.
     pub has_all_settings: bool,
+    /// How old it already was at `made_at`, if it is a bequest.
+    pub age_before: Duration,
 }
 
 impl Named {
     /// One that we did not compute.
     pub fn given(id: Option<StateId>, state: State) -> Self {
-        Self { id, state: state.into(), made_at: None, has_all_settings: false }
+        let (state, age_before) = (state.into(), Duration::ZERO);
+        Self { id, state, made_at: None, has_all_settings: false, age_before }
+    }
+
+    pub fn age(&self, now: LocalTime) -> Option<Duration> {
+        self.made_at.map(|at| now - at + self.age_before)
     }
 }
 
@@ -69,9 +76,7 @@ impl Lineage {
     /// first steps may have been committed in that one's place.
     pub fn after_restart(last: Option<Self>, epoch: Epoch, life: BootId, blank: Named) -> Self {
         let is_first = last.is_none();
-        let is_in_doubt =
-            |last: &Self| last.is_approximate || last.is_inherited() && last.in_flight.len() > 1;
-        let last = last.filter(|last| !is_in_doubt(last));
+        let last = last.filter(|last| !last.is_in_doubt());
         let (anchor, is_approximate) = match last {
             // This life holds no state, so it has committed none of the steps in flight.
             Some(last) if last.life == life => (last.anchor, false),
@@ -87,6 +92,25 @@ impl Lineage {
             is_approximate,
             is_first,
         }
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.is_approximate || self.is_inherited() && self.in_flight.len() > 1
+    }
+
+    /// What another copy could go on from, if it finds that this life of the gateway holds no state.
+    pub fn to_bequeath(&self, life: BootId) -> Option<&Named> {
+        let named = match self.life == life {
+            true => (!self.is_held).then_some(&self.anchor),
+            false => Some(self.tip()),
+        };
+        named.filter(|_| !self.is_in_doubt() && !self.epoch.is_token())
+    }
+
+    /// Goes on from another holder's state in place of the blank one.
+    pub fn take_up(&mut self, anchor: Named) {
+        assert!(self.is_approximate && self.in_flight.is_empty(), "replaced a state in use");
+        (self.anchor, self.is_approximate) = (anchor, false);
     }
 
     /// Whether it may still be of use, after this report of the gateway's.

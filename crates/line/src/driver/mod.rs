@@ -1,5 +1,6 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
+mod bequest;
 mod claim;
 mod lineage;
 mod pending_actions;
@@ -19,7 +20,9 @@ use baton_model::{
     Reply, Stamp, Timing,
 };
 use baton_points::{Notice, Request, Standing};
+use baton_wire::{Packet, Patience};
 
+use self::bequest::{Awaiting, Bequest, Giving};
 use self::claim::Claim;
 use self::lineage::Named;
 use self::pending_actions::PendingActions;
@@ -90,6 +93,8 @@ pub struct Driver {
     time_of_day: Option<Duration>,
     is_traced: bool,
     claim: Claim,
+    giving: Giving,
+    awaiting: Awaiting,
     /// When we last did what was due. Whatever has yet to be sent leaves after that.
     now: LocalTime,
     /// The newest epoch for which the point plane has delivered every saved setting, and when it did.
@@ -134,6 +139,8 @@ impl Driver {
             time_of_day: None,
             is_traced: false,
             claim: Claim::default(),
+            giving: Giving::default(),
+            awaiting: Awaiting::default(),
             now: now.local,
             refreshed: (Epoch::NONE, now.local),
             sources: (Epoch::NONE, Copies::default()),
@@ -170,7 +177,12 @@ impl Driver {
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         match (from, message) {
-            (_, Message::Lease(message)) => self.elector.handle_message(now, from, message),
+            (_, Message::Lease(message)) => {
+                if let NodeId::Copy(copy) = from {
+                    self.awaiting.hear(now.local, copy, &message);
+                }
+                self.elector.handle_message(now, from, message);
+            }
             (NodeId::Gateway(gateway), Message::Beacon(report, in_flight_for)) => {
                 self.tasks[gateway.index()].note_in_flight_for(now.local, in_flight_for);
                 let is_driven = report.idle.is_some();
@@ -201,6 +213,9 @@ impl Driver {
                 let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
                 snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
                 self.has_work = true;
+            }
+            (NodeId::Copy(copy), Message::Packet(life, packet)) => {
+                self.handle_bequests(now.local, (copy, life), packet);
             }
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
                 if self.pending_actions.hear(&id, outcome) =>
@@ -281,6 +296,7 @@ impl Driver {
             self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
             self.ask_for_inputs(now.local);
         }
+        self.bequeath(now.local);
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         self.look_for_a_queue(now.local);
@@ -340,6 +356,7 @@ impl Driver {
     fn drive(&mut self, now: LocalTime, gateway: GatewayId) {
         let Some(certificate) = self.elector.permit(now, gateway) else { return };
         let (epoch, timing) = (certificate.body.epoch, &self.line.timing);
+        self.tasks[gateway.index()].take_up_bequest(epoch, self.elector.last_driver());
         let has_given_up =
             |task: &Task| task.has_held_too_long(epoch) && self.lacks_settings(now, epoch, task);
         // It falls silent at all gateways at once, since any that it served would renew its lease.
@@ -374,7 +391,12 @@ impl Driver {
     /// Whether nothing may be computed for a gateway yet. With no state, the saved settings are all that
     /// there is to start from.
     fn lacks_settings(&self, now: LocalTime, epoch: Epoch, task: &Task) -> bool {
+        let last_driver = self.elector.last_driver();
+        let awaits_a_state =
+            self.awaiting.waits(now, self.claim, last_driver, self.elector.network_is_quiet(now))
+                && task.could_inherit_from(last_driver);
         self.refreshed.0 < epoch && task.is_approximate()
+            || awaits_a_state && task.is_approximate()
             || self.lacks_writes_after_a_token(now, epoch, task)
     }
 
@@ -391,6 +413,37 @@ impl Driver {
 
     fn is_confirmed(&self, now: LocalTime, epoch: Epoch) -> bool {
         epoch.is_token() || self.in_touch_at.is_some_and(|at| now - at < IN_TOUCH_FOR)
+    }
+
+    /// The last holder also says so if it has nothing, since its heir may be waiting.
+    fn bequeath(&mut self, now: LocalTime) {
+        let Some(heir) = self.elector.heir(now) else { return };
+        let lives: Vec<_> = self.tasks.iter().filter_map(Task::bereft_life).collect();
+        let is_wanted = !lives.is_empty() || self.elector.was_last_holder();
+        let Some(id) = is_wanted.then(|| self.giving.begin(heir, lives)).flatten() else { return };
+        let all = self.tasks.iter().filter_map(|task| task.bequeath(now, &self.giving));
+        let wait = self.least_repeat(now).max(self.line.timing.retry / bequest::TRIES_PER_RETRY);
+        let is_lossy = self.elector.network_is_lossy(now);
+        let patience = if is_lossy { Patience::Fixed(wait) } else { Patience::Short(wait) };
+        let message = || (heir, all.collect::<Vec<_>>());
+        self.transfers.send(now, (heir.owner().into(), heir), id, patience, message);
+    }
+
+    fn handle_bequests(&mut self, now: LocalTime, (from, life): (CopyId, BootId), packet: Packet) {
+        if packet.is_piece() {
+            self.awaiting.hear_giver(now, from);
+        }
+        self.has_work = true;
+        let Claim { epoch, announced_at } = self.claim;
+        let whole: Option<(Epoch, Vec<Bequest>)> =
+            self.transfers.handle_packet(now, (from.into(), life), packet);
+        let Some((_, bequests)) = whole.filter(|(heir, _)| *heir == epoch) else { return };
+        self.awaiting.note_received(epoch);
+        for bequest in bequests {
+            if let Some(task) = self.tasks.get_mut(bequest.gateway.index()) {
+                task.handle_bequest(bequest, announced_at);
+            }
+        }
     }
 
     /// An interlock must not go unwatched for as long as its sensor's gateway takes to start.
@@ -510,6 +563,12 @@ impl Driver {
         match event {
             Event::Elected(epoch, cause) => {
                 self.cause = Some(cause);
+                // A rival's claim ends our states, though it may never have had a lease.
+                for task in &mut self.tasks {
+                    let own = task.bequeath(self.now, &self.giving);
+                    own.into_iter().for_each(|own| task.handle_bequest(own, self.now));
+                }
+                self.giving.elected = (epoch, self.elector.newest_rival());
                 self.refresh(epoch);
             }
             Event::Surviving { epoch, number, reseed, counter } => {

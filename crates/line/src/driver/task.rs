@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Aged, Section, Settings, Step, Stepped};
-use baton_lease::{Cause, Certificate, Lease, Proof, Report};
+use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update,
 };
 
+use super::bequest::{Bequest, Giving};
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::Staging;
@@ -58,6 +59,14 @@ pub(super) struct Task {
     /// has yet to learn that it is over may begin from it too.
     fetched: Option<Snapshot>,
     lineage: Option<Lineage>,
+    /// The one that another copy's election has ended, until the gateway obeys somebody.
+    ended: Option<Lineage>,
+    /// The life of the gateway that we last heard.
+    life: Option<BootId>,
+    /// The last that another copy has sent, and the earliest that it can have left.
+    bequest: Option<(Bequest, LocalTime)>,
+    /// The newest epoch in which we have taken a step.
+    stepped_in: Epoch,
     staging: Staging,
     /// The gateway has committed every setting that we were given before this.
     settings_committed_to: LocalTime,
@@ -117,6 +126,10 @@ impl Task {
             clock_bound: ClockBound::default(),
             fetched: None,
             lineage: None,
+            ended: None,
+            life: None,
+            bequest: None,
+            stepped_in: Epoch::NONE,
             staging: Staging::Idle,
             settings_committed_to: LocalTime::default(),
             reporter: Reporter::default(),
@@ -166,7 +179,66 @@ impl Task {
 
     /// Frees the states that a later fence has made useless, or that a survivor may have replaced.
     pub fn handle_report(&mut self, report: &Report, rival: Epoch) {
-        self.lineage.take_if(|lineage| !lineage.outlasts(report, rival));
+        self.life = Some(report.quote.stamp.boot());
+        let ended = self.lineage.take_if(|lineage| !lineage.outlasts(report, rival));
+        let may_be_wanted = |it: &Lineage| {
+            let is_token = it.epoch.is_token() || report.quote.fence.is_token();
+            report.start != Start::Driven && !report.start.doubts(it.epoch) && !is_token
+        };
+        self.ended = ended.or(self.ended.take()).filter(may_be_wanted);
+        self.bequest.take_if(|(it, _)| {
+            report.start.doubts(it.snapshot.id.epoch)
+                || report.start == Start::Driven && report.quote.fence > it.through
+        });
+    }
+
+    /// The life of the gateway that has lost a state which we have.
+    pub fn bereft_life(&self) -> Option<BootId> {
+        let lineage = self.lineage.as_ref().or(self.ended.as_ref())?;
+        self.life.filter(|&life| lineage.to_bequeath(life).is_some())
+    }
+
+    pub fn bequeath(&self, now: LocalTime, giving: &Giving) -> Option<Bequest> {
+        let (lineage, life) = (self.lineage.as_ref().or(self.ended.as_ref())?, self.life?);
+        let named = lineage.to_bequeath(life)?;
+        Some(Bequest {
+            gateway: self.gateway,
+            life,
+            through: giving.unbroken_until(lineage.epoch),
+            snapshot: Snapshot { id: named.id?, patch: named.state.since(&self.section.blank()) },
+            age: named.age(now),
+        })
+    }
+
+    pub fn handle_bequest(&mut self, bequest: Bequest, sent_after: LocalTime) {
+        if self.bequest.as_ref().is_none_or(|(other, _)| other.through <= bequest.through) {
+            self.bequest = Some((bequest, sent_after));
+        }
+    }
+
+    /// Not if a survivor may have driven the gateway since.
+    pub fn could_inherit_from(&self, epoch: Epoch) -> bool {
+        !epoch.is_token()
+            && self.scan.as_ref().is_some_and(|(scan, _)| !scan.report.start.doubts(epoch))
+    }
+
+    /// Uses it, if we would otherwise begin from the blank state and nobody can have driven since.
+    pub fn take_up_bequest(&mut self, epoch: Epoch, last_driver: Epoch) {
+        let is_blank = |it: &&mut Lineage| it.epoch == epoch && it.is_approximate;
+        let Some(lineage) = self.lineage.as_mut().filter(is_blank) else { return };
+        let Some(((bequest, sent_after), (scan, _))) = self.bequest.take().zip(self.scan.as_ref())
+        else {
+            return;
+        };
+        let Bequest { life, through, snapshot: Snapshot { id, patch }, age, .. } = bequest;
+        let is_last = (last_driver.max(self.stepped_in)..epoch).contains(&through)
+            && [lineage.life, scan.sample.taken.boot()] == [life; 2]
+            && !scan.report.start.doubts(id.epoch);
+        if let Some(state) = self.section.blank().patched(&patch).filter(|_| is_last) {
+            let (made_at, age_before) = (age.and(Some(sent_after)), age.unwrap_or_default());
+            lineage.take_up(Named { made_at, age_before, ..Named::given(Some(id), state) });
+            self.staging = Staging::Idle;
+        }
     }
 
     /// Brings our states into line with the newest scan. `claimed_at` is when we made this epoch known.
@@ -273,6 +345,7 @@ impl Task {
             return None;
         }
         let id = self.next_id(epoch);
+        self.stepped_in = epoch;
         let lineage = self.lineage.as_mut()?;
         let (origin, parent) = (lineage.committed(), lineage.parent().id);
         let held = origin.and_then(|origin| Some((origin.id?, origin.state.clone())));
@@ -293,8 +366,9 @@ impl Task {
             faulted: stepped.faulted,
         };
         let read = scan.earlier_by(input_lag);
-        let (state, has_all_settings) = (stepped.state.into(), took_all && is_refreshed);
-        lineage.push(Named { id: Some(id), state, made_at: Some(now), has_all_settings }, read);
+        let (made, has_all_settings) =
+            (Named::given(Some(id), stepped.state), took_all && is_refreshed);
+        lineage.push(Named { made_at: Some(now), has_all_settings, ..made }, read);
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
         self.is_answered = false;
         Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })
@@ -368,7 +442,7 @@ impl Task {
         if last.as_ref().is_none_or(|last| last.epoch != epoch) {
             self.reporter = Reporter::default();
         }
-        self.staging = Staging::Idle;
+        (self.staging, self.ended) = (Staging::Idle, None);
         let Some(id) = named else {
             let blank = Named::given(None, blank);
             self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
@@ -399,7 +473,7 @@ impl Task {
         let mut step = Step {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
-            downtime: parent.made_at.map(|at| now - at).unwrap_or_default(),
+            downtime: parent.age(now).unwrap_or_default(),
             remote: context.remote,
             offers: self.settings.offers(&self.section, &parent.state, context.is_complete),
             is_confirmed: context.is_confirmed,

@@ -41,7 +41,7 @@ use self::scan_timer::ScanTimer;
 use self::states::States;
 use self::timekeepers::Testimony;
 use self::verdicts::{Verdicts, ending};
-use crate::transfer::{self, Transfers};
+use crate::transfer::{self, Snapshot, Transfers};
 use crate::{Command, Message, Scan, StateId};
 
 /// Something that a gateway needs done. The order matters: a record is logged before its move.
@@ -241,7 +241,8 @@ impl Gateway {
                 self.hand_over(now.local, id);
             }
             (NodeId::Copy(copy), Message::Packet(life, packet)) => {
-                let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
+                let snapshot =
+                    self.transfers.handle_packet::<Snapshot>(now.local, (from, life), packet);
                 let fence = self.fence(now.local);
                 let snapshot = snapshot.filter(|it| it.id.epoch == fence && copy == fence.owner());
                 snapshot.into_iter().for_each(|snapshot| self.states.stage(snapshot));

@@ -45,6 +45,13 @@ const ABANDONED_AFTER: Duration = Duration::from_millis(1_000);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packet(Content);
 
+impl Packet {
+    /// Whether it is part of a message, and not a receipt.
+    pub fn is_piece(&self) -> bool {
+        matches!(self.0, Content::Piece(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Content {
     Piece(Piece),

@@ -36,35 +36,79 @@ fn so_it_does_to_a_gateway_that_dies_of_its_first_command() {
     story.end();
 }
 
-/// Whether the line's first gateway starts approximately, if they all restart at once on this network.
-fn is_approximate_after_a_restart(network: Conditions, seed: u64) -> bool {
-    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
-    story.inject(Fault::Network(network));
-    let down = story.kill(&[G1, G2]);
-    story.heal(down);
-    story.wait(5_000);
-    story.within(2_000, |story| story.holder_at(G1).is_some());
-    let is_approximate = story.is_approximate(G1);
-    story.end();
-    is_approximate
-}
-
 #[test]
 fn so_it_does_on_a_network_that_loses_a_tenth() {
     over_seeds(300, |seed| {
-        let is_approximate = is_approximate_after_a_restart(Conditions::LOSSY, seed);
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
+        story.inject(Fault::Network(Conditions::LOSSY));
+        let down = story.kill(&[G1, G2]);
+        story.heal(down);
+        story.wait(5_000);
+        story.within(2_000, |story| story.holder_at(G1).is_some());
+        let is_approximate = story.is_approximate(G1);
+        story.end();
         assert!(!is_approximate, "it is approximate with seed {seed}");
     });
 }
 
-/// About one seed in ten starts approximately.
+/// Both gateways restart, and something befalls A just before they speak. Returns the story when both are
+/// driven again, and how long after their restart that is.
+fn after_a_restart_and(befall: impl FnOnce(&mut Story)) -> (Story, Duration) {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    story.wait(1_400);
+    befall(&mut story);
+    let took = story.within(600, |it| it.holder_at(G1).is_some() && it.holder_at(G2).is_some());
+    assert_ne!(story.holder_at(G1), Some(A));
+    story.wait(1_000);
+    (story, ms(1_400) + took)
+}
+
 #[test]
-fn and_on_a_congested_one() {
+fn a_last_holder_that_cannot_drive_gives_the_states_to_the_copy_that_can() {
+    for deaf in [&[G1][..], &[G1, G2]] {
+        let (story, _) = after_a_restart_and(|story| _ = story.cut(&[A], deaf));
+        assert!(!story.is_approximate(G1) && !story.is_approximate(G2));
+        story.end();
+    }
+}
+
+#[test]
+fn so_does_one_that_cannot_hear_the_copies_and_nobody_waits_for_it() {
+    let (story, took) = after_a_restart_and(|story| _ = story.cut(&[B, C], &[A]));
+    let (_, without_it) = after_a_restart_and(|story| _ = story.kill(&[A]));
+    assert!(took <= without_it + ms(20), "{took:?}, against {without_it:?}");
+    story.end();
+}
+
+#[test]
+fn but_not_if_a_third_copy_has_driven_since_though_neither_saw_that() {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    story.part(&[A], &[B, C, G1, G2]);
+    story.part(&[C], &[G1, G2]);
+    story.within(2_000, |story| story.holder_at(G1) == Some(B));
+    story.wait(2_000);
+    story.kill(&[B]);
+    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    story.wait(500);
+    story.reconnect();
+    story.cut(&[A], &[G1, G2]);
+    story.within(5_000, |story| story.holder_at(G1) == Some(C));
+    story.wait(1_000);
+    assert!(story.is_approximate(G1));
+    story.end();
+}
+
+/// No other node can tell this from its death, after which output is owed and the state is gone.
+#[test]
+fn the_states_are_kept_though_nobody_hears_the_last_holder_just_then() {
+    let (story, took) = after_a_restart_and(|story| _ = story.cut(&[A], &[B, C, G1, G2]));
+    let (dead, if_dead) = after_a_restart_and(|story| _ = story.kill(&[A]));
+    assert!(dead.is_approximate(G1) && took.abs_diff(if_dead) <= ms(5));
+    let is_approximate = story.is_approximate(G1);
+    story.end();
     baton_known::still_fails("restarted-gateways-lose-a-living-state", "it is approximate", || {
-        for seed in 0..300 {
-            let is_approximate = is_approximate_after_a_restart(Conditions::CONGESTED_LINKS, seed);
-            assert!(!is_approximate, "it is approximate with seed {seed}");
-        }
+        assert!(!is_approximate, "it is approximate");
     });
 }
 
