@@ -25,8 +25,16 @@ impl Gate {
         recall.ask(now, others, &mut self.out);
         if let Some(start) = self.recall.as_ref().and_then(|recall| self.settled_start(now, recall))
         {
+            // Copies that have all restarted have no holder, and can elect none until they hear that we are ready.
+            let has_no_holder = self
+                .recall
+                .as_ref()
+                .is_some_and(|recall| !self.out.roster.copy_ids().any(|copy| recall.is_live(copy)));
             self.start = start;
             self.end_recall(Epoch::NONE);
+            if has_no_holder && matches!(start, Start::NeedsEra { .. }) {
+                self.pulse.doubt(now.local);
+            }
         }
     }
 

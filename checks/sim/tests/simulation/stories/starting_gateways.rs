@@ -931,13 +931,27 @@ fn a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_
     story.end();
 }
 
-/// The slowest clock takes 1.67 s over the silence, and nobody's lease is left to wait for.
 #[test]
 fn so_does_one_on_slow_clocks_that_is_set_to_wait() {
+    assert_eq!(late_on_slow_clocks(0), []);
+}
+
+/// In about one run of twenty the gateways become ready just after a scan.
+#[test]
+fn it_does_not_wait_for_the_gateways_next_scan() {
+    for draw in 1..=6 {
+        assert_eq!(late_on_slow_clocks(1_000 * draw), []);
+    }
+}
+
+/// The slowest clock takes 1.67 s over the silence, and nobody's lease is left to wait for.
+fn late_on_slow_clocks(first_seed: u64) -> Vec<Duration> {
     let (restart, takeover) = (baton_model::Restart::Provisional, Takeover::Wait);
     let mut took = over_seeds(20, |seed| {
-        let mut story =
-            Story::steady(Setup { gateways: 4, restart, takeover, ..Setup::default() }, seed);
+        let mut story = Story::steady(
+            Setup { gateways: 4, restart, takeover, ..Setup::default() },
+            first_seed + seed,
+        );
         story.blackout();
         story.start(&[A, B]);
         story.inject_at(&story.nodes(), |node| Fault::ClockRate(node, -10));
@@ -950,5 +964,5 @@ fn so_does_one_on_slow_clocks_that_is_set_to_wait() {
         story.within(5_000, |story| story.epoch_at(G1) > before)
     });
     took.retain(|&took| took > ms(2_000));
-    assert_eq!(took, []);
+    took
 }
