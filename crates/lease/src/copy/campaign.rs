@@ -96,10 +96,10 @@ impl Campaign {
         }
     }
 
-    /// Loss on one link often starts a campaign. What that has proved is from before the holder failed.
-    pub fn update(&mut self, suspicion: Suspicion) {
+    /// Loss on one link often starts a campaign. What that has proved may be from before the holder failed.
+    pub fn update(&mut self, now: LocalTime, suspicion: Suspicion, detector: &Detector) {
         if (self.suspicion.cause, suspicion.cause) == (Cause::GatewaysLost, Cause::HolderFailed) {
-            *self.links = Links::new(self.began);
+            self.links.forget_if_older_than_the_outage(now, detector);
         }
         self.suspicion = suspicion;
     }

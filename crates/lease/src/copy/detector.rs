@@ -256,6 +256,13 @@ impl Detector {
         self.ready(now).all(|heard| heard.report.idle.is_none_or(|idle| idle >= span))
     }
 
+    /// Whether every gateway in reach had missed its commands by `then`, and has had none since.
+    pub fn had_output_stopped(&self, now: LocalTime, then: LocalTime) -> bool {
+        let missed = self.timing.cycle * figures::MISSED_CYCLES;
+        self.ready(now)
+            .all(|it| it.uncommanded_for.is_some_and(|idle| it.at + missed <= then + idle))
+    }
+
     /// The gateways that have shown, since that time, that they hear us. One that we hear may be deaf.
     pub fn listening(&self, since: LocalTime) -> Gateways {
         let listening = self.gateways.iter().flatten().filter(|h| h.heard_us_at >= Some(since));

@@ -15,6 +15,8 @@ use crate::{Message, Padding, figures};
 #[derive(Debug)]
 pub(super) struct Links {
     began: LocalTime,
+    /// No proof is from before this.
+    since: LocalTime,
     pub proven: Gateways,
     /// When each gateway was last sent a long probe.
     probed: BTreeMap<GatewayId, Stamp>,
@@ -22,7 +24,15 @@ pub(super) struct Links {
 
 impl Links {
     pub fn new(now: LocalTime) -> Self {
-        Self { began: now, proven: Gateways::default(), probed: BTreeMap::new() }
+        Self { began: now, since: now, proven: Gateways::default(), probed: BTreeMap::new() }
+    }
+
+    /// Whatever stopped the holder may have struck our links too. Later proofs stand: on a lossy network,
+    /// each takes hundreds of milliseconds to make again.
+    pub fn forget_if_older_than_the_outage(&mut self, now: LocalTime, detector: &Detector) {
+        if !detector.had_output_stopped(now, self.since) {
+            *self = Self { since: now, ..Self::new(self.began) };
+        }
     }
 
     /// The gateways whose long echoes we still wait for. A network that loses nothing may be a slow link
@@ -73,5 +83,41 @@ impl Links {
     fn send(&mut self, now: LocalTime, gateway: GatewayId, out: &mut Outbox) {
         self.probed.insert(gateway, out.stamp(now));
         out.send(gateway, Message::LongProbe(out.stamp(now), Padding));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{BootId, CopyId, Epoch, Now};
+
+    use super::*;
+    use crate::{Quote, Report, Start};
+
+    /// The last command came at one second. A proof was made from `since_ms` on, and the holder is suspected at 1.9 s.
+    fn is_proof_kept(since_ms: u64) -> bool {
+        let at = |millis| Now::default() + Duration::from_millis(millis);
+        let (gateway, now) = (GatewayId(0), at(1_900));
+        let mut detector = Detector::new(&baton_model::example(3), CopyId(0));
+        let report = Report {
+            quote: Quote { gateway, stamp: Stamp::new(BootId(1), now.local), fence: Epoch(9) },
+            ready: true,
+            start: Start::Driven,
+            knows_its_actions: true,
+            awaited: None,
+            idle: Some(Duration::from_millis(900)),
+            reminded: None,
+            complaint: None,
+            response_timeout: Duration::ZERO,
+        };
+        detector.hear(now, report);
+        let mut links = Links::new(at(since_ms).local);
+        links.proven.insert(gateway);
+        links.forget_if_older_than_the_outage(now.local, &detector);
+        links.proven.contains(gateway)
+    }
+
+    #[test]
+    fn a_link_is_proved_again_only_if_its_proof_may_be_from_before_the_holder_failed() {
+        assert_eq!([900, 1_100, 1_500].map(is_proof_kept), [false, false, true]);
     }
 }

@@ -70,7 +70,7 @@ impl Elector {
                 Some(campaign).filter(|campaign| campaign.epoch() >= Some(newest))
             }
             (Some(mut campaign), Some(suspicion)) => {
-                campaign.update(suspicion);
+                campaign.update(now, suspicion, &self.detector);
                 Some(campaign)
             }
             (None, Some(suspicion)) => {
