@@ -1,5 +1,6 @@
 use crate::replica::preview::Previews;
 use baton_model::Epoch;
+use baton_wire::ReliableTransport;
 
 use super::*;
 use crate::message::Pull;
@@ -109,4 +110,26 @@ fn a_starting_peer_gets_the_saved_value_in_place_of_a_set_aside_batch_that_it_ha
     };
     let snapshot = state.snapshot(&cx, &pull);
     assert_eq!((snapshot.shown, snapshot.set_aside), (vec![saved], vec![later]));
+}
+
+/// Whether we ask B afresh when we come level with it, while the first pieces of its whole snapshot arrive.
+fn gives_up_the_snapshot_of(standing: Standing) -> bool {
+    let (mut cx, state) = starting_as(Standing::CatchingUp);
+    let mut pulls = Pulls::new(cx.roster(), cx.now.local);
+    ask(&mut cx, &state, &mut pulls, B, standing);
+    let mut theirs = ReliableTransport::default();
+    theirs.send(cx.now.local, A.into(), (), || vec![0; 50_000]);
+    let (_, piece) = theirs.poll_packet(cx.now.local).expect("the first piece leaves at once");
+    assert!(cx.link.take_packet(cx.now.local, B, piece).is_none());
+
+    let cursor = Cursor { values: 1, actions: 0 };
+    let level = Heartbeat { standing, cursor, digest: state.digest(), ..heartbeat() };
+    pulls.converge(&mut cx, &state, B, &level);
+    sent(&mut cx).iter().any(|(_, part)| matches!(part, Part::Pull(_)))
+}
+
+#[test]
+fn a_starting_peers_snapshot_is_left_to_arrive_since_it_brings_what_that_peer_has_set_aside() {
+    assert!(gives_up_the_snapshot_of(Standing::Serving));
+    assert!(!gives_up_the_snapshot_of(Standing::CatchingUp));
 }
