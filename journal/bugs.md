@@ -188,6 +188,7 @@ Those that are still open are in the README's known issues.
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
 - [Gateways that wait for a majority are driven late on a congested network](waiting-gateways-are-driven-late.md)
 - [A spell of loss after a lease is waited out makes output late](loss-after-a-waited-lease.md)
+- [A takeover is late because a candidate proves its links twice](a-candidate-proves-its-links-twice.md)
 - [A standby with a half-working link makes a takeover late on a bad network](a-half-working-link-under-congestion.md)
 - [A spell of loss costs a successor more than its length](a-spell-of-loss-costs-a-successor-more-than-its-length.md)
 - [A starting copy's ceiling puts off one claimant after another](a-ceiling-puts-off-one-claimant-after-another.md)
@@ -256,6 +257,7 @@ Those that are still open are in the README's known issues.
 - [The Sparkplug node goes on showing old values when its stream from the copy has stalled](sparkplug-watch-goes-silent.md)
 - [A restarted Sparkplug adapter repeats its `bdSeq`](sparkplug-repeats-its-birth-number.md)
 - [The audit excuses gaps in which output was owed](the-audit-excuses-gaps-that-are-owed.md)
+- [The judges excuse the whole rest of a run](the-judges-excuse-the-rest-of-a-run.md)
 - [The guides promise shorter gaps than were seen](the-guides-promise-shorter-gaps.md)
 - [After a reseed, a dose is refused though its gateway's log is whole](a-dose-is-refused-beside-a-whole-log.md)
 - [A line is `healthy` while a slow disk keeps a copy stale](healthy-beside-a-slow-disk.md)

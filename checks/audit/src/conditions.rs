@@ -24,10 +24,11 @@ pub(crate) struct Conditions<'a> {
     unsafe_clocks: Spans,
     /// The same for any clock that was out of bounds, either way.
     pub wrong_clocks: Spans,
-    /// From this time on, more disks had failed than a line can run through.
-    pub disks_failed: Time,
-    /// From this time on, an old disk may have passed for a sound one.
-    misled: Time,
+    /// From this time on, a Provisional copy may have rested on an old disk. The line's file chose that.
+    guessed: Time,
+    /// From this time on, a saved write may have been on bad disks alone, and an old one among them.
+    /// That is the known issue `two-bad-disks-can-lose-a-write-unnoticed`.
+    lost_unnoticed: Time,
     /// When a reseed may have given up the writes that had begun by then.
     reseeds: Vec<Time>,
 }
@@ -47,8 +48,8 @@ impl<'a> Conditions<'a> {
             sightings,
             unsafe_clocks: Spans::default(),
             wrong_clocks: Spans::default(),
-            disks_failed: Time::NEVER,
-            misled: Time::NEVER,
+            guessed: Time::NEVER,
+            lost_unnoticed: Time::NEVER,
             reseeds: Vec::new(),
         };
         if let Some(run) = conditions.run {
@@ -56,8 +57,8 @@ impl<'a> Conditions<'a> {
                 conditions.clock_faults(run, |node, fast| fast == run.copies.contains(node));
             conditions.wrong_clocks = conditions.clock_faults(run, |_, _| true);
             conditions.reseeds = conditions.reseeds(run);
-            conditions.misled = conditions.first_misleading_disk(run);
-            conditions.disks_failed = conditions.first_disk_failure(run);
+            conditions.guessed = conditions.first_guess(run);
+            conditions.lost_unnoticed = conditions.first_unnoticed_loss(run);
         }
         conditions
     }
@@ -67,8 +68,9 @@ impl<'a> Conditions<'a> {
         match promise {
             Promise::Windows | Promise::G4 => false,
             Promise::G3 => self.unsafe_clocks.contains(t),
-            Promise::G2 => self.unsafe_clocks.contains(t) || self.misled <= t,
-            Promise::G1 | Promise::G5 | Promise::G6 | Promise::G7 | Promise::G8 => self.misled <= t,
+            Promise::G2 => self.unsafe_clocks.contains(t) || self.guessed <= t,
+            Promise::G1 | Promise::G7 | Promise::G8 => self.guessed <= t,
+            Promise::G5 | Promise::G6 => self.guessed.min(self.lost_unnoticed) <= t,
         }
     }
 
@@ -209,24 +211,26 @@ impl<'a> Conditions<'a> {
         losses.chain(tokens.clone().map(|token| token.from)).collect()
     }
 
-    /// The first of: more than a minority of copies with bad disks at once, a misleading disk, and a reseed.
-    fn first_disk_failure(&self, run: &Run) -> Time {
-        let too_many = times_with_too_many(run, &self.bad_disks(run), |_| true);
-        too_many.into_iter().chain(self.reseeds.iter().copied()).fold(self.misled, Time::min)
-    }
-
-    /// A disk that is known to be lost misleads nobody. An old one can, if a copy is Provisional before
-    /// it is mended, or if too many others are bad with it.
-    fn first_misleading_disk(&self, run: &Run) -> Time {
-        let bad = self.bad_disks(run);
-        let unnoticed = bad.iter().filter(|disk| {
+    /// A disk that is known to be lost misleads nobody. An old one can, if a copy is Provisional before it is mended.
+    fn first_guess(&self, run: &Run) -> Time {
+        let unnoticed = self.bad_disks(run).into_iter().filter(|disk| {
             disk.is_old
                 && self.sightings.values().flatten().any(|(call, state)| {
                     *state == State::Provisional && (disk.from..disk.until).contains(&call.ended)
                 })
         });
-        let too_many = times_with_too_many(run, &bad, |disk| disk.is_old);
-        unnoticed.map(|disk| disk.from).chain(too_many).min().unwrap_or(Time::NEVER)
+        unnoticed.map(|disk| disk.from).min().unwrap_or(Time::NEVER)
+    }
+
+    /// When more than a minority of the copies first had bad disks, and one of them was old.
+    fn first_unnoticed_loss(&self, run: &Run) -> Time {
+        let bad = self.bad_disks(run);
+        let are_too_many = |t: &Time| {
+            let then = || bad.iter().filter(|disk| (disk.from..disk.until).contains(t));
+            let copies = run.copies.iter().filter(|&copy| then().any(|disk| disk.copy == copy));
+            copies.count() > run.copies.len() - run.majority() && then().any(|disk| disk.is_old)
+        };
+        bad.iter().map(|disk| disk.from).filter(are_too_many).min().unwrap_or(Time::NEVER)
     }
 
     fn bad_disks(&self, run: &Run) -> Vec<BadDisk<'a>> {
@@ -252,20 +256,6 @@ struct BadDisk<'a> {
     is_old: bool,
     from: Time,
     until: Time,
-}
-
-/// The times at which more than a minority of the copies came to have bad disks, one of them of this kind.
-fn times_with_too_many(
-    run: &Run,
-    bad: &[BadDisk<'_>],
-    is_of_kind: impl Fn(&BadDisk<'_>) -> bool,
-) -> Vec<Time> {
-    let are_too_many = |t: &Time| {
-        let then = || bad.iter().filter(|disk| (disk.from..disk.until).contains(t));
-        let copies = run.copies.iter().filter(|&copy| then().any(|disk| disk.copy == copy));
-        copies.count() > run.copies.len() - run.majority() && then().any(&is_of_kind)
-    };
-    bad.iter().map(|disk| disk.from).filter(are_too_many).collect()
 }
 
 impl Run {

@@ -131,8 +131,7 @@ impl<'a> Chance<'a> {
 
     /// Whether this gateway was fit throughout, and nothing new went wrong.
     fn is_calm_for(&self, gateway: &Name) -> bool {
-        self.until < self.conditions.disks_failed
-            && !self.conditions.wrong_clocks.overlaps(self.from, self.until)
+        !self.conditions.wrong_clocks.overlaps(self.from, self.until)
             && !self.faults.iter().any(|fault| self.is_upset_by(fault))
             && self.is_fit(gateway)
             && !self.settings_may_have_lapsed()
@@ -153,6 +152,7 @@ impl<'a> Chance<'a> {
     /// For G1's sake, one that has rebooted must hear from most gateways or from every copy, and a strict line's
     /// only gateway is not "most", nor are gateways that have all rebooted while a copy is away.
     /// One that has lost its disk must hear from every node. A node that has lost its own may be no help.
+    /// Those waits are the known issue `a-gateway-stays-dark-beside-a-dead-copy`.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
@@ -256,6 +256,7 @@ impl<'a> Chance<'a> {
     }
 
     /// Whether a copy may not have heard the gateways at work since it last started.
+    /// That is the known issue `an-emptied-gateway-waits-beside-a-restart`.
     fn may_be_unreminded(&self, copy: &Name) -> bool {
         let outages = self.conditions.faults.iter().filter(|fault| {
             matches!(&fault.what, FaultKind::Down(down) if down == copy) && fault.from < self.until
@@ -374,7 +375,7 @@ impl<'a> Chance<'a> {
     }
 
     /// Whether a survivor and other copies that have caught up meet every majority. They must reach every
-    /// node that runs, so that any majority can have them in it.
+    /// node that runs, so that any majority can have them in it. Otherwise see the known issue `a-restart-after-a-token-stays-dark`.
     fn can_make_up_for(&self, survivor: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let others = || copies.iter().filter(|&copy| copy != survivor && self.is_fit(copy));

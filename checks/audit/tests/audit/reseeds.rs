@@ -12,8 +12,12 @@ const AFTER: (&str, f64, &str) = ("p", 3.0, "v4");
 
 /// Two disks are lost at 1 s, and c reseeds the line a second later.
 fn reseeded() -> Story {
+    reseeded_and_driven_until(60_000)
+}
+
+fn reseeded_and_driven_until(ms: u64) -> Story {
     let mut story = Story::watched(60_000);
-    story.drive("a", 8, 0..100).write(100..110, Saved, &[BEFORE]).write(
+    story.drive("a", 8, 0..ms).write(100..110, Saved, &[BEFORE]).write(
         200..210,
         Saved,
         &[GIVEN_UP],
@@ -56,4 +60,19 @@ fn epochs_may_neither_fall_nor_overlap_after_a_reseed() {
     let mut story = reseeded();
     story.drive("a", 16, 9_000..9_500).drive("b", 9, 9_500..9_700);
     assert!([G1, G2].iter().all(|&promise| story.verdict(promise).broken > 0));
+}
+
+#[test]
+fn output_is_owed_after_a_reseed_too() {
+    let mut story = reseeded_and_driven_until(20_000);
+    story.status("a", 3_000, State::Serving).status("b", 3_000, State::Serving);
+    story.drive("a", 16, 23_000..60_000).breaks(&[G4]);
+}
+
+#[test]
+fn most_disks_being_bad_excuses_no_falling_epoch() {
+    let mut story = Story::watched(1_000);
+    story.fault(300..301, FaultKind::DiskLost("a".into()));
+    story.fault(300..301, FaultKind::DiskRolledBack("b".into()));
+    story.drive("b", 2, 0..500).drive("a", 1, 700..1_000).breaks(&[G1, G2]);
 }

@@ -164,7 +164,7 @@ impl Judge {
             Ok(obeyed) => obeyed,
             Err(what) => return self.accuse(t, format!("{what} at {name}")),
         };
-        if is_approximate != is_announced && last.is_some() && !self.is_beyond_assumptions() {
+        if is_approximate != is_announced && last.is_some() {
             self.accuse(
                 t,
                 format!("G9: {name} logs {is_announced} for whether its start was approximate"),
@@ -260,9 +260,10 @@ impl Judge {
 
     /// From an exact state, a saved setting never gives way to an earlier one.
     fn check_station(&mut self, t: Time, gateway: GatewayId, before: f64, after: f64) {
-        let [before, after] = [before, after].map(|value| self.version_of(CallId::of_value(value)));
+        let calls = [before, after].map(CallId::of_value);
+        let [before, after] = calls.map(|call| self.version_of(call));
         if let Some((before, after)) = before.zip(after).filter(|(before, after)| after < before)
-            && !self.is_beyond_assumptions()
+            && !self.may_be_gone(calls[0], t)
         {
             let name = self.name(gateway);
             self.accuse(t, format!("old setpoint: {name} went from {before} back to {after}"));
@@ -307,12 +308,9 @@ impl Judge {
     /// No majority's epoch computes from a setpoint older than one saved before it was elected.
     pub(super) fn check_setpoints(&mut self) {
         for ((epoch, gateway, call), t) in std::mem::take(&mut self.control.uses) {
-            let is_excused = self.beyond_assumptions.is_some_and(|since| since <= t);
-            let Some(&elected) = self.control.elected_at.get(&epoch).filter(|_| !is_excused) else {
-                continue;
-            };
+            let Some(&elected) = self.control.elected_at.get(&epoch) else { continue };
             let used = self.version_of(call);
-            let owed = self.saved_before(elected, self.control.stations[gateway.index()]);
+            let owed = self.saved_before(elected, t, self.control.stations[gateway.index()]);
             if let Some((used, owed)) = used.zip(owed).filter(|(used, owed)| used < owed) {
                 let what = format!("epoch {epoch} computed from {used}, not {owed}");
                 self.accuse(t, format!("old setpoint: {what}"));
@@ -320,14 +318,20 @@ impl Judge {
         }
     }
 
-    fn saved_before(&self, t: Time, point: PointId) -> Option<Version> {
-        let saved = self.exchanges.iter().filter_map(|exchange| {
-            match (&exchange.asked, exchange.answer?) {
-                (Asked::Write(points), (at, answer)) if at < t && points.contains(&point) => {
-                    answer.saved()
-                }
-                _ => None,
+    /// Whether the line may rightly have lost this write by `t`.
+    fn may_be_gone(&self, call: CallId, t: Time) -> bool {
+        self.misled_since <= t || self.given_up.iter().any(|&(at, last)| at <= t && call <= last)
+    }
+
+    /// The latest version that was saved before `t`, and that is still owed at `owed_at`.
+    fn saved_before(&self, t: Time, owed_at: Time, point: PointId) -> Option<Version> {
+        let calls = (1..).map(CallId).zip(&self.exchanges);
+        let owed = calls.filter(|&(call, _)| !self.may_be_gone(call, owed_at));
+        let saved = owed.filter_map(|(_, exchange)| match (&exchange.asked, exchange.answer?) {
+            (Asked::Write(points), (at, answer)) if at < t && points.contains(&point) => {
+                answer.saved()
             }
+            _ => None,
         });
         saved.max()
     }

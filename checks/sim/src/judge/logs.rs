@@ -74,8 +74,8 @@ impl Judge {
         let older = |gateway| Some((gateway, *self.windows.get(gateway).filter(|&&e| e < epoch)?));
         if let Some((gateway, old)) = gateways.iter().find_map(older)
             && !self.left_out.contains(&(old, at))
-            && !self.has_had_unsafe_clock
-            && !self.may_be_misled
+            && !self.may_have_unsafe_clock(t)
+            && t < self.misled_since
         {
             let gateway = self.name(*gateway);
             self.accuse(t, format!("open window: {gateway} would obey epoch {old} during {epoch}"));

@@ -69,8 +69,6 @@ pub(crate) struct Judge {
     machinery: Vec<machinery::Machinery>,
     /// Each token's epoch, with each gateway that it leaves out.
     left_out: BTreeSet<(Epoch, GatewayId)>,
-    /// Whether a copy's clock has been too fast, or a gateway's too slow.
-    has_had_unsafe_clock: bool,
     /// Disks that have been damaged, and not yet been made good by their nodes.
     damaged: BTreeMap<NodeId, Damage>,
     /// Those of them that are old, as every gateway's disk shows. They excuse no more than lost ones.
@@ -79,8 +77,10 @@ pub(crate) struct Judge {
     lost_since_token: BTreeMap<Epoch, Vec<(NodeId, Damage)>>,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
-    /// Whether an old disk may have passed for a sound one, or the disks that knew of a token are lost.
-    may_be_misled: bool,
+    /// From when on an old disk may have passed for a sound one, or the disks that knew of a token are lost.
+    misled_since: Time,
+    /// When a reseed may have given up writes, each time with the last call that had begun.
+    given_up: Vec<(Time, CallId)>,
     /// Until when a token may reseed the line.
     reseeds_until: Time,
 }
@@ -105,12 +105,12 @@ impl Judge {
             pulses: BTreeMap::new(),
             machinery: tanks.iter().map(|_| machinery::Machinery::default()).collect(),
             left_out: BTreeSet::new(),
-            has_had_unsafe_clock: false,
             damaged: BTreeMap::new(),
             known_old: BTreeSet::new(),
             lost_since_token: BTreeMap::new(),
             beyond_assumptions: None,
-            may_be_misled: false,
+            misled_since: Time::NEVER,
+            given_up: Vec::new(),
             reseeds_until: Time(0),
             line,
         }
@@ -171,7 +171,9 @@ impl Judge {
             self.disk_mended(copy.into());
         }
         let rests_on_old_disk = state == State::Provisional && self.has_a_copy_with_an_old_disk();
-        self.may_be_misled |= rests_on_old_disk;
+        if rests_on_old_disk {
+            self.misled_since = self.misled_since.min(t);
+        }
         rests_on_old_disk && self.leave_assumptions(t)
     }
 
@@ -208,7 +210,7 @@ impl Judge {
         self.lost_since_token.insert(terms.epoch, Vec::new());
         if terms.reseed {
             self.reseeds_until = self.reseeds_until.max(t + terms.duration);
-            self.give_up_writes();
+            self.give_up_writes(t);
         }
         terms.reseed && self.leave_assumptions(t)
     }
@@ -238,9 +240,11 @@ impl Judge {
         self.damaged.insert(node, earlier.copied().unwrap_or(damage));
         self.lost_since_token.values_mut().for_each(|lost| lost.push((node, damage)));
         let is_only_lost = matches!(node, NodeId::Copy(_)) && !self.has_a_copy_with_an_old_disk();
-        self.may_be_misled |= !is_allowed && !is_only_lost;
+        if !is_allowed && !is_only_lost {
+            self.misled_since = self.misled_since.min(t);
+        }
         if t < self.reseeds_until {
-            self.give_up_writes();
+            self.give_up_writes(t);
         }
         !is_allowed && self.leave_assumptions(t)
     }
@@ -332,16 +336,27 @@ impl Judge {
         is_first
     }
 
-    fn record_fault(&mut self, from: Time, until: Time, what: FaultKind) -> FaultId {
+    /// Whether a copy's clock has been too fast, or a gateway's too slow, within the life of a lease.
+    fn may_have_unsafe_clock(&self, t: Time) -> bool {
         let is_copy = |node: &Name| self.line.copies.iter().any(|copy| copy.name == *node);
-        self.has_had_unsafe_clock |= match &what {
-            FaultKind::ClockStep { node, ms } => (*ms > 0) == is_copy(node),
+        let timing = self.line.timing;
+        let (bound, lease) =
+            (f64::from(timing.drift_percent), timing.on_another_clock(timing.lease));
+        let is_within = |fault: &Fault, span| t <= fault.until || t - fault.until <= span;
+        self.records.faults.iter().any(|fault| match &fault.what {
+            FaultKind::ClockStep { node, ms } => {
+                (*ms > 0) == is_copy(node)
+                    && is_within(fault, lease + crate::ms(ms.min(&0).unsigned_abs()))
+            }
             FaultKind::ClockRate { node, percent } => {
-                let bound = f64::from(self.line.timing.drift_percent);
-                if is_copy(node) { *percent > bound } else { *percent < -bound }
+                (if is_copy(node) { *percent > bound } else { *percent < -bound })
+                    && is_within(fault, lease)
             }
             _ => false,
-        };
+        })
+    }
+
+    fn record_fault(&mut self, from: Time, until: Time, what: FaultKind) -> FaultId {
         self.records.faults.push(Fault { from, until, slack_ms: 0, what });
         FaultId(self.records.faults.len() - 1)
     }

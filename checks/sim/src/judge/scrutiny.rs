@@ -121,7 +121,8 @@ impl Scrutiny {
 
 impl Judge {
     /// A reseed owes nothing that was written before it.
-    pub(super) fn give_up_writes(&mut self) {
+    pub(super) fn give_up_writes(&mut self, t: Time) {
+        self.given_up.push((t, CallId(self.exchanges.len())));
         let Some(scrutiny) = &mut self.scrutiny else { return };
         scrutiny.given_up = Some(GivenUp { calls: CallId(self.exchanges.len()), below: None });
         scrutiny.saved.clear();
@@ -202,7 +203,7 @@ impl Judge {
     }
 
     fn note(&mut self, t: Time, finding: Finding) {
-        if let (Err(what), false) = (finding, self.may_be_misled) {
+        if let (Err(what), false) = (finding, self.misled_since <= t) {
             self.accuse(t, format!("scrutiny: {what}"));
         }
     }

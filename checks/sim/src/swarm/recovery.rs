@@ -72,8 +72,8 @@ fn heal(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
     }
 }
 
-/// A copy that is catching up counts only where it may become Provisional: a stand-in saves no write.
-/// The audit owes the output that one allows.
+/// A copy that is catching up counts where enough of the others serve, whatever its disk holds, or where
+/// it may become Provisional. A stand-in saves no write, and the audit owes the output that one allows.
 fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
     let is_sound = |node: NodeId| world.judge.damage_of(node).is_none();
     let is_vouched_for = |&copy: &CopyId| {
@@ -82,10 +82,12 @@ fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
     };
     let mut starting = copies.iter().filter(|&&copy| world.state_of(copy) == State::CatchingUp);
     let may_settle = world.line.restart == Restart::Provisional && starting.all(is_vouched_for);
-    let all_caught_up = copies.iter().all(|&copy| world.state_of(copy) != State::CatchingUp);
-    !world.judge.is_beyond_assumptions()
-        && copies.iter().all(|&copy| is_sound(copy.into()))
-        && (all_caught_up || may_settle)
+    let caught_up = copies.iter().filter(|&&copy| world.state_of(copy) != State::CatchingUp);
+    let serving = copies.iter().filter(|&&copy| world.state_of(copy) == State::Serving);
+    let meet_every_majority = serving.count() + copies.len() > world.line.copies.len();
+    meet_every_majority
+        || copies.iter().all(|&copy| is_sound(copy.into()))
+            && (caught_up.count() == copies.len() || may_settle)
 }
 
 /// A majority's epoch drives every gateway from their setpoints, and each copy can save a write.

@@ -37,13 +37,18 @@ impl World {
                 has_command = true;
             }
         }
+        let before = process.standing[plane as usize];
+        let has_working_disk = !(host.faults.disk_is_stalled || host.faults.disk_is_full);
         let standing = match driver.elector().status(now).readiness {
             Readiness::Voting => Standing::Serving,
             Readiness::Provisional(_) => Standing::Provisional,
+            // One sync must not excuse a whole takeover.
+            Readiness::SavingCeiling if has_working_disk => before,
             _ => Standing::CatchingUp,
         };
-        if std::mem::replace(&mut process.standing[plane as usize], standing) != standing {
-            self.report_state(copy);
+        process.standing[plane as usize] = standing;
+        if before != standing {
+            self.report_state(copy, before, standing);
         }
         if has_command {
             self.reach(Path::CommandReady, copy.into());
@@ -131,7 +136,18 @@ impl World {
         process.map_or(State::CatchingUp, |Process { standing: [a, b], .. }| state(*a.min(b)))
     }
 
-    fn report_state(&mut self, copy: CopyId) {
+    /// Nothing is owed of a copy that says it is catching up, so only its disk or a reseed may make it say that again in one life.
+    fn report_state(&mut self, copy: CopyId, before: Standing, after: Standing) {
+        let host = &self.hosts[copy.index()];
+        let has_cause =
+            host.disk.was_damaged || host.faults.disk_is_stalled || host.faults.disk_is_full;
+        if after == Standing::CatchingUp
+            && before != after
+            && !has_cause
+            && !self.judge.has_seen_a_reseed()
+        {
+            self.judge.accuse(self.now, format!("relapse: {copy:?} is catching up again"));
+        }
         let state = self.state_of(copy);
         trace!(self, Story, Some(copy.into()), "is {state:?}");
         self.see_state(self.now, copy, state);
@@ -237,8 +253,9 @@ impl World {
         let (NodeId::Copy(copy), Some(process)) = (host.node, &mut host.process) else { return };
         let thread = &process.threads[Plane::Points as usize];
         let Machine::Replica { replica, .. } = &thread.machine else { return };
-        process.standing[Plane::Points as usize] = replica.status(thread.stepped.1).standing;
-        self.report_state(copy);
+        let standing = replica.status(thread.stepped.1).standing;
+        let before = std::mem::replace(&mut process.standing[Plane::Points as usize], standing);
+        self.report_state(copy, before, standing);
         // The first answer is the likeliest to be stale.
         self.read(copy);
     }

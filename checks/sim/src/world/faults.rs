@@ -22,6 +22,8 @@ impl World {
                 let at = self.position(node);
                 self.stop(at);
                 self.hosts[at].disk.lose_power(&mut self.rng);
+                // A story that begins with one only sets its stage: there is no log yet.
+                self.hosts[at].action_log.has_lost_power |= self.now > Time(0);
                 self.judge.node_rebooted(self.now, node);
             }
             Fault::Terminate(copy) => self.hand(copy.index(), Plane::Lease, self.now, Input::Leave),

@@ -39,8 +39,14 @@ impl Story {
     }
 
     /// Two disks are destroyed in a blackout, and the line is reseeded from C's.
+    /// The gateways stop too, but their machines stay up, so their logs are whole.
     fn reseed_after_a_blackout(&mut self) {
-        self.blackout();
+        self.reseed_after_gateways_stop_by(Fault::Kill);
+    }
+
+    fn reseed_after_gateways_stop_by(&mut self, stop: Stop) {
+        self.inject_at(&self.copies(), Fault::PowerCut);
+        self.inject_at(&self.gateways(), stop);
         [A, B].into_iter().for_each(|node| self.world.damage(node, Damage::Empty));
         self.reconnect();
         self.start_all();
@@ -321,6 +327,21 @@ fn a_new_dose_runs_though_the_log_was_lost_together_with_most_disks() {
     story.end();
     still_fails("a-new-dose-is-refused-after-a-reseed", "Untraceable", || {
         assert_eq!(runs, 1, "{answer:?}");
+    });
+}
+
+/// A log may lack its last records once its machine has rebooted, so it counts as lost.
+#[test]
+fn a_new_dose_runs_though_its_gateway_lost_power_together_with_most_disks() {
+    let mut story = after_doses_that_a_copy_has_missed();
+    story.reseed_after_gateways_stop_by(Fault::PowerCut);
+    assert_eq!([1, 2].map(|id| story.doses_and_outcome(id).0), [1, 1], "a repeat has run");
+    let call = story.dose_at(A, 3);
+    story.wait(2_000);
+    let (answer, runs) = (story.world.answer(call), story.times(Path::ActionRun));
+    story.end();
+    still_fails("a-new-dose-is-refused-after-a-reseed", "Untraceable", || {
+        assert_eq!(runs, 2, "{answer:?}");
     });
 }
 
