@@ -227,6 +227,18 @@ fn a_token_whose_terms_were_altered_does_nothing() {
 }
 
 #[test]
+fn a_token_that_was_signed_for_another_line_does_nothing() {
+    let (mut story, _) = outage();
+    let mut terms = story.world.petition(copy(C), MINUTE, false).unwrap();
+    terms.line = "another".into();
+    let token = story.world.grant(terms);
+    story.world.present(copy(C), token);
+    story.wait(500);
+    assert_eq!(story.holder_at(G1), None);
+    story.end();
+}
+
+#[test]
 fn a_copy_whose_token_begins_just_after_its_election_still_gets_its_setpoints() {
     let mut story = Story::driven(Setup { gateways: 1, ..Setup::default() });
     let apart = [story.part(&[A], &[B, C]), story.part(&[B], &[C])].concat();
