@@ -57,5 +57,5 @@ Blocks of outputs that no command reads are read in turn, one for every ten comm
 
 **Test.** `a_valve_that_does_not_follow_its_writes_is_a_fault_and_stays_in_reach`, `no_leg_of_a_split_range_is_faulty_for_a_lower_limit_or_for_being_slow`.
 
-**Cost.** That read. While an output runs, it is left out on a device so slow that it would let the sensors go bad, since interlocks would then stop sound motors. On such a device only the blocks that commands read are checked.
+**Cost.** That read. On a device so slow that it could let the sensors go bad, it is made only at every fiftieth command, so a valve in such a block can be stuck for minutes before that is shown.
 A device that will not go within 5% of a value is faulty whenever it is asked to.

@@ -23,6 +23,8 @@ const MOST_VOIDING_READ_BACKS: usize = 3;
 const LONGEST_VOIDING: Duration = Duration::from_secs(1);
 /// About once a second, at the usual cycle.
 const SURVEY_EVERY_COMMANDS: usize = 10;
+/// On a device with no time to spare, that adds under one request in a hundred.
+const SURVEY_AT_LEAST_EVERY_COMMANDS: usize = 50;
 
 /// The commands that doubt has voided or broken off, since the last that was carried out.
 pub(super) struct Voided {
@@ -199,9 +201,10 @@ impl Link {
     }
 
     /// Now and then reads a block of outputs that no command has, to see that they follow their writes.
-    /// Where commands make reads of their own, that must leave time to keep the sensors good.
+    /// Where commands make reads of their own, it waits for a time that keeps the sensors good.
     pub(super) async fn survey(&mut self, connection: &mut Connection) -> Result<()> {
-        if self.commands.wrapping_sub(self.surveyed_after) < SURVEY_EVERY_COMMANDS {
+        let commands = self.commands.wrapping_sub(self.surveyed_after);
+        if commands < SURVEY_EVERY_COMMANDS {
             return Ok(());
         }
         let device = self.device.clone();
@@ -210,7 +213,8 @@ impl Link {
         let renewed_at_age =
             ages.max().unwrap_or_default() + since(self.written_at) * 2 + self.poll_took;
         let is_idle = !device.outputs.iter().any(|&(at, _)| self.knowledge.is_running(at));
-        if !is_idle && renewed_at_age > self.timing.max_input_age.mul_f32(GOOD_FOR) {
+        let has_time = is_idle || renewed_at_age <= self.timing.max_input_age.mul_f32(GOOD_FOR);
+        if !has_time && commands < SURVEY_AT_LEAST_EVERY_COMMANDS {
             return Ok(());
         }
         self.surveyed_after = self.commands;

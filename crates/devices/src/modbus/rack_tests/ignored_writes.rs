@@ -75,14 +75,18 @@ fn a_dosing_valve_that_is_found_open_in_the_safe_state_is_put_right() {
     assert_eq!(rig.rack().value(0), 0);
 }
 
-/// The second valve is in a block of its own, which no command reads.
+/// The second valve is in a block of its own, which no command reads. With no age allowed
+/// to readings, there is never time to spare for that.
 #[test]
 fn a_valve_that_does_not_follow_its_writes_is_a_fault_and_stays_in_reach() {
     thread::scope(|scope| {
-        for (held, outputs) in [(0, [0.0, 0.0]), (0, [30.0, 60.0]), (2, [60.0, 30.0])] {
+        let first = [[0.0, 0.0], [30.0, 60.0]].map(|outputs| (0, outputs, AMPLE));
+        let second = [AMPLE, Duration::ZERO].map(|age| (2, [60.0, 30.0], age));
+        for (held, outputs, max_input_age) in first.into_iter().chain(second) {
             scope.spawn(move || {
                 let mut rig = Rig::altered(&[Kind::Loop; 2], Duration::ZERO, |line| {
                     line.gateways[0].devices[0].outputs[1].1.address = 2;
+                    line.timing.max_input_age = max_input_age;
                 });
                 rig.command(&[60.0, 60.0]);
                 rig.rack().held.push(held);
