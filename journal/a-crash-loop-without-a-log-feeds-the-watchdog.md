@@ -9,6 +9,6 @@ beside the fence's second copy. It counts only if the log shows no command, so a
 
 **Test.** `so_does_one_that_finds_its_log_gone_at_each_start`, `a_note_in_either_place_lasts_until_a_command`.
 
-**Cost.** Two small files, never synced. A gateway that keeps no file at all between its lives cannot know of them.
+**Cost.** Two small files, never synced. A gateway that keeps no file at all between its lives cannot know of them. Only the log says how long a life waited after its last command, so without it that wait comes on top of the hold.
 
 **Tried.** Not built: going safe whenever the log is missing. One restart on a new log disk would trip every motor.

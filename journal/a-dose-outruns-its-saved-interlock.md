@@ -8,6 +8,9 @@ short dose was `done`. After saving `LOCK = 0`, a dose was `refused`.
 **Fix.** If an interlock is on a written or computed point, the holder gives the order only once the gateway has committed a step that was computed after the
 action came, from all the settings. A step that leaves a large write to a snapshot does not count.
 
-**Test.** `a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for`.
+That left the bug for a pump or loop behind *another* gateway, whose result the dose's gateway gets only once it is committed: 22 doses of 24 still opened.
+So that gateway must commit such a step first. The wait also made 2 doses of 18 expire on a sound line with the shortest `action_deadline_ms`, so a file must now leave room for it.
 
-**Cost.** Such a dose begins one or two cycles later. Like any setting, a write that is lost on its way to the holder counts from when it gets there.
+**Test.** `a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for`, and the one after it.
+
+**Cost.** Such a dose begins one or two cycles later, or up to four. An interlock that follows from a write only by way of further blocks, such as a second pump that the first one trips, comes as late as they do. Like any setting, a write that is lost on its way to the holder counts from when it gets there.

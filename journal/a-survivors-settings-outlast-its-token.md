@@ -17,3 +17,5 @@ A survivor that is out of touch now uses such a write after 2.5 s, as it always 
 
 **Cost.** Such a majority gives no output until its points pass. On a sound network the gaps at a token's end are as they were, in the simulator: none if the survivor runs, and 0.5 to 1.3 s if it dies or restarts.
 The write that a survivor now uses may be one that failed, since [it cannot tell](what-no-design-can-save.md#a-failed-write-lands-late).
+A cut of 3 s in the middle of a write is enough, after which the writer used to withdraw it. That is the lesser evil: a 503 says that a write may take effect, while a saved "stop" went unheeded for the rest of the token.
+The client's next write still wins: `a_failed_write_that_a_survivor_holds_in_doubt_never_replaces_the_next_one`.

@@ -10,10 +10,14 @@ const BLOCK_ACROSS: &str = "B-M.STATE != 1";
 
 type Settings = BTreeMap<String, u64>;
 
-/// Two units behind a gateway each. The first has a dosing pump with this interlock.
 fn parse(settings: &Settings, interlock: &str, more: &str) -> Result<Line, ConfigError> {
+    Line::parse("line.toml", &text(settings, interlock, more))
+}
+
+/// Two units behind a gateway each. The first has a dosing pump with this interlock.
+fn text(settings: &Settings, interlock: &str, more: &str) -> String {
     let timing: String = settings.iter().map(|(key, ms)| format!("{key} = {ms}\n")).collect();
-    let text = format!(
+    format!(
         "name = 'L'
          copy = [{{ name = 'a', address = '::1' }}, {{ name = 'b', address = '::2' }},
                  {{ name = 'c', address = '::3' }}]
@@ -34,8 +38,7 @@ fn parse(settings: &Settings, interlock: &str, more: &str) -> Result<Line, Confi
          actuators = [{{ name = 'M', safe = 0 }}]
          motors = [{{ actuator = 'M', interlocks = ['A-LIMIT > 1'] }}]
          {more}"
-    );
-    Line::parse("line.toml", &text)
+    )
 }
 
 fn remedy_for(key: &str, value: u64, interlock: &str) -> Option<String> {
@@ -57,12 +60,22 @@ fn timing_under_which_a_sound_line_would_falter_is_refused() {
         ("renew_ms", 1170, 900, "lower renew_ms to 300"),
         ("renew_ms", 901, 900, "raise lease_ms to 1530"),
         ("lease_ms", 600, 674, "raise lease_ms to 674"),
-        ("action_deadline_ms", 299, 300, "raise action_deadline_ms to 300"),
+        ("action_deadline_ms", 649, 650, "raise action_deadline_ms to 650"),
         ("hold_ms", 1999, 2000, "raise hold_ms to 2000"),
     ] {
         assert_eq!(remedy_for(key, refused, APART).as_deref(), Some(remedy));
         assert_eq!(remedy_for(key, accepted, APART), None, "{key}");
     }
+}
+
+#[test]
+fn a_line_whose_actions_wait_for_no_written_interlock_needs_a_deadline_of_only_three_cycles() {
+    let with = |ms: u64| {
+        let text = text(&[("action_deadline_ms".into(), ms)].into(), APART, "");
+        remedy(Line::parse("line.toml", &text.replace(", 'LIMIT > 1'", "")))
+    };
+    assert_eq!(with(299).unwrap(), "raise action_deadline_ms to 300");
+    assert_eq!(with(300), None);
 }
 
 #[test]

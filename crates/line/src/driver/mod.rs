@@ -16,8 +16,8 @@ use std::time::Duration;
 use baton_control::{Journal, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
-    Action, BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointKind,
-    Reply, Stamp, Timing,
+    Action, BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointId,
+    PointKind, Reply, Stamp, Timing,
 };
 use baton_points::{Notice, Request, Standing};
 use baton_wire::{Packet, Patience};
@@ -300,11 +300,11 @@ impl Driver {
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         self.look_for_a_queue(now.local);
+        self.note_relayed_interlocks(now.local);
         let (least, timing) = (self.least_repeat(now.local), &self.line.timing);
-        for (action, came_at) in self.pending_actions.due(now.local, epoch.is_some(), least, timing)
-        {
+        for (action, since) in self.pending_actions.due(now.local, epoch.is_some(), least, timing) {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
-            let epoch = epoch.filter(|_| self.may_start(&action, came_at));
+            let epoch = epoch.filter(|_| since.is_some_and(|since| self.may_start(&action, since)));
             let message = Message::Pursue(action, epoch, Stamp::new(self.boot, now.local));
             self.effects.push_back(DriverEffect::Send(gateway.into(), message));
         }
@@ -322,12 +322,24 @@ impl Driver {
         work.chain(self.transfers.deadline()).fold(self.elector.deadline(), LocalTime::min)
     }
 
+    /// A block behind another gateway must take a write before its result can interlock an action here.
+    fn note_relayed_interlocks(&mut self, now: LocalTime) {
+        let Self { line, tasks, pending_actions, .. } = self;
+        pending_actions.note_relayed(now, |action, came_at| {
+            let actuator = &line.actuators[action.actuator.index()];
+            let is_watched = |point| actuator.interlocks.iter().any(|it| it.point == point);
+            let remote = tasks[actuator.gateway.index()].section.remote_points();
+            remote
+                .filter(|&(point, _)| is_watched(point) && !is_measured(line, point))
+                .all(|(_, of)| tasks[of.index()].has_settings_from(came_at))
+        });
+    }
+
     /// An interlock that was written just before an action was asked for must reach the gateway first.
-    fn may_start(&self, action: &Action, came_at: LocalTime) -> bool {
+    fn may_start(&self, action: &Action, since: LocalTime) -> bool {
         let actuator = &self.line.actuators[action.actuator.index()];
-        let is_sensor = |point| matches!(self.line.catalog.kind(point), PointKind::Measured(_));
-        actuator.interlocks.iter().all(|interlock| is_sensor(interlock.point))
-            || self.tasks[actuator.gateway.index()].has_settings_from(came_at)
+        actuator.interlocks.iter().all(|interlock| is_measured(&self.line, interlock.point))
+            || self.tasks[actuator.gateway.index()].has_settings_from(since)
     }
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
@@ -599,4 +611,8 @@ impl Driver {
         scan.sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len()
             && scan.sample.taken.boot() == scan.report.quote.stamp.boot()
     }
+}
+
+fn is_measured(line: &Line, point: PointId) -> bool {
+    matches!(line.catalog.kind(point), PointKind::Measured(_))
 }

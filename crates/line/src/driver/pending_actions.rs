@@ -17,6 +17,8 @@ pub(super) struct PendingActions {
 struct PendingAction {
     action: Action,
     came_at: LocalTime,
+    /// When the other gateways whose blocks interlock it were found to have the settings of that time.
+    relayed_at: Option<LocalTime>,
     asked_at: Option<LocalTime>,
     /// Its gateway tells of its end unasked, so asking only makes up for a loss or a restart.
     is_running: bool,
@@ -25,7 +27,13 @@ struct PendingAction {
 impl PendingActions {
     pub fn begin(&mut self, now: LocalTime, action: Action) {
         if self.open.get(&action.id).is_none_or(|pending| pending.action != action) {
-            let pending = PendingAction { action, came_at: now, asked_at: None, is_running: false };
+            let pending = PendingAction {
+                action,
+                came_at: now,
+                relayed_at: None,
+                asked_at: None,
+                is_running: false,
+            };
             self.open.insert(pending.action.id.clone(), pending);
         }
     }
@@ -43,15 +51,26 @@ impl PendingActions {
         self.open.remove(id).is_some()
     }
 
-    /// The actions to ask after now, each with when it came, and none twice within `least`. Scans wake a
-    /// copy often enough that this needs no timer.
+    /// Notes which actions no longer wait for other gateways, as `is_relayed` says from when each came.
+    pub fn note_relayed(
+        &mut self,
+        now: LocalTime,
+        is_relayed: impl Fn(&Action, LocalTime) -> bool,
+    ) {
+        for pending in self.open.values_mut().filter(|pending| pending.relayed_at.is_none()) {
+            pending.relayed_at = is_relayed(&pending.action, pending.came_at).then_some(now);
+        }
+    }
+
+    /// The actions to ask after now, each with since when it waits only for its own gateway, and none
+    /// twice within `least`. Scans wake a copy often enough that this needs no timer.
     pub fn due(
         &mut self,
         now: LocalTime,
         is_holder: bool,
         least: Duration,
         timing: &Timing,
-    ) -> Vec<(Action, LocalTime)> {
+    ) -> Vec<(Action, Option<LocalTime>)> {
         let is_due = |pending: &&mut PendingAction| {
             let interval =
                 if is_holder && !pending.is_running { timing.retry } else { timing.renew };
@@ -59,7 +78,7 @@ impl PendingActions {
         };
         let ask = |pending: &mut PendingAction| {
             pending.asked_at = Some(now);
-            (pending.action.clone(), pending.came_at)
+            (pending.action.clone(), pending.relayed_at)
         };
         self.open.values_mut().filter(is_due).map(ask).collect()
     }

@@ -72,6 +72,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     devices::resolve(file, &mut line)?;
     simulation::check_intended(file, &line)?;
     timing::check_input_age(&line, &file.timing)?;
+    timing::check_action_deadline(&line, &file.timing)?;
     // Hundreds of processes on one machine may each hold a line.
     line.actuators.shrink_to_fit();
     line.loops.shrink_to_fit();

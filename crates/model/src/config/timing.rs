@@ -27,6 +27,8 @@ const LONGEST_CYCLE_MS: u128 = 200;
 const RENEWAL_CYCLES: u128 = 2;
 /// The same goes for an order, which must be saved in between.
 const ORDER_CYCLES: u128 = 3;
+/// An action may then wait for a step and its commit at another gateway, and again at its own.
+const INTERLOCKED_ACTION_CYCLES: u128 = ORDER_CYCLES + 3;
 /// A device is read after one scan, for use in the next.
 const DEVICE_READING_CYCLES: u128 = 2;
 /// A value from behind another gateway may be two cycles old, and is judged on a slow clock. This is
@@ -140,6 +142,22 @@ fn check_deadlines(timing: &Timing, keys: &file::Timing) -> Checked<()> {
         }
     }
     Ok(())
+}
+
+/// Checks that an action has the time to wait for interlocks that are not sensors.
+pub fn check_action_deadline(line: &Line, keys: &file::Timing) -> Checked<()> {
+    let Timing { cycle, retry, action_deadline, .. } = line.timing;
+    let least = INTERLOCKED_ACTION_CYCLES * cycle.as_millis() + retry.as_millis();
+    let mut interlocks =
+        line.actuators.iter().filter(|it| it.actions).flat_map(|it| &it.interlocks);
+    if action_deadline.as_millis() >= least
+        || interlocks.all(|it| matches!(line.catalog.kind(it.point), PointKind::Measured(_)))
+    {
+        return Ok(());
+    }
+    let problem = "an action could expire while it waits for its interlocks, even on a sound line";
+    let remedy = format!("raise action_deadline_ms to {least}");
+    Err(blame(keys, &[&keys.action_deadline_ms], problem.into(), remedy))
 }
 
 /// Checks that a line's inputs are good while nothing fails, which depends on where they come from.

@@ -79,3 +79,28 @@ fn a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for() {
         assert_eq!(outcomes, [*expected; 12], "{setpoints} setpoints");
     }
 }
+
+#[test]
+fn so_it_does_if_that_stops_a_pump_behind_another_gateway_and_the_deadline_is_the_shortest() {
+    let amendments = &[
+        ("actions = true", "actions = true, interlocks = ['T2-M.STATE = 0']"),
+        ("[[unit]]", "timing = { action_deadline_ms = 650 }\n[[unit]]"),
+    ];
+    for (before, after, doses) in [(1.0, 0.0, 0), (0.0, 1.0, 1)] {
+        let begun = over_seeds(24, |seed| {
+            let setup = Setup { amendments, has_logic: true, ..Setup::default() };
+            let mut story = Story::steady(setup, seed);
+            story.world.set_sensor("T1-TE", 50.0);
+            let (order, asked) = (story.world.point("T2-M.CMD"), [A, B, C][seed as usize % 3]);
+            for value in [before, after] {
+                story.wait(3_000 + seed * 2);
+                let write = story.world.write_values(copy(asked), &[(order, value)]);
+                assert!(story.await_answer(write).saved().is_some());
+            }
+            story.dose_at(asked, 1);
+            story.wait(2_500);
+            story.times(Path::ActionRun)
+        });
+        assert_eq!(begun, [doses; 24]);
+    }
+}

@@ -417,8 +417,8 @@ fn nor_one_that_holds_the_write_and_cannot_find_out_that_it_was_saved() {
     end_without_superseded_output(story, saved, &[A]);
 }
 
-#[test]
-fn nor_one_that_lacks_a_write_which_the_survivor_helped_to_save_under_its_token() {
+/// A drives under a token, and exchanges points with B, but no votes.
+fn a_survivor_that_helps_to_save_writes() -> Story {
     let mut story = Story::steady(Setup::default(), 0);
     story.part(&[C], &[A, B, G1, G2]);
     let apart = story.part(&[B], &[A, G1, G2]);
@@ -428,11 +428,40 @@ fn nor_one_that_lacks_a_write_which_the_survivor_helped_to_save_under_its_token(
     story.plane = None;
     story.heal(apart);
     story.wait(2_000);
+    story
+}
+
+#[test]
+fn nor_one_that_lacks_a_write_which_the_survivor_helped_to_save_under_its_token() {
+    let mut story = a_survivor_that_helps_to_save_writes();
     let saved = save_unbeknown_to(&mut story, A);
     story.wait(40_000);
     story.restart(&[A]);
     story.wait(3_000);
     end_without_superseded_output(story, saved, &[]);
+}
+
+#[test]
+fn a_failed_write_that_a_survivor_holds_in_doubt_never_replaces_the_next_one() {
+    // The next comes before the survivor would use the failed one, or after it has.
+    for pause in [0, 3_000] {
+        let mut story = a_survivor_that_helps_to_save_writes();
+        let failed = story.write_at(B);
+        story.the_moment(100, |story| story.status(A).pending == 1);
+        story.part(&[B], &[A]);
+        assert!(story.await_answer(failed).saved().is_none());
+        story.wait(pause);
+        let next = story.write_at(A).value();
+        story.within(300, |story| station_at(story, G1) == next);
+        for step in 0..200 {
+            if step == 100 {
+                story.reconnect();
+            }
+            story.wait(50);
+            assert_eq!(station_at(&story, G1), next);
+        }
+        story.end();
+    }
 }
 
 #[test]
