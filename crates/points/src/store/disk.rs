@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -132,7 +133,13 @@ impl Disk for FileDisk {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.file()?.sync_data()
+        let file = self.file()?;
+        file.sync_data()?;
+        // A deleted file takes writes as before, and loses them all when we end.
+        if file.metadata()?.nlink() == 0 {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "the point log has been deleted"));
+        }
+        Ok(())
     }
 
     fn provenance(&mut self) -> Provenance {
@@ -212,5 +219,20 @@ impl<D: Disk> Disk for &mut D {
 
     fn note_elsewhere(&mut self, save: Option<Extent>) {
         D::note_elsewhere(self, save);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_synced_into_a_file_that_has_been_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut disk = FileDisk::new(directory.path());
+        disk.replace(b"heading", 64).unwrap();
+        disk.append(b"one").and_then(|()| disk.sync()).unwrap();
+        fs::remove_file(disk.path()).unwrap();
+        disk.append(b"two").and_then(|()| disk.sync()).unwrap_err();
     }
 }
