@@ -69,6 +69,7 @@ Those that are still open are in the README's known issues.
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 - [A long message never arrived among short ones](a-long-message-never-arrived.md)
 - [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
+- [A copy goes on saving into a deleted file](a-deleted-disk-goes-on-saving.md)
 
 ## Machinery moves when it should not
 
@@ -134,6 +135,7 @@ Those that are still open are in the README's known issues.
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 - [A new line's pumps are tripped at its first start](a-new-lines-first-start-is-approximate.md)
+- [A trip that is saved late stops the motor again](a-late-trip-stops-a-restarted-motor.md)
 - [A dose opens though its interlock was saved first](a-dose-outruns-its-saved-interlock.md)
 - [A gateway that keeps crashing, and loses its log each time, never stops its pumps](a-crash-loop-without-a-log-feeds-the-watchdog.md)
 - [Two gateways of one line write to one device](two-gateways-share-a-device.md)

@@ -212,7 +212,7 @@ impl Replica {
         heard: &[Option<Stamp>],
     ) -> Result<Ticket, Error> {
         let Self { cx, state, .. } = self;
-        let mut values = state.values.check(&cx.line, values)?;
+        let mut values = state.values.with_marks(&cx.line, state.values.check(&cx.line, values)?);
         state.values.stamp_orders(&mut values, heard);
         if cx.is_surviving() {
             return self.survivor.write(cx, &mut state.values, values);

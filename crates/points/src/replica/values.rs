@@ -64,8 +64,7 @@ impl Values {
         self.unsaved.value_of(register).unwrap_or_else(|| self.registers.get(register))
     }
 
-    /// The registers that a write would set, with its [marks](Line::marks). If a point is
-    /// named twice, its last value counts.
+    /// The registers that a write would set. If a point is named twice, its last value counts.
     pub fn check(
         &self,
         line: &Line,
@@ -83,10 +82,17 @@ impl Values {
             }
             checked.insert(register, value);
         }
-        let register = |point| self.registers.of_point(point);
-        let marks = line.marks(|point| checked.get(&register(point)?).copied()).into_iter();
-        checked.extend(marks.filter_map(|(mark, value)| Some((register(mark)?, value))));
         Ok(checked.into_iter().collect())
+    }
+
+    /// Adds its [marks](Line::marks) to a client's batch. Control saves its own: any that were added to
+    /// its replies would come back to it as new halts.
+    pub fn with_marks(&self, line: &Line, values: Vec<(Register, f64)>) -> Vec<(Register, f64)> {
+        let mut values = BTreeMap::from_iter(values);
+        let register = |point| self.registers.of_point(point);
+        let marks = line.marks(|point| values.get(&register(point)?).copied()).into_iter();
+        values.extend(marks.filter_map(|(mark, value)| Some((register(mark)?, value))));
+        values.into_iter().collect()
     }
 
     /// Adds to a client's batch when each order in it was issued. That is saved, and shown to

@@ -47,3 +47,27 @@ fn a_start_stands_when_the_stop_before_it_reaches_the_holder_last() {
         story.end();
     }
 }
+
+#[test]
+fn a_trip_that_is_saved_late_does_not_stop_the_motor_that_was_restarted_since() {
+    for gap in [400, 700, 1_000, 2_300] {
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+        story.world.set_sensor("T1-TE", 50.0);
+        story.order(B, &[("T1-M.CMD", 1.0)]);
+        story.wait(1_000);
+
+        let only = Some(Plane::Points);
+        let mute = story.inject(Fault::Cut(Links { from: vec![A], to: vec![B, C], only }));
+        story.world.set_sensor("T1-TE", 99.0);
+        story.within(500, |story| story.outputs(G1)[MOTOR] == 0.0);
+        story.world.set_sensor("T1-TE", 50.0);
+        story.wait(gap);
+        story.order(B, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
+        story.wait(400);
+        story.heal(mute);
+        story.wait(3_000);
+        let trip = story.value_at(B, "T1-M.TRIP");
+        assert_eq!((story.outputs(G1)[MOTOR], trip), (100.0, Some(0.0)), "after {gap} ms");
+        story.end();
+    }
+}
