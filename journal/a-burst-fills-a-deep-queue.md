@@ -55,6 +55,37 @@ To have the point plane also send only at its ticks, on the leases' word, kept a
 That word was at first given on lossy networks too, and one takeover of 400 on the saturated network was then 31 ms late. It is now given only where nothing is lost. That run was not traced, and probably only had other draws: of 6,000 such takeovers 2 are still late, by 11 ms at most, after [a lease that is waited out](loss-after-a-waited-lease.md).
 Before these changes none was, and the median and the 99th percentile were the same.
 
-**Still open.** About 1 seed in 40 is late. Those links carry 50 to 200 kB/s. What fills them is what a stall has held back and must still send, the questions of several starting nodes, and
-the first half second of a takeover, before any answer has timed the queue. What is left to try is one budget of bytes for all that a node sends, in which commands and leases go first.
+## A burst of small writes
+
+**Showed.** On a full line behind such a link, 60 writes of 20 points at once stopped output for about 2 s, and 1,000 single writes for over 4 s, in every run.
+
+**Cause.** Only large messages were paced. Each small write sent a query of its own, 12 kB of them went to each helper at once, and all were repeated before an answer could have come.
+
+**Fix.** The leases tell the point plane when the link *may be narrow*: for 5 s it has lost nothing, and a command has taken 20 ms or more. Queries then go 20 ms apart at least, and a proposal is repeated no sooner than a command would be.
+Small writes begin with room for one datagram, which grows while they arrive promptly, and go one at a time while a queue stands (`turns.rs`). The longest gap of 48 such bursts is now 0.27 s.
+
+**Test.** `nor_does_a_burst_of_small_writes`.
+
+**Cost.** A distant link looks the same. A burst takes about three more round trips there, and a write whose first helper is dead two more. With 60 ms of jitter and no loss, some of 450 writes of 80 points failed in 3 runs of 12, and in none without this.
+What a narrow link cannot spare the room for gets a 503.
+
+**Tried.** Without the 5 s, the onset of loss passed for a narrow link too. That gave three stories of lossy networks other draws, with which they failed. They were not traced.
+
+## What remains
+
+About 1 storm in 35 is late (35 of 1,200, and 32 before), which the fix for small writes does not change. Those links carry 50 to 200 kB/s. What fills them is what a stall has held back and must still send, the questions of several starting nodes, and
+the first half second of a takeover, before any answer has timed the queue. On the smallest of them, bursts of small writes still stop output: 60 in 1 run of 12, and hundreds in most.
 `output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill` is expected to fail. The storm's other deep queue carries 50 kB/s whatever the line needs, and so stays excused.
+
+**Tried: a budget of bytes.** The planes share no lock, so each had its own. The gateways said in each beacon whether they were short of room. A copy's point plane then sent 5 kB/s beyond heartbeats, snapshots and paced pieces, and grew from that by half at each tick.
+
+| In 600 storms | Late | Also |
+|---|---|---|
+| No budget | 24 | |
+| That budget | 12 | `every_copy_has_what_changed_behind_a_queue_within_four_seconds…` failed |
+| The same on lossy networks, with a budget for the leases' pings, long probes and questions about doses, and starting nodes that ask ever more slowly | 9 | |
+| The point plane's alone, at 2 kB/s, from a round trip of 110 ms | 9 | Seven stories of displays failed: a distant line's were stale for 15 to 30 s |
+| Always, on a link that may be narrow | 13 | |
+
+None was kept. To see what any budget could do, the simulator itself dropped the point plane's datagrams whenever the queue was over 100 ms: 3 storms of 900 were late, where 26 were without. With most of the leases' lesser messages dropped too, none was.
+But no node knows the queue so soon. It learns of one a round trip late, when a link with a fifth to spare already needs seconds to drain, and it must not take distance for one. A switch does know, which is why the remedy is DSCP.

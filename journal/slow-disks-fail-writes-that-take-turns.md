@@ -26,4 +26,5 @@ And of 300 writes of 100 points, about 165 fail at 50 ms. As many did with the t
 
 **Tried.** A write that had waited for 0.5 s went out of turn if the round trip was under 20 ms, which left longer links as they were. To go by the queueing delay instead released more than the transport carries: after a blackout 1 s into seven recipes
 at each of five copies 100 ms apart, output took 22 s or more. To make room on arrival with no limit on what is pending kept the line dark for up to 11 s, after 200 small writes at each copy.
+With outlines, twice the room at every copy kept the line dark for up to 6.0 s after 1,000 single writes at each, in 4 runs of 12 at 100 ms.
 With small batches fetched only once, twice the room for small writes and for what is pending saved all 450. But that blackout then kept the line dark for up to 6.0 s on the congested network, and 6.8 s at 100 ms.

@@ -178,7 +178,9 @@ impl Held {
 
     /// Asks again if it is time to, and returns the next such time.
     pub fn retry(&mut self, cx: &mut Context, syncs: RoundTrip) -> LocalTime {
-        let is_due = self.retry.fire(cx.now.local, cx.link.congestion().grace());
+        let congestion = cx.link.congestion();
+        let in_flight_for = congestion.narrow().unwrap_or_default();
+        let is_due = self.retry.fire(cx.now.local, congestion.grace().max(in_flight_for));
         if is_due && !self.is_left_to_writer(cx) {
             match &mut self.first_try {
                 Some(FirstTry { quorum, has_asked_the_rest: asked @ false, .. }) => {
@@ -192,7 +194,7 @@ impl Held {
                 }
             }
         }
-        self.retry.at()
+        self.retry.at() + in_flight_for
     }
 
     /// A write-back makes a batch irrevocable at whoever takes it, so its writer comes first.

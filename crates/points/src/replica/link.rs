@@ -246,6 +246,10 @@ impl Link {
         self.congestion.note_leases_queue(round_trip);
     }
 
+    pub fn note_narrow(&mut self, in_flight_for: Duration) {
+        self.congestion.note_narrow(in_flight_for);
+    }
+
     pub fn congestion(&self) -> Congestion {
         self.congestion
     }

@@ -286,6 +286,7 @@ impl Replica {
             }
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
             Request::InUse(settings) => self.note_in_use(settings),
+            Request::Narrow(in_flight_for) => return cx.link.note_narrow(in_flight_for),
             Request::MakeRoom(round_trip) => cx.link.note_leases_queue(round_trip),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
             Request::Refill(from, it) => self.refills.take(cx, &mut state.actions, from, it),

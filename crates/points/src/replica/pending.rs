@@ -153,7 +153,7 @@ impl Pending {
         }
         self.held.entry(version).and_modify(|held| held.note_acknowledged(cx.now.local));
         cx.peers.note_acknowledged(version);
-        let is_awaited = |held: &Held| may_hold_others_up(held.batch(), self.weight);
+        let is_awaited = |held: &Held| may_hold_others_up(cx, held.batch(), self.weight);
         if !write_back && cx.is_caught_up() && self.held.get(&version).is_some_and(is_awaited) {
             cx.link.send(from, Part::Arrived { version, others: self.weight_but(from) });
         }

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Roster};
+use baton_model::{Copies, CopyId, LocalTime, Roster};
 
 use super::context::Context;
 use super::tickets::Asker;
@@ -23,6 +23,9 @@ use crate::{Error, MAX_BATCH, Ticket, Version};
 /// syncs for hours.
 const MAX_WEIGHT: usize = 8 * MAX_BATCH;
 
+/// The least time between queries on a link that may be narrow.
+const NARROW_SPACING: Duration = Duration::from_millis(20);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queries {
     waiting: VecDeque<Waiting>,
@@ -33,6 +36,7 @@ pub(super) struct Queries {
     /// By [`CopyId`], the last of our queries that its present life has answered.
     answered: Vec<u64>,
     retry: Retry,
+    next_flush: LocalTime,
 }
 
 /// A write whose version is not yet reserved.
@@ -131,9 +135,14 @@ impl Queries {
         self.to_query = Some(peers);
     }
 
-    /// One query serves all the writes that began before it.
+    /// One query serves all the writes that began before it. On a link that may be narrow, a burst shares a few.
     pub fn flush(&mut self, cx: &mut Context) {
+        let is_narrow = cx.link.congestion().narrow().is_some();
+        if is_narrow && self.to_query.is_some() && cx.now.local < self.next_flush {
+            return cx.link.wake_at(self.next_flush);
+        }
         if let Some((peers, last)) = self.to_query.take().zip(self.waiting.back()) {
+            self.next_flush = cx.now.local + NARROW_SPACING;
             let query = Part::Query { query: self.query, reserve: last.batch.version.major };
             for peer in cx.others().filter(|&peer| peers.contains(peer)) {
                 cx.link.send(peer, query.clone());

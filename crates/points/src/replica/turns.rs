@@ -9,6 +9,7 @@
 //!
 //! A blackout leaves the sum of what all the copies have pending, so one may borrow the room that the others
 //! are not using. Any two majorities meet, so within a round trip it hears of every other that is writing.
+//! Where the leases say that the link may be narrow, small writes begin with far less room, and must earn more.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,6 +36,12 @@ const LENDERS: usize = 3;
 /// A write that takes so much longer to arrive than another of its burst has met a queue.
 const QUEUED: Duration = Duration::from_millis(80);
 
+/// On a link that may be narrow, small writes begin with room for one datagram.
+const NARROW_WEIGHT: usize = 90;
+/// Each that arrives as soon as any has makes room for so many more, and one that is this much later for none.
+const NARROW_GROWTH: f64 = 3.0;
+const NARROW_QUEUED: Duration = Duration::from_millis(20);
+
 /// Large and small writes have a lane each, so that no stop waits for a recipe.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Turns {
@@ -55,6 +62,8 @@ struct Lane {
     borrowed: usize,
     /// The least that any has taken to arrive since it was last empty.
     quickest: Option<Duration>,
+    /// How far its room has grown since then, if the link may be narrow.
+    earned: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -67,8 +76,9 @@ struct Turn {
 
 /// Whether other writes may be waiting for this one, at a copy that finds so much weight pending. Only
 /// then is it worth a message to say that it has arrived.
-pub(super) fn may_hold_others_up(batch: &Batch, pending: usize) -> bool {
-    batch.is_large() || pending > SMALL_WEIGHT / 4
+pub(super) fn may_hold_others_up(cx: &Context, batch: &Batch, pending: usize) -> bool {
+    let room = cx.link.congestion().narrow().map_or(SMALL_WEIGHT, |_| NARROW_WEIGHT);
+    batch.is_large() || pending > room / 4
 }
 
 impl Turns {
@@ -88,7 +98,7 @@ impl Turns {
             let fetching = (pending + next.weight()) as f64 * lane.round_trip.mean().as_secs_f64();
             let scale = 1.0 + lane.borrowed as f64 / most as f64;
             let used = lane.used - if fetching <= FETCHED_SOON * scale { lane.arrived } else { 0 };
-            let most = most + lane.borrowed;
+            let most = (most + lane.borrowed).min(lane.room_on_link(cx, next));
             lane.pop_if(|batch, _| used == 0 || used + share_of(cx, batch) <= most)
         })
     }
@@ -125,7 +135,7 @@ impl Turns {
             lane.used -= share;
             lane.arrived -= if arrived_at.is_none() { share } else { 0 };
             if lane.turns.is_empty() && lane.waiting.is_empty() {
-                (lane.borrowed, lane.quickest) = (0, None);
+                (lane.borrowed, lane.quickest, lane.earned) = (0, None, 0);
             }
         }
     }
@@ -151,11 +161,25 @@ fn share_of(cx: &Context, batch: &Batch) -> usize {
 }
 
 impl Lane {
-    /// Its room doubles in each round trip, for as long as that shows no queue.
+    /// Nothing else paces small writes, and a lane's usual room is seconds of what a narrow link can spare.
+    fn room_on_link(&self, cx: &Context, next: &Batch) -> usize {
+        let congestion = cx.link.congestion();
+        if next.is_large() || congestion.narrow().is_none() {
+            usize::MAX
+        } else if congestion.leases_queue().is_some() {
+            0
+        } else {
+            NARROW_WEIGHT + self.earned
+        }
+    }
+
+    /// Its room grows in each round trip, for as long as that shows no queue.
     fn note_arrived(&mut self, share: usize, took: Duration) {
         self.arrived += share;
         self.round_trip.sample(took);
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
+        let promptness = (1.0 - (took - quickest).div_duration_f64(NARROW_QUEUED)).max(0.0);
+        self.earned += (share as f64 * promptness.powi(2) * NARROW_GROWTH) as usize;
         self.borrowed = match took - quickest < QUEUED {
             true => self.borrowed + share,
             false => self.borrowed.saturating_sub(share),

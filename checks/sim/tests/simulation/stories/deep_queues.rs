@@ -121,6 +121,22 @@ fn a_flood_of_sensors_and_a_recipe_at_every_copy_cost_a_full_line_no_takeover() 
 }
 
 #[test]
+fn nor_does_a_burst_of_small_writes() {
+    for (writes, points) in [(60, 20), (450, 80), (1_000, 1)] {
+        over_seeds(3, |seed| {
+            let mut story = behind_a_deep_queue(4, 200, seed);
+            story.wait(8_000);
+            story.forget();
+            let recipe = story.world.writable_points();
+            (0..writes).for_each(|_| _ = story.world.write(copy(B), &recipe[..points]));
+            story.wait(4_000);
+            assert!(story.elections() == 0 && story.gap() < ms(1_000), "{:?}", story.gap());
+            story.end();
+        });
+    }
+}
+
+#[test]
 fn a_copy_still_fetches_every_sensor_through_the_room_that_is_left() {
     let mut story = behind_a_deep_queue(4, 200, 0);
     let (owner, sensors) = (story.owner(), story.sensors());
