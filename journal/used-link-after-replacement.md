@@ -11,6 +11,12 @@ say when they were made; those of earlier releases count as old.
 
 **Cost.** An unused link is lost with the host: `baton console` makes another. A code that this release makes does not work at a copy of an earlier one.
 
-**Still open,** as `a-link-from-a-fast-clock-works-twice`. The rule rests on two wall clocks. A link that is dated after the loss of the list may be new, or used and made by a clock that was ahead, and the new host has nothing else to go by.
-To refuse every link that is dated ahead of the copy's clock would close it, and leave a copy whose clock is behind with no link at all. A rotation ends such a link.
-`a_link_from_a_machine_whose_clock_is_ahead_stays_used_when_its_copys_host_is_replaced` is expected to fail.
+## With a clock that is ahead
+
+**Showed.** That rule rested on two wall clocks. A used link that was dated after the loss of the list worked again.
+
+**Fix.** The new list has a random name, and notes which keys the copy had. Under those keys the copy takes only codes that name its list. `baton console` asks for the name first, and no clock is asked at all.
+
+**Test.** `a_link_from_a_machine_whose_clock_is_ahead_stays_used_when_its_copys_host_is_replaced`.
+
+**Cost.** The link in `processes.json` is made without asking. If its copy's host was replaced, it is refused until the next rotation, and the page says to run `baton console`.

@@ -133,7 +133,7 @@ impl Manifest {
     pub fn renew_console_link(&mut self, dir: &Path) -> Result<()> {
         let first = self.processes.iter().find(|process| process.kind == Kind::Copy);
         self.console =
-            first.context("a plant needs a line")?.console_link(dir, &self.token, None)?;
+            first.context("a plant needs a line")?.console_link(dir, &self.token, None, None)?;
         Ok(())
     }
 
@@ -239,16 +239,18 @@ impl Process {
         };
     }
 
-    /// A URL that signs in to this copy's console with `token`, once.
+    /// A URL that signs in to this copy's console with `token`, once. A copy that has lost its
+    /// list of used codes must be asked for the name of its new `list`, until its key is replaced.
     pub fn console_link(
         &self,
         plant: &Path,
         token: &str,
         expires: Option<SystemTime>,
+        list: Option<&str>,
     ) -> Result<String> {
         let root = self.http.as_ref().context("only a copy serves the console")?;
         // A browser sends no fragment to the server, so the code stays out of every access log.
-        Ok(format!("{root}/#code={}", sign_in_code(&self.node_dir(plant), token, expires)?))
+        Ok(format!("{root}/#code={}", sign_in_code(&self.node_dir(plant), token, expires, list)?))
     }
 
     /// The directory of its keys, which in a split plant lies in its host's share.

@@ -15,8 +15,8 @@ use ring::hkdf::{HKDF_SHA256, Salt};
 use crate::disk::read_text;
 use crate::layout::NodeDir;
 
-/// Stands between the token and the time at which its code was made. Earlier releases sealed neither.
-const MADE_AT: char = '\0';
+/// Stands between the token, the time at which its code was made, and the list that it names, if any.
+const SEPARATOR: char = '\0';
 
 /// What a code holds.
 #[derive(Debug, PartialEq, Eq)]
@@ -25,19 +25,27 @@ pub struct Opened {
     pub nonce: String,
     /// The bearer token.
     pub token: String,
-    /// When it was made, in [`unix_seconds`].
+    /// When it was made, in [`unix_seconds`]. Only earlier releases go by that.
     pub made: u64,
+    /// The copy's list of used codes, if whoever made it had asked the copy for that list's name.
+    pub list: Option<String>,
 }
 
 /// A code for `token` that the copy in `dir` takes once, until `expires` or until its key is replaced.
-pub fn sign_in_code(dir: &NodeDir, token: &str, expires: Option<SystemTime>) -> Result<String> {
+pub fn sign_in_code(
+    dir: &NodeDir,
+    token: &str,
+    expires: Option<SystemTime>,
+    list: Option<&str>,
+) -> Result<String> {
     let newest = read_keys(&dir.key())?.pop().context("the copy has no key")?;
-    Ok(seal(
-        &newest,
-        token,
-        unix_seconds(SystemTime::now()),
-        expires.map_or(u64::MAX, unix_seconds),
-    ))
+    let made = unix_seconds(SystemTime::now());
+    Ok(seal(&newest, token, made, list, expires.map_or(u64::MAX, unix_seconds)))
+}
+
+/// A code for no token. It is unlike any other, and a key is known again by opening it.
+pub fn blank_code(key: &LessSafeKey) -> String {
+    seal(key, "", 0, None, u64::MAX)
 }
 
 /// The keys that seal codes, from a copy's key file. The newest is last.
@@ -50,8 +58,9 @@ fn derive(key: &NodeKey) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::from(secret.expand(&[], &CHACHA20_POLY1305).expect("it is short")))
 }
 
-fn seal(key: &LessSafeKey, token: &str, made: u64, expires: u64) -> String {
-    let text = format!("{token}{MADE_AT}{made}");
+fn seal(key: &LessSafeKey, token: &str, made: u64, list: Option<&str>, expires: u64) -> String {
+    let list = list.map(|list| format!("{SEPARATOR}{list}")).unwrap_or_default();
+    let text = format!("{token}{SEPARATOR}{made}{list}");
     let (nonce, mut text) = (random::bytes(), [&expires.to_be_bytes(), text.as_bytes()].concat());
     key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut text)
         .expect("a token is short");
@@ -65,9 +74,11 @@ pub fn open(key: &LessSafeKey, code: &str, now: u64) -> Option<Opened> {
     let text = key.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), sealed).ok()?;
     let (&expires, text) = text.split_first_chunk()?;
     let text = str::from_utf8(text).ok()?;
-    let (token, made) = text.split_once(MADE_AT).unwrap_or((text, "0"));
+    let mut parts = text.split(SEPARATOR);
+    // Earlier releases sealed only the token.
+    let (token, made) = (parts.next()?.into(), parts.next().unwrap_or("0").parse().ok()?);
     let opened =
-        Opened { nonce: hex::encode(nonce), token: token.into(), made: made.parse().ok()? };
+        Opened { nonce: hex::encode(nonce), token, made, list: parts.next().map(String::from) };
     (now < u64::from_be_bytes(expires)).then_some(opened)
 }
 
@@ -83,7 +94,7 @@ mod tests {
     #[test]
     fn a_code_opens_only_at_its_own_copy_in_time_and_has_one_name() {
         let [ours, theirs] = [1, 2].map(|seed| derive(&NodeKey::from_seed([seed; 32])));
-        let code = seal(&ours, "sesame", 50, 100);
+        let code = seal(&ours, "sesame", 50, None, 100);
         let opened = open(&ours, &code, 99).unwrap();
         assert_eq!((&*opened.token, opened.made), ("sesame", 50));
         assert_eq!(open(&ours, &code.to_uppercase(), 99), Some(opened));

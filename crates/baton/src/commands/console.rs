@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use baton_admin::client::LineClient;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::block_on;
 use crate::print::Format;
@@ -26,11 +26,17 @@ pub fn run(Args { expires_in, target, format }: Args) -> Result<ExitCode> {
     let manifest = target.manifest()?;
     let line = target.line.as_deref().or(manifest.lines().first().copied());
     let line = find_line(&manifest, line)?;
-    let statuses = block_on(async { Ok(LineClient::new(&manifest, line).statuses().await) })?;
-    let running = statuses.iter().position(Result::is_ok).unwrap_or_default();
+    let (running, list) = block_on(async {
+        let client = LineClient::new(&manifest, line);
+        let Some(running) = client.statuses().await.iter().position(Result::is_ok) else {
+            return Ok((0, Value::Null));
+        };
+        Ok((running, client.copies()[running].get("/sign-in").await.unwrap_or_default()))
+    })?;
     let copy = manifest.copies(line).nth(running).context("the line has no copies")?;
     let expires = SystemTime::now().checked_add(expires_in);
-    let link = copy.console_link(plant_dir(target.plant.as_deref()), &manifest.token, expires);
+    let plant = plant_dir(target.plant.as_deref());
+    let link = copy.console_link(plant, &manifest.token, expires, list["list"].as_str());
     let link = link.context("a link can be made only where `baton init` ran")?;
     format.report(&json!({ "console": link }), &link)?;
     Ok(ExitCode::SUCCESS)

@@ -1,4 +1,4 @@
-//! Where the console turns a one-time code into its token. It is the one call that needs no token.
+//! Where the console turns a one-time code into its token. It is the one path that needs no token.
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
@@ -21,7 +21,14 @@ struct Code {
 }
 
 pub fn route() -> Router<Service> {
-    Router::new().route("/sign-in", post(sign_in).layer(DefaultBodyLimit::max(LONGEST_BODY)))
+    Router::new()
+        .route("/sign-in", post(sign_in).get(list).layer(DefaultBodyLimit::max(LONGEST_BODY)))
+}
+
+/// The name is no secret: it takes the copy's key to make a code.
+async fn list(State(service): State<Service>) -> impl IntoResponse {
+    let answer = Json(serde_json::json!({ "list": service.access().sign_in.list() }));
+    ([(CACHE_CONTROL, "no-store")], answer)
 }
 
 async fn sign_in(

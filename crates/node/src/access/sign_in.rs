@@ -9,17 +9,23 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_files::disk::{DataDir, sync_entry};
-use baton_files::sign_in::{Opened, open, read_keys, unix_seconds};
+use baton_files::sign_in::{Opened, blank_code, open, read_keys, unix_seconds};
 use baton_os::clock;
-use ring::aead::LessSafeKey;
+use ring::aead::{LessSafeKey, NONCE_LEN};
 
 use crate::node::{Live, Node};
 
 /// Lies beside the record of changes, so that a copy which loses its data does not forget it.
 const USED: &str = "used-sign-in-codes";
 
-/// Begins a line of that list which gives the time at which an earlier list was found to be lost.
+/// Begins a line of that list by which 32bc7c23 noted that an earlier list was lost.
 const LOST_AT: &str = "lost at ";
+
+/// Begins a line with a blank code under a key that the copy had when it found that.
+const LOST_UNDER: &str = "lost under ";
+
+/// The nonce of the first such code names the new list.
+const NAME_LENGTH: usize = 2 * NONCE_LEN;
 
 /// Nobody is kept out by a stalled disk. The code is then remembered only until the copy restarts.
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
@@ -29,8 +35,8 @@ pub struct SignIn {
     keys: Live<Vec<LessSafeKey>>,
     /// The nonce of each code that has been used, in hex.
     used: Mutex<BTreeSet<String>>,
-    /// A code that was made until then may have been used.
-    lost_at: Option<u64>,
+    /// A code under a key that opens one of these may have been used, unless it names the new list.
+    lost_under: Vec<String>,
     path: PathBuf,
 }
 
@@ -38,26 +44,46 @@ impl SignIn {
     pub(super) fn new(node: &Node, changes_dir: &Path, data: &DataDir) -> Result<Self> {
         let (key, path) = (node.dir.key(), changes_dir.join(USED));
         let keys = node.housekeeping.watch(vec![key.clone()], move || read_keys(&key))?;
+        // Only a copy that still has its data is known never to have had a list.
+        Ok(Self::open(keys, path, data.epoch_file.load().is_none()))
+    }
+
+    fn open(keys: Live<Vec<LessSafeKey>>, path: PathBuf, has_lost_data: bool) -> Self {
         let mut used = noted(&path);
-        if used.is_empty() {
-            // Only a copy that still has its data is known never to have had a list.
-            let is_lost = data.epoch_file.load().is_none();
-            let lost_at = is_lost.then(|| format!("{LOST_AT}{}", unix_seconds(clock::wall())));
-            let first = lost_at.unwrap_or_default();
-            if let Err(error) = note(&path, &first) {
-                tracing::warn!("cannot write {}: {error}", path.display());
-            }
-            used.insert(first);
+        let has = |start| used.iter().any(|line| line.starts_with(start));
+        let mut lines = Vec::new();
+        if used.is_empty() && has_lost_data || has(LOST_AT) && !has(LOST_UNDER) {
+            lines.extend(keys.load().iter().map(|key| format!("{LOST_UNDER}{}", blank_code(key))));
         }
-        let lost_at = used.iter().find_map(|line| line.strip_prefix(LOST_AT)?.parse().ok());
-        Ok(Self { keys, used: Mutex::new(used), lost_at, path })
+        if (used.is_empty() || !lines.is_empty())
+            && let Err(error) = note(&path, &lines.join("\n"))
+        {
+            tracing::warn!("cannot write {}: {error}", path.display());
+        }
+        used.extend(lines);
+        let lost_under = used.iter().filter_map(|line| line.strip_prefix(LOST_UNDER));
+        let lost_under = lost_under.map(String::from).collect();
+        Self { keys, used: Mutex::new(used), lost_under, path }
+    }
+
+    /// The name of the list of used codes, if it has taken the place of one that was lost.
+    pub fn list(&self) -> Option<&str> {
+        self.lost_under.first()?.get(..NAME_LENGTH)
+    }
+
+    /// Whether the code would be on the list, had it been used.
+    fn can_vouch_for(&self, key: &LessSafeKey, code: &Opened) -> bool {
+        match &code.list {
+            Some(list) => self.list() == Some(list),
+            None => self.lost_under.iter().all(|blank| open(key, blank, 0).is_none()),
+        }
     }
 
     /// The token of a code that is ours, in time and unused.
     pub async fn redeem(&self, code: &str) -> Option<String> {
         let now = unix_seconds(clock::wall());
-        let opened = self.keys.load().iter().find_map(|key| open(key, code, now));
-        let Opened { nonce, token, .. } = opened.filter(|code| Some(code.made) > self.lost_at)?;
+        let take = |key: &_| open(key, code, now).filter(|code| self.can_vouch_for(key, code));
+        let Opened { nonce, token, .. } = self.keys.load().iter().find_map(take)?;
         self.used.lock().expect("a panic ends the process").insert(nonce.clone()).then_some(())?;
         let path = self.path.clone();
         let noting = tokio::task::spawn_blocking(move || note(&path, &nonce));
@@ -96,20 +122,31 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let dir = LineDir::new(root.path()).node("a");
         fs::create_dir(dir.path()).unwrap();
-        fs::write(dir.key(), NodeKey::from_seed([1; 32]).to_text()).unwrap();
-        let code = sign_in_code(&dir, "sesame", None).unwrap();
-        let is_taken_by_a_new_host = |lost_at| {
+        let give_key =
+            |seed| fs::write(dir.key(), NodeKey::from_seed([seed; 32]).to_text()).unwrap();
+        let code = |list| sign_in_code(&dir, "sesame", None, list).unwrap();
+        let start = |host: &str, has_lost_data| {
             let keys = ArcSwap::from_pointee(read_keys(&dir.key()).unwrap()).into();
-            let copy =
-                SignIn { keys, used: Mutex::default(), lost_at, path: dir.path().join(USED) };
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
-            runtime.unwrap().block_on(copy.redeem(&code)).is_some()
+            SignIn::open(keys, root.path().join(host).join(USED), has_lost_data)
         };
-        let now = unix_seconds(clock::wall());
-        assert!(is_taken_by_a_new_host(None) && !is_taken_by_a_new_host(Some(now + 60)));
-        baton_known::still_fails("a-link-from-a-fast-clock-works-twice", "worked twice", || {
-            assert!(!is_taken_by_a_new_host(Some(now - 3_600)), "the link has worked twice");
-        });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let takes = |copy: &SignIn, code: &str| runtime.block_on(copy.redeem(code)).is_some();
+
+        give_key(1);
+        let link = code(None);
+        assert!(takes(&start("first", false), &link));
+        let second = start("second", true);
+        assert!(!takes(&second, &link), "the link has worked twice");
+
+        let link = code(second.list());
+        assert!(takes(&start("second", false), &link));
+        assert!(!takes(&start("third", true), &link), "the link has worked twice");
+
+        fs::write(root.path().join("first").join(USED), format!("\n{LOST_AT}1")).unwrap();
+        assert!(!takes(&start("first", false), &code(None)));
+
+        give_key(2);
+        assert!(takes(&start("third", false), &code(None)));
     }
 
     #[test]
