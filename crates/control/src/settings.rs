@@ -35,6 +35,8 @@ pub struct Settings {
     issued: BTreeMap<u32, (Rank, Issued)>,
     /// And for those that only repeat the orders before them, the ranks of these.
     repeated: BTreeMap<u32, Vec<Rank>>,
+    /// What a survivor has from an earlier state, by position.
+    inherited: BTreeMap<u32, Setting>,
 }
 
 impl Settings {
@@ -42,7 +44,12 @@ impl Settings {
     pub fn new(section: &Section) -> Self {
         let blank = section.blank();
         let each = section.settings.iter().map(|(_, slot)| slot.get(&blank)).collect();
-        Self { each, issued: BTreeMap::new(), repeated: BTreeMap::new() }
+        Self {
+            each,
+            issued: BTreeMap::new(),
+            repeated: BTreeMap::new(),
+            inherited: BTreeMap::new(),
+        }
     }
 
     /// Takes news of any written point. A value that was saved under wider limits is brought within
@@ -85,6 +92,31 @@ impl Settings {
             Offer { index: slot.index, setting, issued: issued.map(|&(_, issued)| issued), repeats }
         };
         offers.map(offer).collect()
+    }
+
+    /// Replaces the settings that only [`Self::survivors_offers`] gives.
+    pub fn inherit(&mut self, section: &Section, catalog: &Catalog, all: &[(PointId, Setting)]) {
+        let ours = all.iter().filter_map(|&(point, setting)| {
+            let (index, (min, max)) = (section.index_of(point)?, catalog.span(point));
+            Some((index, Setting { value: setting.value.max(min).min(max), ..setting }))
+        });
+        self.inherited = ours.collect();
+    }
+
+    /// The offers under a token. An inherited order is undated, and so starts nothing.
+    pub fn survivors_offers(&self, section: &Section, state: &State) -> Vec<Offer> {
+        let mut offers = self.offers(section, state, false);
+        for (&index, &setting) in &self.inherited {
+            let used = section.settings[index as usize].1.get(state);
+            if setting.place() > used.place().max(self.each[index as usize].place()) {
+                let offer = Offer { index, setting, issued: None, repeats: None };
+                match offers.binary_search_by_key(&index, |offer| offer.index) {
+                    Ok(at) => offers[at] = offer,
+                    Err(at) => offers.insert(at, offer),
+                }
+            }
+        }
+        offers
     }
 
     /// The settings in `state` that the point plane lacks: control's replies, and writes that it missed.

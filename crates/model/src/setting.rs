@@ -28,6 +28,11 @@ impl Rank {
         self.0 >> AUTHOR_BITS
     }
 
+    /// The copy that took the write, or [`Self::CONTROL`].
+    pub fn author(self) -> u8 {
+        self.0 as u8 & Self::CONTROL
+    }
+
     /// That of control's replies to this write.
     pub fn reply(self) -> Self {
         Self(self.0 | u64::from(Self::CONTROL))

@@ -36,6 +36,8 @@ pub enum Notice {
     InTouch,
     /// Newer values of written points, to take effect together.
     Settings(Vec<Update>),
+    /// All that a survivor's control has run on, and that this copy may otherwise lack. It counts only under a token.
+    Inherited(Vec<(PointId, Setting)>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings, as far as control uses it.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.

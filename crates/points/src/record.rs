@@ -26,6 +26,8 @@ pub(crate) enum Record {
     Withdrawn(Version),
     /// A write-back may have counted on the pending batch of this version, so no withdrawal can undo it.
     Bound(Version),
+    /// A survivor's control had this value from elsewhere. It never leaves our disk.
+    Inherited(Register, Version, f64),
 }
 
 impl Record {
@@ -41,6 +43,7 @@ impl Record {
     pub fn weight(&self) -> usize {
         match self {
             Self::Shown(..) | Self::Saved(_) | Self::Withdrawn(_) | Self::Bound(_) => 2,
+            Self::Inherited(..) => 2,
             Self::Pending(batch) | Self::Unsaved(batch) => batch.weight(),
             Self::Action(..) => 8,
         }

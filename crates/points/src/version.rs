@@ -65,6 +65,11 @@ impl Version {
         Self { major: rank.counter(), author: Rank::CONTROL, minor: serial }
     }
 
+    /// The least version in a client's setting's place, which does not say in what life its writer took it.
+    pub(crate) fn least_of(rank: Rank) -> Self {
+        Self { major: rank.counter(), author: rank.author(), minor: 0 }
+    }
+
     /// A written point's value in this version, as control takes it.
     pub fn setting(self, value: f64) -> Setting {
         let rank = Rank::new(self.major, self.author);

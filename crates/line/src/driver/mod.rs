@@ -263,6 +263,11 @@ impl Driver {
                 (self.sources.1, self.has_work) = (sources, true);
             }
             Notice::Refreshed(_) | Notice::Sources(..) => {}
+            Notice::Inherited(inherited) => {
+                for Task { section, settings, .. } in &mut self.tasks {
+                    settings.inherit(section, &self.line.catalog, &inherited);
+                }
+            }
             Notice::Action(action) => {
                 self.pending_actions.begin(now.local, action);
                 self.has_work = true;

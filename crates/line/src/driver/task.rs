@@ -475,7 +475,10 @@ impl Task {
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
             downtime: parent.age(now).unwrap_or_default(),
             remote: context.remote,
-            offers: self.settings.offers(&self.section, &parent.state, context.is_complete),
+            offers: match epoch.is_token() {
+                true => self.settings.survivors_offers(&self.section, &parent.state),
+                false => self.settings.offers(&self.section, &parent.state, context.is_complete),
+            },
             is_confirmed: context.is_confirmed,
             epoch,
         };

@@ -7,7 +7,7 @@
 //! | Part | Owns |
 //! |---|---|
 //! | [`Context`] | the peers and rounds, the link to them with its [`outlines`], the log, tickets and effects |
-//! | [`values`] | the registers, a survivor's unsaved values, what readers get until our disk has synced, and what control was told |
+//! | [`values`] | the registers, a survivor's unsaved and [`inherited`] values, what readers get until our disk has synced, and what control was told |
 //! | [`reseeds`] | nothing: it keeps the log's label up to date with reseeds |
 //! | [`queries`] | writes that wait for their versions to be reserved |
 //! | [`pending`], [`turns`], [`held`] | batches that wait for their turn, and then for a majority |
@@ -34,6 +34,7 @@ mod dated;
 mod denials;
 mod effects;
 mod held;
+mod inherited;
 mod large;
 mod link;
 mod opening;
@@ -312,6 +313,7 @@ impl Replica {
         cx.log.remember_ours(cx.me);
         cx.link.release_synced(&cx.log);
         self.state.values.unsynced.release_synced(&cx.log);
+        self.state.values.inherited.release_synced(&cx.log);
         // Our own disk may complete some majorities.
         self.propose_reserved();
         self.state.pending.proposed().into_iter().for_each(|version| self.finish_if_saved(version));
@@ -327,6 +329,7 @@ impl Replica {
             || self.cx.standing < Standing::Serving
             || !self.cx.log.has_synced_ceiling(self.state.values.counter())
             || self.state.values.unsynced.last_save().is_some()
+            || self.state.values.inherited.is_syncing()
             || self.survivor.is_syncing()
             || self.cx.link.is_withholding()
             || !self.state.actions.is_idle()
@@ -473,10 +476,10 @@ impl Replica {
 
     /// Reads points, all at one moment. An id that the catalog lacks has no value.
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
-        let Self { cx, state, survivor, streams, .. } = self;
+        let Self { cx, state, streams, .. } = self;
         self.opening.check_answering(cx)?;
         let written_age = state.written_age(cx, now.local);
-        Ok(Reader { cx, values: &state.values, survivor, streams, written_age }.read(now, points))
+        Ok(Reader { cx, values: &state.values, streams, written_age }.read(now, points))
     }
 
     /// How far the points can be trusted, and what this copy waits for.

@@ -11,7 +11,6 @@ use baton_model::{Now, PointId};
 
 use super::context::Context;
 use super::streams::Streams;
-use super::survivor::Survivor;
 use super::unsynced::Before;
 use super::values::Values;
 use crate::registers::Register;
@@ -28,7 +27,6 @@ const STALE_CYCLES: u32 = 10;
 pub(super) struct Reader<'a> {
     pub cx: &'a Context,
     pub values: &'a Values,
-    pub survivor: &'a Survivor,
     pub streams: &'a Streams,
     /// See [`State::written_age`](super::state::State::written_age).
     pub written_age: Duration,
@@ -42,7 +40,7 @@ impl Reader<'_> {
             false => self.best_at(self.cx.peers.level_age(now.local)),
         };
         let read = |&point: &PointId| match self.values.registers().of_point(point) {
-            Some(register) => self.with_in_use(point, register, self.read_written(now, register)),
+            Some(register) => self.with_in_use(register, self.read_written(now, register)),
             None => self.read_streamed(now, point, best_streamed),
         };
         points.iter().map(read).collect()
@@ -84,12 +82,9 @@ impl Reader<'_> {
     }
 
     /// A survivor may have missed a write that control has from a gateway or a preview, and goes on using.
-    fn with_in_use(&self, point: PointId, register: Register, reading: Reading) -> Reading {
+    fn with_in_use(&self, register: Register, reading: Reading) -> Reading {
         let (version, value) = self.values.latest(register);
-        let told = self.values.ahead(register).filter(|_| self.cx.is_surviving());
-        let told = told.map(|(version, value)| version.setting(value));
-        let used = self.survivor.in_use(point).copied().into_iter().chain(told);
-        let used = used.max_by_key(|used| used.place());
+        let used = self.values.inherited.shown(register).filter(|_| self.cx.is_surviving());
         match used.filter(|used| used.place() > version.setting(value).place()) {
             None => reading,
             Some(used) if reading.value.is_none() && reading.unsaved.is_none() => {

@@ -121,14 +121,9 @@ impl Replica {
     }
 
     /// A survivor's next write must outrank these, or control would not take it.
-    pub(super) fn note_in_use(&mut self, settings: Vec<(PointId, Setting)>) {
-        let counters = settings.iter().map(|(_, setting)| setting.rank.counter());
-        for counter in
-            counters.filter(|&counter| self.validator.believes_counter(&self.cx, counter))
-        {
-            self.state.values.note_written(counter);
-        }
-        self.survivor.note_in_use(settings);
+    pub(super) fn note_in_use(&mut self, mut settings: Vec<(PointId, Setting)>) {
+        settings.retain(|(_, used)| self.validator.believes_counter(&self.cx, used.rank.counter()));
+        self.state.values.inherit_from_state(&mut self.cx, settings);
     }
 
     /// The line has been reseeded without us. Control must stop before it hears the initial values.
@@ -475,6 +470,7 @@ impl Replica {
 
     fn take_preview(&mut self, from: CopyId, preview: Preview) {
         self.previews.take(&mut self.cx, &mut self.state, from, preview);
+        self.state.values.inherit_what_is_ahead(&mut self.cx);
         self.finish_refresh();
     }
 
@@ -486,6 +482,7 @@ impl Replica {
         if let Some(epoch) = pulls.poll_refreshed(is_ready) {
             // Any of these may have been answered as saved, and there is no time to make sure.
             self.state.pending.tell_control(&mut self.cx, &mut self.state.values);
+            self.state.values.inherit_what_is_ahead(&mut self.cx);
             self.cx.effects.notify(Notice::Refreshed(epoch));
         }
         self.previews.list_sources(&mut self.cx, &self.state, &self.pulls);

@@ -54,6 +54,10 @@ impl State {
             Record::Saved(version) => self.pending.show_pending(cx, &mut self.values, version),
             Record::Withdrawn(version) => self.withdrawals.learn(cx, &mut self.pending, version),
             Record::Bound(version) => self.withdrawals.note_bound(cx, version),
+            Record::Inherited(at, version, value) => {
+                self.values.note_written(version.major);
+                self.values.inherited.recover(at, version, value);
+            }
             Record::Unsaved(batch) => self.show_unsaved(cx, batch, false),
             Record::Action(id, entry, age) => {
                 self.actions.take_record(cx, &id, &entry, age, Origin::Running)
@@ -206,7 +210,8 @@ impl State {
     pub fn image(&self, cx: &Context) -> impl Iterator<Item = Record> {
         let all = self.records(cx, Cursor::default(), Scope::All { open_since: 0 });
         let set_aside = self.withdrawals.batches().cloned().map(Record::Pending);
-        all.chain(set_aside).chain(self.withdrawals.records(&self.pending))
+        let all = all.chain(set_aside).chain(self.withdrawals.records(&self.pending));
+        all.chain(self.values.inherited.records())
     }
 
     /// What we know to be saved after a cursor, and all that may be saved within a scope.

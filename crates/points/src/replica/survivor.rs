@@ -8,9 +8,7 @@
 //! They keep their versions when they are written again, so doing that twice, as an old disk might,
 //! changes nothing.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use baton_model::{PointId, Setting};
+use std::collections::VecDeque;
 
 use super::context::Context;
 use super::pulls::{Pulls, Survey};
@@ -35,8 +33,6 @@ pub(super) struct Survivor {
     /// Writes on their way to our own disk. They are shown only then, so that a restart does not
     /// take them back.
     syncing: VecDeque<(SaveNumber, Option<Ticket>, Batch)>,
-    /// What control runs on, where that came from a gateway and not from us. It is only shown.
-    in_use: BTreeMap<PointId, Setting>,
     /// Finds what the majority saved meanwhile, before we write over it.
     survey: Option<Survey>,
 }
@@ -79,11 +75,11 @@ impl Survivor {
         state.take_up_set_aside(cx);
         let pending: Vec<_> = state.pending.batches().cloned().collect();
         pending.into_iter().for_each(|batch| state.show_unsaved(cx, batch, true));
+        state.values.inherit_what_is_ahead(cx);
     }
 
     pub fn stop(&mut self, cx: &mut Context) {
         cx.token = None;
-        self.in_use.clear();
     }
 
     /// Drops the writes from before a reseed that we missed. A survivor under a later token may have known
@@ -96,14 +92,6 @@ impl Survivor {
             state.values.unsaved().batches().filter(|it| is_later(it)).cloned().collect();
         state.give_up_values(cx);
         owed.into_iter().for_each(|batch| state.show_unsaved(cx, batch, false));
-    }
-
-    pub fn note_in_use(&mut self, settings: Vec<(PointId, Setting)>) {
-        self.in_use.extend(settings);
-    }
-
-    pub fn in_use(&self, point: PointId) -> Option<&Setting> {
-        self.in_use.get(&point)
     }
 
     pub fn survey(&self) -> Option<Survey> {
@@ -169,9 +157,11 @@ impl Survivor {
             use_writes_in_doubt(cx, state);
         }
         state.values.unsaved_mut().drop_overwritten();
+        state.values.tend_inherited(cx);
         let back =
             cx.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp).count();
-        if state.values.unsaved().is_owed() && cx.is_majority(back, true) {
+        let may_disinherit = !cx.is_surviving() && !state.values.inherited.is_empty();
+        if (state.values.unsaved().is_owed() || may_disinherit) && cx.is_majority(back, true) {
             self.survey.get_or_insert(pulls.survey_from_now());
         }
         // The survey may have lacked only ourselves, if we were catching up when the others answered.
@@ -189,11 +179,17 @@ impl Survivor {
         }
     }
 
-    /// Once we have seen what the majority saved, our unsaved writes become ordinary ones.
+    /// Once we have seen what the majority saved, our unsaved writes become ordinary ones, and what we
+    /// inherited is either among our values or was never saved.
     pub fn finish_return(&mut self, cx: &mut Context, state: &mut State, pulls: &Pulls) {
         if self.survey.take_if(|survey| pulls.has_surveyed_majority(cx, *survey)).is_some() {
             let owed = state.values.unsaved_mut().take_owed();
-            cx.effects.report(Event::WritingAgain(owed.len()));
+            if !owed.is_empty() {
+                cx.effects.report(Event::WritingAgain(owed.len()));
+            }
+            if !cx.is_surviving() {
+                state.values.disinherit(cx);
+            }
             owed.into_iter()
                 .for_each(|batch| state.pending.write_back(cx, &mut state.values, batch));
         }

@@ -64,7 +64,7 @@ impl Validator {
             Record::Shown(register, version, _) => self.believes(cx, values, *register, *version),
             Record::Pending(batch) => self.batch_fits(cx, values, batch),
             Record::Action(_, entry, _) => entry_fits(cx, entry),
-            Record::Saved(_) | Record::Unsaved(_) => false,
+            Record::Saved(_) | Record::Unsaved(_) | Record::Inherited(..) => false,
             Record::Withdrawn(_) | Record::Bound(_) => true,
         }
     }
@@ -110,7 +110,9 @@ impl Validator {
     /// that leaves no room. That is moved to the middle of the range, to the same place at every copy.
     pub fn with_room_above(&mut self, values: &Values, mut record: Record) -> Record {
         let (register, version) = match &mut record {
-            Record::Shown(register, version, _) => (*register, version),
+            Record::Shown(register, version, _) | Record::Inherited(register, version, _) => {
+                (*register, version)
+            }
             Record::Pending(batch) | Record::Unsaved(batch) if !batch.values.is_empty() => {
                 (batch.values[0].0, &mut batch.version)
             }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{CopyId, Epoch, Issued, Line, LocalTime, PointId, Stamp, Update};
+use baton_model::{CopyId, Epoch, Issued, Line, LocalTime, PointId, Setting, Stamp, Update};
 
 use super::context::Context;
+use super::inherited::Inherited;
 use super::unsaved::Unsaved;
 use super::unsynced::Unsynced;
 use crate::log::SaveNumber;
@@ -17,6 +18,7 @@ pub(super) struct Values {
     registers: Registers,
     unsaved: Unsaved,
     pub unsynced: Unsynced,
+    pub inherited: Inherited,
     /// At or above the counter of every write that we hold, and every one that was reserved here.
     counter: u64,
     /// The highest counter of a write that we have held, or that control or another survivor has.
@@ -39,6 +41,7 @@ impl Values {
             registers,
             unsaved: Unsaved::default(),
             unsynced: Unsynced::default(),
+            inherited: Inherited::default(),
             counter: 0,
             newest: 0,
             eras: vec![0; streams],
@@ -171,17 +174,58 @@ impl Values {
         }
     }
 
+    /// Keeps a value that a survivor's control runs on, unless we have as late a one.
+    fn inherit(&mut self, cx: &mut Context, at: Register, version: Version, value: f64) {
+        let ours = [Some(self.latest(at).0.setting(value)), self.inherited.held(at)];
+        let is_later = |ours: Setting| version.setting(value).place() > ours.place();
+        if self.registers.point_of(at).is_some() && ours.into_iter().flatten().all(is_later) {
+            self.inherited.keep(&mut cx.log, at, version, value);
+        }
+    }
+
+    /// Under a token, keeps what only control has been told.
+    pub fn inherit_what_is_ahead(&mut self, cx: &mut Context) {
+        if cx.is_surviving() {
+            for (at, (version, value)) in self.ahead.clone() {
+                self.inherit(cx, at, version, value);
+            }
+            self.inherited.tell_control(cx, &self.registers);
+        }
+    }
+
+    /// Keeps the clients' settings that came with a gateway's state. Control saves its replies itself.
+    pub fn inherit_from_state(&mut self, cx: &mut Context, settings: Vec<(PointId, Setting)>) {
+        for (point, used) in settings {
+            self.note_written(used.rank.counter());
+            if let Some(at) = self.registers.of_point(point).filter(|_| !used.rank.is_reply()) {
+                self.inherit(cx, at, Version::least_of(used.rank), used.value);
+            }
+        }
+        self.inherited.tell_control(cx, &self.registers);
+    }
+
+    pub fn disinherit(&mut self, cx: &mut Context) {
+        self.inherited.drop_all(&mut cx.log);
+        self.inherited.tell_control(cx, &self.registers);
+    }
+
+    pub fn tend_inherited(&mut self, cx: &Context) {
+        self.inherited.release_synced(&cx.log);
+        self.inherited.drop_overtaken(&self.registers);
+    }
+
     pub fn is_news_to_control(&self, at: Register, version: Version) -> bool {
         version > self.ahead(at).unwrap_or(self.registers.get(at)).0
     }
 
     /// What control has been told of a register, if that is later than its saved value here.
-    pub fn ahead(&self, at: Register) -> Option<(Version, f64)> {
+    fn ahead(&self, at: Register) -> Option<(Version, f64)> {
         self.ahead.get(&at).copied()
     }
 
     /// Puts all but the streams' eras back to their initial values, for control too.
     pub fn give_up(&mut self, cx: &mut Context) {
+        self.disinherit(cx);
         let shown = self.registers.changed_since(0).map(|(at, ..)| at);
         let written: Vec<_> = shown.chain(std::mem::take(&mut self.ahead).into_keys()).collect();
         for at in written {

@@ -27,6 +27,9 @@ const FORMAT_4: &[u8] = include_bytes!("formats/format-4.bin");
 /// The same, and then the two kinds of record that it added.
 const FORMAT_5: &[u8] = include_bytes!("formats/format-5.bin");
 
+/// The same, and then an inherited setting.
+const FORMAT_6: &[u8] = include_bytes!("formats/format-6.bin");
+
 const POINTS: [&str; 4] = ["BEFORE", "ALONE", "AFTER", "UNSAVED"];
 
 fn line() -> Line {
@@ -121,15 +124,27 @@ fn format_4_is_read_as_it_always_was() {
     assert_that_it_holds(FORMAT_4, saves());
 }
 
-#[test]
-fn format_5_is_written_and_read_as_it_always_was() {
+fn saves_of_format_5() -> [Save; 2] {
     let mut saves = saves();
     let version = Version::written(19, CopyId(1), BootId(2));
     saves[1].records.extend([Record::Withdrawn(version), Record::Bound(version)]);
+    saves
+}
+
+#[test]
+fn format_5_is_read_as_it_always_was() {
+    assert_that_it_holds(FORMAT_5, saves_of_format_5());
+}
+
+#[test]
+fn format_6_is_written_and_read_as_it_always_was() {
+    let mut saves = saves_of_format_5();
+    let version = Version::written(20, CopyId(1), BootId(2));
+    saves[1].records.push(Record::Inherited(Register(2), version, 21.0));
     let (mut store, _) = Store::open(MemoryDisk::default(), &owned_line(), A).unwrap();
     saves.iter().for_each(|save| store.save(save).unwrap());
-    assert_eq!(store.disk.read().unwrap(), FORMAT_5);
-    assert_that_it_holds(FORMAT_5, saves);
+    assert_eq!(store.disk.read().unwrap(), FORMAT_6);
+    assert_that_it_holds(FORMAT_6, saves);
 }
 
 /// How many variants the enum has that comes after `prefix`. Zeros will do for all their fields.
@@ -141,9 +156,9 @@ fn variants<T: DeserializeOwned>(prefix: &[u8]) -> usize {
 
 /// One more variant changes no byte of an old file, and is still more than an earlier release can read.
 #[test]
-fn format_5_has_these_variants_and_no_more() {
+fn format_6_has_these_variants_and_no_more() {
     let one_register = [1];
     assert_eq!(variants::<Names>(&one_register), 4);
-    assert_eq!([variants::<Record>(&[]), variants::<Entry>(&[]), variants::<Loss>(&[])], [7, 2, 4]);
+    assert_eq!([variants::<Record>(&[]), variants::<Entry>(&[]), variants::<Loss>(&[])], [8, 2, 4]);
     assert_eq!([variants::<Outcome>(&[]), variants::<Cut>(&[])], [7, 6]);
 }

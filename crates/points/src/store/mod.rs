@@ -35,7 +35,7 @@ use crate::{Loss, Recovered, Save};
 
 /// Rises when a version of Baton writes what an older one cannot read, if only one more variant of an
 /// enum. Older formats can be read.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 /// Files of earlier formats end with their last frame or seal, even if that is torn.
 const FIRST_FORMAT_WITH_ZEROS: u32 = 3;

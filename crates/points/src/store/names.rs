@@ -74,6 +74,9 @@ impl<'a> Renumbering<'a> {
             Record::Shown(old, version, value) => {
                 Record::Shown(self.register(old)?, version, value)
             }
+            Record::Inherited(old, version, value) => {
+                Record::Inherited(self.register(old)?, version, value)
+            }
             Record::Pending(batch) => Record::Pending(self.batch(batch)),
             Record::Unsaved(batch) => Record::Unsaved(self.batch(batch)),
             Record::Saved(_) | Record::Withdrawn(_) | Record::Bound(_) => record,

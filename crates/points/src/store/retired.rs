@@ -20,7 +20,7 @@ pub(super) fn split(
     let is_retired = |at: Register| at.0 as usize >= configured.registers;
     for mut record in records {
         let goes_whole = match &record {
-            Record::Shown(at, ..) => is_retired(*at),
+            Record::Shown(at, ..) | Record::Inherited(at, ..) => is_retired(*at),
             Record::Action(_, entry, _) => {
                 entry.action().is_some_and(|it| it.actuator.index() >= configured.actuators)
             }

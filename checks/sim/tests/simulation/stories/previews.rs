@@ -76,8 +76,51 @@ fn a_survivor_does_not_go_below_a_setting_that_only_its_control_had_before_a_bla
         story.make_survivor(B);
         story.wait(2_000);
         let station = story.world.last_accepted(gateway(G1)).unwrap().station;
-        baton_known::still_fails("a-survivor-forgets-what-it-inherited", "went back", || {
-            assert_eq!(station, saved, "the valve went back");
-        });
+        assert_eq!(station, saved, "the valve went back");
+        assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(saved));
+        story.reconnect();
+        story.inject(Fault::Network(FAST));
+        story.start_all();
+        story.wait(10_000);
+        story.assert_that_all_show(saved);
+        story.end();
     }
+}
+
+#[test]
+fn a_survivor_keeps_an_inherited_setting_when_its_gateways_lose_their_state() {
+    let (mut story, saved) = survivor_with_only_a_gateways_word();
+    story.kill(&[G1, G2]);
+    story.start(&[G1, G2]);
+    story.make_survivor(B);
+    story.wait(2_000);
+    assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
+}
+
+#[test]
+fn an_inherited_setting_that_was_never_saved_is_dropped_for_good_once_a_majority_is_back() {
+    let mut story = Story::serving(small(3));
+    let saved = story.save(A);
+    story.wait(500);
+    story.kill(&[B, C]);
+    story.make_survivor(A);
+    let (unsaved, _) = story.write(A, &[story.recipe(0)]);
+    story.wait(500);
+    story.kill(&[A]);
+    story.world.damage(A, Damage::Empty);
+    story.start(&[B]);
+    story.wait(60_000);
+    story.make_survivor(B);
+    assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(unsaved));
+
+    story.start_all();
+    story.wait(20_000);
+    story.assert_that_all_show(saved);
+    assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
+    story.blackout();
+    story.start(&[B, G1, G2]);
+    story.wait(3_000);
+    story.make_survivor(B);
+    story.wait(2_000);
+    assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
 }

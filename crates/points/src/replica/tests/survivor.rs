@@ -16,9 +16,9 @@ fn survive(standing: Standing) -> (Context, State, Survivor) {
     (cx, state, survivor)
 }
 
-fn read(cx: &Context, state: &State, survivor: &Survivor) -> Reading {
+fn read(cx: &Context, state: &State) -> Reading {
     let streams = &Streams::new(&cx.line, cx.now.local);
-    Reader { written_age: cx.uptime(), cx, values: &state.values, survivor, streams }
+    Reader { written_age: cx.uptime(), cx, values: &state.values, streams }
         .read(cx.now, &[PointId(0)])[0]
 }
 
@@ -26,10 +26,10 @@ fn read(cx: &Context, state: &State, survivor: &Survivor) -> Reading {
 fn a_survivors_write_is_shown_once_synced_as_unsaved_and_comes_before_a_majoritys_next() {
     let (mut cx, mut state, mut survivor) = survive(Standing::Serving);
     survivor.finish_synced_writes(&mut cx, &mut state);
-    assert_eq!(read(&cx, &state, &survivor).unsaved, None);
+    assert_eq!(read(&cx, &state).unsaved, None);
     sync(&mut cx);
     survivor.finish_synced_writes(&mut cx, &mut state);
-    let Reading { value, unsaved, quality, .. } = read(&cx, &state, &survivor);
+    let Reading { value, unsaved, quality, .. } = read(&cx, &state);
     assert_eq!((value, unsaved, quality), (Some(0.0), Some(7.0), Quality::Unsaved));
     let Effect::Written(_, Ok(Written { version, saved })) = effects(&mut cx)[0] else { panic!() };
     assert!(!saved && Version::INITIAL < version && version.major < COUNTER_STEP);
@@ -37,8 +37,8 @@ fn a_survivors_write_is_shown_once_synced_as_unsaved_and_comes_before_a_majority
 
 #[test]
 fn a_survivor_that_has_not_caught_up_gives_no_value() {
-    let (cx, state, survivor) = survive(Standing::CatchingUp);
-    let Reading { value, version, last_known, .. } = read(&cx, &state, &survivor);
+    let (cx, state, _) = survive(Standing::CatchingUp);
+    let Reading { value, version, last_known, .. } = read(&cx, &state);
     assert_eq!((value, version, last_known), (None, None, Some(0.0)));
 }
 
