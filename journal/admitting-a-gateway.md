@@ -96,5 +96,16 @@ The last two break the operator's word that a gateway which is left out stays is
 A pass is as good as the arbiter's count. If `arbiter/grants` is lost too, it carries only what the copy that asked knows.
 
 One limit has nothing to do with tokens, and stays. With clocks beyond the margin, a copy's silent start can end before its last life's vote arrives. Two such restarts in one takeover let a
-majority forget an epoch, and a gateway that then loses its fence obeys the older one (15 steps, in the `lease` model). That can be closed, but only by syncing each promise or fence before it is used, so that every takeover
-waits for a disk, or by having every restart of a copy force a takeover. We judged both on paper, and built neither. It is listed as `wrong-clocks-let-an-epoch-fall`.
+majority forget an epoch, and a gateway that then loses its fence obeys the older one (15 steps, in the `lease` model). It is listed as `wrong-clocks-let-an-epoch-fall`.
+
+These rules were built into a copy of that model, on any clocks, with one gateway. None went into the product.
+
+| Rule | Holds with | An epoch still falls with |
+|---|---|---|
+| A holder signs its own request first, and its restart ends the request | 3 copies and 3 restarts; 4 and 2, on sound disks | 4 copies and 3 restarts; 5 and 2 |
+| Each promise is synced, so that every takeover waits for a disk | 3 copies and 3 restarts, on sound disks | 3 copies and 2 restarts, if one loses its disk. So with 5 copies and the first rule too |
+| A voter that has answered a starting copy signs no request that its last life signed | 3 copies and 2 restarts | 3 copies and 3 restarts, since the voter forgets that too. So with 5 copies and the first rule too |
+| The same, and a starting copy takes those bars over from whoever answers it | 4 copies and 3 restarts, with the first rule | 3 copies and 3 restarts. So with 5 copies and the first rule too |
+
+Each only asks for one more fault. The second would let one stalled disk hold up a takeover, which needs no wrong clock at all, and the last two need every vote to name its voters' lives.
+We have not shown that no rule can close it. A gateway that keeps its fence on its disk or in its log is safe on any clocks.
