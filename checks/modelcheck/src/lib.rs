@@ -7,6 +7,7 @@
 //! The models share no code with the product. `docs/model-check.md` says what they leave out.
 
 pub mod action;
+pub mod bequest;
 pub mod commit;
 pub mod denial;
 pub mod drift;

@@ -63,6 +63,8 @@ pub(super) struct Task {
     ended: Option<Lineage>,
     /// The life of the gateway that we last heard.
     life: Option<BootId>,
+    /// What a life that was ready said of its past. It says so only until it obeys, be that only a hold.
+    start: Option<(BootId, Start)>,
     /// The last that another copy has sent, and the earliest that it can have left.
     bequest: Option<(Bequest, LocalTime)>,
     /// The newest epoch in which we have taken a step.
@@ -128,6 +130,7 @@ impl Task {
             lineage: None,
             ended: None,
             life: None,
+            start: None,
             bequest: None,
             stepped_in: Epoch::NONE,
             staging: Staging::Idle,
@@ -180,6 +183,9 @@ impl Task {
     /// Frees the states that a later fence has made useless, or that a survivor may have replaced.
     pub fn handle_report(&mut self, report: &Report, rival: Epoch) {
         self.life = Some(report.quote.stamp.boot());
+        if report.ready && report.start != Start::Driven {
+            self.start = self.life.zip(Some(report.start));
+        }
         let ended = self.lineage.take_if(|lineage| !lineage.outlasts(report, rival));
         let may_be_wanted = |it: &Lineage| {
             let is_token = it.epoch.is_token() || report.quote.fence.is_token();
@@ -218,8 +224,9 @@ impl Task {
 
     /// Not if a survivor may have driven the gateway since.
     pub fn could_inherit_from(&self, epoch: Epoch) -> bool {
-        !epoch.is_token()
-            && self.scan.as_ref().is_some_and(|(scan, _)| !scan.report.start.doubts(epoch))
+        let start =
+            self.start.filter(|&(life, _)| self.lineage.as_ref().is_some_and(|it| it.life == life));
+        !epoch.is_token() && start.is_some_and(|(_, start)| !start.doubts(epoch))
     }
 
     /// Uses it, if we would otherwise begin from the blank state and nobody can have driven since.
@@ -233,7 +240,7 @@ impl Task {
         let Bequest { life, through, snapshot: Snapshot { id, patch }, age, .. } = bequest;
         let is_last = (last_driver.max(self.stepped_in)..epoch).contains(&through)
             && [lineage.life, scan.sample.taken.boot()] == [life; 2]
-            && !scan.report.start.doubts(id.epoch);
+            && self.start.is_some_and(|(of, start)| of == life && !start.doubts(id.epoch));
         if let Some(state) = self.section.blank().patched(&patch).filter(|_| is_last) {
             let (made_at, age_before) = (age.and(Some(sent_after)), age.unwrap_or_default());
             lineage.take_up(Named { made_at, age_before, ..Named::given(Some(id), state) });

@@ -1,5 +1,7 @@
 //! A holder that outlives all its gateways keeps their states, though its lease lapses.
 
+use baton_line::Message;
+
 use super::*;
 
 #[test]
@@ -95,6 +97,39 @@ fn but_not_if_a_third_copy_has_driven_since_though_neither_saw_that() {
     story.cut(&[A], &[G1, G2]);
     story.within(5_000, |story| story.holder_at(G1) == Some(C));
     story.wait(1_000);
+    assert!(story.is_approximate(G1));
+    story.end();
+}
+
+/// A hears the gateway only before that knows its past to be in doubt. Once it has obeyed B's order to hold,
+/// it no longer says so.
+#[test]
+fn nor_if_a_survivor_has_and_they_come_only_after_the_gateway_has_obeyed_a_hold() {
+    let setup = Setup { gateways: 1, has_logic: true, ..Setup::default() };
+    let mut story = Story::steady(setup, 0);
+    story.back_up(G1);
+    story.part(&[A, B], &[C, G1]);
+    story.survive(C, false);
+    story.wait(2_000);
+    assert_eq!(story.holder_at(G1), Some(C));
+    story.kill(&[C]);
+    story.respawn_on_a_snapshot(G1);
+    story.reconnect();
+    story.wait(1_650);
+    story.cut(&[G1], &[A]);
+    let slow = story.inject(Fault::Stall(B, Some(Plane::Points)));
+    story.world.forge(|plane, bytes| {
+        let is_state = || matches!(postcard::from_bytes(bytes), Ok(Message::Packet(..)));
+        if plane == Plane::Lease && is_state() {
+            bytes.clear();
+        }
+    });
+    story.within(3_000, |story| story.world.lease_status(copy(B)).unwrap().holder == Some(copy(B)));
+    story.wait(150);
+    story.world.stop_forging();
+    story.wait(600);
+    story.heal(slow);
+    story.wait(2_000);
     assert!(story.is_approximate(G1));
     story.end();
 }
