@@ -33,6 +33,14 @@ Voters tell a claimant the newest epoch whose lease they have signed, so it know
 gateways and that it hears the claimant, and for 0.5 s from its claim at most, or 0.15 s on a quiet network. That costs a field in each promise, in protocol 9, and one transfer between copies at such a takeover
 (`a_last_holder_that_cannot_drive_gives_the_states_to_the_copy_that_can` and the two after it).
 At 10% loss, with a last holder that the gateways cannot hear, the wait put output up to 70 ms past 2 s from their restart in 3 runs of 400. All 400 had been approximate, and 12 still are.
+The 2 s do not run from that restart ([note 3](../docs/promises.md#where-they-end)). On the congested network such runs took 2.06 s at the median, and 2.12 s with a dead holder, for which nobody waits.
+
+**A bequest could undo a survivor's work,** with no alarm. A restarted gateway says that a survivor may have driven it, but only once it is ready, and only until it obeys. The last holder had heard it
+before that, and its states came after the heir's first order to hold. Now the heir remembers what the gateway said when it was ready
+(`nor_if_a_survivor_has_and_they_come_only_after_the_gateway_has_obeyed_a_hold`). The model `bequest` checks that rule and five others.
 
 **Still open** as `restarted-gateways-lose-a-living-state`: 7 of 720 congested runs are approximate, where 4 in 10 were. If nothing of the last holder's gets through as the gateways come back, the others hear just what they would
 if it had died. Then the state is gone and output is owed, so they cannot wait (`the_states_are_kept_though_nobody_hears_the_last_holder_just_then` runs both, and is expected to fail).
+
+A last holder that never hears the restarted gateway sends nothing either, since a bequest names a life (`so_are_they_if_it_never_hears_the_restarted_gateways`, expected to fail).
+A link that is cut either way before the restart is enough, because no session begins. That case can be told from a death. The heir could ask for the states, and name the lives itself. This was not tried.

@@ -140,6 +140,16 @@ fn the_states_are_kept_though_nobody_hears_the_last_holder_just_then() {
     let (story, took) = after_a_restart_and(|story| _ = story.cut(&[A], &[B, C, G1, G2]));
     let (dead, if_dead) = after_a_restart_and(|story| _ = story.kill(&[A]));
     assert!(dead.is_approximate(G1) && took.abs_diff(if_dead) <= ms(5));
+    still_loses_the_states(story);
+}
+
+#[test]
+fn so_are_they_if_it_never_hears_the_restarted_gateways() {
+    let (story, _) = after_a_restart_and(|story| _ = story.cut(&[G1, G2], &[A]));
+    still_loses_the_states(story);
+}
+
+fn still_loses_the_states(story: Story) {
     let is_approximate = story.is_approximate(G1);
     story.end();
     baton_known::still_fails("restarted-gateways-lose-a-living-state", "it is approximate", || {
