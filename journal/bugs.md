@@ -137,6 +137,7 @@ Those that are still open are in the README's known issues.
 - [A new line's pumps are tripped at its first start](a-new-lines-first-start-is-approximate.md)
 - [A trip that is saved late stops the motor again](a-late-trip-stops-a-restarted-motor.md)
 - [A dose opens though its interlock was saved first](a-dose-outruns-its-saved-interlock.md)
+- [A start overtakes the write that withdrew its permissive](a-start-overtakes-its-permissive.md)
 - [A gateway that keeps crashing, and loses its log each time, never stops its pumps](a-crash-loop-without-a-log-feeds-the-watchdog.md)
 - [Two gateways of one line write to one device](two-gateways-share-a-device.md)
 

@@ -113,7 +113,7 @@ impl<'a> Layout<'a> {
         let mut layout = Self {
             line,
             gateway,
-            keepers: keepers(line).collect(),
+            keepers: line.keepers().collect(),
             words: busy.end,
             busy,
             sources: BTreeMap::new(),
@@ -190,6 +190,11 @@ impl<'a> Layout<'a> {
         source
     }
 
+    /// Whether one of this gateway's blocks computes a point, or replies to it.
+    pub fn keeps(&self, point: PointId) -> bool {
+        self.keepers.get(&point) == Some(&self.gateway)
+    }
+
     pub fn signal(&mut self, point: PointId) -> Signal {
         Signal { source: self.source(point), is_sound: self.soundness.get(&point).copied() }
     }
@@ -234,18 +239,4 @@ impl<'a> Layout<'a> {
 
 pub fn behind(line: &Line, actuator: ActuatorId) -> GatewayId {
     line.actuators[actuator.index()].gateway
-}
-
-fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
-    let loops = line.loops.iter().flat_map(|block| {
-        let points = block.points;
-        let own = [points.mode, points.output, points.working_setpoint, points.actual_mode];
-        own.into_iter().chain(points.held).map(|point| (point, behind(line, block.actuator)))
-    });
-    let motors = line.motors.iter().flat_map(|block| {
-        let own = [block.command, block.trip, block.held, block.locked, block.state];
-        own.into_iter().chain(block.on).map(|point| (point, behind(line, block.actuator)))
-    });
-    let alarms = line.alarms.iter().flat_map(|it| it.points().map(|point| (point, it.gateway)));
-    loops.chain(motors).chain(alarms)
 }

@@ -90,6 +90,8 @@ pub struct MotorBlock {
     auto: Option<(Source, OnOff)>,
     permissives: Guards,
     interlocks: Guards,
+    /// Whether any of those is on a block that runs in the same step.
+    reads_blocks: bool,
     /// What shows that it runs, and how long that may disagree.
     feedback: Option<(Watch, f64)>,
     command: Halt,
@@ -120,6 +122,8 @@ impl MotorBlock {
             auto: config.auto.map(|auto| (layout.source(auto.pv), auto)),
             permissives: Guards::permissives(layout, &config.permissives),
             interlocks: Guards::interlocks(layout, &config.interlocks),
+            reads_blocks: (config.permissives.iter().chain(&config.interlocks))
+                .any(|it| layout.keeps(it.point)),
             feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
             command: Halt::new(layout, config.command, config.held),
             trip: Halt::new(layout, config.trip, config.locked),
@@ -183,19 +187,22 @@ impl MotorBlock {
         let was_on = was_left_on && scan.output(self.actuator) >= 50.0;
         let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
         let is_found_off = self.is_found_off(scan, is_known, was_left_on && !was_on);
+        // A command that follows a stop is a start, even if no cycle came between them.
+        let runs_on = was_on && !self.is_halted(scan);
+        let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
+        let is_early = !runs_on && self.is_early(scan);
+        let [interlocks, permissives] =
+            [interlocks, permissives].map(|it| if is_early { Verdict::Unknown } else { it });
         let cause = self.cause_to_trip(scan, was_on, is_found_off, interlocks, feedback);
         let tripped = self.latch(scan, cause);
 
-        // A command that follows a stop is a start, even if no cycle came between them.
-        let runs_on = was_on && !self.is_halted(scan);
         // An order to run that cannot be obeyed now must not lie in wait, and start it later.
         let is_refused = matches!(permissives, Verdict::Obstacle(_)) || is_long_lost;
         if self.command(scan) == Command::Run && !runs_on && (is_refused || !self.is_ordered(scan))
         {
             scan.reply(self.command.point, Command::Stop.value());
         }
-        let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
-        let on = self.is_wanted(scan, runs_on) && (runs_on || free);
+        let on = self.is_wanted(scan, runs_on) && (runs_on || free && !is_early);
         scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
         if on && !runs_on && self.command(scan) == Command::Run {
             scan.note_order(self.actuator, scan.get(self.ordered_at));
@@ -303,7 +310,9 @@ impl MotorBlock {
     /// whether it is.
     fn latch(&self, scan: &mut Scan<'_>, cause: Option<Trip>) -> bool {
         let was_tripped = self.trip.point.value(scan.before) != 0.0;
-        let is_locked_out = self.is_tripped(scan) && !was_tripped && !scan.is_start;
+        // A mark has dated it already, and a reset that was given since may still be on its way.
+        let is_dated = scan.is_start || self.trip.is_news(scan);
+        let is_locked_out = self.is_tripped(scan) && !was_tripped && !is_dated;
         let cause = cause.filter(|_| !self.is_tripped(scan));
         cause.into_iter().for_each(|cause| scan.reply(self.trip.point, cause.value()));
         if cause.is_some() || is_locked_out {
@@ -327,6 +336,20 @@ impl MotorBlock {
     /// Whether it has a command that may still start it.
     fn is_ordered(&self, scan: &Scan<'_>) -> bool {
         scan.now.saturating_sub(scan.get(self.ordered_at)) < scan.deadline()
+    }
+
+    /// Whether its command has just come together with other writes. The blocks that it reads may show
+    /// those only at the end of this step, so it is judged in the next.
+    fn is_early(&self, scan: &Scan<'_>) -> bool {
+        let was_ordered =
+            scan.now.saturating_sub(scan.before.get(self.ordered_at)) < scan.deadline();
+        let is_repeat =
+            was_ordered && Command::of(self.command.point.value(scan.before)) == self.command(scan);
+        let own = [&self.command, &self.trip].map(|it| [it.point.index, it.mark.index]);
+        self.reads_blocks
+            && self.is_ordered(scan)
+            && !is_repeat
+            && scan.written.keys().any(|index| !own.as_flattened().contains(index))
     }
 
     fn command(&self, scan: &Scan<'_>) -> Command {

@@ -219,6 +219,22 @@ impl Line {
         self.alarms.iter().map(|it| it.points().iter().any(|at| watched.contains(at))).collect()
     }
 
+    /// The gateway whose blocks keep each point that control computes or replies to.
+    pub fn keepers(&self) -> impl Iterator<Item = (PointId, GatewayId)> {
+        let behind = |actuator: ActuatorId| self.actuators[actuator.index()].gateway;
+        let loops = self.loops.iter().flat_map(move |block| {
+            let points = block.points;
+            let own = [points.mode, points.output, points.working_setpoint, points.actual_mode];
+            own.into_iter().chain(points.held).map(move |point| (point, behind(block.actuator)))
+        });
+        let motors = self.motors.iter().flat_map(move |block| {
+            let own = [block.command, block.trip, block.held, block.locked, block.state];
+            own.into_iter().chain(block.on).map(move |point| (point, behind(block.actuator)))
+        });
+        let alarms = self.alarms.iter().flat_map(|it| it.points().map(|point| (point, it.gateway)));
+        loops.chain(motors).chain(alarms)
+    }
+
     /// The actuators behind one gateway.
     pub fn actuators_of(&self, gateway: GatewayId) -> &[Actuator] {
         let Range { start, end } = self.gateways[gateway.index()].actuators;

@@ -129,3 +129,10 @@ fn following_the_remedies_always_leads_to_a_file_that_is_accepted() {
         assert!((0..8).any(|_| is_accepted()), "{settings:?}");
     }
 }
+
+#[test]
+fn a_start_that_reads_another_block_needs_the_longer_deadline_too() {
+    let text = text(&[("action_deadline_ms".into(), 649)].into(), APART, "");
+    let text = text.replace(", 'LIMIT > 1'", "").replace("A-LIMIT > 1", "M.STATE = 3");
+    assert_eq!(remedy(Line::parse("line.toml", &text)).unwrap(), "raise action_deadline_ms to 650");
+}

@@ -42,6 +42,8 @@ pub enum Notice {
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.
     Sources(Epoch, Copies),
+    /// The same as a refresh, for the [`Request::Look`] of this number.
+    Looked(u64),
     /// An action is saved and has not ended yet: pursue it.
     Action(Action),
     /// An action's outcome is known: pursue it no more.
@@ -60,6 +62,8 @@ pub enum Request {
     Refresh(Epoch),
     /// Control waits for that refresh, and part of it may do. So send [`Notice::Sources`] as it goes on.
     ListSources(Epoch),
+    /// An order waits: bring every setting that has been saved by now. This replaces any earlier look.
+    Look(u64),
     /// What one cycle computed for one gateway's actuators.
     Computed {
         /// The holder's epoch.

@@ -130,7 +130,7 @@ pub(crate) enum Part {
     /// Not these, from a copy that is Serving.
     Denied { asked: Duration, versions: Vec<Version> },
 
-    /// From a new holder whose snapshots are slow to come.
+    /// From a new holder whose snapshots are slow to come, or a holder at which an order waits.
     WantPreview(PreviewWanted),
     /// The answer, from a copy that has caught up.
     Preview(Box<Preview>),
@@ -197,10 +197,18 @@ pub(crate) struct SlicesWanted {
     pub names: Vec<SliceName>,
 }
 
+/// What a holder wants a preview for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Occasion {
+    /// It has won this epoch.
+    Refresh(Epoch),
+    /// An order waits. The number rises with each look.
+    Look(u64),
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PreviewWanted {
-    /// The one that the asker has won.
-    pub epoch: Epoch,
+    pub occasion: Occasion,
     /// A digest of the points that its control uses.
     pub used: u64,
     /// It has every saved value up to this count of changes.
@@ -212,9 +220,11 @@ pub(crate) struct PreviewWanted {
 /// As much of a [`Snapshot`] as control needs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Preview {
-    pub epoch: Epoch,
+    pub occasion: Occasion,
     /// The saved values that control uses, gathered by version.
     pub saved: Vec<Batch>,
+    /// The count of changes that those reach.
+    pub changes: u64,
     /// The pending batches that have any such value, whole...
     pub pending: Vec<Batch>,
     /// ...but for large ones that the asker has, or that are left to their writers.

@@ -5,6 +5,7 @@ mod claim;
 mod lineage;
 mod pending_actions;
 mod queue_alarm;
+mod releases;
 mod reporter;
 mod staging;
 mod task;
@@ -27,6 +28,7 @@ use self::claim::Claim;
 use self::lineage::Named;
 use self::pending_actions::PendingActions;
 use self::queue_alarm::QueueAlarm;
+use self::releases::Releases;
 use self::task::{Context, Followed, Task};
 use crate::transfer::Transfers;
 use crate::{HolderHistory, Message, Scan, StateId};
@@ -105,6 +107,9 @@ pub struct Driver {
     /// Why we were last elected.
     cause: Option<Cause>,
     pending_actions: PendingActions,
+    releases: Releases,
+    /// The epoch that we last won, and the look that its refresh stands for.
+    refresh_look: (Epoch, u64),
     queue_alarm: QueueAlarm,
     /// Whether work has come, other than for the elector, since the last step.
     has_work: bool,
@@ -131,6 +136,8 @@ impl Driver {
             boot,
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
             read_remotely: sensors.map(|(_, of)| of).collect(),
+            releases: Releases::new(&line, tasks.iter().map(|task| &task.section)),
+            refresh_look: (Epoch::NONE, 0),
             tasks,
             is_asked: vec![false; line.gateways.len()],
             transfers: Transfers::new(boot),
@@ -246,18 +253,18 @@ impl Driver {
             Notice::HeldUp => self.elector.handle_points_held_up(now),
             Notice::InTouch => {
                 self.in_touch_at = Some(now.local);
+                self.releases.note_in_touch(now.local);
                 self.elector.handle_points_in_touch(now);
             }
-            Notice::Settings(updates) => {
-                for update in updates {
-                    self.tasks.iter_mut().for_each(|task| task.update(&self.line, update));
-                    self.journal.iter_mut().for_each(|journal| journal.update(update));
-                }
-            }
+            Notice::Settings(updates) => self.releases.take_settings(now.local, updates),
+            Notice::Looked(number) => self.releases.end_look(number),
             Notice::Refreshed(epoch) if epoch > self.refreshed.0 => {
                 self.journal.iter_mut().for_each(Journal::resume);
                 self.refreshed = (epoch, now.local);
                 self.has_work |= epoch == self.sources.0;
+                if epoch == self.refresh_look.0 {
+                    self.releases.end_look(self.refresh_look.1);
+                }
             }
             Notice::Sources(epoch, sources) if epoch == self.sources.0 => {
                 (self.sources.1, self.has_work) = (sources, true);
@@ -269,7 +276,10 @@ impl Driver {
                 }
             }
             Notice::Action(action) => {
-                self.pending_actions.begin(now.local, action);
+                let waits = self.awaits_settings(&action).then(|| action.id.clone());
+                if self.pending_actions.begin(now.local, action) {
+                    waits.into_iter().for_each(|id| self.releases.hold_action(now.local, id));
+                }
                 self.has_work = true;
             }
             Notice::Settled(id) => {
@@ -279,6 +289,7 @@ impl Driver {
                 self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Refill(refill)));
             }
         }
+        self.pass_on_releases(now.local);
     }
 
     /// The ceiling of a [`DriverEffect::SaveCeiling`] is on disk.
@@ -296,8 +307,16 @@ impl Driver {
         self.drain_elector();
         let epoch = self.elector.leased_epoch(now.local);
         if let Some(epoch) = epoch {
+            if epoch.is_token() {
+                self.releases.give_way(now.local);
+                self.pass_on_releases(now.local);
+            }
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
+            if self.is_about_to_start_afresh(now.local, epoch) {
+                self.releases.give_way(now.local);
+            }
+            self.pass_on_releases(now.local);
             self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
             self.ask_for_inputs(now.local);
         }
@@ -342,9 +361,38 @@ impl Driver {
 
     /// An interlock that was written just before an action was asked for must reach the gateway first.
     fn may_start(&self, action: &Action, since: LocalTime) -> bool {
-        let actuator = &self.line.actuators[action.actuator.index()];
-        actuator.interlocks.iter().all(|interlock| is_measured(&self.line, interlock.point))
-            || self.tasks[actuator.gateway.index()].has_settings_from(since)
+        let gateway = self.line.actuators[action.actuator.index()].gateway;
+        !self.awaits_settings(action)
+            || !self.releases.holds_action(&action.id)
+                && self.tasks[gateway.index()].has_settings_from(since)
+    }
+
+    fn awaits_settings(&self, action: &Action) -> bool {
+        let interlocks = &self.line.actuators[action.actuator.index()].interlocks;
+        interlocks.iter().any(|interlock| !is_measured(&self.line, interlock.point))
+    }
+
+    /// Gives control the settings that wait no longer, and has a holder look for what the rest may follow.
+    fn pass_on_releases(&mut self, now: LocalTime) {
+        let Self { line, tasks, releases, .. } = self;
+        let has_settings = |of: GatewayId, time| tasks[of.index()].has_settings_from(time);
+        for update in releases.poll_settings(now, line.timing.max_input_age, has_settings) {
+            tasks.iter_mut().for_each(|task| task.update(line, update));
+            self.journal.iter_mut().for_each(|journal| journal.update(update));
+        }
+        releases.poll_actions().iter().for_each(|id| self.pending_actions.count_from(now, id));
+        let is_holder = || self.elector.leased_epoch(now).is_some_and(|epoch| !epoch.is_token());
+        if releases.wants_look() && is_holder() {
+            let number = releases.begin_look();
+            self.request(Request::Look(number));
+        }
+    }
+
+    /// A step from the blank state takes the saved settings for a record of how things stood, so it needs them all.
+    fn is_about_to_start_afresh(&self, now: LocalTime, epoch: Epoch) -> bool {
+        let starts =
+            |task: &Task| task.is_approximate() && task.is_due(now, epoch, &self.line.timing);
+        self.refreshed.0 >= epoch && self.tasks.iter().any(starts)
     }
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
@@ -512,7 +560,11 @@ impl Driver {
             remote: remote.map(tell).collect(),
             lacks_settings: self.lacks_settings(now, epoch, &self.tasks[gateway.index()]),
             is_refreshed,
-            is_complete: is_refreshed && is_confirmed && has_waited && !epoch.is_token(),
+            is_complete: is_refreshed
+                && is_confirmed
+                && has_waited
+                && !epoch.is_token()
+                && self.releases.is_empty(),
             is_confirmed,
         }
     }
@@ -608,6 +660,9 @@ impl Driver {
                 let Task { section, settings, .. } = &self.tasks[alarm.gateway.index()];
                 settings.alarm_state(section, alarm)
             }));
+        }
+        if epoch > self.refresh_look.0.max(self.refreshed.0) {
+            self.refresh_look = (epoch, self.releases.begin_look());
         }
         self.request(Request::Refresh(epoch));
     }

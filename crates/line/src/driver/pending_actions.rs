@@ -25,8 +25,10 @@ struct PendingAction {
 }
 
 impl PendingActions {
-    pub fn begin(&mut self, now: LocalTime, action: Action) {
-        if self.open.get(&action.id).is_none_or(|pending| pending.action != action) {
+    /// Returns whether it is new.
+    pub fn begin(&mut self, now: LocalTime, action: Action) -> bool {
+        let is_new = self.open.get(&action.id).is_none_or(|pending| pending.action != action);
+        if is_new {
             let pending = PendingAction {
                 action,
                 came_at: now,
@@ -35,6 +37,14 @@ impl PendingActions {
                 is_running: false,
             };
             self.open.insert(pending.action.id.clone(), pending);
+        }
+        is_new
+    }
+
+    /// Control has only now been given all that was saved before this action.
+    pub fn count_from(&mut self, now: LocalTime, id: &ActionId) {
+        if let Some(pending) = self.open.get_mut(id) {
+            (pending.came_at, pending.relayed_at) = (now, None);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_api::State;
 use baton_lease::{Padding, Status};
-use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings};
+use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings, Update};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
@@ -189,6 +189,12 @@ impl PointThread {
                 Effect::Save(mut save) => {
                     let then_send = std::mem::take(&mut save.then_send);
                     self.log.save(save, self.transport.prepare(now.local, then_send));
+                }
+                // The holder looks for earlier writes before it takes an order, and has only until that cycle.
+                Effect::Notice(Notice::Settings(updates))
+                    if updates.iter().any(|update| matches!(update, Update::Issued(..))) =>
+                {
+                    self.to_drive.send(ToDrive::Notice(Notice::Settings(updates)));
                 }
                 // They matter only to the next cycle, and its scan will wake the drive thread.
                 Effect::Notice(notice @ (Notice::Settings(_) | Notice::InTouch)) => {

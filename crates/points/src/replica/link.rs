@@ -6,13 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Epoch, LocalTime, NodeId, Roster};
+use baton_model::{BootId, CopyId, LocalTime, NodeId, Roster};
 use baton_wire::{Packet, ReliableTransport};
 
 use super::outlines::{Offers, Outlines, subject_of};
 use crate::congestion::Congestion;
 use crate::log::{Log, SaveNumber};
-use crate::message::{Bulky, Echo, Message, Part, SlicesWanted};
+use crate::message::{Bulky, Echo, Message, Occasion, Part, SlicesWanted};
 use crate::outbox::Outbox;
 use crate::record::Reseeds;
 use crate::retry::RoundTrip;
@@ -27,8 +27,7 @@ pub(super) enum Subject {
     Batch(Version),
     /// The answer to the pull of this number.
     Snapshot(u64),
-    /// The one for the holder of this epoch.
-    Preview(Epoch),
+    Preview(Occasion),
     /// The answer to the request of this number.
     Slices(u64),
 }

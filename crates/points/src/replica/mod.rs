@@ -18,6 +18,7 @@
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
 //! | [`preview`] | the points that control uses, and who has told a new holder of them |
+//! | [`look`] | who has told the holder of them since an order came |
 //! | [`rivals`] | how far the writes at other copies have come |
 //! | [`dated`] | writes whose clients may have given them up unseen |
 //! | [`streams`] | measured and computed values |
@@ -37,6 +38,7 @@ mod held;
 mod inherited;
 mod large;
 mod link;
+mod look;
 mod opening;
 mod outlines;
 mod peers;
@@ -78,6 +80,7 @@ use self::adoption::Adoption;
 use self::catch_up::CatchUp;
 use self::context::Context;
 use self::dated::DatedWrites;
+use self::look::Looks;
 use self::opening::Opening;
 use self::preview::Previews;
 use self::pulls::Pulls;
@@ -114,6 +117,7 @@ pub struct Replica {
     dated: DatedWrites,
     pulls: Pulls,
     previews: Previews,
+    looks: Looks,
     streams: Streams,
     reports: Reports,
     refills: Refills,
@@ -154,6 +158,7 @@ impl Replica {
             rivals: Rivals::new(roster, now.local),
             pulls: Pulls::new(roster, now.local),
             previews: Previews::default(),
+            looks: Looks::default(),
             streams,
             reports: Reports::new(roster),
             refills: Refills::default(),
@@ -282,6 +287,10 @@ impl Replica {
                 self.previews.want_sources(epoch);
                 self.finish_refresh();
             }
+            Request::Look(number) => {
+                self.looks.begin(cx, state, &self.previews, number);
+                self.looks.ask(cx, state, &self.previews, &self.pulls);
+            }
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
@@ -362,6 +371,7 @@ impl Replica {
             state.actions.retry(cx);
             self.pulls.retry(cx);
             self.previews.ask(cx, state, &self.pulls);
+            self.looks.ask(cx, state, &self.previews, &self.pulls);
         }
         self.advance_catch_up();
     }
@@ -386,11 +396,13 @@ impl Replica {
             self.propose_reserved();
         }
         self.quorum_read.note_settled(&self.state);
+        self.looks.finish(&mut self.cx, &self.state);
         self.cx.log.keep_ceiling_above(self.state.values.counter());
         if self.queries.is_idle()
             && self.state.pending.is_empty()
             && self.state.actions.is_idle()
             && self.pulls.is_idle()
+            && self.looks.is_idle()
         {
             // A wake-up costs more than a whole write, so work that is done leaves no timer.
             self.cx.link.cancel_wake_up();

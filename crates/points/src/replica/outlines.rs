@@ -298,7 +298,7 @@ fn enough_for_a_request<'a>(names: impl Iterator<Item = &'a SliceName>) -> Vec<S
 pub(super) fn subject_of(bulky: &Bulky) -> Subject {
     match bulky {
         Bulky::Snapshot(snapshot) => Subject::Snapshot(snapshot.source.pull),
-        Bulky::Preview(preview) => Subject::Preview(preview.epoch),
+        Bulky::Preview(preview) => Subject::Preview(preview.occasion),
     }
 }
 

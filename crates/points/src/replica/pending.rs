@@ -390,7 +390,7 @@ impl Pending {
         cx.is_caught_up().then(|| now - since.unwrap_or(now))
     }
 
-    fn holds(&self, version: Version) -> bool {
+    pub fn holds(&self, version: Version) -> bool {
         self.held.contains_key(&version)
     }
 

@@ -18,7 +18,7 @@ use super::held::WRITER_SILENCE;
 use super::link::Subject;
 use super::pulls::Pulls;
 use super::state::State;
-use crate::message::{Bulky, Part, Preview, PreviewWanted};
+use crate::message::{Bulky, Occasion, Part, Preview, PreviewWanted};
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::record::Record;
 use crate::registers::{Batch, Register};
@@ -62,7 +62,7 @@ impl Previews {
     }
 
     pub fn awaits(&self, preview: &Preview) -> bool {
-        preview.epoch == self.epoch
+        preview.occasion == Occasion::Refresh(self.epoch)
     }
 
     pub fn has_any(&self) -> bool {
@@ -77,28 +77,49 @@ impl Previews {
     /// Asks those that have yet to answer, if the refresh waits while something large is arriving.
     pub fn ask(&mut self, cx: &mut Context, state: &State, pulls: &Pulls) {
         let is_held_up = pulls.refresh_survey().is_some() && cx.is_receiving();
-        let Some(&(_, used)) = self.used.as_ref().filter(|_| is_held_up) else { return };
+        if !is_held_up || self.used.is_none() {
+            return;
+        }
         if self.retry.fire(cx.now.local, cx.link.congestion().grace()) {
             self.retry.wait_at_least(cx.now.local, RETRY);
-            let (epoch, has) = (self.epoch, state.pending.large_batches());
+            let occasion = Occasion::Refresh(self.epoch);
             for peer in cx.others() {
-                let is_answered = cx.link.outlines.has(peer, Subject::Preview(epoch));
+                let is_answered = cx.link.outlines.has(peer, Subject::Preview(occasion));
                 if !is_answered && !self.counts(cx, state, pulls, peer) {
-                    let since = pulls.cursor_of(peer).values;
-                    let wanted = PreviewWanted { epoch, used, since, has: has.clone() };
-                    cx.link.send(peer, Part::WantPreview(wanted));
+                    self.want(cx, state, peer, occasion, pulls.cursor_of(peer).values);
                 }
             }
         }
         cx.link.wake_at(self.retry.at());
     }
 
+    /// Asks a peer for what it has saved `since` this count of its changes.
+    pub fn want(
+        &self,
+        cx: &mut Context,
+        state: &State,
+        of: CopyId,
+        occasion: Occasion,
+        since: u64,
+    ) {
+        if let Some((_, used)) = self.used {
+            let has = state.pending.large_batches();
+            cx.link.send(of, Part::WantPreview(PreviewWanted { occasion, used, since, has }));
+        }
+    }
+
     /// Answers a holder whose control uses the same points as ours, if we have caught up.
     pub fn answer(&self, cx: &mut Context, state: &State, from: CopyId, wanted: &PreviewWanted) {
-        let subject = Subject::Preview(wanted.epoch);
+        let subject = Subject::Preview(wanted.occasion);
         let may_answer = cx.is_caught_up() && !cx.link.has_in_hand(from, subject);
         let used = self.used.as_ref().filter(|&&(_, digest)| may_answer && digest == wanted.used);
         let Some((used, _)) = used else { return };
+        if let Occasion::Look(number) = wanted.occasion {
+            cx.link.cancel(
+                from,
+                |it| matches!(*it, Subject::Preview(Occasion::Look(n)) if n < number),
+            );
+        }
         let bulky = Bulky::Preview(Box::new(preview(cx, state, used, wanted)));
         match size_of_encoded(&bulky) {
             ..=ROUTINE_BYTES => cx.link.send(from, bulky.into()),
@@ -108,16 +129,11 @@ impl Previews {
 
     /// Tells control of a preview's saved values, and holds its pending batches.
     pub fn take(&mut self, cx: &mut Context, state: &mut State, from: CopyId, preview: Preview) {
-        let Preview { epoch, saved, pending, named, revocable } = preview;
-        if epoch != self.epoch {
+        if !self.awaits(&preview) {
             return;
         }
-        for Batch { version, values } in saved {
-            for (at, value) in values {
-                state.values.tell_control(cx, at, version, value);
-            }
-            state.pending.make_irrevocable(version);
-        }
+        let Preview { saved, pending, named, revocable, .. } = preview;
+        state.tell_control_of_saved(cx, saved);
         let mut records = pending.into_iter().map(Record::Pending).collect();
         state.withdrawals.leave_out_withdrawn(&mut records, &revocable);
         records.into_iter().for_each(|record| state.apply(cx, record));
@@ -147,15 +163,18 @@ impl Previews {
         }
         let answered = cx.others().filter(|&peer| self.counts(cx, state, pulls, peer));
         let sources = answered.chain([cx.me]).collect();
-        let is_in_doubt = |batch: &Batch| {
-            let is_untold = |at| state.values.is_news_to_control(at, batch.version);
-            batch.version.is_a_clients(cx.roster())
-                && batch.values.iter().any(|&(at, _)| self.is_used(state, at) && is_untold(at))
-        };
+        let is_in_doubt = |batch: &Batch| self.is_untold(cx, state, batch);
         if self.listed != Some(sources) && !state.pending.batches().any(is_in_doubt) {
             self.listed = Some(sources);
             cx.effects.notify(Notice::Sources(self.epoch, sources));
         }
+    }
+
+    /// Whether a batch is a client's, and has a value that control uses and lacks.
+    pub fn is_untold(&self, cx: &Context, state: &State, batch: &Batch) -> bool {
+        let is_news = |at| state.values.is_news_to_control(at, batch.version);
+        batch.version.is_a_clients(cx.roster())
+            && batch.values.iter().any(|&(at, _)| self.is_used(state, at) && is_news(at))
     }
 
     fn is_used(&self, state: &State, at: Register) -> bool {
@@ -210,7 +229,8 @@ fn preview(cx: &Context, state: &State, used: &[PointId], wanted: &PreviewWanted
     let (named, pending): (Vec<_>, Vec<_>) =
         state.pending.batches().filter(matters).partition(is_named);
     Preview {
-        epoch: wanted.epoch,
+        occasion: wanted.occasion,
+        changes: registers.changes(),
         saved: saved.into_iter().map(|(version, values)| Batch { version, values }).collect(),
         pending: pending.into_iter().cloned().collect(),
         named: named.into_iter().map(|batch| batch.version).collect(),

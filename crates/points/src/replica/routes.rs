@@ -66,6 +66,7 @@ impl Replica {
             self.state.pending.forget(from);
             self.pulls.forget(now, from);
             self.previews.forget(from);
+            self.looks.forget(from);
             self.send_heartbeat(from, true);
         }
         if ends_round {
@@ -136,6 +137,7 @@ impl Replica {
         for peer in peers {
             self.pulls.forget(self.cx.now.local, peer);
             self.previews.forget(peer);
+            self.looks.forget(peer);
         }
         if self.catch_up.start_over(&mut self.cx, &self.pulls) {
             self.follow_standing();
@@ -255,7 +257,7 @@ impl Replica {
     fn take_outline(&mut self, from: CopyId, mut outline: Outline) {
         let is_awaited = match &outline.bulky {
             Bulky::Snapshot(snapshot) => self.pulls.awaits(from, &snapshot.source),
-            Bulky::Preview(preview) => self.previews.awaits(preview),
+            Bulky::Preview(preview) => self.previews.awaits(preview) || self.looks.awaits(preview),
         };
         if is_awaited {
             let (cx, ours) = (&mut self.cx, outlines::named_versions(&mut outline));
@@ -469,6 +471,9 @@ impl Replica {
     }
 
     fn take_preview(&mut self, from: CopyId, preview: Preview) {
+        if self.looks.awaits(&preview) {
+            return self.looks.take(&mut self.cx, &mut self.state, &self.previews, from, preview);
+        }
         self.previews.take(&mut self.cx, &mut self.state, from, preview);
         self.state.values.inherit_what_is_ahead(&mut self.cx);
         self.finish_refresh();

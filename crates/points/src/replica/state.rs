@@ -71,6 +71,16 @@ impl State {
         self.values.show_unsaved(cx, batch, is_pending);
     }
 
+    /// Control alone gets a preview's saved values, since they may be only part of a batch.
+    pub fn tell_control_of_saved(&mut self, cx: &mut Context, saved: Vec<Batch>) {
+        for Batch { version, values } in saved {
+            for (at, value) in values {
+                self.values.tell_control(cx, at, version, value);
+            }
+            self.pending.make_irrevocable(version);
+        }
+    }
+
     /// No witnesses vouch that what we set aside was not saved, so it may have been.
     pub fn take_up_set_aside(&mut self, cx: &mut Context) {
         for batch in self.withdrawals.take_set_aside() {

@@ -37,6 +37,7 @@ mod old_inputs;
 mod old_readings;
 mod orders;
 mod outages;
+mod overtaking;
 mod point_files;
 mod points;
 mod previews;

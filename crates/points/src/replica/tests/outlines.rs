@@ -3,9 +3,10 @@ use baton_model::{Epoch, LocalTime};
 use super::super::link::Subject;
 use super::super::outlines::{Offers, Outlines};
 use super::*;
-use crate::message::{Bulky, Preview};
+use crate::message::{Bulky, Occasion, Preview};
 
-const SUBJECT: Subject = Subject::Preview(Epoch(1));
+const OCCASION: Occasion = Occasion::Refresh(Epoch(1));
+const SUBJECT: Subject = Subject::Preview(OCCASION);
 
 fn at(millis: u64) -> LocalTime {
     LocalTime::default() + ms(millis)
@@ -19,7 +20,14 @@ fn recipe() -> Batch {
 fn whole() -> Bulky {
     let (saved, pending) = (vec![write(2, C, 1.0)], vec![recipe()]);
     let (named, revocable) = Default::default();
-    Bulky::Preview(Box::new(Preview { epoch: Epoch(1), saved, pending, named, revocable }))
+    Bulky::Preview(Box::new(Preview {
+        occasion: OCCASION,
+        saved,
+        changes: 0,
+        pending,
+        named,
+        revocable,
+    }))
 }
 
 /// B and C have each sent us an outline of the same preview.

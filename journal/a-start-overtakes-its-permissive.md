@@ -1,0 +1,22 @@
+# A start overtakes the write that withdrew its permissive
+
+**Showed.** A client saved `PERMIT = 0`, and only then started a pump at another copy. With 10% loss the pump started in 5 of 60 rounds, and ran on. In the same way a dose opened
+against its interlock, a loop went to automatic on its old setpoint and slammed its valve, and a start or a manual move was dropped because its reset or its mode had yet to come.
+One form needed no fault: pump B started in the very command that stopped pump A, which was its permissive.
+
+**Cause.** A write can be saved without the holder. If the news is lost, repair brings it 0.1 to 0.3 s later, and control took each write as it came.
+Within a step, motors run in the file's order, so B read A's `.STATE` of the step before. From behind another gateway it is older still.
+
+**Fix.** Control gets a *release* only together with all that was saved before it, or after that.
+
+- Every copy keeps releases back from its control, in the order of their ranks (`line/src/driver/releases.rs`). They are queued, since to filter the newest value would starve a stream of moves.
+- The holder asks a majority for previews (`points/src/replica/look.rs`). Those wait for no disk and carry no recipe, as a quorum read would. A new holder's refresh serves as its first look.
+- A write that an answer has only as pending is settled by its writer's answer, so the look neither uses a write that may fail, nor waits for one that is merely in flight.
+- A start that comes in one step with other writes, and reads a block of its own gateway's, is judged in the next. One that reads another gateway's block waits until that has committed those writes.
+- A lock-out counted from the step that took it, which would have voided a reset that was waiting. It now counts from its own date, as a stop does.
+
+A step from the blank state takes all that the refresh brought, and a survivor takes everything at once.
+
+**Test.** `stories/overtaking.rs`.
+
+**Cost.** [A round trip for each release](../docs/cost-of-the-fixes.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.
