@@ -14,6 +14,8 @@ A command that is broken off counts as missed. That begins the count one read-ba
 **Test.** `a_write_that_is_never_answered_is_not_made_good_by_those_between_commands`, `a_device_whose_every_command_is_broken_off_by_a_lost_heartbeat_is_faulty`,
 and `whichever_writes_fail_a_stop_arrives_or_a_fault_is_shown`, which has also passed on 5,700 seeds.
 
+The second of those failed by chance: its wait could run out while its own thread was held up. A round now counts for at most 100 ms of that wait.
+
 **Cost.** An output that has refused a command is out of reach until it takes one, even if it has taken its safe value meanwhile.
 
 ## Sound pumps stop beside an output whose writes go unanswered
@@ -30,3 +32,7 @@ and `whichever_writes_fail_a_stop_arrives_or_a_fault_is_shown`, which has also p
 
 With 16 blocks and 6% loss, two commands in three meet a lost request. The fault is shown only once several in a row have failed and none has been carried out for over a second, so a stop would have waited that long.
 Such a line is not sound. The fault ends with the next command that gets through.
+
+In two runs of five all its motors then stopped. In the two such runs that we traced, no command had got through for over 4 s: each takes 16 reads, and a lost one brings a read-back of 16 more.
+So its outputs had been out of reach for `hold_ms` while its watchdog was fed, and the gateway wrote their safe values and said why, as [the guide](../docs/modbus.md#watchdogs) has it.
+The test of that is `a_device_whose_every_command_ends_in_a_read_back_is_faulty_and_goes_to_its_safe_state`. Outputs at neighbouring addresses take one request.

@@ -9,6 +9,8 @@ use super::*;
 /// Something never comes about if it has not after both. Some faults are shown only after a second.
 const LEAST_ROUNDS: usize = 60;
 const LEAST_WAIT: Duration = Duration::from_secs(2);
+/// A round counts for no more of that wait. It takes a few to show a fault, however long one was held up.
+const LONGEST_ROUND: Duration = Duration::from_millis(100);
 const MOST_REQUESTS: usize = 100;
 
 type IsLost = fn(Range<u16>, &[u8]) -> bool;
@@ -47,12 +49,17 @@ impl Rig {
     }
 
     fn comes_about(&mut self, outputs: &[f32], holds: impl Fn(&Self) -> bool) -> bool {
-        let began = Instant::now();
-        (0..).take_while(|&round| round < LEAST_ROUNDS || began.elapsed() < LEAST_WAIT).any(|_| {
+        let (mut rounds, mut waited) = (0, Duration::ZERO);
+        while rounds < LEAST_ROUNDS || waited < LEAST_WAIT {
+            let began = Instant::now();
             self.pause();
             self.scan_and_command(outputs);
-            holds(self)
-        })
+            if holds(self) {
+                return true;
+            }
+            (rounds, waited) = (rounds + 1, waited + began.elapsed().min(LONGEST_ROUND));
+        }
+        false
     }
 }
 
