@@ -28,7 +28,8 @@ the dose is still ended by the time of its write. A dose that is found back at a
 
 **Cost.** One read after each opening, and up to four more for each move that is slow to show. A device that only *shows* its writes late gives the same readings as one that holds the valve shut.
 Its doses give the right amount, but are `cut` if that delay and three requests can pass 200 ms. A delay of 80 ms was `done` with requests of 20 ms, and `cut` with 60 ms.
-With 13 doses at once on a device that takes 40 ms, 10 of 234 were `cut`, against 9 before. But 7 of those, all of 300 ms, now never opened. To let a waiting opening go ahead of the read did not help.
+With 13 doses at once on a device that takes 40 ms, 68 of 936 were `cut`, against 64 before. But 33 of those never opened, against 18: each open dose splits the next one's write, and one of 300 ms is given up after 300 ms.
+To let a waiting opening go ahead of the read did not help: 88 were `cut`, and 27 never opened.
 
 **Tried.** To forgive any reading of the first 100 ms cut fewer sound doses. But on a device that takes 60 ms for a request, it called a dose `done` that was 260 ms too long.
 
@@ -43,7 +44,10 @@ And a dose *to* the safe value was written in every cycle, so that a late write 
 
 **Test.** `a_dose_is_written_once_whatever_its_value_and_wherever_its_device_puts_it`, `a_dose_does_not_count_as_open_while_its_device_throttles_it`, `the_end_of_a_dose_of_less_than_a_devices_rounding_is_told_only_once_it_shows`.
 
-**Cost.** A device that never reads back within 0.5% of a dose's value gives its doses, and they are `cut`, with a `ran_ms` of 0.
+**Cost.** A device that never reads back near a dose's value gives its doses, and they are `cut`, with a `ran_ms` of 0.
+
+**Tried.** At first *near* was 0.5%. Then a device that keeps whole percents or six bits, or reads back 1% low, gave whole doses that were `cut` after 0 ms, which invites a second.
+It is now 2%, or a tenth of the dose if that is less: `a_dose_that_reads_back_a_coarse_step_from_its_value_counts_as_open`.
 
 ## A valve that ignores its writes looks healthy
 

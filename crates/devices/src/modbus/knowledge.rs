@@ -18,6 +18,10 @@ use super::mailbox::Output;
 
 /// Some devices are slow to show a write. One that has not shown it after so long has undone it.
 const SHOWN_WITHIN: Duration = Duration::from_secs(1);
+/// An open dose may read this far from its value, in percent, but by no more than this share of it.
+/// That is room for a device that keeps whole percents or six bits, or that measures what it gives.
+const DOSE_WITHIN: f32 = 2.0;
+const DOSE_WITHIN_SHARE: f32 = 0.1;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Certainty {
@@ -224,12 +228,14 @@ impl Knowledge {
         let (is_open, is_explained) =
             (self.is_dosing(position), self.explains(position, value, found));
         let Some(evidence) = self.evidence.get_mut(&position) else { return };
-        let channel = &self.wiring[&position].channel;
+        let Wiring { channel, rest, .. } = &self.wiring[&position];
         let [from, to] = [evidence.from, value].map(|it| rounded(channel, it));
+        let leeway = DOSE_WITHIN.min((to - rest).abs() * DOSE_WITHIN_SHARE);
+        let is_within = |margin| (found - to).abs() <= margin;
         // The smallest doses are within a device's rounding of their rest.
         let has_left = !stands_safe(found, from) || stands_safe(found, to);
-        let is_shown =
-            has_left && if is_open { is_explained } else { (found - to).abs() <= ROUNDING };
+        let is_shown = has_left
+            && if is_open { is_explained || is_within(leeway) } else { is_within(ROUNDING) };
         if is_open || !is_shown {
             evidence.note(is_shown);
         } else if self.evidence.remove(&position).is_some_and(|it| it.is_lacking()) {

@@ -117,10 +117,31 @@ fn no_leg_of_a_split_range_is_faulty_for_a_lower_limit_or_for_being_slow() {
     rig.rack().registers.insert(1, 3);
     let began = Instant::now();
     while began.elapsed() < LONG {
-        let closing = 90_u64.saturating_sub(5 * began.elapsed().as_secs());
-        rig.rack().registers.insert(2, closing as u8);
+        let moved_at = began.elapsed();
+        rig.rack().registers.insert(2, 90 - 5 * moved_at.as_secs() as u8);
         rig.command(&[60.0, 0.0, 10.0]);
         rig.io.scan(&mut Vec::new());
+        // If this thread has been held up, the valve has stood still meanwhile.
+        if began.elapsed() > Duration::from_secs(moved_at.as_secs() + 2) {
+            break;
+        }
         assert_eq!(rig.io.faults(), []);
+    }
+}
+
+#[test]
+fn a_dose_that_reads_back_a_coarse_step_from_its_value_counts_as_open() {
+    for (value, put_at, counts) in
+        [(20.9, 200, true), (24.9, 234, true), (24.9, 225, false), (5.0, 40, false)]
+    {
+        let mut rig = dosing(0.0, 0.0);
+        rig.rack().held.push(0);
+        rig.rack().registers.insert(0, put_at);
+        rig.command(&[value, 0.0]);
+        let opening = rig.io.last_move(0).unwrap();
+        rig.command(&[value, 0.0]);
+        rig.rack().held.clear();
+        let has_lasted = rig.end_the_dose().earliest != opening.latest;
+        assert_eq!(has_lasted, counts, "{value}% that reads as {put_at} tenths");
     }
 }
