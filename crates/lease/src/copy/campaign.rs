@@ -96,10 +96,11 @@ impl Campaign {
         }
     }
 
-    /// Loss on one link often starts a campaign. What that has proved may be from before the holder failed.
+    /// Loss on one link often starts a campaign. What that has seen may be from before the holder failed.
     pub fn update(&mut self, now: LocalTime, suspicion: Suspicion, detector: &Detector) {
         if (self.suspicion.cause, suspicion.cause) == (Cause::GatewaysLost, Cause::HolderFailed) {
             self.links.forget_if_older_than_the_outage(now, detector);
+            self.suspect_still_drives = false;
         }
         self.suspicion = suspicion;
     }

@@ -235,6 +235,30 @@ fn a_line_set_to_wait_does_not_take_a_dead_holder_for_one_that_has_lost_some_gat
     }
 }
 
+/// A campaign that began for the lost gateway has seen the holder drive the others. If the holder
+/// lives a little longer still, it is replaced for that gateway's sake.
+#[test]
+fn nor_does_it_fence_a_holder_that_died_just_after_it_had_lost_one() {
+    let mut waits = 0;
+    for lived in (0..500).step_by(20) {
+        let setup = Setup { gateways: 4, takeover: Wait, ..Setup::default() };
+        let mut story = Story::steady(setup, lived);
+        story.forget();
+        story.cut(&[A], &[G4]);
+        story.wait(lived);
+        story.kill(&[A]);
+        story.wait(3_000);
+        let Timing { lease, renew, cycle, .. } = story.world.line().timing;
+        if !story.reports(|e| matches!(e, Event::Elected(_, Cause::HolderFailed))).is_empty() {
+            let gap = story.longest_wait_at(G1);
+            assert!(gap >= lease - renew - cycle * 3, "it lived {lived} ms: {gap:?}");
+            waits += 1;
+        }
+        assert!(story.darkest(&[G1, G2, G3, G4]) < ms(2_000));
+    }
+    assert!(waits >= 12, "{waits}");
+}
+
 /// A line whose first gateway is heard by every copy, and has for some time heard none of them.
 fn with_a_deaf_gateway(network: Network, seed: u64) -> Story {
     let mut story = line(network, Fence, seed);
