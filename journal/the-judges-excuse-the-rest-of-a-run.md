@@ -17,6 +17,7 @@ The simulator's power cut also left a gateway's log whole, where a real one must
 
 **Fix.** The last column. A log now has a gap after a power cut, so `a_new_dose_runs_though_its_gateway_lost_power_together_with_most_disks` shows [that known issue](a-forgotten-dose-runs-again.md) by a reboot too.
 The stories that need a whole log after an outage had passed only by that kindness. They now kill the gateways' processes, and assert what they did.
+Those that say only that no dose runs twice keep their power cut.
 
 **Test.** `most_disks_being_bad_excuses_no_falling_epoch`, `output_is_owed_after_a_reseed_too`, and every seed.
 

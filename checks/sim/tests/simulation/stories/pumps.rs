@@ -39,8 +39,12 @@ impl Story {
     }
 
     /// Two disks are destroyed in a blackout, and the line is reseeded from C's.
-    /// The gateways stop too, but their machines stay up, so their logs are whole.
     fn reseed_after_a_blackout(&mut self) {
+        self.reseed_after_gateways_stop_by(Fault::PowerCut);
+    }
+
+    /// The same, but the gateways' machines stay up, so their logs are whole.
+    fn reseed_beside_whole_logs(&mut self) {
         self.reseed_after_gateways_stop_by(Fault::Kill);
     }
 
@@ -180,7 +184,7 @@ fn a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_aga
     story.begin_dose();
     assert_eq!(story.doses_and_outcome(3), (1, Some(Outcome::Refused)));
     story.wait(2_000);
-    story.reseed_after_a_blackout();
+    story.reseed_beside_whole_logs();
     assert_eq!([1, 3].map(|id| story.doses_and_outcome(id)), [(1, Some(Outcome::Reused)); 2]);
     assert_eq!(story.doses_and_outcome(2), (2, Some(Outcome::Running)));
     story.end();
@@ -204,7 +208,7 @@ const REUSED: Option<Answer> = Some(Answer::Acted(Some(Outcome::Reused)));
 /// C misses a dose that runs and one that is refused, and the line is reseeded from it.
 fn after_a_reseed_that_gave_up_doses() -> Story {
     let mut story = after_doses_that_a_copy_has_missed();
-    story.reseed_after_a_blackout();
+    story.reseed_beside_whole_logs();
     story
 }
 
@@ -258,7 +262,7 @@ fn and_if_the_log_was_lost_first() {
     story.world.lose_log(gateway(G1));
     story.restart(&[G1]);
     story.wait(10_000);
-    story.reseed_after_a_blackout();
+    story.reseed_beside_whole_logs();
     assert_eq!([1, 2].map(|id| story.doses_and_outcome(id)), [(1, Some(Outcome::Reused)); 2]);
     assert_eq!(story.doses_and_outcome(3), (2, Some(Outcome::Running)));
     story.end();
@@ -334,7 +338,7 @@ fn a_new_dose_runs_though_the_log_was_lost_together_with_most_disks() {
 #[test]
 fn a_new_dose_runs_though_its_gateway_lost_power_together_with_most_disks() {
     let mut story = after_doses_that_a_copy_has_missed();
-    story.reseed_after_gateways_stop_by(Fault::PowerCut);
+    story.reseed_after_a_blackout();
     assert_eq!([1, 2].map(|id| story.doses_and_outcome(id).0), [1, 1], "a repeat has run");
     let call = story.dose_at(A, 3);
     story.wait(2_000);
@@ -354,11 +358,30 @@ fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack
 fn nor_does_one_that_had_no_ids_to_give_the_copies() {
     let mut story = after_doses_that_a_copy_has_missed();
     story.world.lose_log(gateway(G1));
-    story.reseed_after_a_blackout();
+    story.reseed_beside_whole_logs();
     lose_the_log_and_repeat_the_doses(story, UNTRACEABLE);
 }
 
+#[test]
+fn nor_does_one_that_lost_power_with_the_copies() {
+    for is_log_lost_too in [false, true] {
+        let mut story = after_doses_that_a_copy_has_missed();
+        if is_log_lost_too {
+            story.world.lose_log(gateway(G1));
+        }
+        story.reseed_after_a_blackout();
+        see_repeats_refused_without_the_log(&mut story, UNTRACEABLE);
+        story.end();
+    }
+}
+
 fn lose_the_log_and_repeat_the_doses(mut story: Story, refusal: Option<Answer>) {
+    see_repeats_refused_without_the_log(&mut story, refusal);
+    assert!(story.act(A, "elsewhere", G2).is_ok(), "the other gateway has lost nothing");
+    story.end();
+}
+
+fn see_repeats_refused_without_the_log(story: &mut Story, refusal: Option<Answer>) {
     story.world.lose_log(gateway(G1));
     for restarted in [vec![G1], vec![A], story.nodes()] {
         story.restart(&restarted);
@@ -370,8 +393,6 @@ fn lose_the_log_and_repeat_the_doses(mut story: Story, refusal: Option<Answer>) 
         }
     }
     assert_eq!(story.times(Path::ActionRun), 1);
-    assert!(story.act(A, "elsewhere", G2).is_ok(), "the other gateway has lost nothing");
-    story.end();
 }
 
 #[test]
