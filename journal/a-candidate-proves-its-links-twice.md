@@ -6,7 +6,7 @@
 happened up to a second after the holder's death, and threw away proofs that were all from after it. Making them again took 200 to 500 ms, which left too little for [a spell of loss](loss-after-a-waited-lease.md).
 
 **Fix.** The proofs stand if every gateway in reach had missed two commands before the first was asked for. Of 600 such takeovers on the saturated network, the ninth in ten now takes 1.60 s, and took 1.64; the 97th in a hundred 1.69, and took 1.76.
-A long spell still makes one late now and then.
+A long spell still makes one late now and then. The worst of a sample is chance: of those 600 it rose from 1.95 s to 2.09, and of 2,000 it fell from 2.12 to 1.94, with three late before and none after.
 
 **Test.** `a_link_is_proved_again_only_if_its_proof_may_be_from_before_the_holder_failed`.
 
