@@ -41,18 +41,27 @@ def bias_stands(record, tally):
             offsets = offsets and fitting or found
 
 
+def glides_from(record, last, first, so_far):
+    """Where a long gap between two stretches has left the ramp's output. Over a short one, a glide goes on."""
+    if first.gateway != last.gateway or last.rig["RAMP"] > UNMOVED_WITHIN:
+        return 0
+    is_long = (scanned(first) - scanned(last)) * 1.1 + CYCLE > record.timing.hold
+    return last.rig["RAMP"] if is_long and abs(first.rig["RAMP"] - last.rig["RAMP"]) < STEP else so_far
+
+
 @promise("C2 An integral and a ramp go on exactly", "takeovers")
 def integral_and_ramp_go_on(record, tally):
     """Both climb by a whole number of steps: at least one for each command, and no more than there was time for.
 
     A long gap starts the ramp again. If its actuator has not moved, the loop glides back to its bias from there."""
-    for stretch in stretches(record):
-        left_at = stretch[0].rig["RAMP"] if stretch[0].rig["RAMP"] <= UNMOVED_WITHIN else 0
+    left_at = 0
+    for earlier, stretch in pairwise([None, *stretches(record)]):
+        left_at = glides_from(record, earlier[-1], stretch[0], left_at) if earlier else 0
         for before, after in pairwise(cycle for cycle in stretch[1:] if not has_climbed_to_top(stretch, cycle)):
             tally.exercised += after.holder != before.holder
             steps, most = steps_between(before, after), (scanned(after) - scanned(before)) * 1.1 / CYCLE + 1
             integral, ramp = (after.rig[name] - before.rig[name] - steps * STEP for name in ("INTEGRAL", "RAMP"))
-            gliding = steps * (FASTEST_GLIDE + left_at * (1 - GLIDE)) * GLIDE**steps_between(stretch[0], before)
+            gliding = steps * (FASTEST_GLIDE + (ramp < 0) * left_at * (1 - GLIDE)) * GLIDE**steps_between(stretch[0], before)
             tally.require(1 <= steps <= most and abs(integral) < ROUNDING and abs(ramp) < ROUNDING + gliding, after.t,
                           lambda: f"{after.gateway}, {before.holder} to {after.holder}: {steps} steps in {(scanned(after) - scanned(before)) // MS} ms, "
                           f"the integral off by {integral:.5f} and the ramp by {ramp:.5f}")

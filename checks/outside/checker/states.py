@@ -69,7 +69,7 @@ def status_explains(record, tally):
 def is_back_from_a_token(record, status):
     """Whether this life of the copy has had a token, and has not served since."""
     started = record.world.started(status.copy, status.ended)
-    grants = [g for g in record.all("grant") if g.survivor == status.copy and started < g.begun < status.ended]
+    grants = [g for g in record.all("grant") if g.survivor == status.copy and g.epoch and started < g.begun < status.ended]
     return bool(grants) and not any((s.copy, s.state) == (status.copy, "serving") and grants[-1].ended < s.begun and s.ended < status.begun
                                     for s in record.all("status") if s.code == 200)
 

@@ -59,6 +59,21 @@ class Checker(unittest.TestCase):
 
         self.assertFalse(tallies(strict, add("clients", status(18_000, "b", "provisional", reasons=1)))["S3"].breaches)
         self.assertTrue(tallies(strict, add("clients", status(18_000, "c", "provisional", reasons=1)))["S3"].breaches)
+        refused = edit("faults", "grant", 14_900, epoch=None)
+        self.assertTrue(tallies(strict, refused, add("clients", status(18_000, "b", "provisional", reasons=1)))["S3"].breaches)
+
+    def test_a_ramp_may_glide_only_down_from_where_a_long_gap_left_it(self):
+        def breaches(left_at, resumed_at, bias=0):
+            def doctor(files):
+                cycles = [entry for entry in files["gateway-g2"] if "rig" in entry]
+                for entry in (entry for entry in cycles if entry["t"] < 14_000 * MS):
+                    entry["rig"]["RAMP"] += left_at - max(c["rig"]["INTEGRAL"] for c in cycles if c["t"] < 14_000 * MS)
+                for steps, entry in enumerate(entry for entry in cycles if entry["t"] > 14_000 * MS):
+                    entry["rig"]["RAMP"] += bias + (resumed_at - bias) * 0.99**steps
+            return tallies(doctor, of_rig=True)["C2"].breaches
+
+        self.assertFalse(breaches(0.4, 0.4))
+        self.assertTrue(breaches(0.1, 0.4) and breaches(0.6, 0.6) and breaches(0.4, 0.4, bias=0.8))
 
     def test_a_gateway_that_was_left_out_is_excused_from_the_lines_order_but_not_from_its_own(self):
         left_out = edit("faults", "grant", 14_900, isolated=["g2"])
