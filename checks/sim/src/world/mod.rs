@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::Time;
+use baton_line::Gatherer;
 use baton_model::{BootId, GatewayId, Line, NodeId};
 use fastrand::Rng;
 
@@ -45,6 +46,8 @@ pub struct World {
     hosts: Vec<Host>,
     network: Network,
     clogged: Vec<(Link, Datagram)>,
+    /// Puts large scans together as they are sent, for the judge.
+    sent_pieces: Gatherer,
     forger: Option<Forger>,
     faults: BTreeMap<FaultId, Fault>,
     /// The arbiter's record of its tokens.
@@ -100,6 +103,7 @@ impl World {
             agenda: Agenda::new(),
             network: Network::default(),
             clogged: Vec::new(),
+            sent_pieces: Gatherer::default(),
             forger: None,
             faults: BTreeMap::new(),
             tokens: Default::default(),

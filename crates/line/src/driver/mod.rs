@@ -31,7 +31,7 @@ use self::queue_alarm::QueueAlarm;
 use self::releases::Releases;
 use self::task::{Context, Followed, Task};
 use crate::transfer::Transfers;
-use crate::{HolderHistory, Message, Scan, StateId};
+use crate::{Gatherer, HolderHistory, Message, Scan, StateId};
 
 /// The point plane says at every tick that it is in touch. After this long without, it is not.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
@@ -89,6 +89,8 @@ pub struct Driver {
     read_remotely: BTreeSet<GatewayId>,
     /// By gateway, whether it has been asked for its history in this life.
     is_asked: Vec<bool>,
+    /// By gateway.
+    gatherers: Vec<Gatherer>,
     transfers: Transfers,
     journal: Option<Journal>,
     journal_repeats_at: LocalTime,
@@ -140,6 +142,7 @@ impl Driver {
             refresh_look: (Epoch::NONE, 0),
             tasks,
             is_asked: vec![false; line.gateways.len()],
+            gatherers: vec![Gatherer::default(); line.gateways.len()],
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
             journal_repeats_at: now.local,
@@ -202,6 +205,14 @@ impl Driver {
                 self.handle_report(now, gateway, scan.report);
                 if self.elector.knows_life(gateway, scan.sample.taken.boot()) {
                     self.tasks[gateway.index()].handle_scan(now.local, scan, &self.line.timing);
+                }
+            }
+            (NodeId::Gateway(gateway), Message::ScanPiece(piece)) => {
+                if let Some(scan) = self.gatherers[gateway.index()].take(piece) {
+                    self.handle_message(now, from, Message::Scan(scan));
+                }
+                if self.gatherers[gateway.index()].poll_want() {
+                    self.effects.push_back(DriverEffect::Send(from, Message::WantSpares));
                 }
             }
             (NodeId::Gateway(gateway), Message::Inputs { asked, age, sample })

@@ -41,6 +41,7 @@ use self::scan_timer::ScanTimer;
 use self::states::States;
 use self::timekeepers::Testimony;
 use self::verdicts::{Verdicts, ending};
+use crate::pieces::Cutter;
 use crate::transfer::{self, Snapshot, Transfers};
 use crate::{Command, Message, Scan, StateId};
 
@@ -77,6 +78,7 @@ pub struct Gateway {
     scanned: Option<Stamp>,
     inputs: Vec<f32>,
     input_lag: Duration,
+    cutter: Cutter,
     round_trip: RoundTrip,
     leeway: Leeway,
     /// Whether its disk and its log show no life in which it was driven.
@@ -117,6 +119,7 @@ impl Gateway {
             scanned: None,
             inputs: Vec::new(),
             input_lag: Duration::ZERO,
+            cutter: Cutter::default(),
             round_trip: RoundTrip::new(line.timing.cycle),
             leeway: Leeway::default(),
             is_blank: fence == Some(Epoch::NONE),
@@ -236,6 +239,7 @@ impl Gateway {
                     self.send_beacon(now.local, from);
                 }
             }
+            (NodeId::Copy(_), Message::WantSpares) => self.cutter.want_spares(now.local),
             (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
             (NodeId::Copy(copy), Message::Want(id)) if copy == self.fence(now.local).owner() => {
                 self.hand_over(now.local, id);
@@ -552,7 +556,8 @@ impl Gateway {
         let (taken, fence) = (scan.sample.taken, scan.report.quote.fence);
         let is_of_use = to == fence.owner().into() && self.round_trip.lets_go(now, taken, fence);
         if is_of_use {
-            self.send(to, Message::Scan(scan));
+            let messages = self.cutter.cut(now, scan, self.round_trip.is_queued());
+            messages.into_iter().for_each(|message| self.send(to, message));
         }
         is_of_use
     }

@@ -69,6 +69,11 @@ impl RoundTrip {
         self.last_two().1 >= AMPLE
     }
 
+    /// Whether a queue is a greater trouble than loss.
+    pub fn is_queued(&self) -> bool {
+        self.last_two().0 >= self.cycle * QUEUED_CYCLES
+    }
+
     pub fn note_scan(&mut self, scan: Stamp) {
         let since_answered = self.newest.and_then(|(_, answered)| scan.since(answered));
         self.unanswered = since_answered.map(|span| span.saturating_sub(self.cycle));
@@ -85,7 +90,7 @@ impl RoundTrip {
             // No command times a takeover's own queue, so on a narrow link one is taken to be forming.
             let is_forming = self.is_narrow() && self.unanswered > Some(self.cycle / 2);
             (round_trip * GROWTH).max(if is_forming { self.cycle * 3 / 2 } else { Duration::ZERO })
-        } else if round_trip >= self.cycle * QUEUED_CYCLES {
+        } else if self.is_queued() {
             round_trip
         } else {
             Duration::ZERO

@@ -144,9 +144,8 @@ fn as_many_alarms_as_a_file_may_have_trip_their_motors_in_time_each_on_a_noisy_s
     });
 }
 
-/// A scan is one message, which is lost with any one of its datagrams.
-#[test]
-fn a_gateway_with_nearly_as_many_inputs_as_a_file_may_have_is_driven_on_a_lossy_network() {
+/// A line that is driven, with 12,800 more inputs behind G1. As one message, one scan in 100 would arrive at 10% loss.
+fn with_many_inputs(seed: u64) -> Story {
     let interlocks: Vec<_> = (1..=32).map(|nth| format!("'TE{nth:02} > 99'")).collect();
     let tables = format!(
         "sensors = [{{ name = 'TE{{01..32}}', span = [0, 100] }}]
@@ -154,12 +153,36 @@ fn a_gateway_with_nearly_as_many_inputs_as_a_file_may_have_is_driven_on_a_lossy_
         motors = [{{ actuator = 'M', interlocks = [{}] }}]",
         interlocks.join(", ")
     );
-    let mut story = with_units(400, &tables, 0);
+    with_units(400, &tables, seed)
+}
+
+#[test]
+fn a_gateway_with_nearly_as_many_inputs_as_a_file_may_have_is_driven_on_a_lossy_network() {
+    let mut story = with_many_inputs(0);
     story.wait(500);
     assert!(story.gap() < ms(200));
     story.inject(Fault::Network(Conditions::LOSSY));
     story.wait(15_000);
-    baton_known::still_fails("many-inputs-stop-output-under-loss", "output stopped", || {
+    assert!(story.gap() < ms(2_000), "output stopped for {:?}", story.gap());
+}
+
+#[test]
+fn so_it_is_through_a_takeover_there_and_it_sends_no_spares_once_the_loss_is_over() {
+    over_seeds(3, |seed| {
+        let mut story = with_many_inputs(seed);
+        let bytes_in_a_second = |story: &mut Story| {
+            story.world.take_traffic(Plane::Lease);
+            story.wait(1_000);
+            story.world.take_traffic(Plane::Lease).bytes
+        };
+        let before = bytes_in_a_second(&mut story);
+        let holder = story.holder().unwrap();
+        let lossy = story.inject(Fault::Network(Conditions::LOSSY));
+        story.kill(&[holder]);
+        story.wait(3_000);
+        story.heal(lossy);
+        story.wait(4_000);
         assert!(story.gap() < ms(2_000), "output stopped for {:?}", story.gap());
+        assert!(bytes_in_a_second(&mut story) < before * 9 / 8);
     });
 }
