@@ -164,3 +164,13 @@ Someone else found that **less strict**: it guards against the old surge (2.8), 
 The first form was put back, unchanged, and failed until [the pace was redesigned](the-end-of-congestion.md#a-slower-trickle-was-not-enough). It was right: with five copies, the pace that the looser form passed did fill the queue. Both forms now run and pass.
 Four readers of that work each confirmed that no older test had changed. One test that it added passed without its fix, and was widened; a reader found that this dropped its clients' writes, so it now runs both ways.
 A fifth found that this had moved the fault by a second, so that two of its eleven delays passed on the faulty code. It now runs in all three forms that it has had.
+
+## A former survivor's state, and a ramp that restarts in place
+
+Each of these changes to the outside check was judged by someone who did not make it.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| P1 owes `serving` all that was saved before the copy last said anything else (`828a281`) | Stricter: it only adds a later time to those that counted | It had not failed |
+| S3 lets a former survivor say `provisional` on a strict line (`828a281`) | **No:** a request for a token that was *refused* excused the copy too. **Mended** | Yes. [The guides say so](an-ex-survivor-says-serving.md), and P1 still judges its reads |
+| C2 allows the glide of a ramp that restarts from under 0.5% (`04a790e`) | **No:** it allowed that after any restart, however short, from any such output, and upward too. **Mended:** the gap must be long, the output where it was, and the glide downward | Yes. In the record that failed, the ramps that glide had stood for over 3 s, and went on from just where they stood, as [the guide](../docs/control.md#takeovers-and-restarts) says |

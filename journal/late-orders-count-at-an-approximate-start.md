@@ -28,7 +28,7 @@ It costs such a gateway a scan that is up to a quarter larger, or half with many
 
 Shelves of over 90 different lengths could still leave no room, and the log's word was then dropped. Alarms that share few values now go one by one, at five bytes each, and a message may have 144 KiB. So the largest scan holds every
 alarm that its gateway may have, and the rule that dropped them is gone (`the_largest_scan_that_a_file_allows_fits_in_a_message_even_after_an_upset`, `alarms_arrive_as_they_were_sent_and_a_flood_takes_a_byte_for_each`).
-It costs protocol 9. Such a scan has up to 126 datagrams, all of which must arrive, so on a lossy network that gateway's first command comes later.
+It costs protocol 9. Such a scan has up to 126 datagrams, so on a lossy network [it needs spares](a-large-scan-is-lost.md).
 
 **Still open,** as `an-acknowledgement-can-be-taken-back`. Take two runs in which an acknowledgement is saved and every node then loses its memory. In one, control had carried it out. In the other the alarm
 had cleared and been raised again, so control had refused it. If neither reply was saved, and the gateway's log has lost its end, every disk is the same (`yet_it_leaves_the_same_points_as_an_alarm_that_was_raised_again_and_must_ask`). To keep it in both hides an alarm that nobody has seen, so both ask again.
