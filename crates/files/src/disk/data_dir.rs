@@ -57,7 +57,7 @@ impl DataDir {
 
     /// A copy's point log, with a receipt by which a faithful copy of it is told from a backup.
     pub fn point_log(&self, line: &Line, copy: CopyId) -> FileDisk {
-        let disk = FileDisk::new(&self.path);
+        let disk = FileDisk::new(&self.path).with_companion(self.epoch_file.path());
         let receipt = Self::receipt_of(&self.path, line, copy);
         match receipt_link::point_to(&self.path, receipt).zip(seal::host_boot()) {
             Some((receipt, boot)) => disk.with_receipt(&receipt, boot),

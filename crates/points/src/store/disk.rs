@@ -78,17 +78,36 @@ pub struct FileDisk {
     /// The attribute that we last gave it.
     note: Option<String>,
     receipt: Option<Receipt>,
+    /// Another file in the directory, which is trusted whenever this one is.
+    companion: Option<PathBuf>,
 }
 
 impl FileDisk {
     /// Opens nothing yet.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), file: None, note: None, receipt: None }
+        Self { directory: directory.into(), file: None, note: None, receipt: None, companion: None }
     }
 
     /// Lets a faithful copy of the file be told from an old one, for as long as this `boot` lasts.
     pub fn with_receipt(self, receipt: &Path, boot: String) -> Self {
         Self { receipt: Receipt::open(receipt, boot), ..self }
+    }
+
+    /// Names a file that is trusted whenever this one is, and so must be there if this one is written anew.
+    pub fn with_companion(self, companion: &Path) -> Self {
+        Self { companion: Some(companion.into()), ..self }
+    }
+
+    /// A deleted file is written anew only if it alone has gone. A new one would otherwise pass off
+    /// an emptied directory as whole, or the rest of a backup as current.
+    fn check_place(&self) -> io::Result<()> {
+        let is_deleted = self.file.as_ref().map_or(Ok(false), is_deleted)?;
+        let is_emptied = || self.companion.as_ref().is_some_and(|it| !it.exists());
+        if is_deleted && (self.path().exists() || is_emptied()) {
+            let problem = "the data directory has been emptied or replaced; restart this copy";
+            return Err(io::Error::other(problem));
+        }
+        Ok(())
     }
 
     fn path(&self) -> PathBuf {
@@ -136,7 +155,7 @@ impl Disk for FileDisk {
         let file = self.file()?;
         file.sync_data()?;
         // A deleted file takes writes as before, and loses them all when we end.
-        if file.metadata()?.nlink() == 0 {
+        if is_deleted(file)? {
             return Err(io::Error::new(io::ErrorKind::NotFound, "the point log has been deleted"));
         }
         Ok(())
@@ -152,6 +171,7 @@ impl Disk for FileDisk {
     }
 
     fn draft(&mut self) -> io::Result<u64> {
+        self.check_place()?;
         File::create(self.draft_path())?;
         Ok(birth_of(&self.draft_path()))
     }
@@ -169,6 +189,10 @@ impl Disk for FileDisk {
             receipt.write(save);
         }
     }
+}
+
+fn is_deleted(file: &File) -> io::Result<bool> {
+    Ok(file.metadata()?.nlink() == 0)
 }
 
 fn birth_of(path: &Path) -> u64 {
@@ -234,5 +258,22 @@ mod tests {
         disk.append(b"one").and_then(|()| disk.sync()).unwrap();
         fs::remove_file(disk.path()).unwrap();
         disk.append(b"two").and_then(|()| disk.sync()).unwrap_err();
+    }
+
+    #[test]
+    fn a_deleted_file_is_written_anew_only_if_it_alone_has_gone() {
+        for (has_companion, is_put_back) in [(true, false), (true, true), (false, false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let companion = directory.path().join("ceiling");
+            let mut disk = FileDisk::new(directory.path()).with_companion(&companion);
+            disk.draft().and_then(|_| disk.replace(b"heading", 64)).unwrap();
+            fs::remove_file(disk.path()).unwrap();
+            for (path, is_there) in [(companion, has_companion), (disk.path(), is_put_back)] {
+                is_there.then(|| fs::write(path, "old").unwrap());
+            }
+            for _ in 0..2 {
+                assert_eq!(disk.draft().is_ok(), has_companion && !is_put_back);
+            }
+        }
     }
 }
