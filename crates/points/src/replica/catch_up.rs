@@ -272,7 +272,7 @@ impl Answers<'_> {
         // One that has spoken in this life has told us if our disk is old, and may be a holder that
         // has since died. The line cannot wait a whole lease more for that one.
         self.unmerged().next().is_some()
-            && self.rest_are_silent_for(self.cx.line.timing.lease / 3)
+            && self.rest_have_had(self.cx.line.timing.lease / 3)
             && self.cx.log.label.loss().is_none()
             && self.most_are_sound()
             && reports.gateways_vouch()
@@ -283,14 +283,25 @@ impl Answers<'_> {
         self.cx.is_majority(sound.count(), self.cx.log.label.loss().is_none())
     }
 
-    fn rest_are_silent_for(self, span: Duration) -> bool {
-        self.unmerged().all(|peer| self.pulls.silence(self.cx.now.local, peer) >= span)
+    fn is_silent_for(self, peer: CopyId, span: Duration) -> bool {
+        self.pulls.silence(self.cx.now.local, peer) >= span
+    }
+
+    /// Whether the rest have had so long to answer. A life that has never addressed ours may be long dead,
+    /// and its message a straggler. So its time counts from when those who did answer appeared.
+    fn rest_have_had(self, span: Duration) -> bool {
+        let Self { cx, pulls, survey } = self;
+        let mut merged = cx.others().filter(|&peer| pulls.merged_from(peer, survey).is_some());
+        let is_overdue = merged.all(|peer| pulls.known_for(cx.now.local, peer) >= span);
+        self.unmerged().all(|peer| {
+            self.is_silent_for(peer, span) || is_overdue && cx.peers.heard(peer).is_none()
+        })
     }
 
     /// A reseed gives up what the rest hold, so it waits for one that runs and has yet to show its points.
     fn rest_are_away_for(self, span: Duration) -> bool {
         let is_adopting = |peer| self.pulls.is_adopting(self.cx.now.local, peer, span);
-        self.rest_are_silent_for(span) && !self.unmerged().any(is_adopting)
+        self.unmerged().all(|peer| self.is_silent_for(peer, span) && !is_adopting(peer))
     }
 
     fn waiting(self, reports: &Reports) -> Waiting {

@@ -52,6 +52,8 @@ struct Progress {
     open_cursor: u64,
     /// What we are pulling from it.
     transfer: Option<Transfer>,
+    /// When we began to wait for its first answer.
+    met: LocalTime,
     /// When it last answered a pull, or when we began to wait for that.
     answered: LocalTime,
     /// When it last asked us to confirm [its disk](super::adoption). Until that ends it answers no pull.
@@ -60,6 +62,12 @@ struct Progress {
     merged: Option<Source>,
     /// The number of its newest pull from us.
     pulled: u64,
+}
+
+impl Progress {
+    fn new(now: LocalTime) -> Self {
+        Self { met: now, answered: now, ..Self::default() }
+    }
 }
 
 /// A snapshot on its way to us.
@@ -74,13 +82,13 @@ struct Transfer {
 
 impl Pulls {
     pub fn new(roster: Roster, now: LocalTime) -> Self {
-        let peers = vec![Progress { answered: now, ..Progress::default() }; roster.copies.into()];
+        let peers = vec![Progress::new(now); roster.copies.into()];
         Self { peers, begun: 0, refresh: None, has_merged: false }
     }
 
     /// A peer has restarted.
     pub fn forget(&mut self, now: LocalTime, peer: CopyId) {
-        self.peers[peer.index()] = Progress { answered: now, ..Progress::default() };
+        self.peers[peer.index()] = Progress::new(now);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -116,6 +124,11 @@ impl Pulls {
     /// For how long a peer has answered no pull.
     pub fn silence(&self, now: LocalTime, peer: CopyId) -> Duration {
         now - self.peers[peer.index()].answered
+    }
+
+    /// For how long we have known a peer's present life.
+    pub fn known_for(&self, now: LocalTime, peer: CopyId) -> Duration {
+        now - self.peers[peer.index()].met
     }
 
     pub fn note_adopting(&mut self, now: LocalTime, peer: CopyId) {

@@ -94,6 +94,40 @@ fn on_a_provisional_line_the_gateways_hear_at_once_that_a_dose_has_made_an_image
 }
 
 #[test]
+fn a_dead_copys_straggler_does_not_keep_a_provisional_majority_waiting() {
+    for delay in [1_200, 1_450] {
+        let mut story = Story::driven(Setup { restart: Restart::Provisional, ..Setup::default() });
+        let held = story.clog(&[C], &[A, B]);
+        story.wait(300);
+        story.blackout();
+        story.start(&[A, B, G1, G2]);
+        story.wait(delay);
+        story.heal(held);
+        // As soon as without it: after the lease for which a starting copy is silent.
+        story.within(1_650 - delay, |story| {
+            [A, B].iter().all(|&node| story.status(node).standing == Standing::Provisional)
+        });
+        story.wait(1_000);
+        story.end();
+    }
+}
+
+#[test]
+fn a_provisional_line_still_waits_for_a_copy_that_starts_along_with_its_majority() {
+    let mut story = Story::driven(Setup { restart: Restart::Provisional, ..Setup::default() });
+    story.blackout();
+    story.start(&[A, G1, G2]);
+    story.wait(5_000);
+    let deaf = story.cut(&[A], &[C]);
+    story.start(&[C, B]);
+    story.wait(300);
+    assert_eq!(story.status(A).standing, Standing::CatchingUp);
+    story.heal(deaf);
+    story.expect_all(Standing::Serving);
+    story.end();
+}
+
+#[test]
 fn an_epoch_does_not_fall_when_a_whole_machine_comes_back_from_an_image() {
     let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
     let mut third_is_away = story.kill(&[C, G3]);
