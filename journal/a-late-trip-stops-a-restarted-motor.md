@@ -10,4 +10,4 @@ check, and gained marks too. Those came back to control, which took them for new
 
 **Test.** `a_trip_that_is_saved_late_does_not_stop_the_motor_that_was_restarted_since`.
 
-**Cost.** When hundreds of motors trip at once, their marks are saved a few cycles after their trips.
+**Cost.** When hundreds of motors trip at once, their marks are saved a few cycles after their trips. If a late order has then overwritten a trip, and the state is lost, the motor stays off, but `.TRIP` may say that it was found stopped, and not why.
