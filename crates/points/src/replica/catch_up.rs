@@ -288,11 +288,13 @@ impl Answers<'_> {
     }
 
     /// Whether the rest have had so long to answer. A life that has never addressed ours may be long dead,
-    /// and its message a straggler. So its time counts from when those who did answer appeared.
+    /// and its message a straggler. So once our own silence is over, and waiting has a cost, its time
+    /// counts from when those who did answer appeared.
     fn rest_have_had(self, span: Duration) -> bool {
         let Self { cx, pulls, survey } = self;
         let mut merged = cx.others().filter(|&peer| pulls.merged_from(peer, survey).is_some());
-        let is_overdue = merged.all(|peer| pulls.known_for(cx.now.local, peer) >= span);
+        let is_overdue = cx.uptime() >= cx.line.timing.lease
+            && merged.all(|peer| pulls.known_for(cx.now.local, peer) >= span);
         self.unmerged().all(|peer| {
             self.is_silent_for(peer, span) || is_overdue && cx.peers.heard(peer).is_none()
         })
