@@ -15,8 +15,19 @@ say when they were made; those of earlier releases count as old.
 
 **Showed.** That rule rested on two wall clocks. A used link that was dated after the loss of the list worked again.
 
-**Fix.** The new list has a random name, and notes which keys the copy had. Under those keys the copy takes only codes that name its list. `baton console` asks for the name first, and no clock is asked at all.
+**Fix.** The new list has a random name, and notes which keys the copy had. Under those keys the copy takes only codes that name its list. `baton console` and `baton up` ask for the name first, so no clock decides about their links.
+The time is still noted, for a key that comes to the new host later, as when it was first given an old share.
 
-**Test.** `a_link_from_a_machine_whose_clock_is_ahead_stays_used_when_its_copys_host_is_replaced`.
+**Test.** `a_link_from_a_machine_whose_clock_is_ahead_stays_used_when_its_copys_host_is_replaced`, `a_link_stays_used_at_a_new_host_that_gets_the_latest_key_only_after_its_first_start`
+and `the_link_that_up_prints_signs_in_at_a_copy_that_has_lost_its_list_of_used_links`.
 
-**Cost.** The link in `processes.json` is made without asking. If its copy's host was replaced, it is refused until the next rotation, and the page says to run `baton console`.
+**Cost.** `baton up` prints its link only when the first copy answers, or after ten seconds. Revoking the engineer's token puts a link in `processes.json` without asking.
+If that copy's host was replaced since the last rotation, the link is refused, and the page says to run `baton console`.
+
+## With the data kept
+
+**Showed.** A copy that had lost only its record of changes, as when just its data is moved to a new host, took every used link again.
+
+**Fix.** A data directory that names a receipt has been used, so its copy has had a list. One that names none still passes for new, or an upgrade would end every unused link.
+
+**Test.** `a_used_link_stays_used_when_only_its_copys_data_is_moved_to_a_new_host`.

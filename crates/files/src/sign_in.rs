@@ -25,7 +25,7 @@ pub struct Opened {
     pub nonce: String,
     /// The bearer token.
     pub token: String,
-    /// When it was made, in [`unix_seconds`]. Only earlier releases go by that.
+    /// When it was made, in [`unix_seconds`].
     pub made: u64,
     /// The copy's list of used codes, if whoever made it had asked the copy for that list's name.
     pub list: Option<String>,

@@ -11,14 +11,16 @@ use std::time::{Duration, Instant};
 use std::{env, future, io};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_admin::client::LineClient;
 use baton_admin::credentials::Credentials;
 use baton_admin::manifest::{Manifest, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
 use baton_admin::{init, ready};
 use baton_os::output::Spool;
 use futures_util::FutureExt;
+use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::init::summary;
 use crate::block_on;
@@ -28,6 +30,10 @@ use crate::target::DEFAULT_PLANT;
 
 /// How long a start may take before we say what it is waiting for.
 const SLOW_START: Duration = Duration::from_secs(20);
+
+/// How long the console's link waits for its copy to start, and how often that is asked.
+const LINK_PATIENCE: Duration = Duration::from_secs(10);
+const ASK_AGAIN: Duration = Duration::from_millis(50);
 /// A process that fails this soon after `up` never started: its port is taken, for example.
 const FAILED_START: Duration = Duration::from_secs(10);
 /// How long the nodes have to end by themselves.
@@ -165,7 +171,8 @@ async fn announce(manifest: &Manifest, dir: &Path, output: &Output) {
         return output.say("This host's share is running. Ctrl-C stops it.");
     }
     let started = Instant::now();
-    output.say(format!("Console: {}", manifest.console));
+    let named = link_that_names_a_list(manifest, dir).await;
+    output.say(format!("Console: {}", named.as_ref().unwrap_or(&manifest.console)));
     while let Err(slow) =
         ready::wait_until_driven(manifest, SLOW_START.max(started.elapsed())).await
     {
@@ -187,6 +194,26 @@ async fn announce(manifest: &Manifest, dir: &Path, output: &Output) {
         styled(GOOD, "Under control"),
         started.elapsed().as_secs_f64()
     ));
+}
+
+/// A copy that has ever lost its list of used links refuses one that was made without asking it.
+async fn link_that_names_a_list(manifest: &Manifest, dir: &Path) -> Option<String> {
+    let line = *manifest.lines().first()?;
+    let client = LineClient::new(manifest, line);
+    let asking = async {
+        loop {
+            match client.copies().first()?.get::<Value>("/sign-in").await {
+                Ok(answer) => return answer["list"].as_str().map(String::from),
+                Err(_) => sleep(ASK_AGAIN).await,
+            }
+        }
+    };
+    let list = timeout(LINK_PATIENCE, asking).await.ok()??;
+    let mut latest = Manifest::load(dir).ok()?;
+    let copy = manifest.copies(line).next()?;
+    latest.console = copy.console_link(dir, &latest.token, None, Some(&list)).ok()?;
+    drop(latest.save(dir));
+    Some(latest.console)
 }
 
 fn describe_exit(supervisor: &Supervisor, Exit { id, status }: &Exit, respawn: bool) -> String {

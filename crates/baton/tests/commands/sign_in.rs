@@ -36,3 +36,16 @@ fn a_used_link_stays_used_when_its_copys_host_is_replaced() {
         is_taken(&plant, &plant.site.ok("console")).then_some(()).ok_or("a new link".into())
     });
 }
+
+#[test]
+fn a_used_link_stays_used_when_only_its_copys_data_is_moved_to_a_new_host() {
+    let plant = Plant::start("");
+    let link = plant.site.manifest().console;
+    assert!(is_taken(&plant, &link));
+
+    plant.kill(&["a"]);
+    fs::remove_dir_all(plant.site.path("plant/lines/line-01/a/changes")).unwrap();
+    plant.restart(&["a"]);
+    plant.site.wait_for_health("healthy");
+    assert!(!is_taken(&plant, &link), "the link has worked twice");
+}

@@ -2,9 +2,11 @@
 
 use std::fs;
 
+use baton_admin::client::{LineClient, Method};
 use nix::sys::signal::Signal;
+use serde_json::{Value, json};
 
-use crate::harness::{RECIPE, Running, SMALL, Site, eventually, send};
+use crate::harness::{RECIPE, Running, SMALL, Site, block_on, eventually, send};
 
 fn up(site: &Site, flags: &str) -> Running {
     let up = site.spawn(&format!("up {flags}"));
@@ -37,6 +39,25 @@ fn ctrl_c_leaves_nothing_running_and_a_second_up_finds_the_saved_setpoints() {
     assert_eq!(site.value(RECIPE), 42.5);
     assert!(second.stop(Signal::SIGTERM).success());
     assert_eq!(site.node_pids(), [""; 0]);
+}
+
+#[test]
+fn the_link_that_up_prints_signs_in_at_a_copy_that_has_lost_its_list_of_used_links() {
+    let site = Site::new();
+    assert!(up(&site, &format!("{SMALL} {}", site.base())).stop(Signal::SIGINT).success());
+    for dir in ["data", "changes"] {
+        fs::remove_dir_all(site.path("plant/lines/line-01/a").join(dir)).unwrap();
+    }
+    let mut up = site.spawn("up");
+    up.wait_for("Console: ");
+    let manifest = site.manifest();
+    assert!(up.printed().contains(&manifest.console));
+    let code = json!({ "code": manifest.console.split_once("#code=").unwrap().1 });
+    let line = LineClient::new(&manifest, "line-01");
+    let sign_in = || block_on(line.copies()[0].call::<Value>(Method::POST, "/sign-in", &code));
+    eventually(|| sign_in().map_err(|error| error.to_string()));
+    assert!(sign_in().is_err(), "the link has worked twice");
+    assert!(up.stop(Signal::SIGINT).success());
 }
 
 #[test]

@@ -55,6 +55,11 @@ impl DataDir {
         Ok(Self { epoch_file, path, _lock: lock })
     }
 
+    /// Whether a copy is known to have opened its point log here. Earlier releases left no such sign.
+    pub fn has_been_used(&self) -> bool {
+        self.path.join(receipt_link::FILE_NAME).exists()
+    }
+
     /// A copy's point log, with a receipt by which a faithful copy of it is told from a backup.
     pub fn point_log(&self, line: &Line, copy: CopyId) -> FileDisk {
         let disk = FileDisk::new(&self.path).with_companion(self.epoch_file.path());

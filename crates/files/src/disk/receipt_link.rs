@@ -13,9 +13,11 @@ use std::path::{Path, PathBuf};
 
 use super::fence_copy::unit_directory;
 
+pub const FILE_NAME: &str = "receipt-path";
+
 /// Returns the receipt, once the data directory names it. Otherwise none is kept.
 pub fn point_to(data: &Path, receipt: Option<PathBuf>) -> Option<PathBuf> {
-    let link = data.join("receipt-path");
+    let link = data.join(FILE_NAME);
     let last = fs::read(&link).ok().map(|path| PathBuf::from(OsString::from_vec(path)));
     if last == receipt {
         return receipt;

@@ -18,7 +18,7 @@ use crate::node::{Live, Node};
 /// Lies beside the record of changes, so that a copy which loses its data does not forget it.
 const USED: &str = "used-sign-in-codes";
 
-/// Begins a line of that list by which 32bc7c23 noted that an earlier list was lost.
+/// Begins a line of that list which gives the time at which an earlier list was found to be lost.
 const LOST_AT: &str = "lost at ";
 
 /// Begins a line with a blank code under a key that the copy had when it found that.
@@ -37,6 +37,8 @@ pub struct SignIn {
     used: Mutex<BTreeSet<String>>,
     /// A code under a key that opens one of these may have been used, unless it names the new list.
     lost_under: Vec<String>,
+    /// So may one that was made until then, under a key that came to this host later.
+    lost_at: Option<u64>,
     path: PathBuf,
 }
 
@@ -44,15 +46,19 @@ impl SignIn {
     pub(super) fn new(node: &Node, changes_dir: &Path, data: &DataDir) -> Result<Self> {
         let (key, path) = (node.dir.key(), changes_dir.join(USED));
         let keys = node.housekeeping.watch(vec![key.clone()], move || read_keys(&key))?;
-        // Only a copy that still has its data is known never to have had a list.
-        Ok(Self::open(keys, path, data.epoch_file.load().is_none()))
+        // Only a copy that still has its first data is known never to have had a list.
+        let may_have_had_one = data.epoch_file.load().is_none() || data.has_been_used();
+        let lost_if_missing = may_have_had_one.then(|| unix_seconds(clock::wall()));
+        Ok(Self::open(keys, path, lost_if_missing))
     }
 
-    fn open(keys: Live<Vec<LessSafeKey>>, path: PathBuf, has_lost_data: bool) -> Self {
+    fn open(keys: Live<Vec<LessSafeKey>>, path: PathBuf, lost_if_missing: Option<u64>) -> Self {
         let mut used = noted(&path);
         let has = |start| used.iter().any(|line| line.starts_with(start));
-        let mut lines = Vec::new();
-        if used.is_empty() && has_lost_data || has(LOST_AT) && !has(LOST_UNDER) {
+        let lost_now = lost_if_missing.filter(|_| used.is_empty());
+        let mut lines = Vec::from_iter(lost_now.map(|time| format!("{LOST_AT}{time}")));
+        // 32bc7c23 noted only the time.
+        if lost_now.is_some() || has(LOST_AT) && !has(LOST_UNDER) {
             lines.extend(keys.load().iter().map(|key| format!("{LOST_UNDER}{}", blank_code(key))));
         }
         if (used.is_empty() || !lines.is_empty())
@@ -63,7 +69,8 @@ impl SignIn {
         used.extend(lines);
         let lost_under = used.iter().filter_map(|line| line.strip_prefix(LOST_UNDER));
         let lost_under = lost_under.map(String::from).collect();
-        Self { keys, used: Mutex::new(used), lost_under, path }
+        let lost_at = used.iter().find_map(|line| line.strip_prefix(LOST_AT)?.parse().ok());
+        Self { keys, used: Mutex::new(used), lost_under, lost_at, path }
     }
 
     /// The name of the list of used codes, if it has taken the place of one that was lost.
@@ -75,7 +82,10 @@ impl SignIn {
     fn can_vouch_for(&self, key: &LessSafeKey, code: &Opened) -> bool {
         match &code.list {
             Some(list) => self.list() == Some(list),
-            None => self.lost_under.iter().all(|blank| open(key, blank, 0).is_none()),
+            None => {
+                Some(code.made) > self.lost_at
+                    && self.lost_under.iter().all(|blank| open(key, blank, 0).is_none())
+            }
         }
     }
 
@@ -125,9 +135,9 @@ mod tests {
         let give_key =
             |seed| fs::write(dir.key(), NodeKey::from_seed([seed; 32]).to_text()).unwrap();
         let code = |list| sign_in_code(&dir, "sesame", None, list).unwrap();
-        let start = |host: &str, has_lost_data| {
+        let start = |host: &str, has_lost_data: bool| {
             let keys = ArcSwap::from_pointee(read_keys(&dir.key()).unwrap()).into();
-            SignIn::open(keys, root.path().join(host).join(USED), has_lost_data)
+            SignIn::open(keys, root.path().join(host).join(USED), has_lost_data.then_some(1))
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let takes = |copy: &SignIn, code: &str| runtime.block_on(copy.redeem(code)).is_some();
@@ -147,6 +157,27 @@ mod tests {
 
         give_key(2);
         assert!(takes(&start("third", false), &code(None)));
+    }
+
+    #[test]
+    fn a_link_stays_used_at_a_new_host_that_gets_the_latest_key_only_after_its_first_start() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = LineDir::new(root.path()).node("a");
+        fs::create_dir(dir.path()).unwrap();
+        let start = |key, lost_if_missing| {
+            fs::write(dir.key(), NodeKey::from_seed([key; 32]).to_text()).unwrap();
+            let keys = ArcSwap::from_pointee(read_keys(&dir.key()).unwrap()).into();
+            SignIn::open(keys, root.path().join(USED), lost_if_missing)
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let old_host = start(2, None);
+        let link = sign_in_code(&dir, "sesame", None, None).unwrap();
+        assert!(runtime.block_on(old_host.redeem(&link)).is_some());
+
+        fs::remove_file(root.path().join(USED)).unwrap();
+        start(1, Some(unix_seconds(clock::wall()) + 60));
+        let taken = runtime.block_on(start(2, None).redeem(&link));
+        assert!(taken.is_none(), "the link has worked twice");
     }
 
     #[test]

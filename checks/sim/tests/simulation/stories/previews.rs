@@ -124,3 +124,79 @@ fn an_inherited_setting_that_was_never_saved_is_dropped_for_good_once_a_majority
     story.wait(2_000);
     assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
 }
+
+#[test]
+fn a_write_that_replaces_an_inherited_setting_wins_under_the_next_token() {
+    for writer in [A, B, C] {
+        for has_majority in [true, writer != B] {
+            let (mut story, _) = survivor_with_only_a_gateways_word();
+            story.wait(1_000);
+            if has_majority {
+                story.blackout();
+                story.reconnect();
+                story.start_all();
+                story.wait(10_000);
+            }
+            let (later, answer) = story.write(writer, &[story.recipe(0)]);
+            assert!(answer.is_ok());
+            story.wait(1_000);
+            assert_eq!(station_under_the_next_token(&mut story), later);
+            assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(later));
+        }
+    }
+}
+
+/// After a blackout from which B is the only copy to return.
+fn station_under_the_next_token(story: &mut Story) -> f64 {
+    story.blackout();
+    story.start(&[B, G1, G2]);
+    story.wait(3_000);
+    story.make_survivor(B);
+    story.wait(2_000);
+    story.world.last_accepted(gateway(G1)).unwrap().station
+}
+
+#[test]
+fn an_inherited_setting_does_not_replace_a_later_one_that_a_gateway_has() {
+    let (mut story, _) = survivor_with_only_a_gateways_word();
+    story.wait(1_000);
+    story.reconnect();
+    story.part(&[B], &[A, C, G1, G2]);
+    story.start_all();
+    story.wait(60_000);
+    story.kill(&[B]);
+    story.reconnect();
+    story.part(&[B], &[A, C]);
+    story.start(&[B]);
+    story.make_survivor(A);
+    story.wait(20_000);
+    let (later, answer) = story.write(A, &[story.recipe(0)]);
+    assert!(answer.is_ok(), "{answer:?}");
+    story.wait(1_000);
+    story.kill(&[A, C]);
+    story.wait(60_000);
+    story.make_survivor(B);
+    story.wait(2_000);
+    assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, later);
+    assert_eq!(station_under_the_next_token(&mut story), later);
+}
+
+#[test]
+fn a_reseed_ends_an_inherited_setting_that_it_gave_up() {
+    for is_away in [false, true] {
+        let (mut story, _) = survivor_with_only_a_gateways_word();
+        story.wait(1_000);
+        story.blackout();
+        story.reconnect();
+        [A, C].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+        story.start(if is_away { &[A, C, G1, G2] } else { &[A, B, C, G1, G2] });
+        story.wait(5_000);
+        story.survive(if is_away { A } else { B }, true);
+        story.wait(20_000);
+        story.start_all();
+        story.wait(20_000);
+        story.assert_that_all_show(0.0);
+        assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, 0.0);
+        assert_eq!(station_under_the_next_token(&mut story), 0.0);
+    }
+}
