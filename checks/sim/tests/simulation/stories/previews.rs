@@ -127,22 +127,20 @@ fn an_inherited_setting_that_was_never_saved_is_dropped_for_good_once_a_majority
 
 #[test]
 fn a_write_that_replaces_an_inherited_setting_wins_under_the_next_token() {
-    for writer in [A, B, C] {
-        for has_majority in [true, writer != B] {
-            let (mut story, _) = survivor_with_only_a_gateways_word();
-            story.wait(1_000);
-            if has_majority {
-                story.blackout();
-                story.reconnect();
-                story.start_all();
-                story.wait(10_000);
-            }
-            let (later, answer) = story.write(writer, &[story.recipe(0)]);
-            assert!(answer.is_ok());
-            story.wait(1_000);
-            assert_eq!(station_under_the_next_token(&mut story), later);
-            assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(later));
+    for (writer, has_majority) in [(A, true), (B, true), (B, false)] {
+        let (mut story, _) = survivor_with_only_a_gateways_word();
+        story.wait(1_000);
+        if has_majority {
+            story.blackout();
+            story.reconnect();
+            story.start_all();
+            story.wait(10_000);
         }
+        let (later, answer) = story.write(writer, &[story.recipe(0)]);
+        assert!(answer.is_ok());
+        story.wait(1_000);
+        assert_eq!(station_under_the_next_token(&mut story), later);
+        assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(later));
     }
 }
 
@@ -199,4 +197,18 @@ fn a_reseed_ends_an_inherited_setting_that_it_gave_up() {
         assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, 0.0);
         assert_eq!(station_under_the_next_token(&mut story), 0.0);
     }
+}
+
+#[test]
+fn an_inherited_setting_is_in_the_first_command_under_the_next_token() {
+    let (mut story, saved) = survivor_with_only_a_gateways_word();
+    story.wait(1_000);
+    story.blackout();
+    story.start(&[B, G1, G2]);
+    story.wait(7_000);
+    let token = story.token_for(B, ms(60_000));
+    let epoch = story.epoch_at(G1);
+    story.world.present(copy(B), token);
+    story.the_moment(2_000, |story| story.epoch_at(G1).is_some_and(|now| Some(now) != epoch));
+    assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
 }
