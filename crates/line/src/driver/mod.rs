@@ -459,7 +459,7 @@ impl Driver {
         }
         let cause = self.cause.filter(|_| !epoch.is_token());
         let permit = (certificate, self.elector.aged_stamp(gateway));
-        if let Some(command) = task.command(now, permit, cause, in_flight_for, timing) {
+        if let Some(command) = task.command(now, permit, cause, in_flight_for) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
     }

@@ -19,7 +19,7 @@ use crate::{Command, Computed, Scan, StateId, Trace};
 
 /// A holder that has had nothing to compute from for this many scans falls silent, so that another copy may try.
 const MOST_HOLDS: u32 = 15;
-/// Or for so many, if what it lacks is a state that a network which is not slow should have brought by then.
+/// Or for so many, if what it lacks is a state. That was sent before the first of them, so its link may not carry it.
 const MOST_HOLDS_FOR_A_STATE: u32 = 3;
 
 /// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky. They
@@ -420,14 +420,12 @@ impl Task {
         (certificate, aged): (&Certificate<Lease>, Option<Stamp>),
         cause: Option<Cause>,
         in_flight_for: Duration,
-        timing: &Timing,
     ) -> Option<Command> {
         let (scan, _) = self.scan.as_ref().filter(|_| !self.is_answered)?;
         let is_current = |last: &&Answer| {
             (last.id.epoch, last.scan) == (certificate.body.epoch, scan.sample.taken)
         };
-        let is_state_overdue = self.lineage.is_none() && !scan.report.is_slow(timing.cycle);
-        let most_holds = if is_state_overdue { MOST_HOLDS_FOR_A_STATE } else { MOST_HOLDS };
+        let most_holds = if self.lineage.is_none() { MOST_HOLDS_FOR_A_STATE } else { MOST_HOLDS };
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= most_holds)?;
         self.is_answered = true;
         let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.steps_in_flight() > 1);

@@ -118,6 +118,27 @@ fn standbys_that_could_not_drive_every_gateway_are_not_even_elected_on_a_bad_net
     assert!(wrongly_elected.iter().sum::<usize>() <= 1, "{wrongly_elected:?}");
 }
 
+/// The one that can drive loses its long probes for a while, as it may by chance. The 2 s count from the end of that.
+#[test]
+fn a_standby_that_cannot_fetch_one_state_gives_way_in_time_though_it_was_elected() {
+    let darkest = over_seeds(24, |seed| {
+        let mut story = line(3, 4, seed);
+        story.inject(Fault::Network(Conditions::CONGESTED_LINKS));
+        story.wait(4_000);
+        let holder = story.owner();
+        let useless = story.next_after(holder);
+        let (sound, gateways) = (story.next_after(useless), story.gateways());
+        story.narrow(&[G2], &[useless], 1_000);
+        let links = Links { from: vec![sound], to: gateways, only: None };
+        let spell = story.inject(Fault::Narrow(links, 600));
+        story.kill(&[holder]);
+        story.wait(1_200);
+        story.heal(spell);
+        story.darkest_of(&[G2])
+    });
+    assert!(darkest.iter().all(|&dark| dark < G4_LIMIT), "it was dark for {darkest:?}");
+}
+
 #[test]
 fn a_standby_that_is_far_from_the_gateway_does_not_keep_the_line_dark() {
     for (millis, seed) in (100..=800).step_by(20).zip(0..) {
