@@ -29,9 +29,11 @@ enum Scene {
     CopyAboutToVote,
     GatewayStarting,
     Surviving,
+    /// A copy has lost so many values that they come as an outline and its slices.
+    CopyFetching,
 }
 
-const SCENES: [Scene; 8] = [
+const SCENES: [Scene; 9] = [
     Scene::Driven,
     Scene::HolderDead(Takeover::Wait),
     Scene::HolderDead(Takeover::Fence),
@@ -40,6 +42,7 @@ const SCENES: [Scene; 8] = [
     Scene::CopyAboutToVote,
     Scene::GatewayStarting,
     Scene::Surviving,
+    Scene::CopyFetching,
 ];
 
 thread_local! {
@@ -145,7 +148,11 @@ fn recover(world: &mut World) {
 }
 
 fn driven(takeover: Takeover) -> World {
-    let setup = Setup { takeover, gateways: 1, encodes: false, ..Setup::default() };
+    driven_as(Setup { takeover, ..Setup::default() })
+}
+
+fn driven_as(setup: Setup) -> World {
+    let setup = Setup { gateways: 1, encodes: false, ..setup };
     let mut world = World::new(setup, 0, Detail::Nothing);
     world.run_for(ms(2500));
     world.hand_over(HOLDER, Some(HOLDER));
@@ -168,6 +175,7 @@ fn stage(scene: Scene) -> World {
     let mut world = match scene {
         Scene::HolderDead(takeover) => driven(takeover),
         Scene::Surviving => without_a_majority(),
+        Scene::CopyFetching => driven_as(Setup { recipe_points: 510, ..Setup::default() }),
         _ => driven(Takeover::Fence),
     };
     match scene {
@@ -177,6 +185,7 @@ fn stage(scene: Scene) -> World {
             world.run_for(ms(100));
         }
         Scene::CopyStarting { is_wiped } => restart(&mut world, CopyId(1).into(), is_wiped),
+        Scene::CopyFetching => restart(&mut world, CopyId(1).into(), true),
         Scene::CopyAboutToVote => {
             restart(&mut world, CopyId(1).into(), false);
             world.run_for(silence() - ms(50));
