@@ -25,7 +25,9 @@ const CASES_PER_RECOVERY: u32 = 512;
 enum Scene {
     Driven,
     HolderDead(Takeover),
-    CopyStarting { is_wiped: bool },
+    CopyStarting {
+        is_wiped: bool,
+    },
     CopyAboutToVote,
     GatewayStarting,
     Surviving,

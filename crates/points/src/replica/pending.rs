@@ -179,6 +179,7 @@ impl Pending {
         round: u64,
         version: Version,
     ) -> bool {
+        self.turns.note_synced(cx, from, version);
         if self.shown_large.contains(version) {
             // The news that it is saved overtook the batch.
             cx.link.send(from, Part::Saved(version));

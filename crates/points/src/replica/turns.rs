@@ -12,7 +12,6 @@
 //! Where the leases say that the link may be narrow, small writes begin with far less room, and must earn more.
 
 use std::collections::{BTreeMap, VecDeque};
-
 use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
@@ -41,6 +40,8 @@ const NARROW_WEIGHT: usize = 90;
 /// Each that arrives as soon as any has makes room for so many more, and one that is this much later for none.
 const NARROW_GROWTH: f64 = 3.0;
 const NARROW_QUEUED: Duration = Duration::from_millis(20);
+/// A queue keeps their order. One that is overtaken by a write begun so much later has only met jitter.
+const OVERTAKEN: Duration = Duration::from_millis(5);
 
 /// Large and small writes have a lane each, so that no stop waits for a recipe.
 #[derive(Clone, Debug, Default)]
@@ -64,6 +65,8 @@ struct Lane {
     quickest: Option<Duration>,
     /// How far its room has grown since then, if the link may be narrow.
     earned: usize,
+    /// When the latest of those that are said to have arrived began.
+    latest: LocalTime,
 }
 
 #[derive(Clone, Debug)]
@@ -117,12 +120,25 @@ impl Turns {
         // It is the transport that limits large writes.
         for (lane, unused) in self.lanes.iter_mut().zip([unused, 0]) {
             let Some(turn) = lane.turns.get_mut(&version) else { continue };
-            turn.arrived_at.iter_mut().for_each(|copies| copies.insert(at));
-            if turn.arrived_at.take_if(|copies| cx.is_majority(copies.len(), true)).is_some() {
-                let (share, took) = (turn.share, cx.now.local - turn.began);
-                lane.note_arrived(share, took);
+            if turn.reaches_majority(cx, at) {
+                let (share, began) = (turn.share, turn.began);
+                lane.note_arrived(share, began, cx.now.local - began);
             }
             lane.borrowed = lane.borrowed.min(unused);
+        }
+    }
+
+    /// Another copy has synced a batch. It may not take the link for narrow as we do, and then has not
+    /// said that the batch has arrived.
+    pub fn note_synced(&mut self, cx: &Context, at: CopyId, version: Version) {
+        let [small, _] = &mut self.lanes;
+        if cx.link.congestion().narrow().is_some()
+            && let Some(turn) = small.turns.get_mut(&version)
+            && turn.reaches_majority(cx, at)
+        {
+            let (share, took) = (turn.share, cx.now.local - turn.began);
+            let delay = small.delay_of(took);
+            small.earn(share, delay);
         }
     }
 
@@ -160,6 +176,14 @@ fn share_of(cx: &Context, batch: &Batch) -> usize {
     if batch.is_large() { batch.weight().max(MAX_BATCH / most_large) } else { batch.weight() }
 }
 
+impl Turn {
+    /// Notes that a copy has it, and says whether that completes a majority.
+    fn reaches_majority(&mut self, cx: &Context, at: CopyId) -> bool {
+        self.arrived_at.iter_mut().for_each(|copies| copies.insert(at));
+        self.arrived_at.take_if(|copies| cx.is_majority(copies.len(), true)).is_some()
+    }
+}
+
 impl Lane {
     /// Nothing else paces small writes, and a lane's usual room is seconds of what a narrow link can spare.
     fn room_on_link(&self, cx: &Context, next: &Batch) -> usize {
@@ -174,16 +198,26 @@ impl Lane {
     }
 
     /// Its room grows in each round trip, for as long as that shows no queue.
-    fn note_arrived(&mut self, share: usize, took: Duration) {
-        self.arrived += share;
+    fn note_arrived(&mut self, share: usize, began: LocalTime, took: Duration) {
         self.round_trip.sample(took);
-        let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
-        let promptness = (1.0 - (took - quickest).div_duration_f64(NARROW_QUEUED)).max(0.0);
-        self.earned += (share as f64 * promptness.powi(2) * NARROW_GROWTH) as usize;
-        self.borrowed = match took - quickest < QUEUED {
+        self.latest = self.latest.max(began);
+        let (delay, is_overtaken) = (self.delay_of(took), self.latest - began > OVERTAKEN);
+        self.earn(share, if is_overtaken { Duration::ZERO } else { delay });
+        self.borrowed = match delay < QUEUED {
             true => self.borrowed + share,
             false => self.borrowed.saturating_sub(share),
         };
+    }
+
+    /// How much longer than the quickest a write has taken to arrive.
+    fn delay_of(&mut self, took: Duration) -> Duration {
+        took - *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)))
+    }
+
+    fn earn(&mut self, share: usize, queued_for: Duration) {
+        self.arrived += share;
+        let promptness = (1.0 - queued_for.div_duration_f64(NARROW_QUEUED)).max(0.0);
+        self.earned += (share as f64 * promptness.powi(2) * NARROW_GROWTH) as usize;
     }
 
     fn pop_if(&mut self, test: impl FnOnce(&Batch, Ticket) -> bool) -> Option<(Batch, Ticket)> {

@@ -209,6 +209,20 @@ fn so_are_hundreds_of_writes_that_each_fill_a_datagram() {
     }
 }
 
+/// After some seconds the copies take it that the link may be narrow, though not all at the same time.
+#[test]
+fn so_they_are_on_a_link_that_jitters_and_loses_nothing() {
+    let saved = over_seeds(48, |seed| {
+        let sync_time = ms([2, 40][seed as usize % 2]);
+        let mut story = Story::seeded(Setup { sync_time, encodes: false, ..with_recipes() }, seed);
+        story.wait(3_000);
+        story.inject(Fault::Network(Conditions { delay: ms(60), ..Conditions::HEALTHY }));
+        story.wait(9_000);
+        saved_of(&mut story, 300, 50)
+    });
+    assert_eq!(saved, [300; 48]);
+}
+
 #[test]
 fn so_they_are_if_they_come_to_two_copies_at_once() {
     let mut story = on_slow_disks(with_recipes(), FARTHER, 0);
