@@ -17,6 +17,9 @@ Within a step, motors run in the file's order, so B read A's `.STATE` of the ste
 
 A step from the blank state takes all that the refresh brought, and a survivor takes everything at once.
 
-**Test.** `stories/overtaking.rs`.
+At first the queue itself could outlast an order's deadline. With `action_deadline_ms = 650`, half of eight starts were dropped on a sound line, since seven read another gateway's block and went one after the other.
+With `max_input_age_ms = 5000` and that gateway away, one such start made an unrelated one expire. The deadline must now allow for the longest queue.
+
+**Test.** `stories/overtaking.rs`, and `an_order_must_have_the_time_to_wait_behind_starts_that_read_across_gateways`.
 
 **Cost.** [A round trip for each release](../docs/cost-of-the-fixes.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.

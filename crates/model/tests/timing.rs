@@ -136,3 +136,16 @@ fn a_start_that_reads_another_block_needs_the_longer_deadline_too() {
     let text = text.replace(", 'LIMIT > 1'", "").replace("A-LIMIT > 1", "M.STATE = 3");
     assert_eq!(remedy(Line::parse("line.toml", &text)).unwrap(), "raise action_deadline_ms to 650");
 }
+
+#[test]
+fn an_order_must_have_the_time_to_wait_behind_starts_that_read_across_gateways() {
+    let with = |key: &str, ms| {
+        let unit = "[[unit]]\nname = 'C'\ngateways = ['g1']
+                    actuators = [{ name = 'N', safe = 0 }]
+                    motors = [{ actuator = 'N', permissives = ['B-M.STATE = 1'] }]";
+        remedy(parse(&[(key.into(), ms)].into(), APART, unit))
+    };
+    assert_eq!(with("action_deadline_ms", 1649).unwrap(), "raise action_deadline_ms to 1650");
+    assert_eq!(with("action_deadline_ms", 1650), None);
+    assert_eq!(with("max_input_age_ms", 5000).unwrap(), "raise action_deadline_ms to 10650");
+}

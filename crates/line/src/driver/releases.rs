@@ -256,7 +256,8 @@ impl Releases {
     ///
     /// A start that reads another gateway's block also waits until that gateway `has_settings_from` the
     /// last write before it, or until a value from before that write is older than `max_age`, and so bad.
-    /// However many such starts are in line, none waits for more than twice that.
+    /// However many such starts are in line, none waits for more than twice that, which the line's
+    /// `action_deadline` must allow for.
     pub fn poll_settings(
         &mut self,
         now: LocalTime,

@@ -9,7 +9,7 @@ use toml::Spanned;
 use super::error::{Checked, Mistake};
 use super::file;
 use crate::fingerprint::points_in;
-use crate::{ActuatorId, Line, PointKind, Timing};
+use crate::{ActuatorId, Line, Motor, PointKind, Timing};
 
 /// Time daemons slew a clock by up to 8.3% by default, so no line may assume much less.
 const LEAST_DRIFT_PERCENT: u32 = 10;
@@ -147,7 +147,9 @@ fn check_deadlines(timing: &Timing, keys: &file::Timing) -> Checked<()> {
 /// Checks that an action or a start has the time to wait for its conditions.
 pub fn check_action_deadline(line: &Line, keys: &file::Timing) -> Checked<()> {
     let Timing { cycle, retry, action_deadline, .. } = line.timing;
-    let least = INTERLOCKED_ACTION_CYCLES * cycle.as_millis() + retry.as_millis();
+    let least = INTERLOCKED_ACTION_CYCLES * cycle.as_millis()
+        + retry.as_millis()
+        + longest_queue(line).as_millis();
     let mut interlocks =
         line.actuators.iter().filter(|it| it.actions).flat_map(|it| &it.interlocks);
     let mut of_starts =
@@ -162,6 +164,21 @@ pub fn check_action_deadline(line: &Line, keys: &file::Timing) -> Checked<()> {
         "an action or a start could expire while it waits for its conditions, even on a sound line";
     let remedy = format!("raise action_deadline_ms to {least}");
     Err(blame(keys, &[&keys.action_deadline_ms], problem.into(), remedy))
+}
+
+/// A start that reads another gateway's block waits for that gateway, and later orders wait behind it.
+fn longest_queue(line: &Line) -> Duration {
+    let keepers: BTreeMap<_, _> = line.keepers().collect();
+    let reads_across = |motor: &Motor| {
+        let own = line.actuators[motor.actuator.index()].gateway;
+        let mut conditions = motor.interlocks.iter().chain(&motor.permissives);
+        conditions.any(|it| keepers.get(&it.point).is_some_and(|&keeper| keeper != own))
+    };
+    if line.motors.iter().any(reads_across) {
+        line.timing.max_input_age * 2
+    } else {
+        Duration::ZERO
+    }
 }
 
 /// Checks that a line's inputs are good while nothing fails, which depends on where they come from.
