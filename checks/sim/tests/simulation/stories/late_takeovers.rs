@@ -305,6 +305,40 @@ fn gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return
     }
 }
 
+/// No blackout: the gateways run throughout. Every copy dies, A comes back, and later B does.
+fn majority_returns_to_running_gateways(network: Conditions, drift: i32, seed: u64) -> Duration {
+    let setup = provisional(Setup { gateways: 3, encodes: false, ..Setup::default() });
+    let mut story = Story::steady(setup, seed);
+    story.inject(Fault::Network(network));
+    story.inject(Fault::ClockRate(B, drift));
+    story.kill(&[A, B, C]);
+    story.start(&[A]);
+    story.wait(4_000 + seed * 37 % 100);
+    story.start(&[B]);
+    let darkest = story.darkest_of(&[G1, G2, G3]);
+    story.assert_that_epochs_never_overlapped();
+    darkest
+}
+
+/// The last network loses nothing and always takes as long, so no draws can hide it there.
+#[test]
+fn gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return() {
+    let late_on = |network, drift| {
+        late_of(24, |seed| majority_returns_to_running_gateways(network, drift, seed))
+    };
+    for network in [Conditions::HEALTHY, Conditions::BUSY, Conditions::LOSSY] {
+        assert_eq!(late_on(network, -10), []);
+    }
+    let slow = Conditions { latency: ms(50), ..Conditions::HEALTHY };
+    for network in [Conditions::congested(HEALTHY_RATE), slow] {
+        let late = late_on(network, -10);
+        assert!(late.iter().all(|&(gap, _)| gap < ms(4_000)), "it stayed dark: {late:?}");
+        baton_known::still_fails("waiting-gateways-are-driven-late", "are late", || {
+            assert!(late.is_empty(), "{late:?} are late");
+        });
+    }
+}
+
 /// A's renewals to C are held up while G1 restarts. They name its first life, so no fence could release a
 /// grant for them, and they come while C still waits for B's vote.
 fn renewals_come_late(restarts: u32, each_ms: u64) {
