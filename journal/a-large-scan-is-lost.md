@@ -31,7 +31,10 @@ On real processes, 14,592 inputs at 10% loss now had a longest gap of 0.19 s. Wi
 **Test.** `a_gateway_with_nearly_as_many_inputs_as_a_file_may_have_is_driven_on_a_lossy_network` and the story after it, in `stories/alarm_floods.rs`, and the tests in `pieces.rs`.
 
 **Cost.** Two messages in protocol 9. A piece's name takes about 3%, and spares a quarter. On a link that the scans nearly fill, which already had gaps of 1.4 to 1.8 s, they grew by up to 0.3 s.
-The readings that a *starting* gateway gives to other gateways' blocks are still one message, so under such loss those blocks may do without them until it is driven.
+
+**A starting gateway's readings,** which it [gives to other gateways' blocks](an-interlock-waits-for-its-gateway.md), were one message too. With 12,800 at 10% loss, an interlock on one of them stopped its motor after 1.4 to 1.6 s in three runs of four.
+Over 8 kB they now go in pieces, and a gateway heeds a request for spares even while it keeps silent. In 28 runs the motor stopped within 0.6 s
+(`while_it_is_starting_there_its_sensor_still_trips_a_motor_behind_another_gateway`). That is a third message.
 
 **Tried.** Each was built, and run with 12,800 inputs at 10% loss.
 

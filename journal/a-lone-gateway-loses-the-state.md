@@ -42,5 +42,15 @@ before that, and its states came after the heir's first order to hold. Now the h
 **Still open** as `restarted-gateways-lose-a-living-state`: 7 of 720 congested runs are approximate, where 4 in 10 were. If nothing of the last holder's gets through as the gateways come back, the others hear just what they would
 if it had died. Then the state is gone and output is owed, so they cannot wait (`the_states_are_kept_though_nobody_hears_the_last_holder_just_then` runs both, and is expected to fail).
 
-A last holder that never hears the restarted gateway sends nothing either, since a bequest names a life (`so_are_they_if_it_never_hears_the_restarted_gateways`, expected to fail).
-A link that is cut either way before the restart is enough, because no session begins. That case can be told from a death. The heir could ask for the states, and name the lives itself. This was not tried.
+**A last holder that never heard the restarted gateways** sent nothing, since a bequest names a life. A link that was cut either way before the restart was enough, because no session begins.
+Now a claimant that gets a promise from the same process that last asked it for a lease, with no sign of a bequest, asks it for the states and names the lives itself. It then waits as for any bequest.
+The rules for using one are unchanged, and the model already lets a holder send at any time. That costs one message in protocol 9
+(`so_are_they_if_it_never_hears_the_restarted_gateways` and the two after it). Of 100 runs with that holder cut off both ways, so many were approximate:
+
+| Network | Before | Asked, but not waited for | Now | Output after the restart: mean before, and now | Worst |
+|---|--:|--:|--:|--:|--:|
+| healthy | 94 | 31 | 0 | 1.62 s, 1.62 s | 1.72 s, 1.72 s |
+| 10% loss | 93 | 39 | 21 | 1.65 s, 1.67 s | 1.85 s, 1.97 s |
+| congested | 94 | 65 | 36 | 1.99 s, 2.00 s | 2.55 s, 2.66 s |
+
+With a cut one way, 0, 30 and 45 are. The question is asked once, so it does not help if that or the promise is lost.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Padding, Proof, Report};
-use baton_model::{Action, ActionId, BootId, Epoch, Loops, Outcome, Stamp};
+use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Loops, Outcome, Stamp};
 use baton_points::Refill;
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,11 @@ pub enum Message {
     ScanPiece(Piece),
     /// From a copy that has seen such pieces go missing.
     WantSpares,
+    /// From the copy that claims this epoch to a last holder that may not hear the restarted gateways:
+    /// the life of each gateway that has obeyed nobody.
+    WantStates(Epoch, Vec<(GatewayId, BootId)>),
+    /// Part of a large [`Self::Inputs`].
+    InputsPiece(Piece),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

@@ -73,6 +73,18 @@ impl Cutter {
         let pieces = pieces(scan.sample.taken.boot(), self.serial, &bytes, has_spares);
         pieces.into_iter().map(Message::ScanPiece).collect()
     }
+
+    /// The messages that carry a starting gateway's [`Message::Inputs`]. No command shows whether those
+    /// arrive, so large ones are always cut.
+    pub fn cut_inputs(&mut self, now: LocalTime, boot: BootId, inputs: Message) -> Vec<Message> {
+        let bytes = postcard::to_stdvec(&inputs).expect("our types encode");
+        if bytes.len() <= MOST_UNCUT * PIECE {
+            return vec![inputs];
+        }
+        self.serial += 1;
+        let pieces = pieces(boot, self.serial, &bytes, now < self.spares_until);
+        pieces.into_iter().map(Message::InputsPiece).collect()
+    }
 }
 
 fn pieces(boot: BootId, serial: u64, bytes: &[u8], has_spares: bool) -> Vec<Piece> {
@@ -104,6 +116,12 @@ impl Gatherer {
     /// Takes a piece, and returns the scan that it completes.
     pub fn take(&mut self, piece: Piece) -> Option<Scan> {
         postcard::from_bytes(&self.add(piece)?).ok()
+    }
+
+    /// The same for a starting gateway's inputs.
+    pub fn take_inputs(&mut self, piece: Piece) -> Option<Message> {
+        let message = postcard::from_bytes(&self.add(piece)?).ok();
+        message.filter(|message| matches!(message, Message::Inputs { .. }))
     }
 
     /// Whether, since this was last asked, a scan has lost pieces, and no more than spares make up for.

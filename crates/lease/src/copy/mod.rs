@@ -358,9 +358,19 @@ impl Elector {
 
     /// The epoch that another copy has claimed, while some gateway has obeyed nobody since it started.
     pub fn heir(&self, now: LocalTime) -> Option<Epoch> {
-        let newest = self.newest_epoch();
         let is_wanted = self.detector.audible(now).any(|heard| !heard.report.has_obeyed());
-        (is_wanted && newest.owner() != self.me && !newest.is_token()).then_some(newest)
+        self.claim_of_another().filter(|_| is_wanted)
+    }
+
+    /// The newest epoch, if another copy has claimed it from a majority.
+    pub fn claim_of_another(&self) -> Option<Epoch> {
+        Some(self.newest_epoch()).filter(|newest| newest.owner() != self.me && !newest.is_token())
+    }
+
+    /// The life of each gateway in reach that has obeyed nobody since it started.
+    pub fn undriven_lives(&self, now: LocalTime) -> Vec<(GatewayId, BootId)> {
+        let quotes = self.detector.audible(now).filter(|heard| !heard.report.has_obeyed());
+        quotes.map(|heard| heard.report.quote).map(|it| (it.gateway, it.stamp.boot())).collect()
     }
 
     /// Whether this life has been elected, and has seen no gateway obey a later epoch.

@@ -81,6 +81,7 @@ impl Awaiting {
                 let stood_at = same.filter(|it| it.1 == life).and_then(|it| it.2);
                 self.holder = Some((from, life, stood_at));
             }
+            (Message::Recall { asker }, Some((_, life, _))) if asker != life => self.holder = None,
             (Message::PreVote(pre_vote), Some((_, life, stood_at))) => {
                 *stood_at = (pre_vote.attempt.boot() == *life).then_some(now);
             }
@@ -90,6 +91,12 @@ impl Awaiting {
             ) if now - *stood_at < PATIENCE => self.hear_giver(now, from),
             _ => {}
         }
+    }
+
+    /// Whether this copy is the last to have asked us for a lease, and has shown no sign of sending its states.
+    pub fn is_unaware(&self, now: LocalTime, copy: CopyId) -> bool {
+        self.holder.is_some_and(|(holder, ..)| holder == copy)
+            && self.giver.is_none_or(|(giver, at)| giver != copy || now - at >= PATIENCE)
     }
 
     pub fn hear_giver(&mut self, now: LocalTime, from: CopyId) {

@@ -190,6 +190,7 @@ impl Driver {
             (_, Message::Lease(message)) => {
                 if let NodeId::Copy(copy) = from {
                     self.awaiting.hear(now.local, copy, &message);
+                    self.ask_for_states(now.local, copy, &message);
                 }
                 self.elector.handle_message(now, from, message);
             }
@@ -208,12 +209,12 @@ impl Driver {
                 }
             }
             (NodeId::Gateway(gateway), Message::ScanPiece(piece)) => {
-                if let Some(scan) = self.gatherers[gateway.index()].take(piece) {
-                    self.handle_message(now, from, Message::Scan(scan));
-                }
-                if self.gatherers[gateway.index()].poll_want() {
-                    self.effects.push_back(DriverEffect::Send(from, Message::WantSpares));
-                }
+                let scan = self.gatherers[gateway.index()].take(piece);
+                self.handle_gathered(now, gateway, scan.map(Message::Scan));
+            }
+            (NodeId::Gateway(gateway), Message::InputsPiece(piece)) => {
+                let inputs = self.gatherers[gateway.index()].take_inputs(piece);
+                self.handle_gathered(now, gateway, inputs);
             }
             (NodeId::Gateway(gateway), Message::Inputs { asked, age, sample })
                 if sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len() =>
@@ -232,6 +233,15 @@ impl Driver {
                 snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
                 self.has_work = true;
             }
+            (NodeId::Copy(copy), Message::WantStates(heir, lives))
+                if heir.owner() == copy && self.elector.claim_of_another() == Some(heir) =>
+            {
+                for (gateway, life) in lives {
+                    self.tasks.get_mut(gateway.index()).into_iter().for_each(|it| it.hear_of(life));
+                }
+                self.bequeath(now.local, heir, true);
+                self.has_work = true;
+            }
             (NodeId::Copy(copy), Message::Packet(life, packet)) => {
                 self.handle_bequests(now.local, (copy, life), packet);
             }
@@ -247,6 +257,14 @@ impl Driver {
                 self.effects.push_back(DriverEffect::HolderHistory(gateway, history));
             }
             _ => {}
+        }
+    }
+
+    /// A piece has come, and may have completed a message.
+    fn handle_gathered(&mut self, now: Now, gateway: GatewayId, whole: Option<Message>) {
+        whole.into_iter().for_each(|message| self.handle_message(now, gateway.into(), message));
+        if self.gatherers[gateway.index()].poll_want() {
+            self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantSpares));
         }
     }
 
@@ -331,7 +349,9 @@ impl Driver {
             self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
             self.ask_for_inputs(now.local);
         }
-        self.bequeath(now.local);
+        if let Some(heir) = self.elector.heir(now.local) {
+            self.bequeath(now.local, heir, false);
+        }
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         self.look_for_a_queue(now.local);
@@ -492,10 +512,9 @@ impl Driver {
     }
 
     /// The last holder also says so if it has nothing, since its heir may be waiting.
-    fn bequeath(&mut self, now: LocalTime) {
-        let Some(heir) = self.elector.heir(now) else { return };
+    fn bequeath(&mut self, now: LocalTime, heir: Epoch, is_asked: bool) {
         let lives: Vec<_> = self.tasks.iter().filter_map(Task::bereft_life).collect();
-        let is_wanted = !lives.is_empty() || self.elector.was_last_holder();
+        let is_wanted = is_asked || !lives.is_empty() || self.elector.was_last_holder();
         let Some(id) = is_wanted.then(|| self.giving.begin(heir, lives)).flatten() else { return };
         let all = self.tasks.iter().filter_map(|task| task.bequeath(now, &self.giving));
         let wait = self.least_repeat(now).max(self.line.timing.retry / bequest::TRIES_PER_RETRY);
@@ -503,6 +522,19 @@ impl Driver {
         let patience = if is_lossy { Patience::Fixed(wait) } else { Patience::Short(wait) };
         let message = || (heir, all.collect::<Vec<_>>());
         self.transfers.send(now, (heir.owner().into(), heir), id, patience, message);
+    }
+
+    /// A last holder that promises, and has not stood itself, may not know that the gateways have restarted.
+    fn ask_for_states(&mut self, now: LocalTime, from: CopyId, message: &baton_lease::Message) {
+        if let baton_lease::Message::Promise { epoch, .. } = *message
+            && self.awaiting.is_unaware(now, from)
+            && let lives = self.elector.undriven_lives(now)
+            && !lives.is_empty()
+        {
+            self.awaiting.hear_giver(now, from);
+            let message = Message::WantStates(epoch, lives);
+            self.effects.push_back(DriverEffect::Send(from.into(), message));
+        }
     }
 
     fn handle_bequests(&mut self, now: LocalTime, (from, life): (CopyId, BootId), packet: Packet) {

@@ -198,6 +198,11 @@ impl Task {
         });
     }
 
+    /// Another copy has heard this life of the gateway. If that is old news, it will not use what we send.
+    pub fn hear_of(&mut self, life: BootId) {
+        self.life = Some(life);
+    }
+
     /// The life of the gateway that has lost a state which we have.
     pub fn bereft_life(&self) -> Option<BootId> {
         let lineage = self.lineage.as_ref().or(self.ended.as_ref())?;

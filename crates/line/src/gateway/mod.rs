@@ -218,8 +218,10 @@ impl Gateway {
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         // Readings commit it to nothing, so they need not wait for its silence to end.
-        if let Message::WantInputs(asked) = message {
-            return self.send_inputs(now.local, from, asked);
+        match (from, &message) {
+            (_, &Message::WantInputs(asked)) => return self.send_inputs(now.local, from, asked),
+            (NodeId::Copy(_), Message::WantSpares) => self.cutter.want_spares(now.local),
+            _ => {}
         }
         if self.gate.is_silent(now) {
             return;
@@ -239,7 +241,6 @@ impl Gateway {
                     self.send_beacon(now.local, from);
                 }
             }
-            (NodeId::Copy(_), Message::WantSpares) => self.cutter.want_spares(now.local),
             (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
             (NodeId::Copy(copy), Message::Want(id)) if copy == self.fence(now.local).owner() => {
                 self.hand_over(now.local, id);
@@ -567,10 +568,10 @@ impl Gateway {
         if let Some(scan) = self.scan(now).filter(|scan| scan.state.is_none())
             && let Some(age) = scan.report.quote.stamp.since(scan.sample.taken)
         {
-            self.send(
-                to,
-                Message::Inputs { asked, age: age + scan.input_lag, sample: scan.sample },
-            );
+            let boot = scan.sample.taken.boot();
+            let inputs = Message::Inputs { asked, age: age + scan.input_lag, sample: scan.sample };
+            let messages = self.cutter.cut_inputs(now, boot, inputs);
+            messages.into_iter().for_each(|message| self.send(to, message));
         }
     }
 

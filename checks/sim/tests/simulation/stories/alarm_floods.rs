@@ -146,14 +146,18 @@ fn as_many_alarms_as_a_file_may_have_trip_their_motors_in_time_each_on_a_noisy_s
 
 /// A line that is driven, with 12,800 more inputs behind G1. As one message, one scan in 100 would arrive at 10% loss.
 fn with_many_inputs(seed: u64) -> Story {
+    with_units(400, &many_inputs(), seed)
+}
+
+/// The tables of a unit with 32 of them.
+fn many_inputs() -> String {
     let interlocks: Vec<_> = (1..=32).map(|nth| format!("'TE{nth:02} > 99'")).collect();
-    let tables = format!(
+    format!(
         "sensors = [{{ name = 'TE{{01..32}}', span = [0, 100] }}]
         actuators = [{{ name = 'M', safe = 0 }}]
         motors = [{{ actuator = 'M', interlocks = [{}] }}]",
         interlocks.join(", ")
-    );
-    with_units(400, &tables, seed)
+    )
 }
 
 #[test]
@@ -185,4 +189,23 @@ fn so_it_is_through_a_takeover_there_and_it_sends_no_spares_once_the_loss_is_ove
         assert!(story.gap() < ms(2_000), "output stopped for {:?}", story.gap());
         assert!(bytes_in_a_second(&mut story) < before * 9 / 8);
     });
+}
+
+#[test]
+fn while_it_is_starting_there_its_sensor_still_trips_a_motor_behind_another_gateway() {
+    const REMOTE: &str = "[[unit]]\nname = 'R'\ngateways = ['g2']
+        actuators = [{ name = 'M', safe = 0 }]
+        motors = [{ actuator = 'M', interlocks = ['T1-TE > 90'] }]";
+    let delays = over_seeds(4, |seed| {
+        let mut story = with_units(400, &format!("{}\n{REMOTE}", many_inputs()), seed);
+        let runs = |story: &mut Story| story.value_at(A, "R-M.STATE") == Some(1.0);
+        story.order(A, &[("R-M.CMD", 1.0)]);
+        story.within(1_000, runs);
+        story.inject(Fault::Network(Conditions::LOSSY));
+        story.restart(&[G1]);
+        story.wait(300);
+        story.world.set_sensor("T1-TE", 95.0);
+        story.within(5_000, |story| story.outputs(G2).last() == Some(&0.0))
+    });
+    assert!(delays.iter().all(|delay| (ms(1)..ms(1_000)).contains(delay)), "{delays:?}");
 }

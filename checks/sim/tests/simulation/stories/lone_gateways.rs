@@ -140,21 +140,52 @@ fn the_states_are_kept_though_nobody_hears_the_last_holder_just_then() {
     let (story, took) = after_a_restart_and(|story| _ = story.cut(&[A], &[B, C, G1, G2]));
     let (dead, if_dead) = after_a_restart_and(|story| _ = story.kill(&[A]));
     assert!(dead.is_approximate(G1) && took.abs_diff(if_dead) <= ms(5));
-    still_loses_the_states(story);
-}
-
-#[test]
-fn so_are_they_if_it_never_hears_the_restarted_gateways() {
-    let (story, _) = after_a_restart_and(|story| _ = story.cut(&[G1, G2], &[A]));
-    still_loses_the_states(story);
-}
-
-fn still_loses_the_states(story: Story) {
     let is_approximate = story.is_approximate(G1);
     story.end();
     baton_known::still_fails("restarted-gateways-lose-a-living-state", "it is approximate", || {
         assert!(!is_approximate, "it is approximate");
     });
+}
+
+#[test]
+fn so_are_they_if_it_never_hears_the_restarted_gateways() {
+    let (story, _) = after_a_restart_and(|story| _ = story.cut(&[G1, G2], &[A]));
+    assert!(!story.is_approximate(G1) && !story.is_approximate(G2), "it is approximate");
+    story.end();
+}
+
+/// Without a wait for its answer, three runs in ten would be approximate.
+#[test]
+fn whenever_it_ceased_to_hear_them() {
+    over_seeds(20, |seed| {
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
+        let holder = story.holder().unwrap();
+        [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+        story.wait(100 + seed * 65);
+        story.part(&[holder], &[G1, G2]);
+        story.within(2_000, |it| it.holder_at(G1).is_some() && it.holder_at(G2).is_some());
+        story.wait(1_000);
+        assert!(!story.is_approximate(G1), "it is approximate with seed {seed}");
+        story.end();
+    });
+}
+
+#[test]
+fn but_not_if_it_hears_none_of_them_and_a_third_copy_has_driven_since() {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    story.part(&[A], &[B, C, G1, G2]);
+    story.part(&[C], &[G1, G2]);
+    story.within(2_000, |story| story.holder_at(G1) == Some(B));
+    story.wait(2_000);
+    story.kill(&[B]);
+    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    story.wait(500);
+    story.reconnect();
+    story.part(&[A], &[G1, G2]);
+    story.within(5_000, |story| story.holder_at(G1) == Some(C));
+    story.wait(1_000);
+    assert!(story.is_approximate(G1));
+    story.end();
 }
 
 #[test]
