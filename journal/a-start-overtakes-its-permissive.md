@@ -23,3 +23,12 @@ With `max_input_age_ms = 5000` and that gateway away, one such start made an unr
 **Test.** `stories/overtaking.rs`, and `an_order_must_have_the_time_to_wait_behind_starts_that_read_across_gateways`.
 
 **Cost.** [A round trip for each release](../docs/cost-of-the-fixes.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.
+
+## What remains
+
+`a-start-outruns-a-chain-of-trips`. A start waits for what earlier writes do to the blocks that it reads, and not for what those blocks then do to others. If a stop of N trips P, and M may start only while P runs,
+M starts just as P trips, and runs on: 12 times of 12. A dose gets past a chain of three trips 11 times of 12, and is ended when its interlock comes. It did not get past one trip. A second later neither moves.
+Both are expected to fail: `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip`, and the story after it.
+
+Each condition is judged on what its block showed in the step before, as it would be if the chain began at a sensor.
+No wait covers every chain, since one can pass through an alarm's delay, a ramp or the process itself. For chains of bare conditions, a start could wait one step for each link. That was not built.

@@ -257,3 +257,59 @@ fn a_start_goes_by_the_motor_that_was_stopped_or_started_just_before() {
         }
     }
 }
+
+/// To stop N trips P, which trips Q, which trips R. M may start only while P runs, and a dose needs R.
+const CHAINED: &[(&str, &str)] = &[
+    (
+        r#"{ name = "LV""#,
+        r#"{ name = "N", safe = 0 }, { name = "P", safe = 0 }, { name = "Q", safe = 0 },
+            { name = "R", safe = 0 }, { name = "LV""#,
+    ),
+    (
+        MOTORS,
+        "motors = [{ actuator = 'M', permissives = ['P.STATE = 1'] },
+            { actuator = 'R', interlocks = ['Q.TRIP > 0.5'] },
+            { actuator = 'Q', interlocks = ['P.TRIP > 0.5'] },
+            { actuator = 'P', interlocks = ['N.STATE = 0'] }, { actuator = 'N' }]",
+    ),
+    ("actions = true", "actions = true, interlocks = ['R.TRIP > 0.5']"),
+];
+
+/// Saves a stop of N, and then asks for something. After a second that never moves anything.
+fn goes_by_a_chain_of_blocks(moves: impl Fn(&mut Story, NodeId) -> bool + Sync) {
+    let [at_once, later] = [0, 1_000].map(|pause| {
+        at_every_phase(CHAINED, |story, at| {
+            for motor in ["N", "P", "Q", "R"] {
+                let [trip, order] = ["TRIP", "CMD"].map(|point| format!("T1-{motor}.{point}"));
+                story.save_at(B, &[(&trip, 0.0), (&order, 1.0)]);
+                story.wait(1_000);
+            }
+            assert_eq!(story.value_at(A, "T1-R.STATE"), Some(1.0));
+            story.save_at(B, &[("T1-N.CMD", 0.0)]);
+            story.wait(pause);
+            moves(story, at)
+        })
+    });
+    assert_eq!(later, [false; 12]);
+    baton_known::still_fails("a-start-outruns-a-chain-of-trips", "it moved", || {
+        assert_eq!(at_once, [false; 12], "it moved");
+    });
+}
+
+#[test]
+fn a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip() {
+    goes_by_a_chain_of_blocks(|story, at| {
+        story.save_at(at, &[("T1-M.CMD", 1.0)]);
+        story.wait(1_000);
+        story.value_at(A, "T1-M.STATE") == Some(1.0)
+    });
+}
+
+#[test]
+fn so_does_a_dose() {
+    goes_by_a_chain_of_blocks(|story, at| {
+        story.dose_at(at, 1);
+        story.wait(2_000);
+        story.times(Path::ActionRun) > 0
+    });
+}
