@@ -45,7 +45,7 @@ if it had died. Then the state is gone and output is owed, so they cannot wait (
 **A last holder that never heard the restarted gateways** sent nothing, since a bequest names a life. A link that was cut either way before the restart was enough, because no session begins.
 Now a claimant that gets a promise from the same process that last asked it for a lease, with no sign of a bequest, asks it for the states and names the lives itself. It then waits as for any bequest.
 The rules for using one are unchanged, and the model already lets a holder send at any time. That costs one message in protocol 9
-(`so_are_they_if_it_never_hears_the_restarted_gateways` and the two after it). Of 100 runs with that holder cut off both ways, so many were approximate:
+(`so_are_they_if_it_never_hears_the_restarted_gateways` and the three after it). Of 100 runs with that holder cut off both ways, so many were approximate:
 
 | Network | Before | Asked, but not waited for | Now | Output after the restart: mean before, and now | Worst |
 |---|--:|--:|--:|--:|--:|

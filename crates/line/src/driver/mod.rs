@@ -233,14 +233,8 @@ impl Driver {
                 snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
                 self.has_work = true;
             }
-            (NodeId::Copy(copy), Message::WantStates(heir, lives))
-                if heir.owner() == copy && self.elector.claim_of_another() == Some(heir) =>
-            {
-                for (gateway, life) in lives {
-                    self.tasks.get_mut(gateway.index()).into_iter().for_each(|it| it.hear_of(life));
-                }
-                self.bequeath(now.local, heir, true);
-                self.has_work = true;
+            (NodeId::Copy(copy), Message::WantStates(heir, lives)) if heir.owner() == copy => {
+                self.handle_want_states(now.local, heir, lives);
             }
             (NodeId::Copy(copy), Message::Packet(life, packet)) => {
                 self.handle_bequests(now.local, (copy, life), packet);
@@ -535,6 +529,17 @@ impl Driver {
             let message = Message::WantStates(epoch, lives);
             self.effects.push_back(DriverEffect::Send(from.into(), message));
         }
+    }
+
+    fn handle_want_states(&mut self, now: LocalTime, heir: Epoch, lives: Vec<(GatewayId, BootId)>) {
+        if self.elector.claim_of_another() != Some(heir) {
+            return;
+        }
+        for (gateway, life) in lives {
+            self.tasks.get_mut(gateway.index()).into_iter().for_each(|task| task.hear_of(life));
+        }
+        self.bequeath(now, heir, true);
+        self.has_work = true;
     }
 
     fn handle_bequests(&mut self, now: LocalTime, (from, life): (CopyId, BootId), packet: Packet) {

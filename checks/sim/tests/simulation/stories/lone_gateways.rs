@@ -189,6 +189,23 @@ fn but_not_if_it_hears_none_of_them_and_a_third_copy_has_driven_since() {
 }
 
 #[test]
+fn nor_if_it_hears_none_and_a_survivor_has() {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    story.part(&[A, B], &[C, G1, G2]);
+    story.survive(C, false);
+    story.wait(2_000);
+    assert_eq!(story.holder_at(G1), Some(C));
+    story.kill(&[C]);
+    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    story.reconnect();
+    story.part(&[A], &[G1, G2]);
+    story.within(8_000, |story| story.holder_at(G1) == Some(B));
+    story.wait(1_000);
+    assert!(story.is_approximate(G1));
+    story.end();
+}
+
+#[test]
 fn a_holder_that_missed_a_successor_does_not_bring_back_its_old_state() {
     let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
     story.part(&[A], &[B, C, G1]);
