@@ -47,4 +47,14 @@ The last two minutes of the first four were on code that had eras, deflated patc
 | `http` | 4 | 727,563 |
 | `keys` | 4 | 1,726,725 |
 
+## After protocol 9 and format 6
+The targets for messages have five more scenes: scans in pieces, a refill, a state that is handed on, an outline and a look. Each is rehearsed first, and fails unless it leads up to its message.
+The log that `disks` doctors now has an inherited setting. These short runs found nothing.
+
+| Target | Minutes, over all cores | Cases |
+|---|---|---|
+| `lease_messages` | 16 | 413,099 |
+| `point_messages` | 16 | 396,765 |
+| `disks` | 2 | 2,658,450 |
+
 [The guide](../docs/security.md#checks) has the totals of the full runs. All figures here are from a machine that was shared, and usually had more threads running than cores.

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use baton_files::disk::{EpochFile, PositionsFile};
-use baton_model::{BootId, CopyId, Epoch, Line, Now, PointId};
+use baton_model::{BootId, CopyId, Epoch, Line, Now, PointId, Rank, Setting};
 use baton_points::{Disk, Effect, Error, MemoryDisk, Replica, Request, Store};
 use tempfile::TempDir;
 
@@ -25,6 +25,8 @@ static GENUINE: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let mut disk = MemoryDisk::default();
     Store::init(&mut disk, &LINE, ME).unwrap();
     start_from(&mut disk, BootId(1));
+    let (_, recovered) = Store::open(&mut disk, &LINE, ME).unwrap();
+    assert!(format!("{recovered:?}").contains("Inherited"));
     payloads(&disk.read().unwrap())
 });
 
@@ -89,6 +91,8 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     let mut now = Now::default();
     let mut replica = Replica::new(LINE.clone(), ME, life, 0, recovered, now);
     replica.handle_request(now, Request::Survive { number: 1, reseed: true });
+    let inherited = Setting { rank: Rank::new(1 << 20, 1), value: 2.0, ..Setting::default() };
+    replica.handle_request(now, Request::InUse(vec![(PointId(1), inherited)]));
     match replica.handle_write(now, vec![(PointId(0), 1.0)], &[]) {
         // The disk holds a version at the very end of a gap.
         Err(Error::SurvivorIsFull) => return,

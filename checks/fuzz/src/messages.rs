@@ -3,11 +3,14 @@
 //! A case begins at one of the moments at which the rarer messages are about to be sent. It forges
 //! some, and ends with ordinary work: a write, a dose, a cycle and a handover.
 
+use std::cell::Cell;
 use std::iter::repeat_n;
+use std::rc::Rc;
+use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use baton_model::{CopyId, GatewayId, NodeId, Takeover};
-use baton_sim::{Answer, Damage, Detail, Fault, Plane, Setup, World, ms};
+use baton_sim::{Answer, Conditions, Damage, Detail, Fault, Links, Plane, Setup, World, ms};
 
 use crate::snapshot::Snapshot;
 use crate::{Edit, case};
@@ -31,24 +34,69 @@ enum Scene {
     CopyAboutToVote,
     GatewayStarting,
     Surviving,
+    LargeScansLost,
+    GatewayWithoutItsLog,
+    LastHolderUnheard,
     /// A copy has lost so many values that they come as an outline and its slices.
     CopyFetching,
+    MotorStarted,
 }
 
-const SCENES: [Scene; 9] = [
+impl Scene {
+    /// A word in the message that it leads up to, if it begins some time before that.
+    fn cue(self) -> Option<&'static str> {
+        match self {
+            Self::LargeScansLost => Some("WantSpares"),
+            Self::GatewayWithoutItsLog => Some("Refill"),
+            Self::LastHolderUnheard => Some("Ok(Packet"),
+            Self::CopyFetching => Some("WantSlices"),
+            Self::MotorStarted => Some("Look"),
+            _ => None,
+        }
+    }
+}
+
+/// A seed's first byte picks its scene, so the seeds depend on this order and this length.
+const SCENES: [Scene; 13] = [
     Scene::Driven,
     Scene::HolderDead(Takeover::Wait),
     Scene::HolderDead(Takeover::Fence),
-    Scene::CopyStarting { is_wiped: false },
-    Scene::CopyStarting { is_wiped: true },
     Scene::CopyAboutToVote,
     Scene::GatewayStarting,
+    Scene::CopyStarting { is_wiped: false },
+    Scene::CopyStarting { is_wiped: true },
+    Scene::LargeScansLost,
     Scene::Surviving,
+    Scene::GatewayWithoutItsLog,
+    Scene::LastHolderUnheard,
     Scene::CopyFetching,
+    Scene::MotorStarted,
 ];
 
+/// Enough inputs for a scan to go in pieces.
+const MANY_INPUTS: &[(&str, &str)] = &[(
+    "[[copy]]",
+    "[[unit]]
+    name = 'U{001..270}'
+    gateways = ['g1']
+    sensors = [{ name = 'TE{1..8}', span = [0, 100] }]
+    actuators = [{ name = 'M', safe = 'hold', rest = 100 }]
+    motors = [{ actuator = 'M', interlocks = [
+        'TE1 > 99', 'TE2 > 99', 'TE3 > 99', 'TE4 > 99', 'TE5 > 99', 'TE6 > 99', 'TE7 > 99', 'TE8 > 99',
+    ] }]
+    [[copy]]",
+)];
+const PERMISSIVE: &[(&str, &str)] =
+    &[(r#"interlocks = ["T1-TE > 98"]"#, "permissives = ['RCP0001 < 0.5']")];
+
 thread_local! {
-    static WORLDS: [Snapshot<World>; SCENES.len()] = SCENES.map(|scene| Snapshot::of(scene, stage));
+    static WORLDS: [Snapshot<World>; SCENES.len()] = SCENES.map(|scene| {
+        Snapshot::of((scene, until_the_cue(scene)), |(scene, wait)| {
+            let mut world = stage(scene);
+            world.run_for(wait);
+            world
+        })
+    });
 }
 
 #[derive(Arbitrary, Debug)]
@@ -154,8 +202,7 @@ fn driven(takeover: Takeover) -> World {
 }
 
 fn driven_as(setup: Setup) -> World {
-    let setup = Setup { gateways: 1, encodes: false, ..setup };
-    let mut world = World::new(setup, 0, Detail::Nothing);
+    let mut world = World::new(Setup { gateways: 1, encodes: false, ..setup }, 0, Detail::Nothing);
     world.run_for(ms(2500));
     world.hand_over(HOLDER, Some(HOLDER));
     world.write(HOLDER, &world.writable_points());
@@ -177,7 +224,11 @@ fn stage(scene: Scene) -> World {
     let mut world = match scene {
         Scene::HolderDead(takeover) => driven(takeover),
         Scene::Surviving => without_a_majority(),
+        Scene::LargeScansLost => driven_as(Setup { amendments: MANY_INPUTS, ..Setup::default() }),
         Scene::CopyFetching => driven_as(Setup { recipe_points: 510, ..Setup::default() }),
+        Scene::MotorStarted => {
+            driven_as(Setup { has_logic: true, amendments: PERMISSIVE, ..Setup::default() })
+        }
         _ => driven(Takeover::Fence),
     };
     match scene {
@@ -201,12 +252,44 @@ fn stage(scene: Scene) -> World {
             let token = world.grant(terms);
             world.present(STANDBY, token);
         }
+        Scene::LargeScansLost => _ = world.inject(Fault::Network(Conditions::LOSSY)),
+        Scene::GatewayWithoutItsLog => {
+            let down = world.inject(Fault::Kill(GATEWAY.into()));
+            world.lose_log(GATEWAY);
+            world.heal(down);
+        }
+        Scene::LastHolderUnheard => {
+            restart(&mut world, GATEWAY.into(), false);
+            world.run_for(silence() - ms(100));
+            let (from, to) = (vec![HOLDER.into()], vec![GATEWAY.into()]);
+            world.inject(Fault::Cut(Links { from, to, only: None }));
+        }
+        Scene::MotorStarted => _ = world.write_values(STANDBY, &[(world.point("T1-M.CMD"), 1.0)]),
     }
     world
 }
 
+/// A rehearsal, which finds how long to wait for the scene's cue to be just ahead.
+fn until_the_cue(scene: Scene) -> Duration {
+    let Some(cue) = scene.cue() else { return Duration::ZERO };
+    let (mut world, has_come) = (stage(scene), Rc::new(Cell::new(false)));
+    let seen = Rc::clone(&has_come);
+    world.forge(move |plane, bytes| {
+        let text = match plane {
+            Plane::Lease => format!("{:?}", postcard::from_bytes::<baton_line::Message>(bytes)),
+            Plane::Points => format!("{:?}", postcard::from_bytes::<baton_points::Message>(bytes)),
+        };
+        seen.set(seen.get() || text.contains(cue));
+    });
+    let waited = (0..30_000).find(|_| {
+        world.run_for(ms(1));
+        has_come.get()
+    });
+    ms(waited.unwrap_or_else(|| panic!("{scene:?} leads to no {cue}"))).saturating_sub(ms(5))
+}
+
 /// For how long a starting node keeps silent.
-fn silence() -> std::time::Duration {
+fn silence() -> Duration {
     baton_model::Timing::default().lease
 }
 

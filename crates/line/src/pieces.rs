@@ -196,6 +196,22 @@ mod tests {
     }
 
     #[test]
+    fn pieces_of_any_number_and_length_crash_nobody_and_take_bounded_room() {
+        let (mut gatherer, mut noise) = (Gatherer::default(), noise(0));
+        let mut below = |limit: u64| noise.next().unwrap() % limit;
+        for serial in 0..200 {
+            let count = [0, 1, 2, 3, 9, 129, 130, 255][below(8) as usize];
+            let of = Sending { boot: BootId(below(2)), serial: serial % 12, count };
+            for _ in 0..below(40) {
+                let bytes = vec![below(256) as u8; below(3 * PIECE as u64) as usize];
+                gatherer.take(Piece { of, nth: below(256) as u8, bytes });
+            }
+            let held = gatherer.waiting.iter().flat_map(|it| it.pieces.values());
+            assert!(held.map(Vec::len).sum::<usize>() <= MOST_WAITING * MAX_MESSAGE);
+        }
+    }
+
+    #[test]
     fn spares_are_wanted_only_where_they_would_help() {
         let wants = |lost| {
             let mut gatherer = Gatherer::default();
