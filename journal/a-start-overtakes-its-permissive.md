@@ -30,5 +30,8 @@ With `max_input_age_ms = 5000` and that gateway away, one such start made an unr
 M starts just as P trips, and runs on: 12 times of 12. A dose gets past a chain of three trips 11 times of 12, and is ended when its interlock comes. It did not get past one trip. A second later neither moves.
 Both are expected to fail: `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip`, and the story after it.
 
+Two narrower gaps were found by reading, and have no story. A step from the blank state takes the waiting releases with no further look. And a start that has queued for twice `max_input_age_ms`
+goes on, though the gateway whose block it reads may not have committed the write before it.
+
 Each condition is judged on what its block showed in the step before, as it would be if the chain began at a sensor.
 No wait covers every chain, since one can pass through an alarm's delay, a ramp or the process itself. For chains of bare conditions, a start could wait one step for each link. That was not built.
