@@ -18,8 +18,8 @@ Four more seeds are of this kind. In each, starting copies complete a majority o
 
 The last two are as much [a spell of loss after the wait](loss-after-a-waited-lease.md). All that the four share is the silence.
 
-Seed 640191756 is late by 0.1 s in another way, on a line of four. A copy died while a deep queue held its messages, which went on arriving for 0.6 s after the link had widened. The starting copy stood in 1.5 s after the last of them.
-That they put it off is inferred from these times, and no fix was tried.
+Seed 640191756 is late by 0.1 s in another way, on a line of four with one copy dead. The copy that completes the majority had started behind a narrow link with a deep queue,
+and caught up only 2.1 s after that link had widened. Why it took so long was not traced, and no fix was tried.
 
 **Cause.** The copy's silence takes 1.5 s, or 1.67 on that clock. Then come nine hops at the least, one after another: it recalls the epoch, answers the gateways, they report their [floor](../docs/protocol.md#eras), a candidate claims an epoch above that, fences and gets its lease, and commands.
 A hop takes 30 ms on average on that network, and one in ten is lost. A pre-vote and the gateways' complaints add to them.
