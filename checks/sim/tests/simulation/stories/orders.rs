@@ -71,3 +71,23 @@ fn a_trip_that_is_saved_late_does_not_stop_the_motor_that_was_restarted_since() 
         story.end();
     }
 }
+
+#[test]
+fn a_start_just_after_a_stop_stands_though_its_copy_has_missed_some_scans() {
+    baton_known::still_fails("a-quick-restart-is-taken-back", "it was taken back", || {
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+        story.world.set_sensor("T1-TE", 50.0);
+        story.order(A, &[("T1-M.CMD", 1.0)]);
+        story.wait(1_000);
+
+        let loss = story.cut(&[G1], &[C]);
+        story.wait(350);
+        for (at, command) in [(B, 0.0), (C, 1.0)] {
+            let write = story.order(at, &[("T1-M.CMD", command)]);
+            assert!(story.await_answer(write).saved().is_some());
+        }
+        story.heal(loss);
+        story.wait(2_000);
+        assert_eq!(story.outputs(G1)[MOTOR], 100.0, "it was taken back");
+    });
+}
