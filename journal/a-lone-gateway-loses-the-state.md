@@ -54,3 +54,9 @@ The rules for using one are unchanged, and the model already lets a holder send 
 | congested | 94 | 65 | 36 | 1.99 s, 2.00 s | 2.55 s, 2.66 s |
 
 With a cut one way, 0, 30 and 45 are. The question is asked once, so it does not help if that or the promise is lost.
+If it is lost, the heir waits its whole 0.5 s. In 1,500 more runs at 10% loss, 8 gave output over 2 s after the restart, at worst 2.07 s, where none did without the question.
+G4 holds in them, since its 2 s begin when the gateways' silence ends. A holder that dies about then cost nothing more: 1 in 1,500 either way.
+
+**After a hidden token.** If all the gateways go back to whole-machine snapshots while a survivor is away, nobody knows of its steps, and the last holder's older state passes for exact
+(`nor_if_a_survivor_has_and_all_the_gateways_go_back_to_snapshots`, expected to fail). That is part of [`a-snapshot-hides-a-token`](an-image-can-hide-a-generation.md), and happens with no question if that holder hears the gateways.
+The question extends it to one that does not. The `bequest` model leaves this out: it takes for granted that a gateway doubts its past after a survivor.

@@ -205,6 +205,37 @@ fn nor_if_it_hears_none_and_a_survivor_has() {
     story.end();
 }
 
+/// Every node that is left sees what it would after a plain restart of the gateways, with C dead.
+#[test]
+fn nor_if_a_survivor_has_and_all_the_gateways_go_back_to_snapshots() {
+    let are_approximate = [false, true].map(|is_asked| {
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+        [G1, G2].into_iter().for_each(|gateway| story.back_up(gateway));
+        story.part(&[A, B], &[C, G1, G2]);
+        story.survive(C, false);
+        story.wait(2_000);
+        assert_eq!(story.holder_at(G1), Some(C));
+        story.kill(&[C]);
+        [G1, G2].into_iter().for_each(|gateway| story.respawn_on_a_snapshot(gateway));
+        story.reconnect();
+        if is_asked {
+            story.part(&[A], &[G1, G2]);
+        }
+        story.wait(7_000);
+        assert!(story.holder_at(G1).is_some());
+        story.is_approximate(G1)
+    });
+    for is_approximate in are_approximate {
+        baton_known::still_fails(
+            "a-snapshot-hides-a-token",
+            "an old state passed for exact",
+            || {
+                assert!(is_approximate, "an old state passed for exact");
+            },
+        );
+    }
+}
+
 #[test]
 fn a_holder_that_missed_a_successor_does_not_bring_back_its_old_state() {
     let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
