@@ -24,14 +24,25 @@ With `max_input_age_ms = 5000` and that gateway away, one such start made an unr
 
 **Cost.** [A round trip for each release](../docs/cost-of-the-fixes.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.
 
+## Chains of blocks
+
+**Showed.** If a stop of N trips P, and M may start only while P runs, M started just as P tripped, and ran on: 12 times of 12. A dose got past a chain of three trips 11 times of 12.
+
+**Cause.** Each condition is judged on what its block showed in the step before, and an order waited only for the first block.
+
+**Fix.** A start or a dose waits until the gateways of its chain have committed one step for each link (`line/src/driver/chains.rs`). A circle counts as many links as there are blocks in reach.
+One link needs no such wait. The wait ends after 2 s, or half of the time that the deadline leaves, so no file is refused for it and no order expires of it alone.
+At first that wait used up the time that a start further back has for another gateway's block. It now comes on top.
+
+**Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip`, and the four stories after it.
+
+**Cost.** [A step for each link](../docs/cost-of-the-fixes.md), also for the releases behind such a start.
+
 ## What remains
 
-`a-start-outruns-a-chain-of-trips`. A start waits for what earlier writes do to the blocks that it reads, and not for what those blocks then do to others. If a stop of N trips P, and M may start only while P runs,
-M starts just as P trips, and runs on: 12 times of 12. A dose gets past a chain of three trips 11 times of 12, and is ended when its interlock comes. It did not get past one trip. A second later neither moves.
-Both are expected to fail: `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip`, and the story after it.
+`a-start-outruns-a-chain-of-trips`. An order still gets past a chain that takes longer than it may wait, or has over 16 links. With the shortest `action_deadline_ms` it does not wait at all:
+`a_start_goes_by_a_chain_that_it_has_no_time_to_wait_for` is expected to fail. To refuse the order or the file instead was not built: either stops starts that a sound line makes today.
+No wait covers every chain, since one can pass through an alarm's delay, a ramp or the process itself.
 
 Two narrower gaps were found by reading, and have no story. A step from the blank state takes the waiting releases with no further look. And a start that has queued for twice `max_input_age_ms`
 goes on, though the gateway whose block it reads may not have committed the write before it.
-
-Each condition is judged on what its block showed in the step before, as it would be if the chain began at a sensor.
-No wait covers every chain, since one can pass through an alarm's delay, a ramp or the process itself. For chains of bare conditions, a start could wait one step for each link. That was not built.

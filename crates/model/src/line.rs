@@ -222,15 +222,10 @@ impl Line {
     /// The gateway whose blocks keep each point that control computes or replies to.
     pub fn keepers(&self) -> impl Iterator<Item = (PointId, GatewayId)> {
         let behind = |actuator: ActuatorId| self.actuators[actuator.index()].gateway;
-        let loops = self.loops.iter().flat_map(move |block| {
-            let points = block.points;
-            let own = [points.mode, points.output, points.working_setpoint, points.actual_mode];
-            own.into_iter().chain(points.held).map(move |point| (point, behind(block.actuator)))
-        });
-        let motors = self.motors.iter().flat_map(move |block| {
-            let own = [block.command, block.trip, block.held, block.locked, block.state];
-            own.into_iter().chain(block.on).map(move |point| (point, behind(block.actuator)))
-        });
+        let loops = (self.loops.iter())
+            .flat_map(move |it| it.kept_points().map(move |point| (point, behind(it.actuator))));
+        let motors = (self.motors.iter())
+            .flat_map(move |it| it.kept_points().map(move |point| (point, behind(it.actuator))));
         let alarms = self.alarms.iter().flat_map(|it| it.points().map(|point| (point, it.gateway)));
         loops.chain(motors).chain(alarms)
     }

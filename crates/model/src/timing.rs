@@ -28,6 +28,12 @@ pub struct Timing {
 }
 
 impl Timing {
+    /// How long an action or a start can take on a sound line: three cycles as any order, and three for
+    /// a step and its commit at another gateway, and again at its own.
+    pub fn interlocked_order(&self) -> Duration {
+        self.cycle * 6 + self.retry
+    }
+
     /// How long a lease may be used. Even on the slowest clock this ends before the promises
     /// behind it do on the fastest.
     pub fn usable_lease(&self) -> Duration {

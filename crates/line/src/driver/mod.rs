@@ -1,6 +1,7 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
 mod bequest;
+mod chains;
 mod claim;
 mod lineage;
 mod pending_actions;
@@ -299,9 +300,9 @@ impl Driver {
                 }
             }
             Notice::Action(action) => {
-                let waits = self.awaits_settings(&action).then(|| action.id.clone());
+                let waits = self.awaits_settings(&action).then(|| action.clone());
                 if self.pending_actions.begin(now.local, action) {
-                    waits.into_iter().for_each(|id| self.releases.hold_action(now.local, id));
+                    waits.into_iter().for_each(|it| self.releases.hold_action(now.local, it));
                 }
                 self.has_work = true;
             }
@@ -405,7 +406,10 @@ impl Driver {
             tasks.iter_mut().for_each(|task| task.update(line, update));
             self.journal.iter_mut().for_each(|journal| journal.update(update));
         }
-        releases.poll_actions().iter().for_each(|id| self.pending_actions.count_from(now, id));
+        let has_settings = |of: GatewayId, time| tasks[of.index()].has_settings_from(time);
+        for id in releases.poll_actions(now, has_settings) {
+            self.pending_actions.count_from(now, &id);
+        }
         let is_holder = || self.elector.leased_epoch(now).is_some_and(|epoch| !epoch.is_token());
         if releases.wants_look() && is_holder() {
             let number = releases.begin_look();

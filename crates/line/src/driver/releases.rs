@@ -13,9 +13,11 @@ use std::time::Duration;
 
 use baton_control::Section;
 use baton_model::{
-    ActionId, Command, GatewayId, Issued, Line, LocalTime, Mode, Motor, PointId, PointKind, Rank,
-    Setting, Update,
+    Action, ActionId, Command, GatewayId, Issued, Line, LocalTime, Mode, Motor, PointId, PointKind,
+    Rank, Setting, Update,
 };
+
+use super::chains::{Chain, Chains};
 
 /// A copy that is in touch has all that was saved so long ago, so a standby needs no looks.
 const SETTLED_AFTER: Duration = Duration::from_secs(6);
@@ -28,10 +30,11 @@ pub(super) struct Releases {
     roles: BTreeMap<PointId, Role>,
     /// For each motor's `.CMD`, the other gateways whose blocks it reads, if there are any.
     relays: BTreeMap<PointId, Vec<GatewayId>>,
+    chains: Chains,
     batches: BTreeMap<Rank, Batch>,
     /// All the values in those.
     places: BTreeSet<(PointId, Rank)>,
-    actions: BTreeMap<ActionId, (LocalTime, Stage)>,
+    actions: BTreeMap<ActionId, (LocalTime, Stage, Chain)>,
     /// The number of the last look, and the highest rank that had come before it, while it lasts.
     look: (u64, Option<Rank>),
     /// The batches up to this rank need no further look.
@@ -59,6 +62,8 @@ struct Batch {
     cleared_at: Option<LocalTime>,
     /// Once it is the first in line, when control was given the last write before it.
     follows: Option<LocalTime>,
+    /// From then on, what its starts have yet to wait for.
+    chain: Option<Chain>,
 }
 
 /// What an action waits for.
@@ -102,9 +107,12 @@ impl Releases {
             let others: Vec<_> = keepers.filter(|&keeper| keeper != own).collect();
             (!others.is_empty()).then_some((motor.command, others))
         };
+        let relays: BTreeMap<_, _> = line.motors.iter().filter_map(relays).collect();
+        let queue = if relays.is_empty() { Duration::ZERO } else { line.timing.max_input_age * 2 };
         Self {
             roles: motors.chain(loops).collect(),
-            relays: line.motors.iter().filter_map(relays).collect(),
+            relays,
+            chains: Chains::new(line, queue),
             batches: BTreeMap::new(),
             places: BTreeSet::new(),
             actions: BTreeMap::new(),
@@ -121,15 +129,17 @@ impl Releases {
                 && self.releases(point, setting) == Some(true)
             {
                 let values = BTreeMap::new();
-                let batch = Batch { values, came_at: now, cleared_at: None, follows: None };
+                let batch =
+                    Batch { values, came_at: now, cleared_at: None, follows: None, chain: None };
                 self.batches.entry(setting.rank).or_insert(batch);
             }
         }
         updates.into_iter().for_each(|update| self.take_update(now, update));
     }
 
-    pub fn hold_action(&mut self, now: LocalTime, id: ActionId) {
-        self.actions.insert(id, (now, Stage::NextLook));
+    pub fn hold_action(&mut self, now: LocalTime, action: Action) {
+        let chain = self.chains.of_actions.get(&action.actuator).cloned().unwrap_or_default();
+        self.actions.insert(action.id, (now, Stage::NextLook, chain));
     }
 
     pub fn holds_action(&self, id: &ActionId) -> bool {
@@ -207,7 +217,7 @@ impl Releases {
     pub fn wants_look(&self) -> bool {
         self.look.1.is_none()
             && (self.highest() > self.cleared
-                || self.actions.values().any(|&(_, stage)| stage == Stage::NextLook))
+                || self.actions.values().any(|&(_, stage, _)| stage == Stage::NextLook))
     }
 
     /// A look begins, in place of any other. Returns its number.
@@ -228,7 +238,8 @@ impl Releases {
         let is_settled = |came_at| now - came_at >= SETTLED_AFTER;
         let settled = self.batches.iter().rfind(|(_, batch)| is_settled(batch.came_at));
         self.cleared = settled.map_or(self.cleared, |(&rank, _)| rank.max(self.cleared));
-        for (_, stage) in self.actions.values_mut().filter(|(came_at, _)| is_settled(*came_at)) {
+        for (_, stage, _) in self.actions.values_mut().filter(|(came_at, ..)| is_settled(*came_at))
+        {
             *stage = Stage::Batches(self.cleared);
         }
     }
@@ -238,7 +249,9 @@ impl Releases {
         while !self.batches.is_empty() {
             self.release_first(now);
         }
-        self.actions.values_mut().for_each(|(_, stage)| *stage = Stage::Batches(Rank::default()));
+        for (_, stage, chain) in self.actions.values_mut() {
+            (*stage, *chain) = (Stage::Batches(Rank::default()), Chain::default());
+        }
     }
 
     fn advance_actions(&mut self, from: Stage, to: Stage) {
@@ -257,7 +270,7 @@ impl Releases {
     /// A start that reads another gateway's block also waits until that gateway `has_settings_from` the
     /// last write before it, or until a value from before that write is older than `max_age`, and so bad.
     /// However many such starts are in line, none waits for more than twice that, which the line's
-    /// `action_deadline` must allow for.
+    /// `action_deadline` must allow for. The wait for a [`Chain`] comes on top of that.
     pub fn poll_settings(
         &mut self,
         now: LocalTime,
@@ -271,8 +284,18 @@ impl Releases {
             && let Some(cleared_at) = first.cleared_at
         {
             let since = *first.follows.get_or_insert(self.changed_at);
+            let chain = first.chain.get_or_insert_with(|| {
+                let chains = first.values.keys().filter_map(|it| self.chains.of_starts.get(it));
+                chains.fold(Chain::default(), Chain::join)
+            });
+            if !chain.advance(now, &has_settings_from)
+                && now - cleared_at < self.chains.longest_wait
+            {
+                break;
+            }
             let mut relays = first.values.keys().filter_map(|it| self.relays.get(it)).flatten();
-            let is_stale = now - since > max_age || now - cleared_at > max_age * 2;
+            let is_stale = now - since > max_age
+                || now - cleared_at > max_age * 2 + self.chains.longest_delay();
             if !is_stale && !relays.all(|&gateway| has_settings_from(gateway, since)) {
                 break;
             }
@@ -284,10 +307,19 @@ impl Releases {
     }
 
     /// The actions that wait no longer.
-    pub fn poll_actions(&mut self) -> Vec<ActionId> {
+    pub fn poll_actions(
+        &mut self,
+        now: LocalTime,
+        has_settings_from: impl Fn(GatewayId, LocalTime) -> bool,
+    ) -> Vec<ActionId> {
         let first = self.batches.keys().next().copied();
         let is_free = |stage| matches!(stage, Stage::Batches(it) if first.is_none_or(|at| at > it));
-        self.actions.extract_if(.., |_, it| is_free(it.1)).map(|(id, _)| id).collect()
+        let goes_on = |_: &ActionId, (came_at, stage, chain): &mut (LocalTime, Stage, Chain)| {
+            is_free(*stage)
+                && (chain.advance(now, &has_settings_from)
+                    || now - *came_at >= self.chains.longest_wait)
+        };
+        self.actions.extract_if(.., goes_on).map(|(id, _)| id).collect()
     }
 
     fn release_first(&mut self, now: LocalTime) {

@@ -40,6 +40,11 @@ impl Motor {
     pub const MAX_INTERLOCKS: usize = 32;
     /// The highest value of `.STATE`.
     pub const LAST_STATE: u8 = 5;
+
+    /// The points that control computes or replies to.
+    pub fn kept_points(&self) -> impl Iterator<Item = PointId> {
+        [self.command, self.trip, self.held, self.locked, self.state].into_iter().chain(self.on)
+    }
 }
 
 /// On/off control. Between the two thresholds nothing changes.

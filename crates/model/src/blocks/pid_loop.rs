@@ -68,6 +68,12 @@ impl Loop {
             _ => self.points.setpoint,
         }
     }
+
+    /// The points that control computes or replies to.
+    pub fn kept_points(&self) -> impl Iterator<Item = PointId> {
+        let it = self.points;
+        [it.mode, it.output, it.working_setpoint, it.actual_mode].into_iter().chain(it.held)
+    }
 }
 
 /// Where a loop's output goes.

@@ -27,8 +27,6 @@ const LONGEST_CYCLE_MS: u128 = 200;
 const RENEWAL_CYCLES: u128 = 2;
 /// The same goes for an order, which must be saved in between.
 const ORDER_CYCLES: u128 = 3;
-/// An action or a start may then wait for a step and its commit at another gateway, and again at its own.
-const INTERLOCKED_ACTION_CYCLES: u128 = ORDER_CYCLES + 3;
 /// A device is read after one scan, for use in the next.
 const DEVICE_READING_CYCLES: u128 = 2;
 /// A value from behind another gateway may be two cycles old, and is judged on a slow clock. This is
@@ -146,15 +144,12 @@ fn check_deadlines(timing: &Timing, keys: &file::Timing) -> Checked<()> {
 
 /// Checks that an action or a start has the time to wait for its conditions.
 pub fn check_action_deadline(line: &Line, keys: &file::Timing) -> Checked<()> {
-    let Timing { cycle, retry, action_deadline, .. } = line.timing;
-    let least = INTERLOCKED_ACTION_CYCLES * cycle.as_millis()
-        + retry.as_millis()
-        + longest_queue(line).as_millis();
+    let least = (line.timing.interlocked_order() + longest_queue(line)).as_millis();
     let mut interlocks =
         line.actuators.iter().filter(|it| it.actions).flat_map(|it| &it.interlocks);
     let mut of_starts =
         line.motors.iter().flat_map(|it| it.interlocks.iter().chain(&it.permissives));
-    if action_deadline.as_millis() >= least
+    if line.timing.action_deadline.as_millis() >= least
         || interlocks.all(|it| matches!(line.catalog.kind(it.point), PointKind::Measured(_)))
             && !of_starts.any(|it| line.keepers().any(|(point, _)| point == it.point))
     {

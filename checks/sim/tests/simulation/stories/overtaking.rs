@@ -275,41 +275,124 @@ const CHAINED: &[(&str, &str)] = &[
     ("actions = true", "actions = true, interlocks = ['R.TRIP > 0.5']"),
 ];
 
-/// Saves a stop of N, and then asks for something. After a second that never moves anything.
-fn goes_by_a_chain_of_blocks(moves: impl Fn(&mut Story, NodeId) -> bool + Sync) {
-    let [at_once, later] = [0, 1_000].map(|pause| {
-        at_every_phase(CHAINED, |story, at| {
-            for motor in ["N", "P", "Q", "R"] {
-                let [trip, order] = ["TRIP", "CMD"].map(|point| format!("T1-{motor}.{point}"));
-                story.save_at(B, &[(&trip, 0.0), (&order, 1.0)]);
-                story.wait(1_000);
-            }
-            assert_eq!(story.value_at(A, "T1-R.STATE"), Some(1.0));
-            story.save_at(B, &[("T1-N.CMD", 0.0)]);
-            story.wait(pause);
-            moves(story, at)
-        })
-    });
-    assert_eq!(later, [false; 12]);
-    baton_known::still_fails("a-start-outruns-a-chain-of-trips", "it moved", || {
-        assert_eq!(at_once, [false; 12], "it moved");
-    });
+/// The same, but P's interlock is on the other gateway's N, and on R, which closes a circle.
+const CIRCULAR: &[(&str, &str)] = &[
+    CHAINED[0],
+    (
+        MOTORS,
+        "motors = [{ actuator = 'M', permissives = ['P.STATE = 1'] },
+            { actuator = 'R', interlocks = ['Q.TRIP > 0.5'] },
+            { actuator = 'Q', interlocks = ['P.TRIP > 0.5'] },
+            { actuator = 'P', interlocks = ['T2-N.STATE = 0', 'R.STATE = 3'] }, { actuator = 'N' }]",
+    ),
+    CHAINED[2],
+];
+
+/// With the shortest deadline that is accepted, an order has no time to wait.
+const HURRIED: &[(&str, &str)] = &[
+    CHAINED[0],
+    CHAINED[1],
+    CHAINED[2],
+    ("[[unit]]", "timing = { action_deadline_ms = 650 }\n[[unit]]"),
+];
+
+/// Starts the chain, saves a command for its first motor, and at once asks for something.
+fn after_a_command(
+    amendments: &'static [(&str, &str)],
+    command: (&str, f64),
+    moves: fn(&mut Story, NodeId) -> bool,
+) -> Vec<bool> {
+    at_every_phase(amendments, |story, at| {
+        for motor in ["T2-N", "T1-N", "T1-P", "T1-Q", "T1-R"] {
+            let [trip, order] = ["TRIP", "CMD"].map(|point| format!("{motor}.{point}"));
+            story.save_at(B, &[(&trip, 0.0), (&order, 1.0)]);
+            story.wait(1_500);
+        }
+        assert_eq!(story.value_at(A, "T1-R.STATE"), Some(1.0));
+        story.save_at(B, &[command]);
+        moves(story, at)
+    })
+}
+
+fn starts(story: &mut Story, at: NodeId) -> bool {
+    story.save_at(at, &[("T1-M.CMD", 1.0)]);
+    story.wait(2_000);
+    story.value_at(A, "T1-M.STATE") == Some(1.0)
+}
+
+fn doses(story: &mut Story, at: NodeId) -> bool {
+    story.dose_at(at, 1);
+    story.wait(2_000);
+    story.times(Path::ActionRun) > 0
+}
+
+fn goes_by_a_chain_of_blocks(moves: fn(&mut Story, NodeId) -> bool) {
+    for (amendments, first) in [(CHAINED, "T1-N.CMD"), (CIRCULAR, "T2-N.CMD")] {
+        for runs in [false, true] {
+            assert_eq!(
+                after_a_command(amendments, (first, runs.into()), moves),
+                [runs; 12],
+                "{first}"
+            );
+        }
+    }
 }
 
 #[test]
 fn a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip() {
-    goes_by_a_chain_of_blocks(|story, at| {
-        story.save_at(at, &[("T1-M.CMD", 1.0)]);
-        story.wait(1_000);
-        story.value_at(A, "T1-M.STATE") == Some(1.0)
-    });
+    goes_by_a_chain_of_blocks(starts);
 }
 
 #[test]
 fn so_does_a_dose() {
-    goes_by_a_chain_of_blocks(|story, at| {
-        story.dose_at(at, 1);
-        story.wait(2_000);
-        story.times(Path::ActionRun) > 0
+    goes_by_a_chain_of_blocks(doses);
+}
+
+#[test]
+fn no_order_expires_while_it_waits_for_a_chain() {
+    for moves in [starts, doses] {
+        assert_eq!(after_a_command(HURRIED, ("T1-N.CMD", 1.0), moves), [true; 12]);
+    }
+}
+
+#[test]
+fn nor_does_one_behind_a_start_whose_chain_leads_to_a_gateway_that_is_away() {
+    let ran = at_every_phase(CIRCULAR, |story, at| {
+        story.kill(&[G2]);
+        story.wait(3_000);
+        story.save_at(at, &[("T1-M.CMD", 1.0)]);
+        story.save_at(at, &[("T1-N.CMD", 1.0)]);
+        story.wait(2_500);
+        story.value_at(A, "T1-N.STATE")
+    });
+    assert_eq!(ran, [Some(1.0); 12]);
+}
+
+#[test]
+fn a_start_that_has_queued_behind_long_chains_still_waits_for_the_gateway_whose_block_it_reads() {
+    const ACROSS: &[(&str, &str)] = &[
+        CHAINED[0],
+        (
+            MOTORS,
+            "motors = [{ actuator = 'M', permissives = ['T2-N.STATE = 0'] },
+                { actuator = 'R', interlocks = ['Q.TRIP > 0.5'] },
+                { actuator = 'Q', interlocks = ['P.TRIP > 0.5'] },
+                { actuator = 'P', interlocks = ['R.TRIP > 0.5'] }, { actuator = 'N' }]",
+        ),
+    ];
+    let ran = at_every_phase(ACROSS, |story, at| {
+        for motor in ["T1-P", "T1-Q", "T1-R", "T2-P", "T2-Q", "T2-R", "T2-N", "T1-M"] {
+            story.save_at(at, &[(&format!("{motor}.CMD"), 1.0)]);
+        }
+        (story.ever_runs(G1, 3_000), story.value_at(A, "T2-N.STATE"))
+    });
+    assert_eq!(ran, [(false, Some(1.0)); 12]);
+}
+
+#[test]
+fn a_start_goes_by_a_chain_that_it_has_no_time_to_wait_for() {
+    let ran = after_a_command(HURRIED, ("T1-N.CMD", 0.0), starts);
+    baton_known::still_fails("a-start-outruns-a-chain-of-trips", "it moved", || {
+        assert_eq!(ran, [false; 12], "it moved");
     });
 }
