@@ -3,7 +3,7 @@
 **Still open.**
 
 **Showed.** At 10% loss, a stop was saved at one copy, and a start 4 ms later at another. About once in 150 times the motor stayed off, and `.CMD` went back to 0.
-This is why `on_a_bad_network_each_start_goes_by_its_permissive_and_none_expires` fails with about half of the other `STORY_DRAWS`.
+This is why `on_a_bad_network_each_start_goes_by_its_permissive_and_none_expires` fails with 5 of the 16 other `STORY_DRAWS`.
 
 **Cause.** An order is dated by the last scan that its copy has heard of. A copy that has missed two scans dates the start more than a cycle and a half before the stop.
 It then looks like a start that was given first and held up, which must not undo a stop.

@@ -372,3 +372,22 @@ fn a_dead_holders_late_renewal_for_a_gateways_last_life_does_not_hold_up_its_suc
 fn nor_does_one_that_is_seconds_late_and_for_the_life_before() {
     renewals_come_late(2, 3_000);
 }
+
+/// The 2 s count from the second failure. The rest still hear the two.
+#[test]
+fn a_successor_that_goes_deaf_with_a_gateway_as_it_is_elected_is_replaced_in_time() {
+    let darkest = |seed| {
+        let setup = Setup { copies: 5, takeover: Takeover::Wait, ..Setup::default() };
+        let mut story = line(Conditions::HEALTHY, setup, seed);
+        story.kill(&[story.owner()]);
+        let deaf = [story.until(Path::ElectedHolderFailed), G1];
+        let mut rest = story.nodes();
+        rest.retain(|node| !deaf.contains(node));
+        story.cut(&rest, &deaf);
+        story.darkest_of(&[G2])
+    };
+    baton_known::still_fails("a-deaf-successor-is-replaced-late", "late: ", || {
+        let late = late_of(6, darkest);
+        assert!(late.is_empty(), "late: {late:?}");
+    });
+}
