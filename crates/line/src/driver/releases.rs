@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use baton_control::Section;
 use baton_model::{
-    Action, ActionId, Command, GatewayId, Issued, Line, LocalTime, Mode, Motor, PointId, PointKind,
-    Rank, Setting, Update,
+    Action, ActionId, Command, Condition, GatewayId, Issued, Line, LocalTime, Mode, Motor, PointId,
+    PointKind, Rank, Setting, Update,
 };
 
 use super::chains::{Chain, Chains};
@@ -28,6 +28,8 @@ const MOST_BATCHES: usize = 1_024;
 #[derive(Debug)]
 pub(super) struct Releases {
     roles: BTreeMap<PointId, Role>,
+    /// The interlocks that read each point.
+    interlocks: BTreeMap<PointId, Vec<Condition>>,
     /// For each motor's `.CMD`, the other gateways whose blocks it reads, if there are any.
     relays: BTreeMap<PointId, Vec<GatewayId>>,
     chains: Chains,
@@ -109,8 +111,14 @@ impl Releases {
         };
         let relays: BTreeMap<_, _> = line.motors.iter().filter_map(relays).collect();
         let queue = if relays.is_empty() { Duration::ZERO } else { line.timing.max_input_age * 2 };
+        let mut interlocks = BTreeMap::<_, Vec<_>>::new();
+        let of_motors = line.motors.iter().flat_map(|it| &it.interlocks);
+        for it in line.actuators.iter().flat_map(|it| &it.interlocks).chain(of_motors) {
+            interlocks.entry(it.point).or_default().push(it.clone());
+        }
         Self {
             roles: motors.chain(loops).collect(),
+            interlocks,
             relays,
             chains: Chains::new(line, queue),
             batches: BTreeMap::new(),
@@ -152,7 +160,12 @@ impl Releases {
 
     /// Whether a write is a release or a halt, if it is either.
     fn releases(&self, point: PointId, Setting { rank, value, .. }: Setting) -> Option<bool> {
-        self.roles.get(&point).filter(|_| is_a_clients(rank)).map(|role| role.releases(value))
+        // A value that lifts one interlock as it sets another is no halt.
+        let sets_all = |all: &&Vec<Condition>| all.iter().all(|it| it.holds(value, 0.0));
+        let by_role = self.roles.get(&point).map(|role| role.releases(value));
+        by_role
+            .or_else(|| self.interlocks.get(&point).filter(sets_all).map(|_| false))
+            .filter(|_| is_a_clients(rank))
     }
 
     fn take_update(&mut self, now: LocalTime, update: Update) {

@@ -396,3 +396,20 @@ fn a_start_goes_by_a_chain_that_it_has_no_time_to_wait_for() {
         assert_eq!(ran, [false; 12], "it moved");
     });
 }
+
+#[test]
+fn a_written_interlock_does_not_wait_with_a_chained_start_in_its_batch() {
+    const WRITTEN: &[(&str, &str)] = &[
+        CHAINED[0],
+        CHAINED[1],
+        ("permissives = ['P.STATE = 1']", "interlocks = ['RCP0001 > 0.5']"),
+    ];
+    let outputs = at_every_phase(WRITTEN, |story, at| {
+        story.save_at(B, &[("T1-M.CMD", 1.0)]);
+        story.within(1_000, |story| story.outputs(G1)[MOTOR] == 100.0);
+        story.save_at(at, &[("T1-RCP0001", 1.0), ("T1-R.CMD", 1.0)]);
+        story.wait(200);
+        story.outputs(G1)[MOTOR]
+    });
+    assert_eq!(outputs, [0.0; 12]);
+}
