@@ -413,3 +413,23 @@ fn a_written_interlock_does_not_wait_with_a_chained_start_in_its_batch() {
     });
     assert_eq!(outputs, [0.0; 12]);
 }
+
+#[test]
+fn doses_that_wait_behind_chained_starts_keep_their_distance() {
+    let second_dose_after = |starts: &[&str]| {
+        at_every_phase(CHAINED, |story, _| {
+            story.wait(1_000);
+            starts.iter().for_each(|start| story.save_at(B, &[(start, 1.0)]));
+            story.dose_at(B, 1);
+            story.wait(1_200);
+            story.dose_at(B, 2);
+            story.wait(8_000);
+            story.doses_and_outcome(2)
+        })
+    };
+    let both_ran = [(2, Some(Outcome::Done)); 12];
+    assert_eq!(second_dose_after(&[]), both_ran);
+    baton_known::still_fails("orders-suffer-behind-a-chain", "(1, Some(Refused))", || {
+        assert_eq!(second_dose_after(&["T1-R.CMD", "T2-R.CMD"]), both_ran);
+    });
+}
