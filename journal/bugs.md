@@ -142,6 +142,7 @@ Those that are still open are in the README's known issues.
 - [A start overtakes the write that withdrew its permissive](a-start-overtakes-its-permissive.md)
 - [A gateway that keeps crashing, and loses its log each time, never stops its pumps](a-crash-loop-without-a-log-feeds-the-watchdog.md)
 - [Two gateways of one line write to one device](two-gateways-share-a-device.md)
+- [A stop waits for ever behind a recipe that cannot reach its gateway](a-stop-waits-behind-a-recipe.md)
 
 ## An epoch falls, or output is late
 

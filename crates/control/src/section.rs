@@ -194,6 +194,11 @@ impl Section {
         self.settings.iter().map(|&(point, _)| point)
     }
 
+    /// The point that an offer is for.
+    pub fn point_of(&self, offer: &Offer) -> PointId {
+        self.settings[offer.index as usize].0
+    }
+
     /// The points that it reads from behind other gateways, and those gateways.
     pub fn remote_points(&self) -> impl Iterator<Item = (PointId, GatewayId)> {
         self.mirrors.iter().map(|&(point, gateway, _)| (point, gateway))

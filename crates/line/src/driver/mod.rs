@@ -466,8 +466,8 @@ impl Driver {
         if self.tasks[gateway.index()].is_due(now, epoch, timing) {
             let context = self.context(now, epoch, gateway);
             let task = &mut self.tasks[gateway.index()];
-            let trace =
-                task.answer(now, timing, context, &mut self.transfers).filter(|_| self.is_traced);
+            let trace = task.answer(now, timing, context, &self.releases, &mut self.transfers);
+            let trace = trace.filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
         let in_flight_for = self.least_repeat(now);

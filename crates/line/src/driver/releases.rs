@@ -158,6 +158,10 @@ impl Releases {
         self.batches.is_empty()
     }
 
+    pub fn is_halt(&self, point: PointId, setting: Setting) -> bool {
+        self.releases(point, setting) == Some(false)
+    }
+
     /// Whether a write is a release or a halt, if it is either.
     fn releases(&self, point: PointId, Setting { rank, value, .. }: Setting) -> Option<bool> {
         // A value that lifts one interlock as it sets another is no halt.

@@ -3,10 +3,13 @@
 //!
 //! The state that they would give goes ahead as a snapshot, while commands go on without them. The
 //! gateway keeps it and does not act on it. The step that does take them is then a small patch to it.
+//!
+//! A few halts do not wait for that. Nor do commands go on for ever if the link will not carry it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use baton_control::{Section, State, Step};
+use baton_control::{Offer, Section, State, Step};
 
 use crate::StateId;
 
@@ -19,6 +22,36 @@ const DATAGRAM_SETTINGS: usize = 64;
 const SURGE_BYTES: usize = 6 * DATAGRAM_BYTES;
 /// What the transport carries as one message, less the rest of a command.
 const LARGEST_BYTES: usize = 48 * 1024;
+
+/// So many halts and marks fit in a short command.
+const MOST_HALTS: usize = 16;
+/// Commands that have gone on for so long without some settings show that the gateway is in reach.
+const LONG_BEHIND: Duration = Duration::from_secs(2);
+
+/// How the steps stand that have left settings to a snapshot, since the last that took them all.
+#[derive(Debug, Default)]
+pub(super) struct Arrears {
+    /// The cycles that those steps have covered.
+    pub span: Duration,
+    /// Whether the link has carried those, and nothing more of the snapshot, until that was given up.
+    pub is_stuck: bool,
+}
+
+impl Arrears {
+    pub fn is_long(&self) -> bool {
+        self.span >= LONG_BEHIND
+    }
+}
+
+/// Keeps the offers that may go ahead of a snapshot: the halts of the newest batches, whole.
+pub(super) fn keep_halts(offers: &mut Vec<Offer>, is_halt: impl Fn(&Offer) -> bool) {
+    offers.retain(is_halt);
+    let mut ranks: Vec<_> = offers.iter().map(|offer| offer.setting.rank).collect();
+    ranks.sort();
+    if let Some(&too_many) = ranks.iter().rev().nth(MOST_HALTS) {
+        offers.retain(|offer| offer.setting.rank > too_many);
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) enum Staging {
@@ -62,14 +95,16 @@ impl Staging {
         matches!(self, Self::Idle | Self::Ready { first_use: None, .. })
     }
 
-    /// Learns how the snapshot has fared. One that was given up is begun again if it is still needed.
-    pub fn look(&mut self, has_arrived: impl FnOnce(StateId) -> Option<bool>) {
-        let Self::Sending(id, state) = self else { return };
+    /// Learns how the snapshot has fared, and says whether it was given up. It is then begun again if it is
+    /// still needed.
+    pub fn look(&mut self, has_arrived: impl FnOnce(StateId) -> Option<bool>) -> bool {
+        let Self::Sending(id, state) = self else { return false };
         match has_arrived(*id) {
             Some(true) => *self = Self::Ready { id: *id, state: state.clone(), first_use: None },
             Some(false) => *self = Self::Idle,
             None => {}
         }
+        matches!(self, Self::Idle)
     }
 
     /// The base for the patch of this step, if that is to be the snapshot.

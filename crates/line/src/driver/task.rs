@@ -11,8 +11,9 @@ use baton_model::{
 
 use super::bequest::{Bequest, Giving};
 use super::lineage::{Lineage, Named};
+use super::releases::Releases;
 use super::reporter::Reporter;
-use super::staging::Staging;
+use super::staging::{self, Arrears, Staging};
 use crate::clock_bound::ClockBound;
 use crate::transfer::{self, Snapshot, Transfers};
 use crate::{Command, Computed, Scan, StateId, Trace};
@@ -70,6 +71,7 @@ pub(super) struct Task {
     /// The newest epoch in which we have taken a step.
     stepped_in: Epoch,
     staging: Staging,
+    arrears: Arrears,
     /// The gateway has committed every setting that we were given before this.
     settings_committed_to: LocalTime,
     pub reporter: Reporter,
@@ -134,6 +136,7 @@ impl Task {
             bequest: None,
             stepped_in: Epoch::NONE,
             staging: Staging::Idle,
+            arrears: Arrears::default(),
             settings_committed_to: LocalTime::default(),
             reporter: Reporter::default(),
             last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
@@ -344,17 +347,25 @@ impl Task {
         now: LocalTime,
         timing: &Timing,
         context: Context,
+        releases: &Releases,
         transfers: &mut Transfers,
     ) -> Option<Trace> {
         let (epoch, scan) = (context.epoch, self.scan.as_ref()?.0.sample.taken);
         let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
-        let Some((step, stepped, took_all)) = self.take_step(now, timing, context, transfers)
+        let Some((step, stepped, took_all)) =
+            self.take_step(now, timing, context, releases, transfers)
         else {
             self.hold(epoch, scan);
             return None;
         };
-        if self.section.unconfirmed(&stepped.state) > timing.max_settings_age {
+        // Silence lets another copy try, or else takes the gateway to its safe state.
+        if self.section.unconfirmed(&stepped.state) > timing.max_settings_age
+            || self.arrears.is_stuck
+        {
             return None;
+        }
+        if !took_all {
+            self.arrears.span += timing.cycle;
         }
         let id = self.next_id(epoch);
         self.stepped_in = epoch;
@@ -452,7 +463,7 @@ impl Task {
         if last.as_ref().is_none_or(|last| last.epoch != epoch) {
             self.reporter = Reporter::default();
         }
-        (self.staging, self.ended) = (Staging::Idle, None);
+        (self.staging, self.arrears, self.ended) = (Staging::Idle, Arrears::default(), None);
         let Some(id) = named else {
             let blank = Named::given(None, blank);
             self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
@@ -474,6 +485,7 @@ impl Task {
         now: LocalTime,
         timing: &Timing,
         context: Context,
+        releases: &Releases,
         transfers: &mut Transfers,
     ) -> Option<(Step, Stepped, bool)> {
         let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
@@ -495,9 +507,11 @@ impl Task {
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.gateway.into(), epoch);
         let patience = transfer::patience(&scan.report, scan.in_flight_for, timing.cycle);
-        self.staging.look(|id| transfers.has_arrived(to, id));
+        let is_given_up = self.staging.look(|id| transfers.has_arrived(to, id));
+        self.arrears.is_stuck |= is_given_up && self.arrears.is_long();
         let base = base.map(|base| base.state);
         if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
+            self.arrears = Arrears::default();
             return Some((step, stepped, true));
         }
         if self.staging.is_free() {
@@ -506,11 +520,23 @@ impl Task {
             transfers.send(now, to, id, patience, snapshot);
             self.staging = Staging::Sending(id, Arc::new(stepped.state));
         }
-        step.offers.clear();
-        let stepped = self.section.step(&parent.state, &step);
-        let must_wait =
-            self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state);
-        (!must_wait && parent.id.is_some()).then_some((step, stepped, false))
+        parent.id?;
+        staging::keep_halts(&mut step.offers, |offer| {
+            releases.is_halt(self.section.point_of(offer), offer.setting)
+        });
+        // The time for which settings have been lacking is in the state, and so outlasts this holder.
+        step.is_confirmed &=
+            !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();
+        loop {
+            let stepped = self.section.step(&parent.state, &step);
+            if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
+                return Some((step, stepped, false));
+            }
+            // One halt can set off a surge.
+            if std::mem::take(&mut step.offers).is_empty() {
+                return None;
+            }
+        }
     }
 
     /// Shows the gateway that we are at work, so that it does not have us replaced.

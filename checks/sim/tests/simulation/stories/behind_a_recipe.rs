@@ -1,0 +1,89 @@
+//! A recipe goes to a gateway ahead of the step that takes it, and the link may not carry it.
+
+use baton_sim::MOTOR;
+
+use super::*;
+
+const AMENDMENTS: &[(&str, &str)] = &[
+    ("interlocks = [\"T1-TE > 98\"]", "interlocks = ['RCP0001 > 0.5']"),
+    (
+        "[[copy]]",
+        "[[unit]]
+        name = 'U{001..100}'
+        gateways = ['g1']
+        points = [{ name = 'S', span = [0, 100] }]
+        alarms = [{ name = 'XA', when = 'S > 5', text = 'High' }]
+        [[copy]]",
+    ),
+];
+
+/// The motor runs. Then these copies' long datagrams cease to reach G1, and a recipe is saved.
+fn after_a_recipe(narrowed: &[NodeId], seed: u64) -> (Story, Vec<FaultId>) {
+    let setup = Setup { has_logic: true, amendments: AMENDMENTS, ..Setup::default() };
+    let mut story = Story::steady(setup, seed);
+    story.world.set_sensor("T1-TE", 50.0);
+    story.order(B, &[("T1-M.CMD", 1.0)]);
+    story.wait(1_000 + seed * 17);
+    assert!(story.outputs(G1)[MOTOR] > 0.0);
+    let links = Links { from: narrowed.into(), to: vec![G1], only: None };
+    let narrow = story.inject(Fault::Narrow(links, 1_000));
+    let names: Vec<_> = (1..=100).map(|unit| format!("U{unit:03}-S")).collect();
+    let recipe = names.iter().zip(70..).map(|(name, n)| (name.as_str(), f64::from(n) / 7.0));
+    let write = story.order(B, &Vec::from_iter(recipe));
+    assert!(story.await_answer(write).saved().is_some());
+    story.wait(500);
+    story.forget();
+    (story, narrow)
+}
+
+#[test]
+fn a_halt_does_not_wait_behind_a_recipe_that_cannot_reach_its_gateway() {
+    let halts = [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0), ("T1-RCP0001", 1.0)];
+    for (halt, seed) in halts.into_iter().zip(0..) {
+        let (mut story, _) = after_a_recipe(&[A, B, C], seed);
+        story.order(C, &[halt]);
+        story.wait(300);
+        assert_eq!(story.outputs(G1)[MOTOR], 0.0, "{halt:?}");
+    }
+}
+
+#[test]
+fn a_start_after_that_halt_waits_for_the_recipe_and_is_then_carried_out() {
+    let (mut story, narrow) = after_a_recipe(&[A, B, C], 0);
+    for command in [0.0, 1.0] {
+        let write = story.order(C, &[("T1-M.CMD", command)]);
+        story.await_answer(write);
+    }
+    story.wait(500);
+    assert_eq!(story.outputs(G1)[MOTOR], 0.0);
+    story.heal(narrow);
+    story.wait(1_500);
+    assert!(story.outputs(G1)[MOTOR] > 0.0);
+    story.end();
+}
+
+#[test]
+fn a_holder_that_cannot_deliver_a_recipe_gives_way_to_a_copy_that_can() {
+    for seed in 0..4 {
+        let (mut story, _) = after_a_recipe(&[A], seed);
+        story.wait(6_000);
+        assert_eq!(story.value_at(B, "U100-XA.ACTIVE"), Some(1.0), "seed {seed}");
+        assert!(story.gap() < ms(2_000), "seed {seed}: {:?}", story.gap());
+        assert!(story.outputs(G1)[MOTOR] > 0.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_gateway_that_no_copy_can_give_a_recipe_is_not_driven_on_the_old_settings_for_ever() {
+    for seed in 0..4 {
+        let (mut story, narrow) = after_a_recipe(&[A, B, C], seed);
+        story.wait(40_000);
+        assert_eq!(story.outputs(G1)[MOTOR], 0.0, "seed {seed}");
+        story.forget();
+        story.wait(10_000);
+        assert!(story.gap_at(G2) < ms(2_000), "seed {seed}: {:?}", story.gap_at(G2));
+        story.heal(narrow);
+        story.wait(4_000);
+        assert_eq!(story.value_at(B, "U100-XA.ACTIVE"), Some(1.0), "seed {seed}");
+    }
+}
