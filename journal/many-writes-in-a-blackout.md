@@ -29,7 +29,7 @@ whose every point had a later saved value. Neither happens now, and the slowest 
 peers that have named it (`points/src/replica/outlines.rs`). What it then merges is exactly what the source would have sent, so no rule of catching up has changed. An outline is dropped on news of a reseed, as the pieces of a message would be.
 The slowest of 300 runs with recipes now takes 3.7 s, and of 12 with small writes 2.5 s.
 
-**Test.** `nor_do_such_recipes_if_each_is_for_other_points`, `a_burst_for_many_points_does_not_keep_the_line_dark…`, and `points/src/replica/tests/outlines.rs`. No model has outlines, since to the rules that the models check they are only a slow message.
+**Test.** `nor_do_such_recipes_if_each_is_for_other_points`, `a_burst_for_many_points_does_not_keep_the_line_dark…`, and `points/src/replica/tests/outlines.rs`. The `outlines` model shows that one is only a slow message to the other rules, and that it needs each of seven of its own. It found no fault.
 
 **Cost.** Protocol 9. Such a snapshot takes one more round trip, and its source keeps the slices for 6 s. Batches of under five values are not named, and still come from every peer.
 

@@ -18,6 +18,7 @@ pub mod held_up;
 pub mod lease;
 pub mod lineage;
 pub mod order;
+pub mod outlines;
 pub mod points;
 pub mod reseed;
 pub mod rollback;
