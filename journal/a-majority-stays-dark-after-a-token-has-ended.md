@@ -26,7 +26,11 @@ A is cut off and drives under a token, which expires. C dies, and B restarts and
 B's disk may be an image from before that write, so nothing that A and B hold can rule it out. To drive is right in one history, and keeps a superseded setting in use in the other.
 `a_survivor_whose_token_has_expired_drives_on_beside_a_restarted_copy_if_it_missed_nothing` tells both, and is expected to fail.
 
-If only B's process has restarted, its [receipt](a-copys-backup-passes-for-its-disk.md) speaks for its disk, unless the whole machine went back to a snapshot. To count on that was not built.
-It would gain only the 30 s for which B stands in, and after such a snapshot they would be 30 s on a superseded setting.
+**Tried.** If only B's process has restarted, its [receipt](a-copys-backup-passes-for-its-disk.md) speaks for its disk. We built a stand-in that then counts as a backer and a source of writes, unless it has set one aside, and gave the simulator's disks receipts.
+The line was driven for 28 s, with the write that A had missed, and then went dark as before.
+
+But a receipt can be as old as its disk: the machine went back to a snapshot, or B ran on another machine and was then started on the first again. Those 28 s were then on the superseded setting, with no token and no alarm
+(`a_restart_of_the_process_alone_does_not_show_that_a_stand_in_has_every_write`). That takes one old disk, which the promises allow for, and everywhere else a stale receipt does harm only beside a second bad disk or under a token. So we took it out.
+The `standing_in` model agrees: the rule holds if no receipt is stale, and breaks in four steps if one is. It also needs the receipt to say that its life had caught up, or a second restart would vouch for an image.
 
 The audit owes a stand-in's vote once a token's whole duration and a lease have passed, if enough other copies have caught up, and a majority had in the last 27 s. It cannot tell when a token ends early.

@@ -17,8 +17,23 @@ const SURVIVOR: usize = 0;
 pub struct StandingIn {
     /// 3 to 5.
     pub copies: usize,
+    /// When a stand-in counts as a copy that has caught up.
+    pub receipts: Receipts,
     /// The rule to leave out.
     pub without: Option<Rule>,
+}
+
+/// A receipt shows that a disk ends with the last save that its machine knows of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Receipts {
+    /// Never, which is the rule. The others were tried.
+    Ignored,
+    /// If it has a receipt.
+    OfAnyLife,
+    /// If that is from a life which had caught up, or had such a receipt.
+    OfAWholeLife,
+    /// The same, where a receipt can be as old as its disk.
+    MayBeStale,
 }
 
 /// What keeps a survivor's settings from outlasting its token, if they are superseded.
@@ -39,6 +54,10 @@ pub enum Step {
     EndToken,
     /// This copy restarts on any disk, and can only stand in.
     Restart(usize),
+    /// Only its process does, so it has its disk and its receipt.
+    Respawn(usize),
+    /// Both are from before the write: its machine has gone back, or it ran on another meanwhile.
+    GoBack(usize),
     /// It catches up from these.
     CatchUp(usize, Set),
     /// These back a candidate among them, which gets the writes of those that have caught up.
@@ -51,6 +70,8 @@ pub struct State {
     is_saved: bool,
     have_it: Set,
     starting: Set,
+    /// Those of them whose receipts count.
+    vouched: Set,
     has_ended: bool,
     /// Whether the write is among the settings in the gateways' state.
     is_in_use: bool,
@@ -60,7 +81,7 @@ const RESUMED: &str = "stand-ins elect a holder that brings a write which the su
 
 impl StandingIn {
     /// The smallest line.
-    pub const BASE: Self = Self { copies: 3, without: None };
+    pub const BASE: Self = Self { copies: 3, receipts: Receipts::Ignored, without: None };
 
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
@@ -77,6 +98,8 @@ impl StandingIn {
     fn elect(&self, state: &State, backers: Set, seen: &mut Observer) -> Option<()> {
         let caught_up: Set = backers.iter().filter(|&it| !state.starting.contains(it)).collect();
         require(state.has_ended && backers.len() >= self.majority() && !caught_up.is_empty())?;
+        let vouched = backers.iter().filter(|&it| state.vouched.contains(it));
+        let caught_up: Set = caught_up.iter().chain(vouched).collect();
         let is_counted = caught_up.contains(SURVIVOR) && self.keeps(Rule::SurvivorCountsOnce);
         let sources = caught_up.len() + usize::from(!is_counted);
         require(sources >= self.witnesses() || !self.keeps(Rule::BackersMeetEveryMajority))?;
@@ -97,7 +120,9 @@ impl Specification for StandingIn {
 
     fn steps(&self) -> Vec<Step> {
         let mut steps = vec![Step::EndToken];
-        steps.extend((0..self.copies).map(Step::Restart));
+        for restart in [Step::Restart, Step::Respawn, Step::GoBack] {
+            steps.extend((0..self.copies).map(restart));
+        }
         for set in Set::all_below(self.copies) {
             steps.extend([Step::Save(set), Step::Elect(set)]);
             steps.extend((0..self.copies).map(|copy| Step::CatchUp(copy, set)));
@@ -121,11 +146,25 @@ impl Specification for StandingIn {
             Step::Restart(copy) => {
                 state.starting.insert(copy);
                 state.have_it.remove(copy);
+                state.vouched.remove(copy);
+            }
+            Step::Respawn(copy) => {
+                require(self.receipts != Receipts::Ignored)?;
+                require(!starting.contains(copy) || self.receipts == Receipts::OfAnyLife)?;
+                state.starting.insert(copy);
+                state.vouched.insert(copy);
+            }
+            Step::GoBack(copy) => {
+                require(self.receipts == Receipts::MayBeStale)?;
+                state.starting.insert(copy);
+                state.have_it.remove(copy);
+                state.vouched.insert(copy);
             }
             Step::CatchUp(copy, from) => {
                 require(starting.contains(copy) && have_caught_up(from))?;
                 require(from.len() >= self.witnesses())?;
                 state.starting.remove(copy);
+                state.vouched.remove(copy);
                 if from.iter().any(|it| state.have_it.contains(it)) {
                     state.have_it.insert(copy);
                 }

@@ -2,7 +2,8 @@
 
 mod common;
 
-use baton_modelcheck::standing_in::{Rule, StandingIn};
+use baton_modelcheck::Guarantee;
+use baton_modelcheck::standing_in::{Receipts, Rule, StandingIn};
 
 const LINE: StandingIn = StandingIn::BASE;
 
@@ -15,4 +16,13 @@ common::each_rule_is_needed! {
     without_enough_backers_that_have_caught_up: BackersMeetEveryMajority keeps SavedIsNeverLost
         in StandingIn { copies: 5, ..LINE };
     without_counting_the_survivor_once: SurvivorCountsOnce keeps SavedIsNeverLost in LINE;
+}
+
+#[test]
+fn limit_a_receipt_could_speak_for_a_stand_in_only_if_none_were_ever_stale() {
+    let receipts = Receipts::OfAWholeLife;
+    (3..=5).for_each(|copies| common::holds(StandingIn { copies, receipts, ..LINE }));
+    for receipts in [Receipts::OfAnyLife, Receipts::MayBeStale] {
+        common::breaks(Guarantee::SavedIsNeverLost, StandingIn { receipts, ..LINE });
+    }
 }

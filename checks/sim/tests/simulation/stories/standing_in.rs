@@ -194,6 +194,28 @@ fn a_survivor_whose_token_has_expired_drives_on_beside_a_restarted_copy_if_it_mi
     });
 }
 
+/// B's machine has not rebooted, and B ran elsewhere meanwhile or the machine went back to a snapshot.
+/// So its receipt fits its disk, and a rule that counted on that drove the superseded setting for 28 s.
+#[test]
+fn a_restart_of_the_process_alone_does_not_show_that_a_stand_in_has_every_write() {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.part(&[B, C], &[A, G1, G2]);
+    story.wait(1_500);
+    story.back_up(B);
+    story.save(B);
+    story.make_survivor(A);
+    story.kill(&[C]);
+    story.wait(60_000);
+    let down = story.kill(&[B]);
+    story.world.damage(B, Damage::Old);
+    story.heal(down);
+    story.reconnect();
+    story.forget();
+    story.wait(5_000);
+    assert_eq!(story.commands(G1).count(), 0);
+    story.end();
+}
+
 #[test]
 fn nor_if_the_holder_has_the_write_and_never_heard_that_it_was_saved() {
     let mut story = Story::steady(Setup::default(), 0);
