@@ -6,6 +6,7 @@
 The next copy could not fence the claimant's gateways, so it waited out the last of those leases. A *holder* whose votes stop already asks for no new one.
 
 **Fix.** Nor does a claimant, once a majority that had voted has been silent for five cycles. It repeats its last request while that could still be used.
+This missed a claimant that never got a vote, and [a later rule](a-deaf-successor-is-replaced-late.md) has replaced it.
 
 **Test.** `a_claimant_that_goes_deaf_while_it_waits_does_not_hold_up_its_successor`. 10 of its 24 runs were late, and each now takes about 1.64 s.
 

@@ -133,6 +133,12 @@ pub const NO_PROOF_CYCLES: u32 = 12;
 /// A takeover that may have to wait out a lease is given up only after so many.
 pub const TAKEOVER_LEASES: u32 = 2;
 
+/// A claimant whose request has lacked its votes for so long gives up, since the lease would end before
+/// it could be renewed. A new request would bind voters that it may not hear, and a pre-vote binds nobody.
+pub fn longest_unanswered(timing: &Timing) -> Duration {
+    timing.usable_lease().saturating_sub(detection_cycle(timing.cycle) * MISSED_CYCLES)
+}
+
 /// How often an overdue pre-vote is repeated. By then every copy is asking, and if the network is the
 /// trouble they must not add to it.
 pub fn overdue_retry(needed_for: Duration, timing: &Timing) -> Duration {
@@ -166,6 +172,12 @@ pub const EARLY_BACKING_CYCLES: u32 = OVERDUE_CYCLES / 2;
 
 /// A claimant that could drive is left to it for a cycle and this: its fence, lease and first command.
 pub const FIRST_COMMAND_TIMEOUTS: u32 = 3;
+
+/// A claimant that gets its votes asks for a new lease in each cycle. One that has only repeated itself
+/// for this long, which outlasts a burst of loss, may be deaf, and the line is no longer left to it.
+pub fn longest_repetition(cycle: Duration) -> Duration {
+    cycle + detection_cycle(cycle) * (DOWN_CYCLES - 1)
+}
 
 /// For how long a holder's word on the gateways that it serves is believed: two renewals and a bit.
 pub fn renewal_is_believed_for(timing: &Timing) -> Duration {

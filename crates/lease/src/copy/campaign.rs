@@ -215,7 +215,7 @@ impl Campaign {
 
     fn is_hopeless(&self, now: LocalTime, detector: &Detector, out: &Outbox) -> bool {
         let cycle = figures::detection_cycle(out.timing.cycle);
-        let Phase::Elected { fencing_since, claim, .. } = &self.phase else {
+        let Phase::Elected { fencing_since, claim, term } = &self.phase else {
             return now - self.phase_began >= cycle * figures::OVERDUE_CYCLES;
         };
         let is_quiet = detector.is_quiet(now) && figures::is_quiet(detector.queued, cycle);
@@ -226,8 +226,11 @@ impl Campaign {
         };
         let no_gateway_hears = detector.newest_fence() < claim.body
             && fencing_since.is_some_and(|since| now - since >= cycle * cycles);
+        let is_deaf = term.unanswered_for(now) >= Some(figures::longest_unanswered(&out.timing));
         // Only this phase may have to wait for grants to run out.
-        no_gateway_hears || now - self.phase_began >= out.timing.lease * figures::TAKEOVER_LEASES
+        no_gateway_hears
+            || is_deaf
+            || now - self.phase_began >= out.timing.lease * figures::TAKEOVER_LEASES
     }
 
     fn ask_if_due(

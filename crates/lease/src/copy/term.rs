@@ -208,9 +208,9 @@ impl Term {
         }
     }
 
-    /// Whether a request has lacked its votes for a round trip and so many response timeouts. The voters
-    /// may hear us though we do not hear them, and each new request would then bind them for another
-    /// lease, to no purpose but to delay our successor.
+    /// Whether our latest requests have lacked their votes for a round trip and so many response timeouts.
+    /// The voters may hear us though we do not hear them, and each new request would then bind them for
+    /// another lease, to no purpose but to delay our successor.
     fn is_unanswered(
         &self,
         now: LocalTime,
@@ -220,21 +220,13 @@ impl Term {
     ) -> bool {
         let patience =
             out.round_trips.shortest(now, &out.timing) + detector.response_timeout(now) * timeouts;
-        let lacks_votes = |it: &&Request| it.certificate.signature_count() < self.voters.needed;
-        self.requests.iter().find(lacks_votes).is_some_and(|oldest| now - oldest.at >= patience)
+        self.unanswered_for(now) >= Some(patience)
     }
 
-    /// Whether the majority's votes have stopped coming, while a request that could still be used lacks
-    /// them. A claimant may have a long wait ahead, and each new request would add to its successor's.
-    fn has_gone_deaf(&self, now: LocalTime, out: &Outbox) -> bool {
-        let (votes, needed) = (self.votes_at.iter().flatten(), self.voters.needed);
-        let is_recent = |&&at: &&LocalTime| now - at < out.timing.cycle * figures::DOWN_CYCLES;
-        let is_open = |it: &Request| {
-            it.certificate.signature_count() < needed && now - it.at < out.timing.usable_lease()
-        };
-        votes.clone().count() >= needed
-            && votes.filter(is_recent).count() < needed
-            && self.requests.back().is_some_and(is_open)
+    /// For how long our latest requests have lacked their votes, if the last does.
+    pub fn unanswered_for(&self, now: LocalTime) -> Option<Duration> {
+        let lacks_votes = |it: &&Request| it.certificate.signature_count() < self.voters.needed;
+        self.requests.iter().rev().take_while(lacks_votes).last().map(|oldest| now - oldest.at)
     }
 
     /// Whether to ask for a lease ahead of the next renewal.
@@ -256,7 +248,10 @@ impl Term {
             lease.quote_of_life(fresh).is_some_and(|old| fresh.stamp.since(old.stamp) > Some(stale))
         };
         if is_starting {
-            let is_due = age >= out.timing.cycle && !self.has_gone_deaf(now, out);
+            // A survivor's voters are gateways, which say nothing until they may sign.
+            let may_be_deaf = self.token.is_none()
+                && self.is_unanswered(now, figures::UNANSWERED_TIMEOUTS, detector, out);
+            let is_due = age >= out.timing.cycle && !may_be_deaf;
             meets_newcomer || is_due || has_just_fenced(lease, quotes)
         } else {
             let is_deaf = self.is_unanswered(now, figures::DEAF_TIMEOUTS, detector, out);

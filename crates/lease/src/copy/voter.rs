@@ -25,6 +25,8 @@ pub(super) struct Voter {
     leased: Epoch,
     /// When the owner of that epoch last asked for anything in it.
     claimant_heard_at: Option<LocalTime>,
+    /// The newest lease that it has asked for, and when that first came.
+    newest_request: Option<(Stamp, LocalTime)>,
     /// When a vote of ours first counts for it without a fence. It is set once that time is near.
     first_vote_counts_at: Option<LocalTime>,
     last_renewal: Option<Renewal>,
@@ -53,6 +55,7 @@ impl Voter {
             leased_before: Epoch::NONE,
             leased: Epoch::NONE,
             claimant_heard_at: None,
+            newest_request: None,
             first_vote_counts_at: None,
             last_renewal: None,
             grants: Grants::default(),
@@ -80,6 +83,7 @@ impl Voter {
             self.leased_before = self.leased;
             (self.promised, self.promised_at) = (epoch, now);
             (self.claimant_heard_at, self.first_vote_counts_at) = (None, None);
+            self.newest_request = None;
         }
     }
 
@@ -100,6 +104,9 @@ impl Voter {
         let is_alive = self
             .claimant_heard_at
             .is_some_and(|at| now - at < out.timing.cycle * figures::CURRENT_CYCLES);
+        let is_stuck = self
+            .newest_request
+            .is_some_and(|(_, at)| now - at >= figures::longest_repetition(out.timing.cycle));
         // Once our vote counts, we are not what it waits for. It may not be getting our answers at
         // all. Once one gateway obeys, another may still complain until its next scan.
         let could_begin =
@@ -115,7 +122,7 @@ impl Voter {
         let is_outdone = self.last_renewal.is_some_and(|renewal| {
             renewal.epoch == self.promised && renewal.reach.len() < reach.len()
         });
-        is_alive && has_time && !is_outdone && self.promised.owner() != rival
+        is_alive && !is_stuck && has_time && !is_outdone && self.promised.owner() != rival
     }
 
     pub fn handle_withdrawal(&mut self, epoch: Epoch) {
@@ -186,6 +193,9 @@ impl Voter {
             return;
         }
         (self.last_renewal, self.leased) = (Some(renewal), lease.epoch);
+        if self.newest_request.is_none_or(|(newest, _)| newest.precedes(lease.asked)) {
+            self.newest_request = Some((lease.asked, now.local));
+        }
 
         let remainders = self.grants.remainders(now.patient, lease, renewal.release);
         let wait = remainders.iter().map(|remainder| remainder.left).max().unwrap_or_default();

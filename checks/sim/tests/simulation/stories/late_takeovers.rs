@@ -373,21 +373,52 @@ fn nor_does_one_that_is_seconds_late_and_for_the_life_before() {
     renewals_come_late(2, 3_000);
 }
 
-/// The 2 s count from the second failure. The rest still hear the two.
+/// The holder dies. As its successor is elected, that one and G1 cease to hear the `unheard`, though the rest
+/// still hear the two. The 2 s count from this second failure.
+fn successor_goes_deaf(mut story: Story, unheard: fn(&Story) -> Vec<NodeId>) -> Story {
+    story.kill(&[story.owner()]);
+    let elections = [Path::ElectedHolderFailed, Path::ElectedGatewaysLost, Path::ElectedVacant];
+    let elected = story.world.run_to(story.world.now() + G4_LIMIT, &elections);
+    let deaf = [elected.expect("a successor").node, G1];
+    let mut rest = unheard(&story);
+    rest.retain(|node| !deaf.contains(node));
+    story.cut(&rest, &deaf);
+    story
+}
+
+fn assert_that_a_deaf_successor_is_replaced_in_time(unheard: fn(&Story) -> Vec<NodeId>) {
+    for takeover in [Takeover::Wait, Takeover::Fence] {
+        for network in [Conditions::HEALTHY, Conditions::BUSY] {
+            let late = late_of(6, |seed| {
+                let story = line(network, Setup { copies: 5, takeover, ..Setup::default() }, seed);
+                successor_goes_deaf(story, unheard).darkest(&[G2])
+            });
+            assert_eq!(late, [], "{takeover:?}, {network:?}");
+        }
+    }
+}
+
 #[test]
 fn a_successor_that_goes_deaf_with_a_gateway_as_it_is_elected_is_replaced_in_time() {
-    let darkest = |seed| {
-        let setup = Setup { copies: 5, takeover: Takeover::Wait, ..Setup::default() };
-        let mut story = line(Conditions::HEALTHY, setup, seed);
-        story.kill(&[story.owner()]);
-        let deaf = [story.until(Path::ElectedHolderFailed), G1];
-        let mut rest = story.nodes();
-        rest.retain(|node| !deaf.contains(node));
-        story.cut(&rest, &deaf);
-        story.darkest_of(&[G2])
-    };
-    baton_known::still_fails("a-deaf-successor-is-replaced-late", "late: ", || {
-        let late = late_of(6, darkest);
-        assert!(late.is_empty(), "late: {late:?}");
-    });
+    assert_that_a_deaf_successor_is_replaced_in_time(Story::nodes);
+}
+
+/// It reaches as many gateways as any rival, and on a line that is set to wait it has a second to go.
+#[test]
+fn so_is_one_that_still_hears_every_gateway() {
+    assert_that_a_deaf_successor_is_replaced_in_time(Story::copies);
+}
+
+/// The others cannot elect anybody until its request has run out. A new one would have to be waited out.
+#[test]
+fn a_deaf_successor_whose_request_runs_out_binds_its_voters_no_further() {
+    let setup = Setup { copies: 5, ..Setup::default() };
+    let mut story = successor_goes_deaf(Story::steady(setup, 0), Story::nodes);
+    let spell = story.part(&[C, D, E], &[C, D, E]);
+    story.forget();
+    story.wait(1_400);
+    story.heal(spell);
+    story.wait(2_000);
+    assert!(story.longest_wait_at(G2) < G4_LIMIT, "{:?}", story.longest_wait_at(G2));
+    story.end();
 }
