@@ -47,9 +47,9 @@ enum Phase {
 pub(super) enum Progress {
     Running(Campaign),
     Won(Box<Term>),
-    /// It was given up before its election.
+    /// It was given up for want of votes.
     Abandoned,
-    /// Or after it.
+    /// Or for another reason, after its election.
     Withdrawn(Epoch),
 }
 
@@ -176,11 +176,17 @@ impl Campaign {
                 out.wake_at(now);
                 return Progress::Won(term);
             }
-            Phase::Elected { ref claim, .. } if self.is_hopeless(now, detector, out) => {
+            Phase::Elected { ref claim, ref term, .. } if self.is_hopeless(now, detector, out) => {
                 out.roster
                     .copy_ids()
                     .for_each(|copy| out.send(copy, Message::Withdraw(claim.body)));
-                return Progress::Withdrawn(claim.body);
+                // Its voters may have died. That is no reason to rest, and to start the takeover's clock again.
+                let lacked_votes = term.has_waited_too_long(now, out);
+                return if lacked_votes {
+                    Progress::Abandoned
+                } else {
+                    Progress::Withdrawn(claim.body)
+                };
             }
             _ if self.is_hopeless(now, detector, out) => return Progress::Abandoned,
             _ => {}
@@ -226,10 +232,9 @@ impl Campaign {
         };
         let no_gateway_hears = detector.newest_fence() < claim.body
             && fencing_since.is_some_and(|since| now - since >= cycle * cycles);
-        let is_deaf = term.unanswered_for(now) >= Some(figures::longest_unanswered(&out.timing));
         // Only this phase may have to wait for grants to run out.
         no_gateway_hears
-            || is_deaf
+            || term.has_waited_too_long(now, out)
             || now - self.phase_began >= out.timing.lease * figures::TAKEOVER_LEASES
     }
 

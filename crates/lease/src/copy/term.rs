@@ -223,8 +223,13 @@ impl Term {
         self.unanswered_for(now) >= Some(patience)
     }
 
+    /// Whether they have lacked them for so long that the lease would be of no use.
+    pub fn has_waited_too_long(&self, now: LocalTime, out: &Outbox) -> bool {
+        self.unanswered_for(now) >= Some(figures::longest_unanswered(&out.timing))
+    }
+
     /// For how long our latest requests have lacked their votes, if the last does.
-    pub fn unanswered_for(&self, now: LocalTime) -> Option<Duration> {
+    fn unanswered_for(&self, now: LocalTime) -> Option<Duration> {
         let lacks_votes = |it: &&Request| it.certificate.signature_count() < self.voters.needed;
         self.requests.iter().rev().take_while(lacks_votes).last().map(|oldest| now - oldest.at)
     }
