@@ -3,12 +3,12 @@
 **Showed.** A link to a gateway lost its long datagrams, and a client saved 80 setpoints. A stop and a written interlock were then saved. 45 s later both pumps still ran, and no other copy had taken over.
 
 **Cause.** Many new settings go to a gateway ahead, as a snapshot, while commands go on without them. Those commands left out *every* new setting, halts too, and counted as confirmed.
-A snapshot that was given up was begun again, with no end. On a slow link a stop waited for the whole transfer in the same way.
+A snapshot that was given up was begun again, with no end. On a slow link a stop waited for the whole transfer in the same way: up to 5.3 s at 10% loss, while recipes of 5,000 points kept coming.
 
 **Fix.** In `line/src/driver/staging.rs`:
 - Up to 16 halts and marks go with each command meanwhile, in whole batches, the newest first.
 - A holder whose snapshot is given up while its commands go on falls silent at that gateway, so that another copy takes over.
-- After 2 s such commands count as unconfirmed. That is carried in the state, so however many copies try in turn, output stops after `max_settings_age`.
+- After 2 s in which no snapshot has arrived, such commands count as unconfirmed. That is carried in the state, so however many copies try in turn, output stops after `max_settings_age`.
 
 **Test.** `stories/behind_a_recipe.rs`. All four stories fail without it.
 

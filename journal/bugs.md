@@ -143,6 +143,7 @@ Those that are still open are in the README's known issues.
 - [A gateway that keeps crashing, and loses its log each time, never stops its pumps](a-crash-loop-without-a-log-feeds-the-watchdog.md)
 - [Two gateways of one line write to one device](two-gateways-share-a-device.md)
 - [A stop waits for ever behind a recipe that cannot reach its gateway](a-stop-waits-behind-a-recipe.md)
+- [A saved stop is never obeyed, when its writer dies and a disk is bad](a-saved-stop-is-left-pending.md)
 
 ## An epoch falls, or output is late
 

@@ -514,6 +514,11 @@ impl Task {
             self.arrears = Arrears::default();
             return Some((step, stepped, true));
         }
+        // A snapshot that has arrived may have been outrun by the next recipe. That is no fault of the link's.
+        let has_arrived = matches!(self.staging, Staging::Ready { .. });
+        if has_arrived {
+            self.arrears = Arrears::default();
+        }
         if self.staging.is_free() {
             let id = self.next_id(epoch);
             let snapshot = || Snapshot { id, patch: stepped.state.since(&self.section.blank()) };
@@ -525,8 +530,8 @@ impl Task {
             releases.is_halt(self.section.point_of(offer), offer.setting)
         });
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
-        step.is_confirmed &=
-            !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();
+        step.is_confirmed &= has_arrived
+            || !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();
         loop {
             let stepped = self.section.step(&parent.state, &step);
             if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {

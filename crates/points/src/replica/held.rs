@@ -25,6 +25,9 @@ const LEFT_TO_WRITER: Duration = Duration::from_millis(2_500);
 /// A batch that has been pending for this long has failed, or we have missed the news that it is saved.
 const OVERDUE_AFTER: Duration = Duration::from_millis(1_500);
 
+/// A write-back that has taken this long may never end, for want of sound disks.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
 /// A writer that has been unheard for three heartbeats may be dead.
 pub(super) const WRITER_SILENCE: Duration = TICK.saturating_mul(3);
 
@@ -37,6 +40,8 @@ pub(super) struct Held {
     save: SaveNumber,
     /// The others that have synced it, as of this round. `None` until we propose it.
     synced: Option<Copies>,
+    /// When we began to propose it, if we have.
+    proposed_at: LocalTime,
     ticket: Option<Ticket>,
     first_try: Option<FirstTry>,
     retry: Retry,
@@ -49,6 +54,7 @@ pub(super) struct Held {
     /// When a new holder stops waiting for its writer, once it has begun to.
     awaited_until: Option<LocalTime>,
     is_acknowledged: bool,
+    is_lent: bool,
     /// The copies that have [denied](super::denials) it, when asked after this time.
     denials: (Copies, LocalTime),
 }
@@ -73,6 +79,7 @@ impl Held {
             arrived_at: cx.now.local,
             save: cx.log.barrier(),
             synced: None,
+            proposed_at: cx.now.local,
             ticket: None,
             first_try: None,
             retry: write_back_timer(cx),
@@ -81,6 +88,7 @@ impl Held {
             overdue_at: cx.now.local + OVERDUE_AFTER,
             awaited_until: None,
             is_acknowledged: false,
+            is_lent: false,
             denials: (Copies::default(), cx.now.local),
         }
     }
@@ -119,6 +127,9 @@ impl Held {
     }
 
     fn propose(&mut self, cx: &mut Context, is_asked: impl Fn(CopyId) -> bool) {
+        if self.synced.is_none() {
+            self.proposed_at = cx.now.local;
+        }
         let synced = *self.synced.get_or_insert_default();
         let (round, version) = (cx.peers.round(), self.batch.version);
         for peer in cx.others().filter(|&peer| is_asked(peer) && !synced.contains(peer)) {
@@ -224,6 +235,16 @@ impl Held {
             && self.in_doubt_since(cx).is_some_and(|since| cx.now.local - since >= LEFT_TO_WRITER)
     }
 
+    /// Whether we have long been writing back a client's write, and its writer is not there to say if it was saved.
+    pub fn is_stalled(&self, cx: &Context) -> bool {
+        let version = self.batch.version;
+        version.is_a_clients(cx.roster())
+            && self.ticket.is_none()
+            && self.synced.is_some()
+            && cx.now.local - self.proposed_at >= STALLED_AFTER
+            && !(self.hears_writer(cx) && cx.peers.has_present_writer(version))
+    }
+
     pub fn is_orphan(&self, cx: &Context) -> bool {
         self.may_be_dismissed()
             && cx.now.local >= self.overdue_at
@@ -325,6 +346,12 @@ impl Held {
 
     pub fn is_bound(&self) -> bool {
         self.is_bound
+    }
+
+    /// Lets control use it, so that its writer can no longer withdraw it. Says whether that is new.
+    pub fn lend_to_control(&mut self) -> bool {
+        self.make_irrevocable();
+        !mem::replace(&mut self.is_lent, true)
     }
 
     pub fn make_irrevocable(&mut self) {

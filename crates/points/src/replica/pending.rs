@@ -326,6 +326,18 @@ impl Pending {
         }
     }
 
+    /// The same for those whose write-back has stalled. Each may have been answered as saved, and on sound disks
+    /// would be in use by now.
+    pub fn tell_control_of_stalled(&mut self, cx: &mut Context, values: &mut Values) {
+        for (&version, held) in &mut self.held {
+            if held.is_stalled(cx) && held.lend_to_control() {
+                for &(register, value) in &held.batch().values {
+                    values.tell_control(cx, register, version, value);
+                }
+            }
+        }
+    }
+
     pub fn make_irrevocable(&mut self, version: Version) {
         self.held.entry(version).and_modify(Held::make_irrevocable);
     }

@@ -318,6 +318,8 @@ impl Replica {
         let Self { cx, state, .. } = self;
         if !cx.peers.is_in_touch(now) {
             state.pending.put_off_write_backs(cx);
+        } else if cx.is_caught_up() && !cx.is_surviving() {
+            state.pending.tell_control_of_stalled(cx, &mut state.values);
         }
         state.withdrawals.tell(cx);
         denials::ask(cx, &state.pending, state.values.registers());
