@@ -13,4 +13,4 @@ So that gateway must commit such a step first. The wait also made 2 doses of 18 
 
 **Test.** `a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for`, and the one after it.
 
-**Cost.** Such a dose begins one or two cycles later, or up to four. An interlock that follows from a write only by way of further blocks, such as a second pump that the first one trips, is [waited for too, within limits](a-start-overtakes-its-permissive.md#chains-of-blocks). A write that is lost on its way to the holder is [fetched first](a-start-overtakes-its-permissive.md).
+**Cost.** Such a dose begins one or two cycles later, or up to four. An interlock that follows from a write only by way of further blocks, such as a second pump that the first one trips, is [waited for too](a-start-overtakes-its-permissive.md#chains-of-blocks). A write that is lost on its way to the holder is [fetched first](a-start-overtakes-its-permissive.md).

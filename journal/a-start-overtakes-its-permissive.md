@@ -15,10 +15,10 @@ Within a step, motors run in the file's order, so B read A's `.STATE` of the ste
 - A start that comes in one step with other writes, and reads a block of its own gateway's, is judged in the next. One that reads another gateway's block waits until that has committed those writes.
 - A lock-out counted from the step that took it, which would have voided a reset that was waiting. It now counts from its own date, as a stop does.
 
-A step from the blank state takes all that the refresh brought, and a survivor takes everything at once.
+A survivor needs no look. A step from the blank state takes all that the refresh brought, but [not as orders](#the-blank-state).
 
 At first the queue itself could outlast an order's deadline. With `action_deadline_ms = 650`, half of eight starts were dropped on a sound line, since seven read another gateway's block and went one after the other.
-With `max_input_age_ms = 5000` and that gateway away, one such start made an unrelated one expire. The deadline must now allow for the longest queue.
+With `max_input_age_ms = 5000` and that gateway away, one such start made an unrelated one expire. The deadline must now allow for twice `max_input_age_ms`.
 
 **Test.** `stories/overtaking.rs`, and `an_order_must_have_the_time_to_wait_behind_starts_that_read_across_gateways`.
 
@@ -30,19 +30,28 @@ With `max_input_age_ms = 5000` and that gateway away, one such start made an unr
 
 **Cause.** Each condition is judged on what its block showed in the step before, and an order waited only for the first block.
 
-**Fix.** A start or a dose waits until the gateways of its chain have committed one step for each link (`line/src/driver/chains.rs`). A circle counts as many links as there are blocks in reach.
-One link needs no such wait. The wait ends after 2 s, or half of the time that the deadline leaves, so no file is refused for it and no order expires of it alone.
-At first that wait used up the time that a start further back has for another gateway's block. It now comes on top.
+**Tried.** The first fix waited one step for each link of the longest chain, for at most 2 s or 16 links, and then let the order go ahead. With the shortest `action_deadline_ms` it did not wait at all.
+It also missed a loop's `track` conditions, a dose's interlock on an alarm (alarms run after dosing valves), and everything under a token. And [other orders suffered behind it](orders-suffer-behind-a-chain.md).
 
-**Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip`, and the four stories after it.
+**Fix.** A start or a dose waits until its chain is *at rest*, which the holder reads off the committed states (`line/src/driver/chains.rs`). Nothing is counted, so circles and long chains are no special case.
 
-**Cost.** [A step for each link](../docs/cost-of-the-fixes.md), also for the releases behind such a start.
+- Each gateway of the chain has committed a step with the last earlier write to the chain's blocks, and a second if a motor may have put its start off.
+- No condition on a block of the same gateway changed in the last step, and each one on another gateway's block agrees with that block.
+- A gateway that has been silent for so long that its readers have assumed the worst is left out, unless it is the order's own.
+- An order never goes ahead for want of time. A start goes on without its date, so control takes it back, and a dose expires at its gateway. No file is refused.
 
-## What remains
+That also replaces the separate wait for another gateway's block, which a start gave up after queuing for twice `max_input_age_ms`.
+An alarm's delay, a ramp and the process are not waited for: the file asks for that time to pass before anything is forbidden.
 
-`a-start-outruns-a-chain-of-trips`. An order still gets past a chain that takes longer than it may wait, or has over 16 links. With the shortest `action_deadline_ms` it does not wait at all:
-`a_start_goes_by_a_chain_that_it_has_no_time_to_wait_for` is expected to fail. To refuse the order or the file instead was not built: either stops starts that a sound line makes today.
-No wait covers every chain, since one can pass through an alarm's delay, a ramp or the process itself.
+**Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip` and those after it, `stories/overtaking/chains.rs`, and the [`release` model](../docs/model-check.md).
 
-Two narrower gaps were found by reading, and have no story. A step from the blank state takes the waiting releases with no further look. And a start that has queued for twice `max_input_age_ms`
-goes on, though the gateway whose block it reads may not have committed the write before it.
+**Cost.** [A cycle or two after a write to the chain](../docs/cost-of-the-fixes.md), and an order that cannot wait for that is not carried out.
+
+## The blank state
+
+**Showed.** When any gateway began from the blank state, every waiting release went on, for all gateways and without its look. A start at another gateway overtook its permissive.
+
+**Fix.** Only that gateway's values go on, only those that had come by the end of the refresh, and without their dates: the step needs them as a record, and they start nothing.
+A recent change from manual needs no date to take effect, so it waits on, and its loop stays in manual meanwhile.
+
+**Test.** `a_start_overtakes_nothing_when_a_gateway_begins_from_the_blank_state`.

@@ -20,6 +20,7 @@ pub mod lineage;
 pub mod order;
 pub mod outlines;
 pub mod points;
+pub mod release;
 pub mod reseed;
 pub mod rollback;
 pub mod standing_in;

@@ -69,6 +69,8 @@ pub enum Guarantee {
     /// G8: an action that is said never to have run has not, and never does. One that is said to be
     /// done, or cut, was.
     OutcomeIsTrue,
+    /// A start is acted on only with every write that was saved before it was begun.
+    ReleaseOvertakesNothing,
     /// G9: an obeyed state descends from the one obeyed before, or is announced as approximate.
     TakeoverChangesNothing,
     /// G9: no command undoes the safe state, or a device's own move, without having seen it.

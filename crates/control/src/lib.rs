@@ -33,3 +33,4 @@ pub use section::{Section, Shown};
 pub use settings::{Offer, Settings};
 pub use state::{Patch, State};
 pub use step::{Aged, Latches, Readback, Sample, Step, Stepped};
+pub use watch::GRACE_S;

@@ -199,6 +199,11 @@ impl Section {
         self.settings[offer.index as usize].0
     }
 
+    /// Whether this is one of them.
+    pub fn uses(&self, point: PointId) -> bool {
+        self.index_of(point).is_some()
+    }
+
     /// The points that it reads from behind other gateways, and those gateways.
     pub fn remote_points(&self) -> impl Iterator<Item = (PointId, GatewayId)> {
         self.mirrors.iter().map(|&(point, gateway, _)| (point, gateway))

@@ -1,126 +1,242 @@
-//! A condition may read a block whose own conditions read another. A write moves along such a *chain* by
-//! one link in each step, so a start or an action at its end waits for as many steps.
+//! A write moves along a *chain* of [links](super::links) by about one in each step. So a start or an action
+//! waits until its chain is *at rest*: each block in it has taken the earlier writes, and what its links show.
+//!
+//! That is read off the committed states, so a chain in which nothing is happening holds nothing up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActuatorId, Condition, GatewayId, Line, LocalTime, PointId};
+use baton_control::{GRACE_S, MotorState, State};
+use baton_model::{ActuatorId, Command, GatewayId, Line, LocalTime, PointId};
 
-/// Everything behind an order waits with it, so it waits for no more than this.
-const MOST_LINKS: usize = 16;
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
+use super::lineage::Named;
+use super::links::{Block, Blocks, Link, Links};
+use super::task::Task;
 
-/// The steps that an order has yet to wait for.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Chain {
-    links: usize,
-    gateways: BTreeSet<GatewayId>,
-    /// When the wait for the next link began.
-    since: Option<LocalTime>,
-}
+/// Counts the writes that control has been given. Unlike a time, it tells whether a step came after one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Moment(u64);
 
 #[derive(Debug)]
 pub(super) struct Chains {
-    /// By each motor's `.CMD`.
-    pub of_starts: BTreeMap<PointId, Chain>,
-    pub of_actions: BTreeMap<ActuatorId, Chain>,
-    /// At most half of the time that an order can spare, so that none expires for it.
-    pub longest_wait: Duration,
+    links: Links,
+    pub moment: Moment,
+    /// By block.
+    written: Vec<Moment>,
+    /// By gateway.
+    progress: Vec<Progress>,
+    /// The blocks that have yet to take what a link shows. It stands until the next commit.
+    restless: OnceCell<Blocks>,
+    /// By then, whatever reads a silent gateway's block has assumed the worst of it.
+    gone_after: Duration,
 }
 
+/// What a gateway has committed since we have held the line.
+#[derive(Clone, Debug, Default)]
+struct Progress {
+    /// The last two states, the older first.
+    states: [Option<Arc<State>>; 2],
+    /// The moments of the last two steps that took all settings.
+    moments: [Option<Moment>; 2],
+    /// When the last step was made, or else when we began to hold the line.
+    stepped_at: LocalTime,
+}
+
+/// The blocks that some orders are for, and those together with all that they read.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reach {
+    pub own: Blocks,
+    pub all: Blocks,
+}
+
+/// What some orders wait for. Later writes add nothing to it, or a stream of them would starve the orders.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Wait {
+    blocks: Blocks,
+    /// For each gateway of those: the last write that it must take, and whether an order is for it.
+    gateways: BTreeMap<GatewayId, (Moment, bool)>,
+    /// The motors among them that may put a start off to the step after its write.
+    motors: Vec<(usize, Moment)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Chain {
+    AtRest,
+    Moving,
+    /// It cannot come to rest, since the order's own gateway is gone.
+    Stuck,
+}
+
+/// What happens to the blocks.
 impl Chains {
-    /// An order may have to `queue` for so long as well.
-    pub fn new(line: &Line, queue: Duration) -> Self {
-        let blocks = Blocks::new(line);
-        let starts = line.motors.iter().filter_map(|it| {
-            Some((it.command, blocks.chain(it.permissives.iter().chain(&it.interlocks))?))
-        });
-        let actions = (line.actuators.iter().zip(0..).filter(|(it, _)| it.actions))
-            .filter_map(|(it, id)| Some((ActuatorId(id), blocks.chain(&it.interlocks)?)));
-        let spare =
-            line.timing.action_deadline.saturating_sub(line.timing.interlocked_order() + queue);
+    pub fn new(line: &Line) -> Self {
+        let (links, timing) = (Links::new(line), line.timing);
+        let doubted_for = timing.max_input_age + Duration::from_secs_f64(GRACE_S) + timing.cycle;
         Self {
-            of_starts: starts.collect(),
-            of_actions: actions.collect(),
-            longest_wait: LONGEST_WAIT.min(spare / 2),
+            moment: Moment::default(),
+            written: vec![Moment::default(); links.blocks.len()],
+            progress: vec![Progress::default(); line.gateways.len()],
+            restless: OnceCell::new(),
+            gone_after: timing.on_another_clock(doubted_for),
+            links,
         }
     }
 
-    /// For how long chains can hold up the starts that are in line.
-    pub fn longest_delay(&self) -> Duration {
-        if self.of_starts.is_empty() { Duration::ZERO } else { self.longest_wait }
+    /// Control is being given a client's write. `standing` is its value, unless that acts each time it is written.
+    ///
+    /// One that only repeats what is in use sets nothing moving. Clients may repeat their commands, and a copy
+    /// that catches up all the old ones, faster than a circle of motors could come to rest after each.
+    pub fn note_write(&mut self, tasks: &[Task], point: PointId, standing: Option<f64>) {
+        self.moment.0 += 1;
+        for at in self.links.takers(point) {
+            let gateway = self.links.blocks[at].gateway.index();
+            let Progress { states: [_, last], moments, .. } = &self.progress[gateway];
+            let current = last.as_ref().filter(|_| moments[1] >= Some(self.written[at]));
+            let used = current.and_then(|state| tasks[gateway].section.read(state, point));
+            if used.is_none() || used != standing {
+                self.written[at] = self.moment;
+            }
+        }
+    }
+
+    pub fn note_commit(&mut self, gateway: GatewayId, committed: &Named) {
+        let Progress { states, moments, stepped_at } = &mut self.progress[gateway.index()];
+        *states = [states[1].take(), Some(committed.state.clone())];
+        if committed.has_all_settings {
+            *moments = [moments[1], Some(committed.moment)];
+        }
+        *stepped_at = committed.made_at.unwrap_or_default().max(*stepped_at);
+        self.restless.take();
+    }
+
+    /// A copy that does not hold the line knows nothing of its chains.
+    pub fn stand_by(&mut self, now: LocalTime) {
+        self.progress.fill(Progress { stepped_at: now, ..Progress::default() });
+        self.restless.take();
     }
 }
 
-impl Chain {
-    /// One that lasts as long as both.
-    pub fn join(mut self, other: &Self) -> Self {
-        self.links = self.links.max(other.links);
-        self.gateways.extend(&other.gateways);
-        self
+/// What orders wait for.
+impl Chains {
+    pub fn reach_of_writes(&self, points: impl Iterator<Item = PointId>) -> Reach {
+        self.reach(points.flat_map(|point| self.links.takers(point)))
     }
 
-    /// Counts a link each time that all its gateways have committed a further step. Returns whether none is left.
-    pub fn advance(
-        &mut self,
+    pub fn reach_of_action(&self, actuator: ActuatorId) -> Reach {
+        self.reach(self.links.dosers.get(&actuator).copied().into_iter())
+    }
+
+    /// A motor sees for itself what a write does to a block of its own gateway's, if that reads no other.
+    pub fn wait_of_writes(&self, points: impl Iterator<Item = PointId>) -> Wait {
+        let blocks = &self.links.blocks;
+        let has_chain = |&at: &usize| {
+            let mut sources = blocks[at].links.iter().map(|link| &blocks[link.source]);
+            sources.any(|it| it.gateway != blocks[at].gateway || !it.links.is_empty())
+        };
+        self.wait(points.filter_map(|it| self.links.motors.get(&it).copied()).filter(has_chain))
+    }
+
+    pub fn wait_of_action(&self, actuator: ActuatorId) -> Wait {
+        let doser = self.links.dosers.get(&actuator).copied();
+        self.wait(doser.into_iter().filter(|&at| !self.links.blocks[at].links.is_empty()))
+    }
+
+    pub fn judge(&self, now: LocalTime, tasks: &[Task], wait: &Wait) -> Chain {
+        let mut is_taken = true;
+        for (&gateway, &(written, is_own)) in &wait.gateways {
+            match self.is_gone(now, gateway) {
+                true if is_own => return Chain::Stuck,
+                true => {}
+                false => is_taken &= self.progress[gateway.index()].moments[1] >= Some(written),
+            }
+        }
+        let restless = || self.restless.get_or_init(|| self.find_restless(now, tasks));
+        let is_at_rest = wait.gateways.is_empty()
+            || is_taken
+                && !wait.motors.iter().any(|&it| self.may_yet_start(now, tasks, it))
+                && !wait.blocks.meets(restless());
+        if is_at_rest { Chain::AtRest } else { Chain::Moving }
+    }
+
+    fn is_gone(&self, now: LocalTime, gateway: GatewayId) -> bool {
+        now - self.progress[gateway.index()].stepped_at > self.gone_after
+    }
+
+    fn may_yet_start(
+        &self,
         now: LocalTime,
-        has_settings_from: impl Fn(GatewayId, LocalTime) -> bool,
+        tasks: &[Task],
+        (at, written): (usize, Moment),
     ) -> bool {
-        let since = *self.since.get_or_insert(now);
-        if self.links > 0 && self.gateways.iter().all(|&it| has_settings_from(it, since)) {
-            (self.links, self.since) = (self.links - 1, Some(now));
-        }
-        self.links == 0
-    }
-}
-
-/// Each block's gateway and conditions, and which block keeps each point.
-#[derive(Default)]
-struct Blocks<'a> {
-    all: Vec<(GatewayId, Vec<&'a Condition>)>,
-    keepers: BTreeMap<PointId, usize>,
-}
-
-impl<'a> Blocks<'a> {
-    fn new(line: &'a Line) -> Self {
-        let mut blocks = Self::default();
-        for it in &line.motors {
-            let gateway = line.actuators[it.actuator.index()].gateway;
-            blocks.add(it.kept_points(), gateway, it.permissives.iter().chain(&it.interlocks));
-        }
-        for it in &line.loops {
-            let actuator = &line.actuators[it.actuator.index()];
-            blocks.add(it.kept_points(), actuator.gateway, &actuator.interlocks);
-        }
-        for it in &line.alarms {
-            blocks.add(it.points(), it.gateway, it.unless.iter().chain([&it.when]));
-        }
-        blocks
+        let (gateway, (command, state)) =
+            (self.links.blocks[at].gateway, self.links.motor_points[at]);
+        let Progress { states: [_, last], moments, .. } = &self.progress[gateway.index()];
+        let read = |point| tasks[gateway.index()].section.read(last.as_ref()?, point);
+        let state = read(state).and_then(MotorState::of);
+        moments[0] < Some(written)
+            && !self.is_gone(now, gateway)
+            && read(command).map(Command::of) != Some(Command::Stop)
+            && !matches!(state, Some(MotorState::Running | MotorState::Starting))
     }
 
-    fn add(
-        &mut self,
-        points: impl IntoIterator<Item = PointId>,
-        gateway: GatewayId,
-        conditions: impl IntoIterator<Item = &'a Condition>,
-    ) {
-        self.keepers.extend(points.into_iter().map(|point| (point, self.all.len())));
-        self.all.push((gateway, Vec::from_iter(conditions)));
+    fn reach(&self, blocks: impl Iterator<Item = usize>) -> Reach {
+        let mut reach = Reach::default();
+        for at in blocks {
+            reach.own.insert(at);
+            reach.all.insert(at);
+            reach.all.join(&self.links.blocks[at].upstream);
+        }
+        reach
     }
 
-    /// The longest chain behind these conditions, unless it has one link, for which every order waits anyway.
-    fn chain(&self, conditions: impl IntoIterator<Item = &'a Condition>) -> Option<Chain> {
-        let keeper = |it: &Condition| self.keepers.get(&it.point).copied();
-        let mut next: BTreeSet<_> = conditions.into_iter().filter_map(keeper).collect();
-        let (mut seen, mut links) = (next.clone(), 0);
-        // A chain with more links than blocks has gone round in a circle.
-        while !next.is_empty() && links < seen.len().min(MOST_LINKS) {
-            links += 1;
-            next =
-                next.iter().flat_map(|&at| &self.all[at].1).copied().filter_map(keeper).collect();
-            seen.extend(&next);
+    fn wait(&self, ordered: impl Iterator<Item = usize>) -> Wait {
+        let (mut wait, mut own) = (Wait::default(), Blocks::default());
+        for at in ordered {
+            own.insert(at);
+            wait.blocks.join(&self.links.blocks[at].upstream);
+            wait.gateways.insert(self.links.blocks[at].gateway, (Moment::default(), true));
         }
-        let gateways = seen.iter().map(|&at| self.all[at].0).collect();
-        (links > 1).then_some(Chain { links, gateways, since: None })
+        for at in wait.blocks.iter() {
+            let Block { gateway, links, .. } = &self.links.blocks[at];
+            let (written, _) = wait.gateways.entry(*gateway).or_default();
+            *written = self.written[at].max(*written);
+            let has_had_two = self.progress[gateway.index()].moments[0] >= Some(self.written[at]);
+            if at < self.links.motor_points.len() && !links.is_empty() && !has_had_two {
+                wait.motors.push((at, self.written[at]));
+            }
+        }
+        wait.blocks.join(&own);
+        wait
+    }
+
+    fn find_restless(&self, now: LocalTime, tasks: &[Task]) -> Blocks {
+        let mut restless = Blocks::default();
+        for (at, block) in self.links.blocks.iter().enumerate() {
+            if !self.is_gone(now, block.gateway)
+                && !block.links.iter().all(|link| self.has_taken(tasks, block, link))
+            {
+                restless.insert(at);
+            }
+        }
+        restless
+    }
+
+    /// Whether a block's last committed step went by what the link's source now shows.
+    fn has_taken(&self, tasks: &[Task], reader: &Block, link: &Link) -> bool {
+        let [ours, theirs] =
+            [reader, &self.links.blocks[link.source]].map(|block| block.gateway.index());
+        let read = |gateway: usize, position: usize| {
+            let state = self.progress[gateway].states[position].as_ref()?;
+            Some(tasks[gateway].section.read(state, link.point()))
+        };
+        let verdict = |read: Option<Option<f64>>| read.map(|it| it.map(|it| link.verdict(it)));
+        if ours == theirs {
+            return verdict(read(ours, 0)) == verdict(read(ours, 1));
+        }
+        let as_sent = read(theirs, 1).map(|it| it.map(|value| (value as f32).into()));
+        self.progress[ours].stepped_at - self.progress[theirs].stepped_at > self.gone_after
+            || verdict(read(ours, 1)) == verdict(as_sent)
     }
 }

@@ -14,6 +14,7 @@ use baton_control::State;
 use baton_lease::{Quote, Report};
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
+use super::chains::Moment;
 use crate::StateId;
 
 /// A state with its name. The blank one has none.
@@ -25,6 +26,8 @@ pub(super) struct Named {
     pub made_at: Option<LocalTime>,
     /// Whether we computed it from every setting that we had, and none was known to be missing.
     pub has_all_settings: bool,
+    /// The last write that we had been given by then.
+    pub moment: Moment,
     /// How old it already was at `made_at`, if it is a bequest.
     pub age_before: Duration,
 }
@@ -33,7 +36,14 @@ impl Named {
     /// One that we did not compute.
     pub fn given(id: Option<StateId>, state: State) -> Self {
         let (state, age_before) = (state.into(), Duration::ZERO);
-        Self { id, state, made_at: None, has_all_settings: false, age_before }
+        Self {
+            id,
+            state,
+            made_at: None,
+            has_all_settings: false,
+            moment: Moment::default(),
+            age_before,
+        }
     }
 
     pub fn age(&self, now: LocalTime) -> Option<Duration> {

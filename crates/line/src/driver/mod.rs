@@ -4,6 +4,7 @@ mod bequest;
 mod chains;
 mod claim;
 mod lineage;
+mod links;
 mod pending_actions;
 mod queue_alarm;
 mod releases;
@@ -139,7 +140,7 @@ impl Driver {
             boot,
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
             read_remotely: sensors.map(|(_, of)| of).collect(),
-            releases: Releases::new(&line, tasks.iter().map(|task| &task.section)),
+            releases: Releases::new(&line),
             refresh_look: (Epoch::NONE, 0),
             tasks,
             is_asked: vec![false; line.gateways.len()],
@@ -243,6 +244,7 @@ impl Driver {
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
                 if self.pending_actions.hear(&id, outcome) =>
             {
+                self.releases.forget_action(&id);
                 self.request(Request::Outcome(id, outcome));
             }
             (NodeId::Gateway(gateway), Message::Refill(refill)) => {
@@ -308,6 +310,7 @@ impl Driver {
             }
             Notice::Settled(id) => {
                 self.pending_actions.end(&id);
+                self.releases.forget_action(&id);
             }
             Notice::Refill(gateway, refill) => {
                 self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Refill(refill)));
@@ -331,18 +334,14 @@ impl Driver {
         self.drain_elector();
         let epoch = self.elector.leased_epoch(now.local);
         if let Some(epoch) = epoch {
-            if epoch.is_token() {
-                self.releases.give_way(now.local);
-                self.pass_on_releases(now.local);
-            }
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
-            if self.is_about_to_start_afresh(now.local, epoch) {
-                self.releases.give_way(now.local);
-            }
             self.pass_on_releases(now.local);
+            self.prepare_to_start_afresh(now.local, epoch);
             self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
             self.ask_for_inputs(now.local);
+        } else {
+            self.releases.chains.stand_by(now.local);
         }
         if let Some(heir) = self.elector.heir(now.local) {
             self.bequeath(now.local, heir, false);
@@ -350,11 +349,10 @@ impl Driver {
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         self.look_for_a_queue(now.local);
-        self.note_relayed_interlocks(now.local);
         let (least, timing) = (self.least_repeat(now.local), &self.line.timing);
         for (action, since) in self.pending_actions.due(now.local, epoch.is_some(), least, timing) {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
-            let epoch = epoch.filter(|_| since.is_some_and(|since| self.may_start(&action, since)));
+            let epoch = epoch.filter(|_| self.may_start(&action, since));
             let message = Message::Pursue(action, epoch, Stamp::new(self.boot, now.local));
             self.effects.push_back(DriverEffect::Send(gateway.into(), message));
         }
@@ -370,19 +368,6 @@ impl Driver {
     pub fn deadline(&self) -> LocalTime {
         let work = self.has_work.then(LocalTime::default).into_iter();
         work.chain(self.transfers.deadline()).fold(self.elector.deadline(), LocalTime::min)
-    }
-
-    /// A block behind another gateway must take a write before its result can interlock an action here.
-    fn note_relayed_interlocks(&mut self, now: LocalTime) {
-        let Self { line, tasks, pending_actions, .. } = self;
-        pending_actions.note_relayed(now, |action, came_at| {
-            let actuator = &line.actuators[action.actuator.index()];
-            let is_watched = |point| actuator.interlocks.iter().any(|it| it.point == point);
-            let remote = tasks[actuator.gateway.index()].section.remote_points();
-            remote
-                .filter(|&(point, _)| is_watched(point) && !is_measured(line, point))
-                .all(|(_, of)| tasks[of.index()].has_settings_from(came_at))
-        });
     }
 
     /// An interlock that was written just before an action was asked for must reach the gateway first.
@@ -401,27 +386,36 @@ impl Driver {
     /// Gives control the settings that wait no longer, and has a holder look for what the rest may follow.
     fn pass_on_releases(&mut self, now: LocalTime) {
         let Self { line, tasks, releases, .. } = self;
-        let has_settings = |of: GatewayId, time| tasks[of.index()].has_settings_from(time);
-        for update in releases.poll_settings(now, line.timing.max_input_age, has_settings) {
+        let epoch = self.elector.leased_epoch(now);
+        match epoch {
+            None => releases.chains.stand_by(now),
+            Some(epoch) if epoch.is_token() => releases.do_without_look(),
+            Some(_) => {}
+        }
+        for update in releases.poll_settings(now, tasks) {
             tasks.iter_mut().for_each(|task| task.update(line, update));
             self.journal.iter_mut().for_each(|journal| journal.update(update));
         }
-        let has_settings = |of: GatewayId, time| tasks[of.index()].has_settings_from(time);
-        for id in releases.poll_actions(now, has_settings) {
-            self.pending_actions.count_from(now, &id);
+        for (id, since) in releases.poll_actions(now, tasks) {
+            self.pending_actions.count_from(since, &id);
         }
-        let is_holder = || self.elector.leased_epoch(now).is_some_and(|epoch| !epoch.is_token());
-        if releases.wants_look() && is_holder() {
+        if epoch.is_some() && releases.wants_look() {
             let number = releases.begin_look();
             self.request(Request::Look(number));
         }
     }
 
-    /// A step from the blank state takes the saved settings for a record of how things stood, so it needs them all.
-    fn is_about_to_start_afresh(&self, now: LocalTime, epoch: Epoch) -> bool {
-        let starts =
-            |task: &Task| task.is_approximate() && task.is_due(now, epoch, &self.line.timing);
-        self.refreshed.0 >= epoch && self.tasks.iter().any(starts)
+    /// A step from the blank state takes the saved settings for a record of how things stood, so it needs
+    /// all that the refresh has brought.
+    fn prepare_to_start_afresh(&mut self, now: LocalTime, epoch: Epoch) {
+        let (timing, (refreshed, refreshed_at)) = (self.line.timing, self.refreshed);
+        for at in 0..self.tasks.len() {
+            let task = &self.tasks[at];
+            if refreshed >= epoch && task.is_approximate() && task.is_due(now, epoch, &timing) {
+                self.releases.give_as_records(refreshed_at, task, &timing);
+                self.pass_on_releases(now);
+            }
+        }
     }
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
@@ -437,6 +431,7 @@ impl Driver {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {
                     self.elector.handle_obeyed(gateway, epoch, made_at);
                 }
+                states.iter().for_each(|state| self.releases.chains.note_commit(gateway, state));
                 states.iter().for_each(|state| self.note_alarms(now, epoch, gateway, state));
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }
@@ -609,6 +604,7 @@ impl Driver {
             since >= self.line.timing.on_another_clock(self.line.timing.action_deadline);
         Context {
             epoch,
+            moment: self.releases.chains.moment,
             remote: remote.map(tell).collect(),
             lacks_settings: self.lacks_settings(now, epoch, &self.tasks[gateway.index()]),
             is_refreshed,

@@ -17,8 +17,6 @@ pub(super) struct PendingActions {
 struct PendingAction {
     action: Action,
     came_at: LocalTime,
-    /// When the other gateways whose blocks interlock it were found to have the settings of that time.
-    relayed_at: Option<LocalTime>,
     asked_at: Option<LocalTime>,
     /// Its gateway tells of its end unasked, so asking only makes up for a loss or a restart.
     is_running: bool,
@@ -29,22 +27,16 @@ impl PendingActions {
     pub fn begin(&mut self, now: LocalTime, action: Action) -> bool {
         let is_new = self.open.get(&action.id).is_none_or(|pending| pending.action != action);
         if is_new {
-            let pending = PendingAction {
-                action,
-                came_at: now,
-                relayed_at: None,
-                asked_at: None,
-                is_running: false,
-            };
+            let pending = PendingAction { action, came_at: now, asked_at: None, is_running: false };
             self.open.insert(pending.action.id.clone(), pending);
         }
         is_new
     }
 
-    /// Control has only now been given all that was saved before this action.
-    pub fn count_from(&mut self, now: LocalTime, id: &ActionId) {
+    /// Control had been given all that was saved before this action only by then.
+    pub fn count_from(&mut self, then: LocalTime, id: &ActionId) {
         if let Some(pending) = self.open.get_mut(id) {
-            (pending.came_at, pending.relayed_at) = (now, None);
+            pending.came_at = then;
         }
     }
 
@@ -61,18 +53,7 @@ impl PendingActions {
         self.open.remove(id).is_some()
     }
 
-    /// Notes which actions no longer wait for other gateways, as `is_relayed` says from when each came.
-    pub fn note_relayed(
-        &mut self,
-        now: LocalTime,
-        is_relayed: impl Fn(&Action, LocalTime) -> bool,
-    ) {
-        for pending in self.open.values_mut().filter(|pending| pending.relayed_at.is_none()) {
-            pending.relayed_at = is_relayed(&pending.action, pending.came_at).then_some(now);
-        }
-    }
-
-    /// The actions to ask after now, each with since when it waits only for its own gateway, and none
+    /// The actions to ask after now, each with when control had all that was saved before it, and none
     /// twice within `least`. Scans wake a copy often enough that this needs no timer.
     pub fn due(
         &mut self,
@@ -80,7 +61,7 @@ impl PendingActions {
         is_holder: bool,
         least: Duration,
         timing: &Timing,
-    ) -> Vec<(Action, Option<LocalTime>)> {
+    ) -> Vec<(Action, LocalTime)> {
         let is_due = |pending: &&mut PendingAction| {
             let interval =
                 if is_holder && !pending.is_running { timing.retry } else { timing.renew };
@@ -88,7 +69,7 @@ impl PendingActions {
         };
         let ask = |pending: &mut PendingAction| {
             pending.asked_at = Some(now);
-            (pending.action.clone(), pending.relayed_at)
+            (pending.action.clone(), pending.came_at)
         };
         self.open.values_mut().filter(is_due).map(ask).collect()
     }

@@ -7,17 +7,21 @@
 //!
 //! A write that began after that look would outrank the release. So the look serves all lower ranks too,
 //! whenever they come, and batches go on in the order of their ranks.
+//!
+//! A start or an action then waits for its [chain](super::chains) to come to rest, and expires if it does
+//! not. Meanwhile only those releases wait behind a start that are for its motor, or read that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_control::Section;
 use baton_model::{
-    Action, ActionId, Command, Condition, GatewayId, Issued, Line, LocalTime, Mode, Motor, PointId,
-    PointKind, Rank, Setting, Update,
+    Action, ActionId, ActuatorId, Command, Condition, Issued, Line, LocalTime, Mode, PointId, Rank,
+    Setting, Timing, Update,
 };
 
-use super::chains::{Chain, Chains};
+use super::chains::{Chain, Chains, Reach, Wait};
+use super::links::Blocks;
+use super::task::Task;
 
 /// A copy that is in touch has all that was saved so long ago, so a standby needs no looks.
 const SETTLED_AFTER: Duration = Duration::from_secs(6);
@@ -28,27 +32,29 @@ const MOST_BATCHES: usize = 1_024;
 #[derive(Debug)]
 pub(super) struct Releases {
     roles: BTreeMap<PointId, Role>,
-    /// The interlocks that read each point.
+    /// The interlocks that read each point, with the conditions on which loops track.
     interlocks: BTreeMap<PointId, Vec<Condition>>,
-    /// For each motor's `.CMD`, the other gateways whose blocks it reads, if there are any.
-    relays: BTreeMap<PointId, Vec<GatewayId>>,
-    chains: Chains,
+    pub chains: Chains,
+    /// After so long an order has expired on any clock.
+    deadline: Duration,
+    /// The `.MODE` of each loop that control has been told to keep in manual.
+    in_manual: BTreeSet<PointId>,
     batches: BTreeMap<Rank, Batch>,
     /// All the values in those.
     places: BTreeSet<(PointId, Rank)>,
-    actions: BTreeMap<ActionId, (LocalTime, Stage, Chain)>,
+    actions: BTreeMap<ActionId, HeldAction>,
     /// The number of the last look, and the highest rank that had come before it, while it lasts.
     look: (u64, Option<Rank>),
     /// The batches up to this rank need no further look.
     cleared: Rank,
     /// What control may have, and has not been given.
     ready: Vec<Update>,
-    /// When a client's write was last made ready.
-    changed_at: LocalTime,
+    /// How many of those the chains have been told of.
+    noted: usize,
 }
 
 /// What a point is to its block.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Role {
     Command,
     Trip,
@@ -61,11 +67,19 @@ enum Role {
 struct Batch {
     values: BTreeMap<PointId, (Setting, Option<Issued>)>,
     came_at: LocalTime,
-    cleared_at: Option<LocalTime>,
-    /// Once it is the first in line, when control was given the last write before it.
-    follows: Option<LocalTime>,
-    /// From then on, what its starts have yet to wait for.
-    chain: Option<Chain>,
+    /// That of its releases, once it has had its look, and its other values have gone on.
+    reach: Option<Reach>,
+    /// Since no earlier batch has stood in its way.
+    wait: Option<Wait>,
+}
+
+#[derive(Debug)]
+struct HeldAction {
+    actuator: ActuatorId,
+    came_at: LocalTime,
+    stage: Stage,
+    /// When no batch stood in its way any longer, and what it has waited for since.
+    wait: Option<(LocalTime, Wait)>,
 }
 
 /// What an action waits for.
@@ -92,42 +106,34 @@ impl Role {
 
 /// What arrives.
 impl Releases {
-    pub fn new<'a>(line: &Line, sections: impl Iterator<Item = &'a Section>) -> Self {
+    pub fn new(line: &Line) -> Self {
         let motors = line.motors.iter().flat_map(|it| {
             let marks = [it.held, it.locked].map(|mark| (mark, Role::Mark));
             [(it.command, Role::Command), (it.trip, Role::Trip)].into_iter().chain(marks)
         });
         let loops = (line.loops.iter())
             .flat_map(|it| [(it.points.mode, Role::Mode), (it.points.manual, Role::Manual)]);
-        let is_sensor = |point| matches!(line.catalog.kind(point), PointKind::Measured(_));
-        let remote = sections.flat_map(Section::remote_points);
-        let keepers: BTreeMap<_, _> = remote.filter(|&(point, _)| !is_sensor(point)).collect();
-        let relays = |motor: &Motor| {
-            let own = line.actuators[motor.actuator.index()].gateway;
-            let conditions = motor.permissives.iter().chain(&motor.interlocks);
-            let keepers = conditions.filter_map(|it| keepers.get(&it.point).copied());
-            let others: Vec<_> = keepers.filter(|&keeper| keeper != own).collect();
-            (!others.is_empty()).then_some((motor.command, others))
-        };
-        let relays: BTreeMap<_, _> = line.motors.iter().filter_map(relays).collect();
-        let queue = if relays.is_empty() { Duration::ZERO } else { line.timing.max_input_age * 2 };
+        let in_manual = line.loops.iter().filter(|it| it.normal_mode == Mode::Manual);
         let mut interlocks = BTreeMap::<_, Vec<_>>::new();
         let of_motors = line.motors.iter().flat_map(|it| &it.interlocks);
-        for it in line.actuators.iter().flat_map(|it| &it.interlocks).chain(of_motors) {
+        let of_loops = line.loops.iter().flat_map(|it| &it.tracking).flat_map(|it| &it.when);
+        let of_actions = line.actuators.iter().flat_map(|it| &it.interlocks);
+        for it in of_actions.chain(of_motors).chain(of_loops) {
             interlocks.entry(it.point).or_default().push(it.clone());
         }
         Self {
             roles: motors.chain(loops).collect(),
             interlocks,
-            relays,
-            chains: Chains::new(line, queue),
+            chains: Chains::new(line),
+            deadline: line.timing.on_another_clock(line.timing.action_deadline),
+            in_manual: in_manual.map(|it| it.points.mode).collect(),
             batches: BTreeMap::new(),
             places: BTreeSet::new(),
             actions: BTreeMap::new(),
             look: (0, None),
             cleared: Rank::default(),
             ready: Vec::new(),
-            changed_at: LocalTime::default(),
+            noted: 0,
         }
     }
 
@@ -137,17 +143,21 @@ impl Releases {
                 && self.releases(point, setting) == Some(true)
             {
                 let values = BTreeMap::new();
-                let batch =
-                    Batch { values, came_at: now, cleared_at: None, follows: None, chain: None };
+                let batch = Batch { values, came_at: now, reach: None, wait: None };
                 self.batches.entry(setting.rank).or_insert(batch);
             }
         }
-        updates.into_iter().for_each(|update| self.take_update(now, update));
+        updates.into_iter().for_each(|update| self.take_update(update));
     }
 
     pub fn hold_action(&mut self, now: LocalTime, action: Action) {
-        let chain = self.chains.of_actions.get(&action.actuator).cloned().unwrap_or_default();
-        self.actions.insert(action.id, (now, Stage::NextLook, chain));
+        let Action { id, actuator, .. } = action;
+        self.actions
+            .insert(id, HeldAction { actuator, came_at: now, stage: Stage::NextLook, wait: None });
+    }
+
+    pub fn forget_action(&mut self, id: &ActionId) {
+        self.actions.remove(id);
     }
 
     pub fn holds_action(&self, id: &ActionId) -> bool {
@@ -172,7 +182,7 @@ impl Releases {
             .filter(|_| is_a_clients(rank))
     }
 
-    fn take_update(&mut self, now: LocalTime, update: Update) {
+    fn take_update(&mut self, update: Update) {
         match update {
             Update::Value(point, setting)
                 if self.batches.contains_key(&setting.rank)
@@ -185,15 +195,16 @@ impl Releases {
                 self.places.insert((point, setting.rank));
                 self.batches.entry(setting.rank).and_modify(|batch| {
                     batch.values.insert(point, (setting, None));
+                    (batch.reach, batch.wait) = (None, None);
                 });
             }
             Update::Value(point, setting) => {
                 // Control takes only the newest, and may need to know what that repeats.
                 for rank in Vec::from_iter(self.ranks_of(point)) {
                     let older = self.remove(point, rank);
-                    older.into_iter().for_each(|older| self.make_ready(now, point, older));
+                    older.into_iter().for_each(|older| self.make_ready(point, older));
                 }
-                self.make_ready(now, point, (setting, None));
+                self.make_ready(point, (setting, None));
             }
             Update::Issued(point, rank, issued) => {
                 match self.batches.get_mut(&rank).and_then(|batch| batch.values.get_mut(&point)) {
@@ -210,20 +221,26 @@ impl Releases {
 
     fn remove(&mut self, point: PointId, rank: Rank) -> Option<(Setting, Option<Issued>)> {
         self.places.remove(&(point, rank));
-        let values = &mut self.batches.get_mut(&rank)?.values;
+        let Batch { values, wait, .. } = self.batches.get_mut(&rank)?;
         let value = values.remove(&point);
+        if self.roles.contains_key(&point) {
+            *wait = None;
+        }
         if values.is_empty() {
             self.batches.remove(&rank);
         }
         value
     }
 
-    fn make_ready(&mut self, now: LocalTime, point: PointId, value: (Setting, Option<Issued>)) {
+    fn make_ready(&mut self, point: PointId, value: (Setting, Option<Issued>)) {
         let (setting, issued) = value;
         self.ready.push(Update::Value(point, setting));
         self.ready.extend(issued.map(|issued| Update::Issued(point, setting.rank, issued)));
-        if is_a_clients(setting.rank) {
-            self.changed_at = now;
+        if self.roles.get(&point) == Some(&Role::Mode) {
+            match Mode::of(setting.value) {
+                Mode::Manual => self.in_manual.insert(point),
+                _ => self.in_manual.remove(&point),
+            };
         }
     }
 }
@@ -234,7 +251,7 @@ impl Releases {
     pub fn wants_look(&self) -> bool {
         self.look.1.is_none()
             && (self.highest() > self.cleared
-                || self.actions.values().any(|&(_, stage, _)| stage == Stage::NextLook))
+                || self.actions.values().any(|it| it.stage == Stage::NextLook))
     }
 
     /// A look begins, in place of any other. Returns its number.
@@ -255,24 +272,21 @@ impl Releases {
         let is_settled = |came_at| now - came_at >= SETTLED_AFTER;
         let settled = self.batches.iter().rfind(|(_, batch)| is_settled(batch.came_at));
         self.cleared = settled.map_or(self.cleared, |(&rank, _)| rank.max(self.cleared));
-        for (_, stage, _) in self.actions.values_mut().filter(|(came_at, ..)| is_settled(*came_at))
-        {
-            *stage = Stage::Batches(self.cleared);
+        for action in self.actions.values_mut().filter(|it| is_settled(it.came_at)) {
+            if !matches!(action.stage, Stage::Batches(_)) {
+                action.stage = Stage::Batches(self.cleared);
+            }
         }
     }
 
-    /// Lets everything go on.
-    pub fn give_way(&mut self, now: LocalTime) {
-        while !self.batches.is_empty() {
-            self.release_first(now);
-        }
-        for (_, stage, chain) in self.actions.values_mut() {
-            (*stage, *chain) = (Stage::Batches(Rank::default()), Chain::default());
-        }
+    /// A survivor has nobody to ask.
+    pub fn do_without_look(&mut self) {
+        let number = self.begin_look();
+        self.end_look(number);
     }
 
     fn advance_actions(&mut self, from: Stage, to: Stage) {
-        self.actions.values_mut().filter(|it| it.1 == from).for_each(|it| it.1 = to);
+        self.actions.values_mut().filter(|it| it.stage == from).for_each(|it| it.stage = to);
     }
 
     fn highest(&self) -> Rank {
@@ -283,68 +297,103 @@ impl Releases {
 /// What goes on.
 impl Releases {
     /// The settings that control may now have.
-    ///
-    /// A start that reads another gateway's block also waits until that gateway `has_settings_from` the
-    /// last write before it, or until a value from before that write is older than `max_age`, and so bad.
-    /// However many such starts are in line, none waits for more than twice that, which the line's
-    /// `action_deadline` must allow for. The wait for a [`Chain`] comes on top of that.
-    pub fn poll_settings(
-        &mut self,
-        now: LocalTime,
-        max_age: Duration,
-        has_settings_from: impl Fn(GatewayId, LocalTime) -> bool,
-    ) -> Vec<Update> {
-        for (_, batch) in self.batches.range_mut(..=self.cleared) {
-            batch.cleared_at.get_or_insert(now);
+    pub fn poll_settings(&mut self, now: LocalTime, tasks: &[Task]) -> Vec<Update> {
+        let mut held = Blocks::default();
+        for rank in Vec::from_iter(self.batches.range(..=self.cleared).map(|(&rank, _)| rank)) {
+            self.note_writes(tasks);
+            self.advance(now, tasks, rank, &held);
+            self.batches
+                .get(&rank)
+                .iter()
+                .flat_map(|it| &it.reach)
+                .for_each(|it| held.join(&it.own));
         }
-        while let Some(first) = self.batches.values_mut().next()
-            && let Some(cleared_at) = first.cleared_at
-        {
-            let since = *first.follows.get_or_insert(self.changed_at);
-            let chain = first.chain.get_or_insert_with(|| {
-                let chains = first.values.keys().filter_map(|it| self.chains.of_starts.get(it));
-                chains.fold(Chain::default(), Chain::join)
-            });
-            if !chain.advance(now, &has_settings_from)
-                && now - cleared_at < self.chains.longest_wait
-            {
-                break;
-            }
-            let mut relays = first.values.keys().filter_map(|it| self.relays.get(it)).flatten();
-            let is_stale = now - since > max_age
-                || now - cleared_at > max_age * 2 + self.chains.longest_delay();
-            if !is_stale && !relays.all(|&gateway| has_settings_from(gateway, since)) {
-                break;
-            }
-            self.release_first(now);
-        }
+        self.note_writes(tasks);
         // A line that has been reseeded may count from lower down.
-        self.cleared = self.cleared.min(self.highest());
+        (self.cleared, self.noted) = (self.cleared.min(self.highest()), 0);
         std::mem::take(&mut self.ready)
     }
 
-    /// The actions that wait no longer.
-    pub fn poll_actions(
-        &mut self,
-        now: LocalTime,
-        has_settings_from: impl Fn(GatewayId, LocalTime) -> bool,
-    ) -> Vec<ActionId> {
-        let first = self.batches.keys().next().copied();
-        let is_free = |stage| matches!(stage, Stage::Batches(it) if first.is_none_or(|at| at > it));
-        let goes_on = |_: &ActionId, (came_at, stage, chain): &mut (LocalTime, Stage, Chain)| {
-            is_free(*stage)
-                && (chain.advance(now, &has_settings_from)
-                    || now - *came_at >= self.chains.longest_wait)
+    /// The actions that wait no longer, each with when control had all that was saved before it.
+    pub fn poll_actions(&mut self, now: LocalTime, tasks: &[Task]) -> Vec<(ActionId, LocalTime)> {
+        let Self { actions, batches, chains, .. } = self;
+        let goes_on = |_: &ActionId, action: &mut HeldAction| {
+            let Stage::Batches(last) = action.stage else { return false };
+            let reach = chains.reach_of_action(action.actuator);
+            let is_apart =
+                |batch: &Batch| batch.reach.as_ref().is_some_and(|it| !it.own.meets(&reach.all));
+            if !batches.range(..=last).all(|(_, batch)| is_apart(batch)) {
+                action.wait = None;
+                return false;
+            }
+            let begin = || (now, chains.wait_of_action(action.actuator));
+            chains.judge(now, tasks, &action.wait.get_or_insert_with(begin).1) == Chain::AtRest
         };
-        self.actions.extract_if(.., goes_on).map(|(id, _)| id).collect()
+        let free = actions.extract_if(.., goes_on);
+        free.filter_map(|(id, action)| Some((id, action.wait?.0))).collect()
     }
 
-    fn release_first(&mut self, now: LocalTime) {
-        let Some((rank, batch)) = self.batches.pop_first() else { return };
-        for (point, value) in batch.values {
-            self.places.remove(&(point, rank));
-            self.make_ready(now, point, value);
+    /// Gives a section the values that had come by then, but as no orders, so that they start nothing.
+    /// To leave manual need not be an order, so that waits on, if it is recent enough to have overtaken a write.
+    pub fn give_as_records(&mut self, came_by: LocalTime, task: &Task, timing: &Timing) {
+        let old = self.batches.iter().filter(|(_, batch)| batch.came_at <= came_by);
+        let values = old.flat_map(|(&rank, batch)| batch.values.iter().map(move |it| (rank, it)));
+        let needed = values.filter(|&(_, (&point, &(_, issued)))| {
+            let is_timely = issued.is_some_and(|issued| task.is_timely(issued, timing));
+            task.section.uses(point) && !(is_timely && self.in_manual.contains(&point))
+        });
+        for (rank, point) in Vec::from_iter(needed.map(|(rank, (&point, _))| (rank, point))) {
+            for earlier in Vec::from_iter(self.ranks_of(point).filter(|&it| it <= rank)) {
+                self.give_as_record(point, earlier);
+            }
         }
+    }
+
+    /// Lets go what it can of a batch that has had its look. `held` has the blocks of those that wait before it.
+    fn advance(&mut self, now: LocalTime, tasks: &[Task], rank: Rank, held: &Blocks) {
+        let Self { batches, chains, roles, .. } = self;
+        let Some(Batch { values, came_at, reach, wait }) = batches.get_mut(&rank) else { return };
+        let releases = || values.keys().copied().filter(|point| roles.contains_key(point));
+        let (is_new, waited) = (reach.is_none(), now - *came_at);
+        let is_next =
+            !reach.get_or_insert_with(|| chains.reach_of_writes(releases())).all.meets(held);
+        *wait = is_next.then(|| wait.take().unwrap_or_else(|| chains.wait_of_writes(releases())));
+        let chain = wait.as_ref().map_or(Chain::Moving, |wait| chains.judge(now, tasks, wait));
+        let has_expired = is_next && waited > self.deadline;
+        // The batch's other releases must not expire with a start whose gateway stays away.
+        let is_stuck = chain == Chain::Stuck && waited > self.deadline / 2;
+        if !(chain == Chain::AtRest || is_new || has_expired || is_stuck) {
+            return;
+        }
+        for point in Vec::from_iter(values.keys().copied()) {
+            let alone = || self.chains.wait_of_writes([point].into_iter());
+            if chain == Chain::AtRest || !self.roles.contains_key(&point) {
+                self.remove(point, rank).into_iter().for_each(|it| self.make_ready(point, it));
+            } else if has_expired
+                || is_stuck && self.chains.judge(now, tasks, &alone()) == Chain::Stuck
+            {
+                self.give_as_record(point, rank);
+            }
+        }
+    }
+
+    /// Control takes back an order that has no date.
+    fn give_as_record(&mut self, point: PointId, rank: Rank) {
+        if let Some((setting, _)) = self.remove(point, rank) {
+            self.make_ready(point, (setting, None));
+        }
+    }
+
+    fn note_writes(&mut self, tasks: &[Task]) {
+        for &update in &self.ready[self.noted..] {
+            if let Update::Value(point, setting) = update
+                && is_a_clients(setting.rank)
+            {
+                let stands = self.roles.get(&point) != Some(&Role::Manual);
+                self.chains.note_write(tasks, point, stands.then_some(setting.value));
+            }
+        }
+        self.noted = self.ready.len();
     }
 }
 

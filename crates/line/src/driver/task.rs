@@ -6,10 +6,11 @@ use std::time::Duration;
 use baton_control::{Aged, Section, Settings, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update,
+    BootId, CopyId, Epoch, GatewayId, Issued, Line, LocalTime, PointId, Stamp, Timing, Update,
 };
 
 use super::bequest::{Bequest, Giving};
+use super::chains::Moment;
 use super::lineage::{Lineage, Named};
 use super::releases::Releases;
 use super::reporter::Reporter;
@@ -93,6 +94,7 @@ struct Answer {
 /// What a step needs from the rest of the copy.
 pub(super) struct Context {
     pub epoch: Epoch,
+    pub moment: Moment,
     pub remote: Vec<Option<Aged>>,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
@@ -322,6 +324,12 @@ impl Task {
         self.lineage.as_ref().is_some_and(|lineage| lineage.is_approximate)
     }
 
+    /// Whether an order of this date could still be carried out.
+    pub fn is_timely(&self, issued: Issued, timing: &Timing) -> bool {
+        let age = self.scan.as_ref().and_then(|(scan, _)| issued.age_at(scan.sample.taken));
+        age.is_some_and(|age| age < timing.action_deadline)
+    }
+
     /// The survivor that computed the state from which the next step begins, if one did.
     pub fn last_survivor(&self) -> Option<CopyId> {
         let StateId { epoch, .. } = self.lineage.as_ref()?.parent().id?;
@@ -350,7 +358,8 @@ impl Task {
         releases: &Releases,
         transfers: &mut Transfers,
     ) -> Option<Trace> {
-        let (epoch, scan) = (context.epoch, self.scan.as_ref()?.0.sample.taken);
+        let (epoch, moment, scan) =
+            (context.epoch, context.moment, self.scan.as_ref()?.0.sample.taken);
         let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
         let Some((step, stepped, took_all)) =
             self.take_step(now, timing, context, releases, transfers)
@@ -391,7 +400,7 @@ impl Task {
         let read = scan.earlier_by(input_lag);
         let (made, has_all_settings) =
             (Named::given(Some(id), stepped.state), took_all && is_refreshed);
-        lineage.push(Named { made_at: Some(now), has_all_settings, ..made }, read);
+        lineage.push(Named { made_at: Some(now), has_all_settings, moment, ..made }, read);
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
         self.is_answered = false;
         Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })

@@ -161,7 +161,7 @@ pub fn check_action_deadline(line: &Line, keys: &file::Timing) -> Checked<()> {
     Err(blame(keys, &[&keys.action_deadline_ms], problem.into(), remedy))
 }
 
-/// A start that reads another gateway's block waits for that gateway, and later orders wait behind it.
+/// A start that reads another gateway's block waits for that gateway, and orders that read its motor wait behind it.
 fn longest_queue(line: &Line) -> Duration {
     let keepers: BTreeMap<_, _> = line.keepers().collect();
     let reads_across = |motor: &Motor| {

@@ -5,6 +5,8 @@ use baton_sim::MOTOR;
 
 use super::*;
 
+mod chains;
+
 const MOTORS: &str = r#"motors = [{ actuator = "M", interlocks = ["T1-TE > 98"] }]"#;
 const PERMITTED: &[(&str, &str)] = &[
     (MOTORS, "motors = [{ actuator = 'M', permissives = ['RCP0001 < 0.5'] }]"),
@@ -392,9 +394,7 @@ fn a_start_that_has_queued_behind_long_chains_still_waits_for_the_gateway_whose_
 #[test]
 fn a_start_goes_by_a_chain_that_it_has_no_time_to_wait_for() {
     let ran = after_a_command(HURRIED, ("T1-N.CMD", 0.0), starts);
-    baton_known::still_fails("a-start-outruns-a-chain-of-trips", "it moved", || {
-        assert_eq!(ran, [false; 12], "it moved");
-    });
+    assert_eq!(ran, [false; 12], "it moved");
 }
 
 #[test]
@@ -429,7 +429,5 @@ fn doses_that_wait_behind_chained_starts_keep_their_distance() {
     };
     let both_ran = [(2, Some(Outcome::Done)); 12];
     assert_eq!(second_dose_after(&[]), both_ran);
-    baton_known::still_fails("orders-suffer-behind-a-chain", "(1, Some(Refused))", || {
-        assert_eq!(second_dose_after(&["T1-R.CMD", "T2-R.CMD"]), both_ran);
-    });
+    assert_eq!(second_dose_after(&["T1-R.CMD", "T2-R.CMD"]), both_ran);
 }
