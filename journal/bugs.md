@@ -25,6 +25,7 @@ Those that are still open are in the README's known issues.
 
 ## Saved data is lost
 
+- [A request that was given up takes effect when its client's path heals](a-held-up-request-lands-when-its-path-heals.md)
 - [The previous release's gateway ran on a disk that this one had written](an-earlier-gateway-ran-on-a-later-disk.md)
 - [A plant that is older than identities took the disk of another such plant](an-old-plant-took-another-old-plants-disk.md)
 - [A backup held half of a batch](a-backup-held-half-a-batch.md)

@@ -50,6 +50,8 @@ pub struct Sent {
     pub earliest: Instant,
     /// By the client's own clock, if that can tell.
     pub likeliest: Instant,
+    /// Whether it bears a time of its own, without which a delay on the network cannot show.
+    pub is_dated: bool,
 }
 
 /// Compares a client's clock with itself, so it need not be right.
@@ -64,6 +66,7 @@ pub struct ClientClock {
     late: Option<Sighting>,
     /// The latest request, and its delay.
     last: Option<(Sighting, Duration)>,
+    last_stamp: Option<DateTime>,
     has_fractions: bool,
     coarse: CoarseClock,
 }
@@ -121,7 +124,8 @@ impl Upload {
                 None => self.began.min(earliest + TICK),
             },
         };
-        Some(Sent { earliest, likeliest })
+        let is_dated = clock.last_stamp.replace(stamp) != Some(stamp) && !stamp.is_null();
+        Some(Sent { earliest, likeliest, is_dated })
     }
 }
 

@@ -1,5 +1,6 @@
 //! A socket that carries chunks, and knows how long each may have lain in it.
 
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -56,6 +57,11 @@ impl Socket {
             sent.or(Err(CLOSED))?.or(Err(CLOSED))?;
         }
         Ok(())
+    }
+
+    /// Gives a peer whose packets were held up the time to say that it has hung up.
+    pub async fn await_hang_up(&self) {
+        baton_os::tcp::await_hang_up(self.stream.as_raw_fd()).await;
     }
 
     /// Whether the peer has closed its end, even if some of its requests are still unread.

@@ -81,7 +81,7 @@ async fn save(
     patience: Duration,
     batch: &[(String, f64)],
 ) -> Option<StatusCode> {
-    let Sent { earliest, likeliest } = since?;
+    let Sent { earliest, likeliest, .. } = since?;
     let deadline = earliest + patience;
     let turn = async {
         let turn = user.calls.acquire().await;

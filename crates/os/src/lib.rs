@@ -6,6 +6,7 @@ pub mod output;
 pub mod random;
 pub mod retry;
 pub mod systemd;
+pub mod tcp;
 pub mod threads;
 
 /// The number of the user as whom this process runs.

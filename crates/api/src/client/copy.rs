@@ -115,6 +115,8 @@ impl CopyClient {
             .local_address(from)
             .no_proxy()
             .retry(reqwest::retry::never())
+            // Or the kernel would go on sending a change that we have given up, even after we exit.
+            .tcp_linger(Duration::ZERO)
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()

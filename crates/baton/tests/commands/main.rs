@@ -20,6 +20,7 @@ mod floods;
 mod guide;
 mod harness;
 mod health;
+mod held_up_changes;
 mod hosts;
 mod late_writes;
 mod linking;

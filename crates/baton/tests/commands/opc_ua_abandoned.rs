@@ -47,6 +47,11 @@ fn a_write_given_up_at_once_at_a_frozen_adapter_or_copy_is_not_made() {
 }
 
 #[test]
+fn a_write_that_bears_no_time_is_not_made_if_its_client_hung_up_while_its_packets_were_lost() {
+    play("undated_and_hung_up");
+}
+
+#[test]
 fn a_write_that_bears_no_time_is_not_made_after_it_was_given_up() {
     let plant = Plant::start("--opcua");
     plant.play("opc_ua_abandoned.py", "undated");

@@ -1,6 +1,8 @@
 """Stories of a hot-redundant SCADA client, which gives a write up without hanging up."""
 
 import asyncio
+import socket
+import struct
 
 from asyncua import ua
 
@@ -118,10 +120,9 @@ async def given_up_at_once_while_frozen():
         assert plant.value(frozen) == newer
 
 
-async def undated():
-    """The standard lets a client leave its requests' timestamps out."""
-    first, second = await connected("a"), await connected("b")
-    protocol = first.uaclient.protocol
+def leave_out_timestamps(session):
+    """The standard lets a client do so."""
+    protocol = session.uaclient.protocol
     fill_in = protocol._setup_request_header
 
     def without_a_time(header, *more, **named):
@@ -129,6 +130,34 @@ async def undated():
         header.Timestamp = ua.FILETIME_EPOCH_AS_UTC_DATETIME
 
     protocol._setup_request_header = without_a_time
+
+
+def lose_packets(transport, are_lost):
+    """The server's kernel drops packets that bear a signature (RFC 2385) which it does not expect."""
+    tcp_md5sig, peer = 14, socket.inet_aton(transport.get_extra_info("peername")[0])
+    signature = struct.pack("H2x4s120x2xH4x80s", socket.AF_INET, peer, are_lost, b"x")
+    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, tcp_md5sig, signature)
+
+
+async def undated_and_hung_up():
+    """Once TCP has timed out, the end of the stream follows only when the write has been acknowledged."""
+    first, second = await connected("a"), await connected("b")
+    leave_out_timestamps(first)
+    transport = first.uaclient.protocol.transport
+    lose_packets(transport, True)
+    old = asyncio.gather(point(first).write_value(11.0), return_exceptions=True)
+    await asyncio.sleep(0.7)
+    transport.write_eof()
+    await point(second).write_value(22.0)
+    lose_packets(transport, False)
+    await old
+    await saves_another(await connected("a"))
+    assert plant.value("a") == 22.0
+
+
+async def undated():
+    first, second = await connected("a"), await connected("b")
+    leave_out_timestamps(first)
     for _ in range(20):
         heal = cut(first)
         old = asyncio.create_task(outcome(point(first).write_value(11.0)))

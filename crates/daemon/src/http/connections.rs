@@ -67,13 +67,34 @@ pub struct Connection {
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
     longest_wait: Mutex<Duration>,
+    accepted: Instant,
+    last_answer: Mutex<Option<Instant>>,
     effort: Mutex<Effort>,
 }
 
 impl Connection {
     pub fn new(from: IpAddr, socket: RawFd) -> Arc<Self> {
-        let (owner, quiet_sweeps, longest_wait, effort) = Default::default();
-        Arc::new(Self { from, socket, owner, quiet_sweeps, longest_wait, effort })
+        let (owner, quiet_sweeps, longest_wait, last_answer, effort) = Default::default();
+        let accepted = Instant::now();
+        Arc::new(Self {
+            from,
+            socket,
+            owner,
+            quiet_sweeps,
+            longest_wait,
+            accepted,
+            last_answer,
+            effort,
+        })
+    }
+
+    pub fn has_answered(&self) -> bool {
+        lock(&self.last_answer).is_some()
+    }
+
+    /// The time since its last answer, or else since we took it.
+    pub fn silence(&self) -> Duration {
+        lock(&self.last_answer).unwrap_or(self.accepted).elapsed()
     }
 
     /// The longest that anything has [lain in it](super::fresh) since its last answer.
@@ -83,6 +104,7 @@ impl Connection {
 
     /// Notes that a request is answered, and says whether the connection is late. That it stays.
     pub fn note_answer(&self) -> bool {
+        *lock(&self.last_answer) = Some(Instant::now());
         let mut wait = lock(&self.longest_wait);
         let is_late = *wait >= STALE_AFTER;
         if !is_late {

@@ -7,15 +7,19 @@
 //! a TLS handshake, arrives only on waking and looks new. So a connection in which anything has lain
 //! for too long is *late*: it takes no change, and is closed after its next answer. A shorter wait
 //! counts against the patience of the next request, if that names one.
+//!
+//! A request that the network held up looks new too. Its client's hanging up comes a round trip behind it,
+//! so we wait for that. If it names a patience, it is dated by our last answer, and replaces nothing newer.
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use baton_api::{ClientTiming, PATIENCE_HEADER, Problem, SENT_HEADER};
 use baton_node::copy::{Service, TurnedAway};
+use baton_os::tcp;
 use serde::de::DeserializeOwned;
 
 use super::connections::Connection;
@@ -24,7 +28,9 @@ use super::problem::{parse, read_body};
 /// The longest that a change may have lain in its socket.
 pub const STALE_AFTER: Duration = Duration::from_secs(1);
 
-const TCP_ESTABLISHED: u8 = 1;
+/// TCP waits longer before it sends a lost packet again. So nothing was lost of a request that follows
+/// our last answer this closely.
+const SOONEST_REPEAT: Duration = Duration::from_millis(100);
 
 /// A JSON body that arrived just now, from a client that is still there, and what that client has
 /// said of its waiting.
@@ -39,22 +45,36 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         let patience = number_in(&request, PATIENCE_HEADER).map(Duration::from_millis);
         let patience = patience.map(|patience| patience.min(STALE_AFTER));
         let sent = number_in(&request, SENT_HEADER).map(Duration::from_micros);
-        let limit = patience.unwrap_or(STALE_AFTER);
+        let began = Instant::now();
         let bytes = read_body(request, service).await?;
-        let age = |waited: Duration| waited.max(connection.longest_wait());
-        let is_fresh = |&waited: &Duration| age(waited) < limit;
-        let Some(waited) = client_has_waited(connection.socket).filter(is_fresh) else {
-            service.count_refusal(TurnedAway::Stale);
-            let detail = "this copy was stalled and saw the request too late; nothing has changed";
-            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+        // Without a patience, a large body may take its time, so long as it keeps coming.
+        let age = |waited: Duration| {
+            let upload = patience.map_or(Duration::ZERO, |_| began.elapsed());
+            waited.max(connection.longest_wait()).max(upload)
         };
+        let fresh_wait = || {
+            let is_fresh = |&waited: &Duration| age(waited) < patience.unwrap_or(STALE_AFTER);
+            tcp::silence_of_peer(connection.socket).filter(is_fresh).ok_or_else(|| {
+                service.count_refusal(TurnedAway::Stale);
+                let detail = "this copy saw the request too late; nothing has changed";
+                Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+            })
+        };
+        let mut waited = fresh_wait()?;
         // Before parsing, so that a refusal costs far less than the change would have.
         if service.is_overloaded(waited) {
             service.count_refusal(TurnedAway::Overload);
             let detail = "more changes are coming than this copy can take; nothing has changed";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
-        let patience = patience.map(|patience| patience - age(waited));
+        if !connection.has_answered() || connection.silence() > SOONEST_REPEAT {
+            tcp::await_hang_up(connection.socket).await;
+            waited = fresh_wait()?;
+        }
+        // It may have been sent right after our last answer, and given up as long ago as this.
+        let given_up = patience.and_then(|patience| connection.silence().checked_sub(patience));
+        let sent = sent.or_else(|| Some(service.uptime().saturating_sub(given_up?)));
+        let patience = patience.map(|patience| patience.saturating_sub(age(waited)));
         Ok(Self(parse(&bytes)?, ClientTiming { patience, sent }))
     }
 }
@@ -62,7 +82,7 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
 /// How long what is about to be read has lain. A read lets more in, so ask before it.
 pub fn wait_of_unread(socket: RawFd) -> Duration {
     // In this order, or bytes that end a long silence just now would pass for old ones.
-    (count_unread(socket) > 0).then(|| client_has_waited(socket)).flatten().unwrap_or_default()
+    (count_unread(socket) > 0).then(|| tcp::silence_of_peer(socket)).flatten().unwrap_or_default()
 }
 
 /// The bytes that lie in a socket.
@@ -76,20 +96,4 @@ pub fn count_unread(socket: RawFd) -> usize {
 
 fn number_in(request: &Request, header: &str) -> Option<u64> {
     request.headers().get(header)?.to_str().ok()?.parse().ok()
-}
-
-/// How long ago the client last sent anything, unless it has hung up.
-///
-/// Asks the kernel, which saw the bytes arrive whatever this process and its clocks were doing.
-#[allow(unsafe_code)]
-fn client_has_waited(socket: RawFd) -> Option<Duration> {
-    // SAFETY: `tcp_info` is all integers, so zeros are a value of it.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let mut length = size_of_val(&info) as libc::socklen_t;
-    let place = (&raw mut info).cast();
-    // SAFETY: the kernel writes at most `length` bytes to `info`, which has that many.
-    unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length) };
-    // After an error the state is still zero, which is none of TCP's.
-    (info.tcpi_state == TCP_ESTABLISHED)
-        .then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
 }

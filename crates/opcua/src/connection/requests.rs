@@ -131,6 +131,9 @@ impl Connection<'_> {
             RequestMessage::Write(request) => {
                 let user = self.use_session(&request.request_header).await?.user;
                 let user = user.ok_or(StatusCode::BadUserAccessDenied)?;
+                if raw.sent.is_some_and(|sent| !sent.is_dated) {
+                    self.client.await_hang_up().await;
+                }
                 require(!self.client.has_hung_up(), CLOSED)?;
                 let (nodes, from, since) = (services.nodes.clone(), self.place.from, raw.sent);
                 self.writes.spawn(async move {

@@ -119,6 +119,11 @@ impl Service {
         result.map_err(|error| self.refusal(error))
     }
 
+    /// The clock by which writes are [dated](ClientTiming::sent).
+    pub fn uptime(&self) -> Duration {
+        self.look(|_, now| uptime(now))
+    }
+
     /// Has an action done once, and waits for its outcome.
     pub async fn act(
         &self,

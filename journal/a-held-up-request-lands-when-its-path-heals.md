@@ -1,0 +1,24 @@
+# A request that was given up takes effect when its client's path heals
+
+**Showed.** The packets of `baton set PUMP.CMD=1` to one copy were lost. It saved the start through another, and exited. Somebody saved a stop. The path healed, and the pump ran again.
+Any client that hung up could have a later value overwritten so, and a dose began 12 s after its client had gone. `baton-patience-ms` did not help.
+
+**Cause.** A closed socket goes on sending. After a timeout TCP sends only its oldest packet, and the end of the stream follows once that is acknowledged. On a used connection Linux puts
+that acknowledgement off for 40 ms. So the copy saw new bytes on an open connection, and made the change. Patience was counted from the last byte's arrival.
+
+**Fix.** There are three parts.
+
+- Our own client closes with a linger of zero, so its kernel drops what it has not delivered.
+- If a change comes on a new connection, or over 100 ms after the last answer, the copy acknowledges it at once, waits two round trips, and looks for the client again (`os/src/tcp.rs`). That serves the console and other people's clients. The OPC UA server does the same for a write that bears no time.
+- Patience counts from the arrival of the request's head. And no request was sent before the last answer on its connection, so one with a patience was not given up before that time and the patience. It is handled as [a write of that date](a-hasty-opc-ua-client-is-overwritten.md), which replaces nothing newer.
+
+**Test.** Those in `commands/held_up_changes.rs`, and `a_write_that_bears_no_time_is_not_made_if_its_client_hung_up_while_its_packets_were_lost`. They lose real packets, on loopback. The wait has not been tried on a link with a longer round trip.
+
+**Cost.** Such a change is later by two round trips: at least a millisecond, for the timer, and 300 ms at most. A write with a patience that follows a longer silence gets 409 if anybody has written its point meanwhile, though it may be new. A repeat at once is served.
+
+## What remains
+
+`a-held-up-http-change-lands-late`. In one run a client sends 90, which the network holds, and then saves 20 elsewhere. In the other it saves 20 elsewhere, and then sends 90.
+If no hanging up reaches the copy, every node receives the same bytes at the same times, and the point must end as 20 in the first and 90 in the second. The network can hold the hanging up for longer than any wait.
+To date every write by its connection's last answer would refuse any client that keeps connections to two copies and writes a point at each in turn. A dose or a handover has nothing newer to look for.
+A patience does not help either if it is a new connection's first request that was held up, with the end of its handshake: that connection has no earlier answer.
