@@ -47,15 +47,28 @@ async fn watch(args: &Args) -> Result<()> {
     let request = WatchRequest { points: names, every_ms: Some(args.every_ms) };
     let width = request.points.iter().map(String::len).max().unwrap_or_default();
 
-    let mut shown = BTreeMap::new();
+    let mut shown = BTreeMap::<_, Reading>::new();
+    // Since when the copies have given each of these points only in older versions.
+    let mut behind = BTreeMap::new();
     let mut printed = 0;
     loop {
         let (mut stream, opened) = (open(&line, &request).await?, Instant::now());
         while let Ok(Readings { points: mut fresh, .. }) = stream.next().await {
             for point in &selected {
-                let news =
-                    fresh.remove(&point.name).filter(|new| is_news(shown.get(&point.name), new));
-                let Some(reading) = news else { continue };
+                let Some(mut reading) = fresh.remove(&point.name) else { continue };
+                let old = shown.get(&point.name);
+                if let Some(old) = old.filter(|old| is_behind(old, &reading)) {
+                    let since = behind.entry(&point.name).or_insert_with(Instant::now);
+                    if reading.quality == Quality::Good && since.elapsed() < RETRY {
+                        continue;
+                    }
+                    reading = Reading { quality: Quality::Stale, ..old.clone() };
+                } else {
+                    behind.remove(&point.name);
+                }
+                if !is_news(old, &reading) {
+                    continue;
+                }
                 let is_read = print_change(args.format, point, &reading, width)?;
                 shown.insert(&point.name, reading);
                 printed += 1;
@@ -63,10 +76,10 @@ async fn watch(args: &Args) -> Result<()> {
                     return Ok(());
                 }
             }
-            // This copy may be cut off, and another not.
-            if opened.elapsed() > RETRY
-                && shown.values().any(|reading| reading.quality == Quality::Stale)
-            {
+            // This copy may be cut off, and another not. And it takes us to have the readings that we
+            // dropped, so it would not tell us of a return to their values.
+            let is_stale = |reading: &Reading| reading.quality == Quality::Stale;
+            if opened.elapsed() > RETRY && (!behind.is_empty() || shown.values().any(is_stale)) {
                 break;
             }
         }
@@ -91,11 +104,12 @@ async fn open(line: &LineClient, request: &WatchRequest) -> Result<Watch> {
 }
 
 /// The copy that we fall back on may lag the one that died, and we must not show time going back.
+fn is_behind(shown: &Reading, new: &Reading) -> bool {
+    new.version < shown.version && new.unsaved.or(new.last_known).is_none()
+}
+
 fn is_news(shown: Option<&Reading>, new: &Reading) -> bool {
-    shown.is_none_or(|old| {
-        let is_behind = new.version < old.version && new.unsaved.or(new.last_known).is_none();
-        !is_behind && (new.latest(), new.quality) != (old.latest(), old.quality)
-    })
+    shown.is_none_or(|old| (new.latest(), new.quality) != (old.latest(), old.quality))
 }
 
 /// Says whether anybody still reads.
@@ -130,7 +144,7 @@ mod tests {
     #[test]
     fn a_lagging_copy_does_not_turn_the_display_back() {
         let shown = reading("05", 50.0, Quality::Good);
-        assert!(!is_news(Some(&shown), &reading("04", 40.0, Quality::Good)));
+        assert!(is_behind(&shown, &reading("04", 40.0, Quality::Good)));
         assert!(!is_news(Some(&shown), &reading("06", 50.0, Quality::Good)));
         assert!(is_news(Some(&shown), &reading("05", 50.0, Quality::Stale)));
         assert!(is_news(Some(&shown), &reading("06", 60.0, Quality::Good)));

@@ -48,4 +48,5 @@ mod stopping;
 mod stories;
 mod syncs;
 mod up;
+mod watching;
 mod whole_logs;

@@ -1,6 +1,7 @@
 //! What the tests of the commands share.
 
 mod plant;
+mod relay;
 mod remote;
 mod site;
 
@@ -16,6 +17,7 @@ use nix::unistd::Pid;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::plant::Plant;
+pub use self::relay::Relayed;
 pub use self::remote::Remote;
 pub use self::site::{Running, Site};
 

@@ -1,0 +1,47 @@
+//! `baton watch` does not leave an old value standing as good when it falls back on a copy that lags.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Plant, RECIPE, eventually};
+
+/// Each watch that the command opens gets the next of these readings. The first copy dies at once,
+/// and the others never have news. Gives the first values and qualities that are printed.
+fn printed(count: usize, readings: &'static [(u8, f64, &str)]) -> Value {
+    let (plant, opened) = (Plant::start(""), AtomicUsize::new(0));
+    plant.relay(move |request| {
+        if !request.is("POST /v1/watch") {
+            return request.pass();
+        }
+        let turn = opened.fetch_add(1, Ordering::Relaxed);
+        let (version, value, quality) = readings[turn.min(readings.len() - 1)];
+        let reading = json!({"value": value, "version": version.to_string(), "quality": quality});
+        let event = |points| format!("data: {}\n\n", json!({"state": "serving", "points": points}));
+        let mut stream = request.answer(200, &event(json!({RECIPE: reading})));
+        while turn > 0 && stream.write_all(event(json!({})).as_bytes()).is_ok() {
+            thread::sleep(Duration::from_millis(100));
+        }
+    });
+    let watch = plant.site.spawn(&format!("watch {RECIPE} --json --plant relayed"));
+    let lines = eventually(|| {
+        Some(watch.printed()).filter(|it| it.matches('\n').count() >= count).ok_or(watch.printed())
+    });
+    let changes = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    changes.take(count).map(|change| json!([change["value"], change["quality"]])).collect()
+}
+
+#[test]
+fn a_point_that_returns_to_the_value_which_a_lagging_copy_first_gave_is_shown() {
+    let readings = &[(2, 90.0, "good"), (1, 10.0, "good"), (3, 10.0, "good")];
+    assert_eq!(printed(2, readings), json!([[90.0, "good"], [10.0, "good"]]));
+}
+
+#[test]
+fn a_value_turns_stale_while_the_only_copy_in_reach_stays_behind() {
+    let readings = &[(2, 90.0, "good"), (1, 10.0, "stale"), (1, 10.0, "stale"), (3, 55.0, "good")];
+    assert_eq!(printed(3, readings), json!([[90.0, "good"], [90.0, "stale"], [55.0, "good"]]));
+}
