@@ -6,6 +6,7 @@ mod plant_flags;
 mod points;
 mod print;
 mod target;
+mod writing;
 
 use std::process::ExitCode;
 

@@ -57,6 +57,17 @@ impl Error {
         matches!(self, Self::Refused { status: 429, .. })
     }
 
+    /// Whether the request is sure to have had no effect. A 503 says so only in its words.
+    pub fn changed_nothing(&self) -> bool {
+        let assurances =
+            ["catching up", "nothing has changed", "nothing was changed", "was not started"];
+        match self {
+            Self::NotSent(_) | Self::Refused { status: 400..=499, .. } => true,
+            Self::Refused { detail, .. } => assurances.iter().any(|&words| detail.contains(words)),
+            Self::NoAnswer(_) | Self::Malformed(_) => false,
+        }
+    }
+
     /// Whether the request itself is at fault, so that no other copy would answer differently.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Refused { status: 400..=428 | 430..=499, .. })

@@ -48,12 +48,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let Args { actuator, value, duration_ms, id, fresh, wait, target, format } = args;
     let action = ActionRequest { actuator, value, duration_ms, fresh: fresh || id.is_none() };
+    let may_be_used = id.is_some();
     let id = id.unwrap_or_else(|| format!("act-{:016x}", fastrand::u64(..)));
     let answer = block_on(async {
         let line = target.connect().await?;
         // Said first, so that whoever interrupts us can still ask again without a second dose.
         print::remark(format!("action {id}: to ask again, repeat this command with --id {id}"));
-        pursue(&line, &id, &action, wait).await
+        pursue(&line, &id, &action, wait, may_be_used).await
     })?;
 
     let mut report = json!(answer);
@@ -106,6 +107,7 @@ async fn pursue(
     id: &str,
     action: &ActionRequest,
     to_its_end: bool,
+    may_be_used: bool,
 ) -> Result<ActionAnswer> {
     let started = Instant::now();
     let patience =
@@ -113,16 +115,21 @@ async fn pursue(
     let is_open = |answer: &ActionAnswer| {
         answer.state == ActionState::Pending || to_its_end && answer.running
     };
-    // Only the answer to our first request says whether somebody gave the id before us.
-    let (requests, mut was_given) = (Cell::new(0), false);
+    // Only our first answer says whether somebody gave the id before us, unless a request of ours was lost.
+    let (was_lost, mut was_given) = (Cell::new(false), None);
     loop {
         let ask = async |copy: &CopyClient| {
-            requests.set(requests.get() + 1);
-            copy.act(id, action).await
+            let answer = copy.act(id, action).await;
+            was_lost.set(was_lost.get() || answer.as_ref().is_err_and(|it| !it.changed_nothing()));
+            answer
         };
         let answer = line.any(ask).await.map(|answer| {
-            was_given |= answer.repeat && requests.get() == 1;
-            ActionAnswer { repeat: was_given, ..answer }
+            if was_given.is_none() && answer.repeat && was_lost.get() && may_be_used {
+                print::warning(format!(
+                    "a request got no answer, so the line cannot tell whether {id} had been used before"
+                ));
+            }
+            ActionAnswer { repeat: *was_given.get_or_insert(answer.repeat && !was_lost.get()), ..answer }
         });
         let out_of_time = started.elapsed() > patience;
         match answer {

@@ -3,11 +3,10 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use baton_admin::client::{CopyClient, Error};
 
-use crate::block_on;
 use crate::print::{self, Format};
 use crate::target::Target;
+use crate::{block_on, writing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,17 +21,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let values = parse(&args.assignments)?;
-    let write = async |copy: &CopyClient| {
-        copy.write(&values).await.inspect_err(|error| {
-            if let Error::NoAnswer(_) = error {
-                let id = copy.id();
-                print::warning(format!(
-                    "copy {id} went silent, and may still make this write later"
-                ));
-            }
-        })
-    };
-    let written = block_on(async { args.target.connect().await?.any(write).await })?;
+    let written = block_on(async { writing::write(&args.target.connect().await?, &values).await })?;
 
     let outcome = if written.saved { "saved" } else { "in effect, NOT SAVED" };
     let lines: Vec<_> = values.iter().map(|(name, v)| format!("{name} = {v}  {outcome}")).collect();

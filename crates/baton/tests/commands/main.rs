@@ -36,6 +36,7 @@ mod operate;
 mod output;
 mod own_files;
 mod reactor;
+mod repeated_orders;
 mod replays;
 mod revocation;
 mod rotation;
