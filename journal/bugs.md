@@ -74,6 +74,8 @@ Those that are still open are in the README's known issues.
 
 ## Machinery moves when it should not
 
+- [`baton set` gives an order twice, and restarts a stopped pump](a-command-gives-an-order-twice.md)
+- [A plain restore moves an actuator](a-plain-restore-moves-an-actuator.md)
 - [Restarting a line's only gateway trips its motors, when a standby is down](a-lone-gateways-restart-trips-its-motors.md)
 - [A refused token ends the one that works](a-refused-token-ends-the-working-one.md)
 - [Late orders count at an approximate start](late-orders-count-at-an-approximate-start.md)
@@ -219,6 +221,9 @@ Those that are still open are in the README's known issues.
 
 ## An answer is wrong
 
+- [A watcher that changes copies keeps an old value as good](a-watcher-keeps-an-old-value.md)
+- [`baton act` calls a used id done, as if it had run now](act-hides-a-repeat.md)
+- [What a restore under a token should have undone comes back](a-restore-at-a-survivor-is-undone.md)
 - [The audit passes a breach in records that it was given](the-audit-reads-the-lesser-of-two-files.md)
 - [A restore says more than it did](a-restore-says-more-than-it-did.md)
 - [`--help` exited with 0 though it could not be written](help-that-was-not-written-succeeded.md)

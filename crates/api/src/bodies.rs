@@ -209,6 +209,9 @@ pub struct CatalogActuator {
     pub gateway: String,
     /// Whether it takes one-shot actions.
     pub actions: bool,
+    /// The written point that positions it, if one does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<String>,
 }
 
 /// A read.

@@ -5,15 +5,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_admin::client::{Catalog, CopyClient, LineClient, MAX_BATCH, State};
+use baton_admin::client::{Catalog, CatalogActuator, CopyClient, LineClient, MAX_BATCH, State};
 use baton_admin::files;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::backup::{self, Backup, Purpose};
-use crate::block_on;
 use crate::print::{self, Format, count};
 use crate::target::Target;
+use crate::{block_on, writing};
 
 /// An output is shown to within half of this, in percent.
 const OUTPUT_STEP: f64 = 0.1;
@@ -25,7 +25,7 @@ pub struct Args {
     /// Show what would change, and write nothing
     #[arg(long)]
     dry_run: bool,
-    /// Also restore loops' modes and manual outputs, and motors' commands. This can start machinery
+    /// Also restore loops' modes and manual outputs, motors' commands, and points that actuators follow. This can start machinery
     #[arg(long)]
     with_modes: bool,
     /// Leave out points that the line no longer has, or that no longer take their values
@@ -61,11 +61,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let names = choose(&args, &backup, &catalog)?;
         let (state, present) = backup::read(copy, &names).await?;
         crate::points::warn_unless_serving(state);
+        if state == State::Survivor {
+            print::warning(
+                "a saved write that this survivor missed will return, whatever is written here: \
+                 restore again when a majority is back",
+            );
+        }
         let change =
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
-        let (same, changes): (Vec<_>, Vec<_>) =
+        let (same, mut changes): (Vec<_>, Vec<_>) =
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
         warn_of_outputs_that_stay(copy, &backup, &same).await?;
+        if !args.with_modes {
+            changes.retain(|change| !would_move_an_actuator(&catalog, change));
+        }
         // What a survivor has already may be on its disk alone.
         let is_settled = !changes.is_empty() || state != State::Survivor;
         let saved = !args.dry_run && write(&line, &changes).await? && is_settled;
@@ -108,6 +117,17 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     Ok(names)
 }
 
+/// A point that an actuator follows is a manual output by another name. Warns if this is one.
+fn would_move_an_actuator(catalog: &Catalog, Change { point, to, .. }: &Change) -> bool {
+    let follower = catalog.actuators.iter().find(|it| it.follows.as_deref() == Some(point));
+    if let Some(CatalogActuator { name, .. }) = follower {
+        print::warning(format!(
+            "leaving out {point} = {to}, which would move {name}: add --with-modes, or `baton set {point}={to}`"
+        ));
+    }
+    follower.is_some()
+}
+
 /// No change of mode moves an output. Nor is an equal `.MAN` written again, since it may have been out of
 /// use when the backup was taken, and would then move a valve to where it never was.
 async fn warn_of_outputs_that_stay(
@@ -140,7 +160,7 @@ async fn write(line: &LineClient, changes: &[Change<'_>]) -> Result<bool> {
     let mut saved = true;
     for batch in changes.chunks(MAX_BATCH) {
         let values: Vec<_> = batch.iter().map(|change| (change.point, change.to)).collect();
-        let written = line.any(async |copy| copy.write(&values).await).await;
+        let written = writing::write(line, &values).await;
         saved &= written.context("the restore may be incomplete: run it again")?.saved;
     }
     Ok(saved)

@@ -6,6 +6,7 @@ use std::{fs, thread};
 use baton_admin::client::State;
 use baton_admin::files::read_json;
 use baton_admin::manifest::Manifest;
+use baton_known::still_fails;
 use serde_json::Value;
 
 use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id, text};
@@ -154,4 +155,44 @@ fn a_backup_has_all_of_a_batch_or_none() {
             }
         });
     });
+}
+
+#[test]
+fn a_plain_restore_moves_no_actuator_that_follows_a_point() {
+    let plant = Plant::start("");
+    plant.site.ok("set LINE-BURST=2");
+    plant.site.ok("backup backup.json");
+    plant.site.ok("set LINE-BURST=1");
+    let plain = plant.site.output("restore backup.json");
+    assert_eq!(plant.site.value("LINE-BURST"), 1.0);
+    assert!(plain.status.success() && text(plain.stderr).contains("LINE-BURST"));
+    plant.site.ok("restore backup.json --with-modes");
+    assert_eq!(plant.site.value("LINE-BURST"), 2.0);
+}
+
+#[test]
+fn a_restore_under_a_token_says_that_it_must_be_run_again_and_then_undoes_what_the_survivor_missed()
+{
+    let plant = Plant::start("");
+    save(&plant, "c", 10.0);
+    plant.site.ok("backup backup.json");
+    plant.kill(&["c"]);
+    save(&plant, "a", 90.0);
+    plant.kill(&["a", "b"]);
+    plant.restart(&["c"]);
+    eventually(|| {
+        let output = plant.site.output("arbiter grant plant --survivor c --yes");
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
+    let said = text(plant.site.output("restore backup.json").stderr);
+    assert!(said.contains("restore again when a majority is back"), "{said}");
+
+    plant.restart(&["a", "b"]);
+    plant.site.wait_for_health("healthy");
+    let value = plant.site.value(RECIPE);
+    still_fails("a-restore-under-a-token-is-undone", "came back", || {
+        assert_eq!(value, 10.0, "the value that the survivor had missed came back");
+    });
+    plant.site.ok("restore backup.json");
+    assert_eq!(plant.site.value(RECIPE), 10.0);
 }

@@ -62,6 +62,7 @@ fn actuators(line: &Line) -> Vec<CatalogActuator> {
         name: actuator.name.clone(),
         gateway: line.name_of(actuator.gateway).to_owned(),
         actions: actuator.actions,
+        follows: actuator.follows.map(|id| line.catalog.point(id).name.to_string()),
     });
     entries.collect()
 }
