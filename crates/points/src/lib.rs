@@ -51,5 +51,5 @@ pub use record::{Loss, Recovered, Save};
 pub use refill::{Refill, RefillReader};
 pub use replica::Replica;
 pub use status::{Status, Waiting};
-pub use store::{Disk, Extent, FileDisk, MemoryDisk, OpenError, Provenance, Store};
+pub use store::{Disk, Extent, FileDisk, MemoryDisk, OpenError, Provenance, Store, lies_at};
 pub use version::Version;

@@ -54,6 +54,21 @@ fn a_line_whose_disks_hang_is_degraded_and_says_why() {
 }
 
 #[test]
+fn a_line_whose_data_directories_are_moved_saves_nothing_until_they_are_back() {
+    let plant = Plant::start("");
+    let places = ["a", "b"].map(|copy| (&plant.process(copy).data, plant.site.path(copy)));
+    for (data, away) in &places {
+        fs::rename(data, away).and_then(|()| fs::create_dir(data)).unwrap();
+    }
+    let write = || block_on(plant.client("c").write(&[(RECIPE, 5.0)]));
+    write().unwrap_err();
+    wait_for_reason(&plant, "disk");
+    places.iter().for_each(|(data, away)| fs::rename(away, data).unwrap());
+    plant.site.wait_for_health("healthy");
+    eventually(|| write().map_err(|error| error.to_string()));
+}
+
+#[test]
 fn an_idle_line_is_degraded_while_a_gateways_disk_hangs() {
     let plant = Plant::start("");
     // The thread spends its time between saves, so it is the file that must hang: a pipe that nobody reads.

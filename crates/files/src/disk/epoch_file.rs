@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use baton_model::{Epoch, Foreign, Line, NodeId, Owner};
 
+use super::place::Place;
 use super::{checked, fence_copy, seal};
 
 const CEILING: &str = "ceiling";
@@ -15,16 +16,19 @@ const FENCE: &str = "fence";
 pub struct EpochFile {
     path: PathBuf,
     owner: Owner,
+    place: Place,
 }
 
 impl EpochFile {
     /// The file of `node`, in its data directory.
     pub fn new(data: &Path, line: &Line, node: NodeId) -> Self {
-        let name = match node {
-            NodeId::Copy(_) => CEILING,
-            NodeId::Gateway(_) => FENCE,
+        // A ceiling is trusted with the point log beside it, so it is saved nowhere else. A fence is
+        // saved wherever it can be, since that also raises its second copy.
+        let (name, place) = match node {
+            NodeId::Copy(_) => (CEILING, Place::of(data)),
+            NodeId::Gateway(_) => (FENCE, Place::default()),
         };
-        Self { path: data.join(name), owner: Owner::of(line, node) }
+        Self { path: data.join(name), owner: Owner::of(line, node), place }
     }
 
     /// Where it lies.
@@ -75,12 +79,14 @@ impl EpochFile {
 
     /// Replaces the epoch, and syncs it.
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
+        self.place.check()?;
         checked::replace_and(&self.path, &self.text(epoch), || self.note_written(epoch))
     }
 
     /// The same, if the last change to the file was a save that we saw succeed. Every gateway does
     /// this at a takeover, and new files would hold up the writes that share their disks.
     pub fn save_again(&self, epoch: Epoch) -> io::Result<()> {
+        self.place.check()?;
         checked::overwrite(&self.path, &self.text(epoch), || self.note_written(epoch))
     }
 
@@ -91,6 +97,7 @@ impl EpochFile {
 
     /// Removes the file, and syncs that.
     pub fn remove(&self) -> io::Result<()> {
+        self.place.check()?;
         checked::remove(&self.path)
     }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use baton_os::threads;
 
 use super::checked;
+use super::place::Place;
 
 pub(super) const RETRY: Duration = Duration::from_millis(250);
 
@@ -35,9 +36,14 @@ struct Progress {
 impl KeptFile {
     /// Starts a thread of that name, which saves nothing until it is given a text.
     pub fn start(thread: &'static str, path: PathBuf) -> io::Result<Self> {
+        Self::start_in(Place::default(), thread, path)
+    }
+
+    /// The same for a file that fails to be saved once its directory is another.
+    pub(super) fn start_in(place: Place, thread: &'static str, path: PathBuf) -> io::Result<Self> {
         let progress = Arc::<Mutex<Progress>>::default();
         let theirs = progress.clone();
-        let saver = threads::spawn(thread, move || keep_saving(&path, &theirs))?;
+        let saver = threads::spawn(thread, move || keep_saving(&place, &path, &theirs))?;
         Ok(Self { progress, saver: saver.thread().clone() })
     }
 
@@ -54,13 +60,13 @@ impl KeptFile {
     }
 }
 
-fn keep_saving(path: &Path, progress: &Mutex<Progress>) {
+fn keep_saving(place: &Place, path: &Path, progress: &Mutex<Progress>) {
     let mut is_in_place = false;
     loop {
         thread::park_timeout(PROBE_EVERY);
         let Some(text) = lock(progress).begin() else { continue };
         let save = if is_in_place { checked::overwrite } else { checked::replace_and };
-        let saved = save(path, &text, || ());
+        let saved = place.check().and_then(|()| save(path, &text, || ()));
         is_in_place = saved.is_ok();
         let was_failing = lock(progress).finish(saved.is_err());
         if let Err(error) = saved {

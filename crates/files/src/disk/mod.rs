@@ -7,6 +7,7 @@ mod epoch_saver;
 mod fence_copy;
 mod kept_file;
 mod origins_file;
+mod place;
 mod positions_file;
 mod receipt_link;
 mod seal;

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use baton_model::{CopyId, Foreign, GatewayId, Line, NodeId, Owner};
 use baton_points::{KnownPositions, Landmarks};
 
+use super::place::Place;
 use super::{KeptFile, checked};
 
 const NAME: &str = "positions";
@@ -31,7 +32,7 @@ impl PositionsFile {
     /// The file in a gateway's data directory.
     pub fn start(data: &Path, line: &Line, us: GatewayId) -> io::Result<Self> {
         let path = data.join(NAME);
-        let file = KeptFile::start(NAME, path.clone())?;
+        let file = KeptFile::start_in(Place::of(data), NAME, path.clone())?;
         let copies = line.copies.iter().map(|copy| copy.name.clone()).collect();
         let owner = Owner::of(line, us);
         Ok(Self { path, owner, copies, file })
@@ -123,6 +124,20 @@ mod tests {
         wait_until(&|| file.is_failing());
         std::fs::rename(&away, &data).unwrap();
         wait_until(&|| !file.is_failing());
+    }
+
+    #[test]
+    fn a_directory_that_has_taken_the_place_of_ours_is_a_failing_disk() {
+        let (root, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
+        let data = root.path().join("data");
+        std::fs::create_dir(&data).unwrap();
+        let file = PositionsFile::start(&data, &line, GatewayId(0)).unwrap();
+        std::fs::rename(&data, root.path().join("away")).unwrap();
+        std::fs::create_dir(&data).unwrap();
+        file.save(&KnownPositions { each: vec![1; 3], ..Default::default() });
+        let is_written = || data.join(NAME).exists();
+        let mut pauses = (0..1_000).map(|_| thread::sleep(RETRY / 10));
+        assert!(pauses.any(|()| file.is_failing() || is_written()) && !is_written());
     }
 
     #[test]

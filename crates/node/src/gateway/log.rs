@@ -12,6 +12,7 @@ use baton_line::{LoggedActions, RecentActions, Record};
 use baton_model::{ActionId, BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
 use baton_os::clock::{self, host_time};
 use baton_os::{random, threads};
+use baton_points::lies_at;
 use serde::{Deserialize, Serialize};
 
 use super::log_files;
@@ -53,7 +54,15 @@ impl Log {
 
     /// Logs what was decided at `t`, on the host's clock.
     pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
-        if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
+        // Our next life would not read a file that has been deleted, moved or mounted over.
+        let is_lost = !lies_at(&self.file.file, &self.file.path);
+        if is_lost {
+            tracing::warn!(
+                "{} has gone, so the log goes on in a new file",
+                self.file.path.display()
+            );
+        }
+        if is_lost || t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
             let actions = self.recent.list(t);
             let start = |file: &File| {
                 Entry::start(&self.line, self.me, self.boot, Summary::of(actions, file))
@@ -108,6 +117,7 @@ pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
 
 struct LogFile {
     file: File,
+    path: PathBuf,
     begun: Duration,
     length: u64,
     syncs: SyncSender<()>,
@@ -120,10 +130,10 @@ impl LogFile {
         t: Duration,
         start: impl FnOnce(&File) -> Entry<'a>,
     ) -> io::Result<Self> {
-        let file = log_files::create_next(dir)?;
+        let (file, path) = log_files::create_next(dir)?;
         let start = start(&file);
         let syncs = sync_in_background(dir.into(), file.try_clone()?);
-        let mut file = Self { file, begun: t, length: 0, syncs, latches: Writer::default() };
+        let mut file = Self { file, path, begun: t, length: 0, syncs, latches: Writer::default() };
         file.append(t, start)?;
         log_files::mark_newest(dir);
         tidy_in_background(dir.into());
@@ -427,6 +437,45 @@ mod tests {
             requests.try_recv().is_ok()
         });
         assert_eq!(is_synced, [false, true, true]);
+    }
+
+    fn start_in(dir: &Path) -> Log {
+        let line = Arc::new(baton_model::example(3));
+        Log::start(dir.into(), line, GatewayId(0), BootId(1), &Default::default()).unwrap()
+    }
+
+    fn refuse(log: &mut Log, t: Duration, id: &str) {
+        log.write(t, &Record::ActionRefused { id: ActionId(id.into()) }).unwrap();
+    }
+
+    #[test]
+    fn a_log_that_is_taken_away_goes_on_where_the_next_life_will_look() {
+        for script in ["rm log/*", "rm -r log", "mv log away", "mv log away; cp -a away log"] {
+            let root = tempfile::tempdir().unwrap();
+            let dir = root.path().join("log");
+            let mut log = start_in(&dir);
+            refuse(&mut log, host_time(), "before");
+            let mut shell = std::process::Command::new("sh");
+            assert!(shell.args(["-ec", script]).current_dir(&root).status().unwrap().success());
+            refuse(&mut log, host_time(), "after");
+
+            let logged = super::super::logged_actions::read(&dir).unwrap_or_default();
+            let mut ids = Vec::from_iter(logged.each.iter().map(|it| &*it.id.0));
+            ids.sort_unstable();
+            assert_eq!(ids, ["after", "before"], "{script}");
+        }
+    }
+
+    #[test]
+    fn a_log_that_has_lost_its_newest_file_does_not_pass_for_one_that_lists_every_action() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = start_in(dir.path());
+        refuse(&mut log, host_time() + ROTATE_AFTER, "in the second file");
+        let has_gap = || !super::super::logged_actions::read(dir.path()).unwrap().gap.is_zero();
+        assert!(!has_gap());
+        std::fs::remove_file(&log.file.path).unwrap();
+        let flags = rustix::fs::XattrFlags::empty();
+        assert_eq!(has_gap(), rustix::fs::setxattr(dir.path(), "user.any", b"", flags).is_ok());
     }
 
     #[test]

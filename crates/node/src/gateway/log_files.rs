@@ -32,7 +32,7 @@ pub const KEEP_BYTES: u64 = 1 << 30;
 /// Creates the log's next file.
 ///
 /// Its number is what orders it, since the wall clock can step back. The time is there for people.
-pub fn create_next(dir: &Path) -> io::Result<File> {
+pub fn create_next(dir: &Path) -> io::Result<(File, PathBuf)> {
     fs::create_dir_all(dir)?;
     // A full disk leaves an empty file at every try. These must neither pile up, nor leave a gap in
     // the numbers, which the audit would take for a lost file.
@@ -46,13 +46,21 @@ pub fn create_next(dir: &Path) -> io::Result<File> {
     };
     let time = humantime::format_rfc3339_seconds(clock::wall()).to_string();
     let name = format!("{number:0DIGITS$}-{}.{PLAIN}", time.replace(['-', ':'], ""));
-    File::options().append(true).create_new(true).open(dir.join(name))
+    let path = dir.join(name);
+    Ok((File::options().append(true).create_new(true).open(&path)?, path))
 }
 
 /// Notes that the log has come as far as its newest file, if the file system can.
 pub fn mark_newest(dir: &Path) {
     let Some((number, _)) = list(dir).unwrap_or_default().pop() else { return };
     _ = setxattr(dir, NEWEST, format!("{number:0DIGITS$}").as_bytes(), XattrFlags::empty());
+}
+
+/// Whether the log had come further than the files that are left of it.
+pub fn lacks_its_newest(dir: &Path) -> bool {
+    let is_filled = |(_, path): &(_, PathBuf)| fs::metadata(path).is_ok_and(|it| it.len() > 0);
+    let newest = list(dir).unwrap_or_default().into_iter().rfind(is_filled);
+    marked_newest(dir) > newest.map(|(number, _)| number)
 }
 
 fn marked_newest(dir: &Path) -> Option<u64> {
@@ -191,7 +199,7 @@ mod tests {
     use super::*;
 
     fn add(dir: &Path, text: &str, minutes_ago: u64) {
-        let mut file = create_next(dir).unwrap();
+        let (mut file, _) = create_next(dir).unwrap();
         file.write_all(text.as_bytes()).unwrap();
         file.set_modified(SystemTime::now() - Duration::from_secs(60 * minutes_ago)).unwrap();
     }

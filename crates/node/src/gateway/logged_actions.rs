@@ -76,7 +76,7 @@ impl Summary {
 
 /// The actions of the last file that was begun.
 pub fn read(dir: &Path) -> Option<LoggedActions> {
-    let mut has_gap = false;
+    let mut has_gap = log_files::lacks_its_newest(dir);
     let actions = log_files::read_marked(dir).find_map(|(file, mark)| {
         has_gap |= mark != log_files::Mark::Whole;
         of_file(&file)

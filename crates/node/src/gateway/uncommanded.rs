@@ -103,7 +103,7 @@ mod tests {
     fn after(lives: &[(&[&str], u32)]) -> u64 {
         let dir = tempfile::tempdir().unwrap();
         for &(kinds, ago) in lives {
-            let mut file = log_files::create_next(dir.path()).unwrap();
+            let (mut file, _) = log_files::create_next(dir.path()).unwrap();
             let wall = humantime::format_rfc3339(clock::wall() - MINUTE * ago);
             for kind in kinds {
                 let t = host_time().as_nanos();
@@ -124,7 +124,7 @@ mod tests {
     #[test]
     fn so_does_the_life_that_obeyed_the_last() {
         let dir = tempfile::tempdir().unwrap();
-        let mut file = log_files::create_next(dir.path()).unwrap();
+        let (mut file, _) = log_files::create_next(dir.path()).unwrap();
         for (minute, kind) in
             [(1, "uncommanded"), (2, "cycle"), (3, "uncommanded"), (7, "uncommanded")]
         {

@@ -74,6 +74,8 @@ pub trait Disk {
 #[derive(Debug)]
 pub struct FileDisk {
     directory: PathBuf,
+    /// What lay there at first. Another may be put in its place, or mounted over it.
+    found: Option<File>,
     file: Option<File>,
     /// The attribute that we last gave it.
     note: Option<String>,
@@ -83,9 +85,11 @@ pub struct FileDisk {
 }
 
 impl FileDisk {
-    /// Opens nothing yet.
+    /// Reads and writes nothing yet.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), file: None, note: None, receipt: None, companion: None }
+        let directory = directory.into();
+        let found = File::open(&directory).ok();
+        Self { directory, found, file: None, note: None, receipt: None, companion: None }
     }
 
     /// Lets a faithful copy of the file be told from an old one, for as long as this `boot` lasts.
@@ -98,13 +102,15 @@ impl FileDisk {
         Self { companion: Some(companion.into()), ..self }
     }
 
-    /// A deleted file is written anew only if it alone has gone. A new one would otherwise pass off
+    /// A lost file is written anew only if it alone has gone. A new one would otherwise pass off
     /// an emptied directory as whole, or the rest of a backup as current.
     fn check_place(&self) -> io::Result<()> {
-        let is_deleted = self.file.as_ref().map_or(Ok(false), is_deleted)?;
+        let is_lost = self.file.as_ref().is_some_and(|it| !lies_at(it, &self.path()));
+        let is_elsewhere = self.found.as_ref().is_some_and(|it| !lies_at(it, &self.directory));
         let is_emptied = || self.companion.as_ref().is_some_and(|it| !it.exists());
-        if is_deleted && (self.path().exists() || is_emptied()) {
-            let problem = "the data directory has been emptied or replaced; restart this copy";
+        if is_elsewhere || is_lost && (self.path().exists() || is_emptied()) {
+            let problem =
+                "the data directory has been moved, emptied or replaced; restart this copy";
             return Err(io::Error::other(problem));
         }
         Ok(())
@@ -152,11 +158,12 @@ impl Disk for FileDisk {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        let file = self.file()?;
+        let (path, file) = (self.path(), self.file()?);
         file.sync_data()?;
-        // A deleted file takes writes as before, and loses them all when we end.
-        if is_deleted(file)? {
-            return Err(io::Error::new(io::ErrorKind::NotFound, "the point log has been deleted"));
+        // A file that has lost its name takes writes as before, and our next life reads none of them.
+        if !lies_at(file, &path) {
+            let problem = "the point log has been deleted, moved or replaced";
+            return Err(io::Error::new(io::ErrorKind::NotFound, problem));
         }
         Ok(())
     }
@@ -191,8 +198,10 @@ impl Disk for FileDisk {
     }
 }
 
-fn is_deleted(file: &File) -> io::Result<bool> {
-    Ok(file.metadata()?.nlink() == 0)
+/// Whether a path still leads to this open file or directory.
+pub fn lies_at(file: &File, path: &Path) -> bool {
+    let identity = |found: io::Result<fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
+    identity(file.metadata()).is_some_and(|ours| identity(fs::metadata(path)) == Some(ours))
 }
 
 fn birth_of(path: &Path) -> u64 {
@@ -258,6 +267,30 @@ mod tests {
         disk.append(b"one").and_then(|()| disk.sync()).unwrap();
         fs::remove_file(disk.path()).unwrap();
         disk.append(b"two").and_then(|()| disk.sync()).unwrap_err();
+    }
+
+    #[test]
+    fn nothing_is_saved_while_the_directory_is_elsewhere_and_its_successor_is_left_alone() {
+        for successor in [None, Some("ceiling"), Some("points.log")] {
+            let root = tempfile::tempdir().unwrap();
+            let [data, away] = ["data", "away"].map(|name| root.path().join(name));
+            fs::create_dir(&data).unwrap();
+            fs::write(data.join("ceiling"), "ours").unwrap();
+            let mut disk = FileDisk::new(&data).with_companion(&data.join("ceiling"));
+            disk.draft().and_then(|_| disk.replace(b"heading", 64)).unwrap();
+
+            fs::rename(&data, &away).unwrap();
+            if let Some(name) = successor {
+                fs::create_dir(&data).and_then(|()| fs::write(data.join(name), "old")).unwrap();
+            }
+            disk.append(b"one").and_then(|()| disk.sync()).unwrap_err();
+            disk.draft().unwrap_err();
+
+            _ = fs::remove_dir_all(&data);
+            fs::rename(&away, &data).unwrap();
+            disk.draft().and_then(|_| disk.replace(b"heading", 64)).unwrap();
+            disk.append(b"two").and_then(|()| disk.sync()).unwrap();
+        }
     }
 
     #[test]

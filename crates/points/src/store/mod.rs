@@ -27,7 +27,7 @@ use baton_model::{CopyId, Foreign, Line};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::disk::{Disk, Extent, FileDisk, Provenance};
+pub use self::disk::{Disk, Extent, FileDisk, Provenance, lies_at};
 use self::heading::Heading;
 pub use self::memory::MemoryDisk;
 use crate::record::{Label, Record, Reseeds};
