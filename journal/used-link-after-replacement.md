@@ -21,13 +21,23 @@ The time is still noted, for a key that comes to the new host later, as when it 
 **Test.** `a_link_from_a_machine_whose_clock_is_ahead_stays_used_when_its_copys_host_is_replaced`, `a_link_stays_used_at_a_new_host_that_gets_the_latest_key_only_after_its_first_start`
 and `the_link_that_up_prints_signs_in_at_a_copy_that_has_lost_its_list_of_used_links`.
 
-**Cost.** `baton up` prints its link only when the first copy answers, or after ten seconds. Revoking the engineer's token puts a link in `processes.json` without asking.
-If that copy's host was replaced since the last rotation, the link is refused, and the page says to run `baton console`.
+**Cost.** `baton up` prints its link only when the first copy answers, or after ten seconds.
 
 ## With the data kept
 
 **Showed.** A copy that had lost only its record of changes, as when just its data is moved to a new host, took every used link again.
 
-**Fix.** A data directory that names a receipt has been used, so its copy has had a list. One that names none still passes for new, or an upgrade would end every unused link.
+**Fix.** A data directory that names a receipt has been used, so its copy has had a list.
+Earlier releases left no receipt, so at first their disks passed for new. But every release saves its point log as it starts, and that now counts too.
 
-**Test.** `a_used_link_stays_used_when_only_its_copys_data_is_moved_to_a_new_host`.
+**Test.** `a_used_link_stays_used_when_only_its_copys_data_is_moved_to_a_new_host`, `a_used_link_stays_used_when_its_list_is_lost_from_a_release_that_kept_no_receipt`.
+
+**Cost.** The first two releases made no list until a link was used, which looks like a lost one. So an upgrade from them can end an unused link. `baton up` and `baton console` make another.
+
+## A new link that is refused
+
+**Showed.** On a replaced host, the link that revoking the engineer's token put in `processes.json` was refused. So was the one that a rotation of another line put there.
+
+**Fix.** Both commands now end by asking the copies, and make the link for the first that answers.
+
+**Test.** `the_links_that_a_revocation_and_another_lines_rotation_leave_sign_in_on_a_replaced_host`.

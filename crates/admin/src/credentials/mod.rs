@@ -5,6 +5,7 @@
 
 mod adapters;
 mod certificates;
+mod console_link;
 mod reissue;
 mod revocation;
 mod rotation;

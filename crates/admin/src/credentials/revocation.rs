@@ -48,9 +48,15 @@ impl Credentials {
         } else {
             self.set_grant(&due, name, None)?;
         }
-        self.distribute_and_confirm_tokens(&due).await?;
-        due.iter().for_each(|line| _ = unconfirmed.remove(&entry(line)));
-        files::write_json(&self.unconfirmed_path(), &unconfirmed)?;
+        let confirmed = self.distribute_and_confirm_tokens(&due).await;
+        if confirmed.is_ok() {
+            due.iter().for_each(|line| _ = unconfirmed.remove(&entry(line)));
+            files::write_json(&self.unconfirmed_path(), &unconfirmed)?;
+        }
+        if is_ours {
+            self.renew_console_link().await?;
+        }
+        confirmed?;
         Ok(is_ours)
     }
 

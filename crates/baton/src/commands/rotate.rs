@@ -54,6 +54,7 @@ pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitC
         true => block_on(credentials.distribute_and_confirm_tokens(&lines)),
         false => Ok(()),
     };
+    let confirmed = confirmed.and(block_on(credentials.renew_console_link()));
 
     let edition =
         |&line: &&str| Ok((line.to_owned(), credentials.public_keys(line)?.edition.into()));

@@ -49,3 +49,31 @@ fn a_used_link_stays_used_when_only_its_copys_data_is_moved_to_a_new_host() {
     plant.site.wait_for_health("healthy");
     assert!(!is_taken(&plant, &link), "the link has worked twice");
 }
+
+#[test]
+fn a_used_link_stays_used_when_its_list_is_lost_from_a_release_that_kept_no_receipt() {
+    let plant = Plant::start("");
+    let link = plant.site.manifest().console;
+    assert!(is_taken(&plant, &link));
+
+    plant.kill(&["a"]);
+    fs::remove_dir_all(plant.site.path("plant/lines/line-01/a/changes")).unwrap();
+    fs::remove_file(plant.process("a").data.join("receipt-path")).unwrap();
+    plant.restart(&["a"]);
+    plant.site.wait_for_health("healthy");
+    assert!(!is_taken(&plant, &link), "the link has worked twice");
+}
+
+#[test]
+fn the_links_that_a_revocation_and_another_lines_rotation_leave_sign_in_on_a_replaced_host() {
+    let plant = Plant::start("--lines 2");
+    plant.kill(&["a"]);
+    fs::remove_dir_all(plant.site.path("plant/lines/line-01/a/changes")).unwrap();
+    plant.restart(&["a"]);
+    plant.site.ok("status --wait 60s");
+    for command in ["token revoke engineer", "rotate --line 2"] {
+        plant.site.ok(command);
+        let link = plant.site.manifest().console;
+        assert_eq!([(); 2].map(|()| is_taken(&plant, &link)), [true, false], "{command}");
+    }
+}

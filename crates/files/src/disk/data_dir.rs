@@ -55,9 +55,13 @@ impl DataDir {
         Ok(Self { epoch_file, path, _lock: lock })
     }
 
-    /// Whether a copy is known to have opened its point log here. Earlier releases left no such sign.
-    pub fn has_been_used(&self) -> bool {
+    /// Whether a copy may have run here, in any release. Each saves its point log as it starts.
+    pub fn has_been_used(&self, line: &Line, copy: CopyId) -> bool {
+        let position =
+            || Store::open(FileDisk::new(&self.path), line, copy).map(|it| it.1.position());
         self.path.join(receipt_link::FILE_NAME).exists()
+            || self.epoch_file.load() != Some(Epoch::NONE)
+            || !matches!(position(), Ok(0))
     }
 
     /// A copy's point log, with a receipt by which a faithful copy of it is told from a backup.
@@ -155,6 +159,17 @@ mod tests {
         assert_eq!(ceiling(), None);
         fs::remove_dir_all(&path).unwrap();
         assert_eq!(ceiling(), None);
+    }
+
+    #[test]
+    fn no_ceiling_is_saved_in_a_directory_that_has_taken_the_place_of_ours() {
+        let (root, path, line) = marked();
+        let ceiling = DataDir::open(path.clone(), &line, A).unwrap().epoch_file;
+        let away = root.path().join("away");
+        fs::rename(&path, &away).and_then(|()| fs::create_dir(&path)).unwrap();
+        ceiling.save(Epoch(8)).or_else(|_| ceiling.save_again(Epoch(8))).unwrap_err();
+        fs::rename(&away, &path).unwrap();
+        ceiling.save(Epoch(8)).unwrap();
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use baton_files::disk::{DataDir, sync_entry};
 use baton_files::sign_in::{Opened, blank_code, open, read_keys, unix_seconds};
+use baton_model::NodeId;
 use baton_os::clock;
 use ring::aead::{LessSafeKey, NONCE_LEN};
 
@@ -46,8 +47,9 @@ impl SignIn {
     pub(super) fn new(node: &Node, changes_dir: &Path, data: &DataDir) -> Result<Self> {
         let (key, path) = (node.dir.key(), changes_dir.join(USED));
         let keys = node.housekeeping.watch(vec![key.clone()], move || read_keys(&key))?;
-        // Only a copy that still has its first data is known never to have had a list.
-        let may_have_had_one = data.epoch_file.load().is_none() || data.has_been_used();
+        // Only a copy that has never run is known never to have had a list.
+        let may_have_had_one =
+            matches!(node.id, NodeId::Copy(me) if data.has_been_used(&node.line, me));
         let lost_if_missing = may_have_had_one.then(|| unix_seconds(clock::wall()));
         Ok(Self::open(keys, path, lost_if_missing))
     }
