@@ -9,6 +9,7 @@ Those that are still open are in the README's known issues.
 - [The simulator's devices had no clocks](devices-that-keep-time.md)
 - [The console's takeover test skipped a handover](the-consoles-takeover-test-skipped-a-handover.md)
 - [The test of a dead gateway's pump fails on a slow disk](pump-test-fails-on-a-slow-disk.md)
+- [A test of OPC UA strangers fails on a busy host](an-opc-ua-test-fails-on-a-busy-host.md)
 - [A takeover beside a restarting standby waits for disks](a-takeover-beside-a-restart-waits-for-disks.md)
 - [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)
 - [A line never leaves a queue of its own making](a-line-never-leaves-its-own-queue.md)

@@ -72,6 +72,28 @@ async def outcome(attempt):
         return name_of(ua.StatusCode(error.code))
 
 
+class Writer:
+    """Writes beside an attack. A write that could not be begun within a second is given up.
+
+    That fails the story, unless the host kept the adapter or this program from a core for half of that second.
+    """
+
+    def __init__(self, session, copy):
+        self.point = point(session)
+        self.processes = [Path("/proc/self"), plant.running(f"{copy}.opcua")]
+        self.waits = plant.waits_for_a_core(self.processes)
+
+    async def write(self, value):
+        while True:
+            result = await outcome(self.point.write_value(value))
+            before, self.waits = self.waits, plant.waits_for_a_core(self.processes)
+            if result == "Good":
+                return
+            waited = max(wait - before.get(thread, 0) for thread, wait in self.waits.items())
+            is_late = result in ("BadOutOfService", "BadTimeout")
+            assert is_late and waited >= 0.5, f"{result}, after {waited} s without a core"
+
+
 class Screen(dict):
     """The last value and status that a subscription has shown of each point."""
 
@@ -428,14 +450,14 @@ async def flood():
     attacks = [idle, noise, lambda: session.read_values(nodes)] * 4
     sent = collections.Counter()
     attacks += [lambda token=token: mangle(copy, token, rng, until, sent) for token in (TOKEN, None)] * 2
-    writes = 0
+    writes, writer = 0, Writer(session, copy)
     # On a busy host, this program needs more than one round to open that many connections.
     for _ in range(6):
         until = time.monotonic() + 10
         flooding = asyncio.gather(*map(repeat, attacks))
         while not flooding.done():
             writes += 1
-            await point(session).write_value(writes % 100)
+            await writer.write(writes % 100)
         if len(held) > 128:
             break
     assert len(held) > 128, "there was no flood"

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding, rsa
 
 import plant
-from opc_ua import BROKEN, Screen, client, connected, dial, outcome, point, secure_client
+from opc_ua import BROKEN, Screen, Writer, client, connected, dial, outcome, point, secure_client
 from plant import RECIPE, eventually, order
 
 POLICIES = b"http://opcfoundation.org/UA/SecurityPolicy#"
@@ -93,10 +93,11 @@ async def beside_a_client(attack):
         while time.monotonic() < until:
             await attack()
 
+    writer = Writer(session, "a")
     attacking, value = asyncio.create_task(keep_attacking()), 0
     while not attacking.done():
         value = (value + 1) % 100
-        await asyncio.wait_for(point(session).write_value(value), CLIENTS_PATIENCE)
+        await asyncio.wait_for(writer.write(value), CLIENTS_PATIENCE)
         await asyncio.sleep(0.05)
     await attacking
     await screen.shows(RECIPE, value)

@@ -1,6 +1,7 @@
 """A running plant, as a story sees it. `commands/stories.rs` starts both and obeys `order`."""
 
 import asyncio
+import contextlib
 import inspect
 import json
 import os
@@ -62,6 +63,25 @@ def node_dir(node):
 
 def adapter_dir(copy, kind):
     return Path(f"plant/adapters/line-01.{copy}.{kind}")
+
+
+def running(node):
+    """Its process's directory in /proc."""
+    wanted = "".join(f"{word}\0" for word in NODES[node]["argv"]).encode()
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "cmdline").read_bytes() == wanted:
+                return process
+    raise AssertionError(f"{node} does not run")
+
+
+def waits_for_a_core(processes):
+    """For how many seconds each of their threads has been ready to run, and has not."""
+    waits = {None: 0}
+    for thread in (thread for process in processes for thread in process.glob("task/*")):
+        with contextlib.suppress(OSError):
+            waits[thread] = int((thread / "schedstat").read_text().split()[1]) / 1e9
+    return waits
 
 
 def reconfigure(old, new):
