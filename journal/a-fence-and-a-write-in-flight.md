@@ -24,7 +24,7 @@ window. That is why `baton check` ties the timeout to the lease. The deadline cr
 `LocalTime` is a sum of its own.
 
 An ordinary `close` would have undone all this, because the kernel goes on retransmitting what was written. Hence a linger of zero. `TCP_USER_TIMEOUT`
-is there for a frozen gateway; that one is not tested.
+is there for a frozen gateway: `a_write_that_the_network_loses_is_not_sent_on_for_a_gateway_that_is_frozen`.
 
 ## The safe state is not a command
 

@@ -63,3 +63,14 @@ Blocks of outputs that no command reads are read in turn, one for every ten comm
 
 **Cost.** That read. On a device so slow that it could let the sensors go bad, it is made only at every fiftieth command, so a valve in such a block can be stuck for minutes before that is shown.
 A device that will not go within 5% of a value is faulty whenever it is asked to.
+
+**`.OUT` stays `good`, on purpose.** It is what the loop asks for, and `good` says that this is current. Both are true of a stuck valve, and the line is `degraded` and names the device.
+It has never been the valve's position: a register that reads back well says nothing of the stem either. To call it bad would hide from the operator what the loop is asking, and after 2 s would trip
+whatever has an interlock on it, also where a sound device merely has a lower limit over 5%.
+
+## Between two readings
+
+A device that shuts a dose's valve after one reading, and opens it before the next, gives too little, and the dose is `done`. Once, at the usual cycle, that is within the 200 ms of `done`. Repeated, or with a long cycle, it is not.
+
+No fix is possible. Such a device and a sound one send the same bytes at the same times, and Modbus keeps no history. More readings only shorten the spell that passes.
+`a_dose_does_not_count_as_open_while_its_device_shuts_it_between_two_readings` tells both histories, and is expected to fail (`a-device-can-fool-its-readings`).

@@ -62,7 +62,7 @@ Lateness is now measured from the quickest answer seen, so that distance does no
 
 - **A copy may never catch up on a steady round trip of 200 to 240 ms.** A fifth review cut one off for 10 s, and healed it onto such a network, with no loss or jitter. After 200 s about 11,200 of its 11,500 sensors were still `stale`, and often a peer's were too.
   It did not happen at 190 ms, or with 20 to 30 ms of jitter. Once the sensors stopped changing, all 24 runs converged within 67 s. The fault is older than the new pace, but one case is worse: at five times the changes `e4b8c50` caught up in 2 to 3 s, and six seeds of six now have not after 300 s.
-  We suspect that heartbeats' own delays make the round trip pass for 250 ms, and have not shown it. It is not mended.
+  We suspect that heartbeats' own delays make the round trip pass for 250 ms, and have not shown it. [The carousel](a-carousel-for-displays.md) later mended it.
 - With a 200 ms round trip and 2% loss, a restarted copy has every sensor after 6 to 59 s. It was 6 to 17.
 - One restart on a line capped at 1.5 times its traffic keeps the queue over 200 ms for 4.0 s, where it was 2.4. Of 28 capped cases, the peak is a tenth or more higher in four, and that much lower in six.
 - Before and now, a line that starts on less than twice its healthy capacity builds a queue of 1.5 to 2.5 s, if nothing drops it.

@@ -6,6 +6,6 @@
 
 **Fix.** Nodes and adapters use the same spool as `up`, and the library is gone. A process waits 300 ms for its diagnostics, 2 s for its last error, and 300 ms for the report of a panic, and then ends regardless.
 
-**Test.** `sigterm_ends_a_copy_that_has_said_hundreds_of_things_that_nobody_has_read` and `an_adapter_that_fails_exits_with_1_though_nobody_reads_why`. The panic's limit has no test.
+**Test.** `sigterm_ends_a_copy_that_has_said_hundreds_of_things_that_nobody_has_read` and `an_adapter_that_fails_exits_with_1_though_nobody_reads_why`. For the panic, `a_panic_ends_the_process_though_nobody_reads_its_report`.
 
 **Cost.** Lines that have not been read by then are lost.

@@ -1,8 +1,12 @@
 //! Racks that take some writes and not others.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Instant;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use socket2::{SockFilter, SockRef};
 
 use super::*;
 
@@ -61,6 +65,28 @@ impl Rig {
         }
         false
     }
+}
+
+#[test]
+fn a_write_that_the_network_loses_is_not_sent_on_for_a_gateway_that_is_frozen() {
+    /// The instruction of classic BPF that says how many bytes of a packet to keep.
+    const KEEP_BYTES: u16 = 0x06;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut device = line_of(&[Kind::Motor], &listener).gateways[0].devices[0].clone();
+    device.timeout = Duration::from_millis(200);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+    let mut connection = runtime.block_on(connection::Connection::open(&device)).unwrap();
+    let (mut rack, _) = listener.accept().unwrap();
+    SockRef::from(&rack).attach_filter(&[SockFilter::new(KEEP_BYTES, 0, 0, 0)]).unwrap();
+
+    let block = channels::blocks(&device.outputs).next().unwrap();
+    let mut write = pin!(connection.write(&block, vec![100]));
+    // It leaves, and its thread then stands still with the connection open.
+    runtime.block_on(poll_fn(|context| Poll::Ready(write.as_mut().poll(context).is_pending())));
+    thread::sleep(Duration::from_secs(1));
+    SockRef::from(&rack).detach_filter().unwrap();
+    rack.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    assert_eq!(rack.read(&mut [0; 64]).unwrap_or(0), 0, "it has come after all");
 }
 
 #[test]

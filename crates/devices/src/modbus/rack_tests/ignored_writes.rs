@@ -53,6 +53,26 @@ fn a_dose_does_not_count_as_open_while_its_device_throttles_it() {
     }
 }
 
+/// The gateway hears the same from a sound rack, so it can give no other answer.
+#[test]
+fn a_dose_does_not_count_as_open_while_its_device_shuts_it_between_two_readings() {
+    const SHUT: Duration = Duration::from_millis(300);
+    let [sound, shut] = [200, 0].map(|between_readings| {
+        let mut rig = dosing(0.0, 0.0);
+        (0..2).for_each(|_| _ = rig.command(&[20.0, 0.0]));
+        let opening = rig.io.last_move(0).unwrap();
+        rig.rack().registers.insert(0, between_readings);
+        thread::sleep(SHUT);
+        rig.rack().registers.insert(0, 200);
+        rig.command(&[20.0, 0.0]);
+        known_to_have_lasted(opening, rig.end_the_dose())
+    });
+    assert!(sound > SHUT / 2);
+    baton_known::still_fails("a-device-can-fool-its-readings", "it counts in full", || {
+        assert!(shut < SHUT / 2, "it counts in full");
+    });
+}
+
 #[test]
 fn the_end_of_a_dose_of_less_than_a_devices_rounding_is_told_only_once_it_shows() {
     let mut rig = dosing(0.0, 0.0);
