@@ -163,6 +163,11 @@ impl Recovered {
         self.label.position
     }
 
+    /// Whether it is as `init` left it. The first save of a copy's first life changes that.
+    pub fn is_untouched(&self) -> bool {
+        self.label == Label::default()
+    }
+
     /// Whether the disk knows that it has lost data.
     pub fn loss(&self) -> Option<Loss> {
         self.label.loss()

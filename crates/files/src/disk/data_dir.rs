@@ -57,11 +57,10 @@ impl DataDir {
 
     /// Whether a copy may have run here, in any release. Each saves its point log as it starts.
     pub fn has_been_used(&self, line: &Line, copy: CopyId) -> bool {
-        let position =
-            || Store::open(FileDisk::new(&self.path), line, copy).map(|it| it.1.position());
+        let open = || Store::open(FileDisk::new(&self.path), line, copy);
         self.path.join(receipt_link::FILE_NAME).exists()
             || self.epoch_file.load() != Some(Epoch::NONE)
-            || !matches!(position(), Ok(0))
+            || !open().is_ok_and(|(_, recovered)| recovered.is_untouched())
     }
 
     /// A copy's point log, with a receipt by which a faithful copy of it is told from a backup.
