@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use baton_adapter::{Adapter, lock, ticks};
+use baton_api::binding::BoundToken;
 use baton_api::client::{CopyClient, Error as CopyError};
 use baton_api::{Identity, Role};
 use opcua::crypto::SecurityPolicy;
@@ -147,7 +148,9 @@ impl AuthManager for Users {
         let (token, refusal) =
             (password.get(), |status| Error::new(status, "the token is refused"));
         let fits_a_header = token.bytes().all(|byte| byte.is_ascii_graphic());
-        require(fits_a_header, StatusCode::BadUserAccessDenied).map_err(refusal)?;
+        // A bound token has any number of spellings, and each would get a user's shares.
+        let is_whole = BoundToken::parse(token).is_none();
+        require(fits_a_header && is_whole, StatusCode::BadUserAccessDenied).map_err(refusal)?;
         if !lock(&self.by_token).contains_key(token) {
             let copy = self.adapter.copy_for(token);
             let identity = copy.get::<Identity>("/v1/me").await;

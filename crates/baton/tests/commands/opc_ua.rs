@@ -1,6 +1,8 @@
 //! The OPC UA adapter, against asyncua, open62541 and node-opcua.
 
-use crate::harness::Plant;
+use baton_admin::client::{CopyClient, Endpoint};
+
+use crate::harness::{Plant, block_on};
 
 const STORIES: &str = "opc_ua.py";
 const ATTACKS: &str = "opc_ua_attacks.py";
@@ -48,6 +50,16 @@ fn a_write_left_at_a_frozen_copy_does_not_overwrite_a_later_one() {
 #[test]
 fn a_session_has_the_role_of_its_token_and_ends_with_it() {
     play("users");
+}
+
+#[test]
+fn a_token_must_be_shown_whole_and_so_counts_as_one() {
+    let plant = Plant::start("--opcua");
+    let endpoint = Endpoint::from(plant.process("a"));
+    let bound = endpoint.audience.clone().unwrap().bind(&plant.site.manifest().token).unwrap();
+    block_on(CopyClient::new(Endpoint { audience: None, ..endpoint }, &bound).status()).unwrap();
+    std::fs::write(plant.site.path("bound"), bound).unwrap();
+    plant.play(STORIES, "bound_token");
 }
 
 #[test]

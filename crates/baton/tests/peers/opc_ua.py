@@ -316,6 +316,12 @@ async def users():
     await eventually(lambda: viewer.uaclient.protocol is None or viewer.uaclient.protocol.transport is None)
 
 
+async def bound_token():
+    """The copy takes it in many spellings, each of which would pass for another user here."""
+    token = Path("bound").read_text()
+    assert await outcome(connected("a", token)) == "BadUserAccessDenied"
+
+
 async def secure_client(policy, token=TOKEN):
     session, key, certificate = client("a", token), Path("key.pem"), Path("certificate.der")
     use = [ExtendedKeyUsageOID.CLIENT_AUTH]
