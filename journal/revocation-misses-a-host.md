@@ -11,3 +11,15 @@ so the command can be repeated, while a mistyped name is still an error. The gui
 **Test.** `a_revocation_that_misses_a_host_fails_names_it_and_can_be_repeated`.
 
 **Cost.** On several machines, a revocation fails while any copy of its lines is down or runs an earlier release, and if nothing has copied the shares. It still takes effect wherever they have arrived.
+
+## A frozen copy
+
+**Showed.** On one machine, `revoke` succeeded while a copy was frozen. As that woke, the revoked token read and wrote there.
+
+**Cause.** A copy that gave no answer was taken to be stopped, and so to read its tokens before it serves.
+
+**Fix.** Only a copy whose port refuses a connection is. That no connection was made is not enough, since with TLS a frozen copy looks so too.
+
+**Test.** `a_revocation_does_without_the_word_of_a_stopped_copy_but_not_of_a_frozen_one`.
+
+**Cost.** A revocation fails while a copy is frozen, and must be repeated.

@@ -9,3 +9,11 @@
 **Test.** `a_watch_ends_with_its_own_token_whoever_used_its_connection_before`, `a_connection_is_its_latest_callers_and_counts_against_that_one_alone`.
 
 **Cost.** None.
+
+## A request that was begun before
+
+**Showed.** The head of a read or a watch was sent, its token was revoked, and the body followed. The answer had values that were written after the revocation.
+
+**Fix.** The token is checked again when the body has come, as it already was for changes.
+
+**Test.** `a_request_whose_body_comes_after_its_token_was_revoked_is_refused`.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -91,8 +93,8 @@ impl Credentials {
         loop {
             match client.get::<TokensInForce>("/v1/tokens").await {
                 Ok(theirs) if theirs.fingerprint == fingerprint => return true,
-                // It is stopped, and will read them when it runs.
-                Err(Error::NotSent(_) | Error::NoAnswer(_)) if reads_our_files => return true,
+                // It will read them when it runs.
+                Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => return true,
                 _ if Instant::now() >= deadline => return false,
                 _ => sleep(POLL).await,
             }
@@ -135,4 +137,11 @@ impl Credentials {
     fn unconfirmed_path(&self) -> PathBuf {
         self.dir.join("unconfirmed-revocations.json")
     }
+}
+
+/// Whether nothing listens at a copy's port on this host. A frozen copy still does, and wakes with its old tokens.
+fn is_stopped(copy: &Process) -> bool {
+    let socket = copy.http.as_ref().and_then(|root| root.split_once("://")?.1.parse().ok());
+    let failure = socket.and_then(|socket| TcpStream::connect_timeout(&socket, POLL).err());
+    failure.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
 }

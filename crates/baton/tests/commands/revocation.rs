@@ -90,3 +90,38 @@ fn a_revocation_that_misses_a_host_fails_names_it_and_can_be_repeated() {
     assert_eq!(accepted(), [false; 3]);
     site.fails("token revoke ann", "no token for ann");
 }
+
+#[test]
+fn a_revocation_does_without_the_word_of_a_stopped_copy_but_not_of_a_frozen_one() {
+    // With TLS, a frozen copy seems to take no connection.
+    let plant = Plant::start("--tls");
+    plant.site.ok("token add ann --role operator");
+    plant.freeze("c");
+    plant.site.fails("token revoke ann", "may still work at line-01/c");
+    plant.kill(&["c"]);
+    plant.site.ok("token revoke ann");
+}
+
+#[test]
+fn a_request_whose_body_comes_after_its_token_was_revoked_is_refused() {
+    let plant = Plant::start("");
+    let token = plant.site.ok("token add ann --role viewer");
+    eventually(|| {
+        let status = block_on(CopyClient::new(plant.process("a"), token.trim()).status());
+        status.map_err(|error| error.to_string())
+    });
+    let body = format!(r#"{{"points": ["{RECIPE}"]}}"#);
+    let head = format!("authorization: Bearer {}\r\ncontent-length: {}", token.trim(), body.len());
+    let begun = ["read", "watch"].map(|call| {
+        let mut stream = TcpStream::connect(plant.socket("a")).unwrap();
+        write!(stream, "POST /v1/{call} HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+        stream
+    });
+    plant.site.ok("token revoke ann");
+    for mut stream in begun {
+        // The copy may have closed the connection by now, which is as good.
+        _ = stream.write_all(body.as_bytes());
+        let answer = BufReader::new(stream).lines().next().and_then(Result::ok);
+        assert!(!answer.unwrap_or_default().contains("200"), "it is served");
+    }
+}

@@ -3,18 +3,29 @@
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
 pub use baton_api::PROBLEM_JSON;
 use baton_api::Problem;
+use baton_node::access::Caller;
+use baton_node::copy::{Service, TurnedAway};
 use serde::de::DeserializeOwned;
 
 /// A request's body, taken as JSON whatever its `Content-Type`, so that a plain `curl -d` works.
 pub struct JsonBody<T>(pub T);
 
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+impl<T: DeserializeOwned> FromRequest<Service> for JsonBody<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
-        parse(&read_body(request, state).await?).map(Self)
+    async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
+        let caller = request.extensions().get::<Caller>().cloned();
+        let bytes = read_body(request, service).await?;
+        // A body can come long after the head that showed the token.
+        if caller.is_some_and(|caller| service.access().role_of(&caller).is_none()) {
+            service.count_refusal(TurnedAway::Unauthenticated);
+            let detail = "this token has just expired or been revoked";
+            return Err(Problem::new(StatusCode::UNAUTHORIZED, detail));
+        }
+        parse(&bytes).map(Self)
     }
 }
 
