@@ -304,6 +304,7 @@ Those that are still open are in the README's known issues.
 - [Connections with no token stopped a line](tls-strangers-stop-the-line.md)
 - [A viewer's OPC UA reads get an operator's writes refused](opc-ua-viewer-crowds-out-writes.md)
 - [A viewer takes every monitored item, or every session](opc-ua-viewer-takes-every-item.md)
+- [One token passes for many users of an OPC UA server](one-token-passes-for-many-opc-ua-users.md)
 - [An anonymous client's monitored items end the OPC UA adapter](anonymous-opc-ua-items-stop-the-server.md)
 - [One browse path stops the OPC UA server](one-browse-path-stops-the-opc-ua-server.md)
 - [An OPC UA client can grow its adapter until it restarts](opc-ua-client-grows-its-adapter.md)
@@ -311,6 +312,7 @@ Those that are still open are in the README's known issues.
 - [`baton up` dies of its output](up-dies-of-its-output.md)
 - [`baton up` hangs while nobody reads its output](up-hangs-on-its-output.md)
 - [A node or an adapter cannot end while nobody reads its diagnostics](sigterm-hangs-on-stalled-diagnostics.md)
+- [A copy that is told to stop hangs, or leaves writes off the record](a-stopping-copy-hangs-or-leaves-no-record.md)
 - [`baton up --respawn` gives a node up after one failed start](up-gives-up-respawning.md)
 - [The OPC UA server's RSA takes a time that depends on its secrets](opc-ua-rsa-is-not-constant-time.md)
 - [Trusting one OPC UA client's certificate trusts a stranger's too](look-alike-certificate-is-trusted.md)

@@ -18,7 +18,8 @@ use crate::http;
 /// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
 /// must then exit, which ends its threads.
 pub fn run_copy(options: NodeOptions) -> Result<()> {
-    on_point_thread(options.diagnostics, async {
+    let mut started = None;
+    let result = on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;
         let (node, manager) = (Node::load(&options)?, Manager::find()?);
         let NodeId::Copy(me) = node.id else {
@@ -27,7 +28,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let data = node.open_data(&options)?;
         let access = Access::watch(&node, &node.changes_dir(&options), &data)?;
         let listener = http::Listener::open(&node, node.line.copies[me.index()].http)?;
-        let service = copy::start(&node, me, data, access, &options)?;
+        let service = &*started.insert(copy::start(&node, me, data, access, &options)?);
         // A task of its own, so that its many wake-ups do not poll all the rest.
         let turning = tokio::spawn(service.clone().keep_turning());
         tokio::select! {
@@ -37,7 +38,12 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
             Err(error) = manager.keep_told(&node.heartbeat, || service.status().summary()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping(); service.leave().await } => Ok(()),
         }
-    })
+    });
+    // Only now have the requests that were under way ended, and left their records.
+    if let Some(service) = started {
+        service.close();
+    }
+    result
 }
 
 /// Runs a gateway until SIGTERM or SIGINT. The process must then exit, which ends its threads.
@@ -68,12 +74,15 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
         Diagnostics::Json => diagnostics.json().flatten_event(true).finish().into(),
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
+    let result = runtime.block_on(async {
         tokio::select! {
             result = main => result,
             result = memory::keep_releasing() => Ok(result?),
         }
-    })
+    });
+    // To drop it would be to wait for any of its threads that a disk holds up.
+    runtime.shutdown_background();
+    result
 }
 
 /// Starts to listen for SIGTERM and SIGINT, and gives a future that waits for either.

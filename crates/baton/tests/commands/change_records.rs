@@ -1,11 +1,14 @@
 //! The copies' records of changes hold just what their clients did, and were told.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use baton_admin::client::{ActionRequest, CopyClient, Error};
 use serde_json::{Value, json};
 
 use crate::harness::{Plant, RECIPE, block_on, eventually, id};
+use crate::health::Held;
 
 const COPIES: [&str; 3] = ["a", "b", "c"];
 const USERS: [(&str, &str); 3] = [("ann", "operator"), ("bob", "engineer"), ("eve", "viewer")];
@@ -107,4 +110,32 @@ fn a_whole_run_is_on_record_through_handovers_a_restart_and_the_loss_of_the_majo
     for outcome in ["saved", "answered", "done", "refused", "unknown"] {
         assert!(outcomes.contains(&outcome.into()), "nothing was {outcome}");
     }
+}
+
+#[test]
+fn the_writes_that_are_under_way_when_a_copy_is_stopped_are_on_record() {
+    let plant = Plant::start("");
+    plant.site.ok("handover --to a");
+    // Each waits for a majority's disks, and may yet be saved when c has gone.
+    let _held = ["a", "b"].map(|copy| Held::new(&plant, copy, "point-log"));
+    let send = |call: &str, body: &str| {
+        let (token, length) = (plant.site.manifest().token, body.len());
+        let head = format!("authorization: Bearer {token}\r\ncontent-length: {length}");
+        let mut stream = TcpStream::connect(plant.socket("c")).unwrap();
+        write!(stream, "{call} HTTP/1.0\r\n{head}\r\n\r\n{body}").unwrap();
+        stream
+    };
+    let body = json!({ "points": { RECIPE: 5 } }).to_string();
+    let _clients = [(); 100].map(|()| send("POST /v1/write", &body));
+    let pending: usize = eventually(|| {
+        let mut metrics = String::new();
+        send("GET /metrics", "").read_to_string(&mut metrics).unwrap();
+        let line = metrics.lines().find(|line| line.starts_with("baton_pending_writes"));
+        line.and_then(|line| line.rsplit(' ').next()?.parse().ok())
+            .filter(|&it| it > 0)
+            .ok_or(metrics.clone())
+    });
+    plant.supervisor.terminate(&id("c")).unwrap();
+    eventually(|| plant.supervisor.reap().pop().ok_or("c to stop".into()));
+    assert!(records(&plant, "c").len() >= pending, "some of {pending} are not on record");
 }

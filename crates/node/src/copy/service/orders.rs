@@ -133,6 +133,10 @@ impl Service {
         {
             self.until(timer, |thread, _| thread.view.may_stop).await;
         }
+    }
+
+    /// Gives the last records of changes a moment to reach the disk. No request may be under way.
+    pub fn close(&self) {
         self.0.change_log.close();
     }
 
