@@ -12,6 +12,9 @@
 
 Snapshots of the gateways' volumes passed for new too, until [the fence got a second copy](an-image-can-hide-a-generation.md) (`nor_do_those_whose_volumes_went_back_so_far`).
 
+So did a blank image that the arbiter admitted out of reach of all who remembered an election, in seed 2200001919. A pass speaks only of tokens, so such a gateway no longer takes itself to have begun with the line
+(`nor_does_one_that_the_arbiter_admits`). On a line that is really new, it starts approximately if the first election fails too.
+
 **What remains.** Gateways on snapshots of their whole machines, memory and all, from before their first lives confirm each other with no copy's word, and so pass for new: at first for one round, and with this fix for the whole first era (`a-snapshot-passes-for-a-new-line`; `nor_do_those_on_such_snapshots` is expected to fail).
 They see just what a new line's gateways see when they start before its copies and the first election fails. We built a gateway that asks a majority unless its siblings are at work. That mended this story, but kept a new line's gateways dark that reach only their holder, in `epochs_go_on_rising_after_a_blackout` and three more.
 

@@ -230,9 +230,12 @@ impl Gateway {
         match (from, message) {
             (_, Message::Lease(message)) => {
                 let is_fence = matches!(message, lease::Message::Fence(_));
-                let fence = self.fence(now.local);
+                let is_pass = matches!(message, lease::Message::Admit(_));
+                let Report { quote: Quote { fence, .. }, ready, .. } = self.gate.report(now.local);
                 self.gate.handle_message(now, from, message);
                 self.drain_gate(now.local);
+                // The arbiter knows of tokens, and cannot say that there has been no election.
+                self.began_with_the_line &= ready || !is_pass;
                 // The successor need not ask: its state is there before the scan that names it.
                 if let Some(id) = self.states.current().filter(|_| self.fence(now.local) > fence) {
                     self.hand_over(now.local, id);

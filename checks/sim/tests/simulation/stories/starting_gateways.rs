@@ -789,6 +789,26 @@ fn gateways_on_images_from_before_their_first_lives_do_not_start_as_new() {
     story.end();
 }
 
+/// A pass says that there has been no token, and nothing of elections. It comes by a copy that remembers none.
+#[test]
+fn nor_does_one_that_the_arbiter_admits() {
+    let mut story = Story::steady(Setup { copies: 5, has_logic: true, ..Setup::default() }, 0);
+    let away = story.part(&[A, B, D, E, G2], &[C, G1]);
+    story.world.lose_log(gateway(G1));
+    from_an_image(&mut story, G1);
+    story.restart_with(C, Damage::Empty);
+    story.wait(3_000);
+    story.world.admit(copy(C), gateway(G1));
+    story.wait(100);
+    story.kill(&[A]);
+    story.wait(2_000);
+    story.heal(away);
+    story.within(8_000, |story| story.epoch_at(G1).is_some());
+    story.wait(1_000);
+    assert!(story.is_approximate(G1));
+    story.end();
+}
+
 #[test]
 fn nor_do_those_whose_volumes_went_back_so_far() {
     let story = after_losing_every_trace_of_a_life(Story::respawn_on_an_old_volume);
