@@ -199,6 +199,7 @@ Those that are still open are in the README's known issues.
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
 - [Gateways that wait for a majority are driven late on a congested network](waiting-gateways-are-driven-late.md)
 - [A successor that goes deaf as it is elected is replaced late](a-deaf-successor-is-replaced-late.md)
+- [A takeover is late just after the network has turned bad](a-takeover-is-late-as-the-network-turns-bad.md)
 - [A spell of loss after a lease is waited out makes output late](loss-after-a-waited-lease.md)
 - [A line set to `wait` fences a dead holder](a-waiting-line-fences-a-dead-holder.md)
 - [A takeover is late because a candidate proves its links twice](a-candidate-proves-its-links-twice.md)

@@ -72,6 +72,11 @@ impl Transfers {
         (!self.reliable.is_sending(to, subject)).then(|| self.reliable.has_in_hand(to, subject))
     }
 
+    /// Whether a snapshot is on its way, and none of it had to wait for a receipt.
+    pub fn went_at_once(&self, (to, fence): (NodeId, Epoch), id: StateId) -> bool {
+        self.reliable.fits_the_window(to, &(fence, id))
+    }
+
     /// Takes a packet, and returns the snapshot that it completes.
     pub fn handle_packet<T: DeserializeOwned>(
         &mut self,

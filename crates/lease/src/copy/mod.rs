@@ -415,8 +415,10 @@ impl Elector {
     fn allow_for_a_queue(&mut self, now: LocalTime) {
         let (is_quiet, out) = (self.detector.is_quiet(now), &mut self.out);
         self.detector.queued = out.round_trips.queued(now, is_quiet, &out.timing);
-        out.least_retry = out.round_trips.least_retry(now, is_quiet, &out.timing);
-        if !self.detector.is_lossy(now) {
+        // Gateways time only commands, so without a holder they go on calling a bad network quiet.
+        let is_lossy = self.detector.is_lossy(now);
+        out.least_retry = out.round_trips.least_retry(now, is_quiet && !is_lossy, &out.timing);
+        if !is_lossy {
             let least = out.round_trips.least_lossless_retry(now, &out.timing);
             out.least_retry = out.least_retry.max(least);
         }

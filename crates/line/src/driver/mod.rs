@@ -467,7 +467,7 @@ impl Driver {
         }
         let in_flight_for = self.least_repeat(now);
         let task = &mut self.tasks[gateway.index()];
-        if !self.elector.network_is_quiet(now) {
+        if !self.elector.network_is_quiet(now) || self.elector.network_is_lossy(now) {
             task.remind(now, timing);
         }
         let cause = self.cause.filter(|_| !epoch.is_token());

@@ -407,8 +407,11 @@ impl Gateway {
     /// Sends a state to the owner of the fence.
     fn hand_over(&mut self, now: LocalTime, id: StateId) {
         let report @ Report { quote: Quote { fence, .. }, .. } = self.gate.report(now);
-        let patience =
-            transfer::patience(&report, self.round_trip.in_flight_for(), self.line.timing.cycle);
+        // If it is on its way already, a later scan has made the taker ask. A queue would have kept their order.
+        let is_lost = self.transfers.went_at_once((fence.owner().into(), fence), id)
+            && !self.round_trip.is_queued();
+        let in_flight_for = if is_lost { Duration::ZERO } else { self.round_trip.in_flight_for() };
+        let patience = transfer::patience(&report, in_flight_for, self.line.timing.cycle);
         if let Some(snapshot) = self.states.snapshot(id) {
             self.transfers.send(now, (fence.owner().into(), fence), id, patience, snapshot);
         }

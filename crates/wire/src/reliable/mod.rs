@@ -162,6 +162,12 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         self.outgoing.get(&to).is_some_and(|outgoing| outgoing.is_sending(subject))
     }
 
+    /// Whether it is on its way, and so short that all its pieces may be in flight together.
+    pub fn fits_the_window(&self, to: NodeId, subject: &Subject) -> bool {
+        let pieces = self.outgoing.get(&to).and_then(|outgoing| outgoing.pieces_of(subject));
+        pieces.is_some_and(|pieces| pieces as usize <= WINDOW)
+    }
+
     /// Whether it is on its way, or arrived so lately that the peer may have asked for it before.
     pub fn has_in_hand(&self, to: NodeId, subject: &Subject) -> bool {
         self.is_sending(to, subject)

@@ -71,6 +71,10 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.messages.values().any(|message| message.subject == *subject)
     }
 
+    pub fn pieces_of(&self, subject: &Subject) -> Option<u32> {
+        self.messages.values().find(|it| it.subject == *subject).map(|it| count_of(&it.bytes))
+    }
+
     pub fn has_delivered(&self, subject: &Subject) -> bool {
         self.delivered.iter().any(|(delivered, _)| delivered == subject)
     }

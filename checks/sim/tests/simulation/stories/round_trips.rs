@@ -102,3 +102,66 @@ fn a_claimant_is_not_put_off_by_a_starting_copy_that_takes_its_ceiling_as_promis
         story.end();
     }
 }
+
+/// The network turns slow just as A and G4 die, so the other gateways time no command, and go on calling it
+/// quiet. But the copies have seen it lose a report.
+fn death_as_the_network_turns_bad() -> Story {
+    let mut story = Story::steady(Setup { gateways: 4, ..Setup::default() }, 0);
+    story.inject(Fault::Network(Conditions { latency: LATENCY, ..QUIET }));
+    story.inject_at(&[A, G4], Fault::PowerCut);
+    story.wait(200);
+    let spell = story.cut(&[G2], &[B, C]);
+    story.wait(100);
+    story.heal(spell);
+    story
+}
+
+#[test]
+fn a_claim_that_is_lost_just_after_the_network_has_turned_bad_costs_no_round_trip() {
+    for spell in [45, 60] {
+        let mut story = death_as_the_network_turns_bad();
+        story.until(Path::Claimed);
+        let cut = story.part(&[B], &[C]);
+        story.wait(spell);
+        story.heal(cut);
+        story.forget();
+        let took = story.within(1_000, |story| story.elections() > 0);
+        assert!(took <= LATENCY * 2 + ms(20), "{took:?} after a spell of {spell} ms");
+        story.end();
+    }
+}
+
+/// This is how seed 431900388 ended.
+#[test]
+fn first_commands_that_are_lost_then_do_not_wait_for_the_next_scan() {
+    for spell in (100..=250).step_by(25) {
+        let mut story = death_as_the_network_turns_bad();
+        story.until(Path::Leased);
+        let cut = story.cut(&[B, C], &[G1, G2, G3]);
+        story.wait(spell);
+        story.heal(cut);
+        story.forget();
+        let took = story.within(1_000, |story| story.commands(G1).next().is_some());
+        assert!(took <= LATENCY + ms(40), "{took:?} after a spell of {spell} ms");
+        story.end();
+    }
+}
+
+/// G1 has never seen a loss, so it takes a state that has no receipt to be in a queue.
+#[test]
+fn a_lost_state_is_sent_again_as_soon_as_the_successor_asks_for_it() {
+    let mut story = slow_line(Setup::default(), 0);
+    story.inject(Fault::Network(Conditions { latency: LATENCY * 2, ..QUIET }));
+    story.wait(3_000);
+    story.kill(&[story.owner()]);
+    story.until(Path::FenceSent);
+    story.wait(95);
+    story.forget();
+    let cut = story.cut(&[G1], &story.copies());
+    story.wait(10);
+    story.heal(cut);
+    let waited = story.within(1_000, |story| story.commands(G1).next().is_some());
+    // The next scan, the request, the state and the command.
+    assert!(waited <= story.world.line().timing.cycle + LATENCY * 8, "{waited:?} from the fence");
+    story.end();
+}
