@@ -1,16 +1,31 @@
 # A start that closely follows a stop is taken back
 
-**Still open.**
-
 **Showed.** At 10% loss, a stop was saved at one copy, and a start 4 ms later at another. About once in 150 times the motor stayed off, and `.CMD` went back to 0.
-This is why `on_a_bad_network_each_start_goes_by_its_permissive_and_none_expires` fails with 5 of the 16 other `STORY_DRAWS`.
+The same could befall a reset after a lock-out or a trip, an acknowledgement, and a change of mode or a manual move after a latch.
 
-**Cause.** An order is dated by the last scan that its copy has heard of. A copy that has missed two scans dates the start more than a cycle and a half before the stop.
-It then looks like a start that was given first and held up, which must not undo a stop.
+It went the other way too. A start was held up at a copy that was cut off, and a stop was then saved at copies that had not heard the gateway lately. When the start landed, the motor ran.
 
-**Tried.** Allowing four and a half cycles mended that story. It let earlier orders undo stops, which is worse: `an_order_from_before_a_stop_or_a_lock_out_does_not_undo_it` failed.
+**Cause.** An order was dated by the last scan that its own copy had heard of. So the dates of two writes said more about who had missed scans than about which came first.
 
-**Left to try.** A copy could add to the date the time since it heard that scan, up to a few cycles. If the gateway's clock had stood still, that would let an order pass for later than a trip, and start a tripped motor.
-So it would take a second date, for comparing orders only with stops. That was not built.
+**Fix.** The date is now settled when the order's version is reserved (`points/src/replica/stamps.rs`). Control is unchanged, and so is what is saved.
 
-**Test.** `a_start_just_after_a_stop_stands_though_its_copy_has_missed_some_scans`, which is expected to fail.
+- Copies pass on the gateway's newest stamp with each write that bears on its orders, control's own included, and with each answer to a query for one. So an order is dated no earlier than what its client can have seen, less the time that an answer took to come.
+- From a stamp that came after the order, the copy counts back on its own clock. That holds even if the gateway's clock has stood still. In case its own has, it takes no later date than it would get by counting on from the stamp that it had.
+- An order outranks a stop or a lock-out only if some copy of its majority had heard of that first. That copy says how long ago. If that may be over two cycles after the order was given, the order is dated before it. No gateway's clock comes into this. Only if that copy has restarted since, or a copy's clock has stood still, is it left to the dates alone.
+
+**Test.** `a_start_just_after_a_stop_stands_though_its_copy_has_missed_some_scans` and the five after it, in `stories/orders.rs`. `on_a_bad_network_each_start_goes_by_its_permissive_and_none_expires` failed with 5 draws of 16, and now with none.
+In a trial with random cuts, queues and delays on four networks, 31 of 485 quick restarts were taken back before, and 19 of 1,626 after. Each of those 19 was at a copy that heard a peer late. None of 1,998 earlier starts undid a stop.
+
+**Cost.** Protocol 10. A byte in each query and its answer, about 20 for each gateway in those that bear on orders, and one more datagram for each order to each copy outside its quorum.
+A start that follows a stop closely is now taken back if its copy's peers are heard over two cycles late, even where the gateway is heard on time.
+An order that waits that long for its version, while any motor of its gateway is stopped elsewhere, is dated by that stop's copy, and so as much too early as that copy was behind.
+
+**Tried.** Allowing four and a half cycles let earlier orders undo stops. The order of versions cannot decide alone, since a start that is held up gets its version late.
+A second date, counted on from the last stamp, was not needed: it would trust the gateway's clock not to have stood still, and help only against stops.
+
+**Still open,** as `a-quick-restart-is-taken-back`, when the start's copy hears the other copies late, by about two cycles. No fix is possible. In one run all that C hears takes 600 ms, and it is given a start 50 ms after B's stop
+(`a_start_just_after_a_stop_stands_though_all_that_its_copy_hears_is_late`, which is expected to fail). In another all that C says takes 600 ms, and it was given the start 550 ms before the stop
+(`yet_it_looks_just_like_an_earlier_start_from_a_copy_whose_every_word_is_late`). Every node gets the same messages at the same readings of its own clock, and in the second the motor must stay off.
+If only the copies are heard late, it cannot be told from an earlier start at a copy whose words are late, beside a majority that hears the gateway late.
+
+It can also still happen at a copy that has missed the gateway's scans, if it waits seconds for its majority. The date then loses up to a fifth of that wait, since with clocks as far apart as they may be, the order would indeed have been that much earlier.

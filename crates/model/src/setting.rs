@@ -116,7 +116,7 @@ impl Issued {
     /// The two highest bits stay clear, so that as a value it is finite.
     const BOOT_BITS: u32 = 24;
 
-    /// The time of the gateway's last stamp that the order's copy had heard.
+    /// The latest time that the gateway's clock is known to have reached when the order was given.
     pub fn after(stamp: Stamp) -> Self {
         let boot = stamp.boot().0 % (1 << Self::BOOT_BITS);
         Self(boot << Self::TIME_BITS | (stamp.millis() % (1 << Self::TIME_BITS)))

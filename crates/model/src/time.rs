@@ -166,6 +166,12 @@ impl Stamp {
         Self { micros: self.micros.saturating_sub(span), ..self }
     }
 
+    /// The stamp of a moment that was `span` after this one.
+    pub fn later_by(self, span: Duration) -> Self {
+        let span = span.as_micros().try_into().unwrap_or(u64::MAX);
+        Self { micros: self.micros.saturating_add(span), ..self }
+    }
+
     /// The earliest stamp after this one.
     pub fn next(self) -> Self {
         Self { micros: self.micros.saturating_add(1), ..self }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{ActionId, BootId, Epoch};
+use baton_model::{ActionId, BootId, Epoch, GatewayId, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -49,10 +49,10 @@ pub(crate) enum Part {
     Heartbeat(Heartbeat),
 
     /// What is your counter? Then raise it to this one. `query` is the asker's clock, so the answer
-    /// times a round trip.
-    Query { query: u64, reserve: u64 },
+    /// times a round trip. `times` are for the gateways of any orders among its writes.
+    Query { query: u64, reserve: u64, times: Vec<GatewayTime> },
     /// What it was before, from a copy that has caught up.
-    Counter { query: u64, counter: u64 },
+    Counter { query: u64, counter: u64, times: Vec<GatewayTime> },
     /// Sync this batch. A copy that is catching up acknowledges only write-backs.
     Propose { round: u64, batch: Batch, write_back: bool },
     /// The same for a large batch, which the recipient probably has.
@@ -141,6 +141,26 @@ pub(crate) enum Part {
     WantSlices(SlicesWanted),
     /// The answer, less any that the source no longer has.
     Slices { request: u64, slices: Vec<Batch> },
+
+    /// Ahead of a proposal that bears on orders.
+    Times(Vec<GatewayTime>),
+}
+
+/// What a copy knows of a gateway's clock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GatewayTime {
+    pub gateway: GatewayId,
+    /// The newest stamp, and for how long the sender has known it.
+    pub newest: Option<AgedStamp>,
+    /// The dates of recent stops and lock-outs, and how long ago each was given. A query has the
+    /// asker's, and its answer has the other copies'.
+    pub halts: Vec<AgedStamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AgedStamp {
+    pub stamp: Stamp,
+    pub age_ms: u32,
 }
 
 /// An answer that may bring many batches.

@@ -170,7 +170,12 @@ impl Host {
 
     /// Gives a thread its step. Returns how long it may then sleep, on its own clock.
     pub fn step(&mut self, t: Time, plane: Plane) -> Option<Duration> {
-        let thread = &mut self.process.as_mut()?.threads[plane as usize];
+        let threads = &mut self.process.as_mut()?.threads;
+        if plane == Plane::Points {
+            let [drive, points] = threads;
+            points.hear_stamps(drive, self.clock.read(t));
+        }
+        let thread = &mut threads[plane as usize];
         thread.step(t, self.clock.read(t), self.field.as_mut());
         thread.sleep()
     }

@@ -65,13 +65,17 @@ pub struct GatewayView {
 }
 
 impl Elector {
+    /// What each gateway last said.
+    pub fn gateway_views(&self, now: Now) -> impl Iterator<Item = Option<GatewayView>> {
+        self.out.roster.gateway_ids().map(move |gateway| {
+            let heard = self.detector.last_heard(gateway)?;
+            Some(GatewayView { report: heard.report, age: now.local - heard.at })
+        })
+    }
+
     /// How the line looks from here.
     pub fn status(&self, now: Now) -> Status {
         let held = self.held_epoch(now);
-        let view = |gateway| {
-            let heard = self.detector.last_heard(gateway)?;
-            Some(GatewayView { report: heard.report, age: now.local - heard.at })
-        };
         let leased_until = self.terms().filter_map(|term| term.leased_until(&self.out)).max();
         let blocked = Vec::from_iter(self.spare_links.blocked());
         let present = self.present(now.local).iter().filter(|&it| !blocked.contains(&it.into()));
@@ -84,7 +88,7 @@ impl Elector {
             lease_left: leased_until.map(|until| until - now.local),
             present: present.collect(),
             blocked,
-            gateways: self.out.roster.gateway_ids().map(view).collect(),
+            gateways: self.gateway_views(now).collect(),
         }
     }
 

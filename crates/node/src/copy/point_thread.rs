@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::State;
-use baton_lease::{Padding, Status};
+use baton_lease::{GatewayView, Padding, Status};
 use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings, Update};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
@@ -60,6 +60,8 @@ pub struct PointThread {
 impl PointThread {
     /// Takes every waiting input, does all that follows, and says how long nothing more is due.
     pub fn turn(&mut self) -> Duration {
+        // A peer may ask for the gateways' newest stamps.
+        self.hear_drive_thread();
         let (now, payloads) = self.receive();
         self.drop_abandoned_writes(now);
         for (from, payload) in payloads {
@@ -158,6 +160,14 @@ impl PointThread {
                     let Status { holder, epoch, present, .. } = view.lease;
                     if holder.is_none() || epoch.is_token() || present.contains(self.me) {
                         self.counted_at = now.local;
+                    }
+                    for GatewayView { report, age } in view.lease.gateways.iter().flatten() {
+                        self.replica.handle_stamp(
+                            now,
+                            report.quote.gateway,
+                            report.quote.stamp,
+                            *age,
+                        );
                     }
                     (self.view, self.viewed_at) = (view, now.local);
                 }

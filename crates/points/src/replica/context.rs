@@ -8,10 +8,12 @@ use baton_model::{BootId, CopyId, Line, Now, Roster};
 use super::effects::Effects;
 use super::link::Link;
 use super::peers::Peers;
+use super::stamps::Stamps;
 use super::survivor::{Reseed, Token};
 use super::tickets::Tickets;
 use crate::log::Log;
 use crate::message::Part;
+use crate::registers::Batch;
 use crate::retry::Retry;
 use crate::{Acted, Effect, Error, Standing, Ticket, Written};
 
@@ -28,6 +30,7 @@ pub(super) struct Context {
     /// Set only by [`Survivor`](super::survivor::Survivor) and [`reseeds`](super::reseeds).
     pub token: Option<Token>,
     pub peers: Peers,
+    pub stamps: Stamps,
     pub link: Link,
     pub log: Log,
     pub tickets: Tickets,
@@ -43,6 +46,7 @@ impl Context {
             standing: Standing::CatchingUp,
             token: None,
             peers: Peers::new(line.roster(), now.local),
+            stamps: Stamps::new(&line),
             link: Link::new(line.roster(), boot),
             log,
             tickets: Tickets::default(),
@@ -93,6 +97,14 @@ impl Context {
 
     pub fn broadcast(&mut self, part: &Part) {
         self.others().for_each(|peer| self.link.send(peer, part.clone()));
+    }
+
+    /// Tells these peers the gateways' times, if a batch bears on orders.
+    pub fn send_times(&mut self, batch: &Batch, to: impl Iterator<Item = CopyId>) {
+        let times = self.stamps.with_batch(self.now.local, batch);
+        if !times.is_empty() {
+            to.for_each(|peer| self.link.send(peer, Part::Times(times.clone())));
+        }
     }
 
     /// A timer for a question that we are about to ask.

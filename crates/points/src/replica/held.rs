@@ -102,6 +102,8 @@ impl Held {
         syncs: RoundTrip,
     ) {
         self.ticket = Some(ticket);
+        // The client may give its next order at any copy.
+        cx.send_times(&self.batch, cx.others());
         if self.batch.is_large() {
             self.synced = Some(Copies::default());
             self.retry = cx.begin_retry(cx.link.round_trip().timeout());
@@ -132,7 +134,9 @@ impl Held {
         }
         let synced = *self.synced.get_or_insert_default();
         let (round, version) = (cx.peers.round(), self.batch.version);
-        for peer in cx.others().filter(|&peer| is_asked(peer) && !synced.contains(peer)) {
+        let asked = cx.others().filter(|&peer| is_asked(peer) && !synced.contains(peer));
+        cx.send_times(&self.batch, asked.clone());
+        for peer in asked {
             if !self.batch.is_large() {
                 cx.link.send(peer, self.proposal(cx));
             } else if !cx.link.is_sending(peer, Subject::Batch(version)) {

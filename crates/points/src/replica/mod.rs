@@ -6,7 +6,7 @@
 //!
 //! | Part | Owns |
 //! |---|---|
-//! | [`Context`] | the peers and rounds, the link to them with its [`outlines`], the log, tickets and effects |
+//! | [`Context`] | the peers and rounds, the link to them with its [`outlines`], the gateways' [`stamps`], the log, tickets and effects |
 //! | [`values`] | the registers, a survivor's unsaved and [`inherited`] values, what readers get until our disk has synced, and what control was told |
 //! | [`reseeds`] | nothing: it keeps the log's label up to date with reseeds |
 //! | [`queries`] | writes that wait for their versions to be reserved |
@@ -54,6 +54,7 @@ mod reports;
 mod reseeds;
 mod rivals;
 mod routes;
+mod stamps;
 mod state;
 mod streams;
 mod survivor;
@@ -72,7 +73,8 @@ use std::time::Duration;
 use std::{io, iter};
 
 use baton_model::{
-    ActionId, ActuatorId, BootId, Copies, CopyId, Line, LocalTime, NodeId, Now, PointId, Stamp,
+    ActionId, ActuatorId, BootId, Copies, CopyId, GatewayId, Line, LocalTime, NodeId, Now, PointId,
+    Stamp,
 };
 
 use self::actions::Command;
@@ -178,6 +180,12 @@ impl Replica {
         replica
     }
 
+    /// Takes the newest stamp that this copy has heard from a gateway, and how long ago it did.
+    /// Call it ahead of other inputs. Nothing follows from it alone, so it is worth no wake-up.
+    pub fn handle_stamp(&mut self, now: Now, gateway: GatewayId, stamp: Stamp, age: Duration) {
+        self.cx.stamps.hear_gateway(gateway, stamp, now.local - age);
+    }
+
     /// Begins to save a batch. The answer is an [`Effect::Written`].
     /// If a point is named twice, its last value counts. `heard` is each gateway's newest stamp, from
     /// which the deadline of an order counts.
@@ -219,12 +227,13 @@ impl Replica {
     ) -> Result<Ticket, Error> {
         let Self { cx, state, .. } = self;
         let mut values = state.values.with_marks(&cx.line, state.values.check(&cx.line, values)?);
-        state.values.stamp_orders(&mut values, heard);
+        let dates = cx.stamps.begin(cx.now.local, cx.me, &values, heard);
         if cx.is_surviving() {
+            cx.stamps.stamp((cx.now.local, cx.me), state.values.registers(), dates, &mut values);
             return self.survivor.write(cx, &mut state.values, values);
         }
         let quorum = state.pending.quorum(cx, Copies::default());
-        self.queries.begin(cx, &mut state.values, values, state.pending.weight(), quorum)
+        self.queries.begin(cx, &mut state.values, (values, dates), state.pending.weight(), quorum)
     }
 
     /// The client of a write has gone, and may already be writing something newer elsewhere. If the

@@ -12,9 +12,10 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, LocalTime, Roster};
 
 use super::context::Context;
+use super::stamps::Dates;
 use super::tickets::Asker;
 use super::values::Values;
-use crate::message::Part;
+use crate::message::{GatewayTime, Part};
 use crate::registers::{Batch, Register};
 use crate::retry::Retry;
 use crate::{Error, MAX_BATCH, Ticket, Version};
@@ -48,6 +49,7 @@ struct Waiting {
     query: u64,
     ticket: Ticket,
     batch: Batch,
+    dates: Dates,
 }
 
 /// Answers a peer's query.
@@ -57,8 +59,10 @@ pub(super) fn answer(
     from: CopyId,
     query: u64,
     reserve: u64,
+    times: &[GatewayTime],
 ) {
-    let answer = Part::Counter { query, counter: values.counter() };
+    let times = cx.stamps.answer(cx.now.local, from, times);
+    let answer = Part::Counter { query, counter: values.counter(), times };
     reserve_and_answer(cx, values, from, reserve, answer);
 }
 
@@ -101,7 +105,7 @@ impl Queries {
         &mut self,
         cx: &mut Context,
         values: &mut Values,
-        written: Vec<(Register, f64)>,
+        (written, dates): (Vec<(Register, f64)>, Dates),
         pending: usize,
         quorum: Copies,
     ) -> Result<Ticket, Error> {
@@ -117,7 +121,7 @@ impl Queries {
         self.begin_query(cx, self.to_query.unwrap_or(quorum));
         self.weight += batch.weight();
         let (query, batch) = (self.query, Batch { version: values.next_version(cx), ..batch });
-        self.waiting.push_back(Waiting { first_query: query, query, ticket, batch });
+        self.waiting.push_back(Waiting { first_query: query, query, ticket, batch, dates });
         Ok(ticket)
     }
 
@@ -143,10 +147,19 @@ impl Queries {
         }
         if let Some((peers, last)) = self.to_query.take().zip(self.waiting.back()) {
             self.next_flush = cx.now.local + NARROW_SPACING;
-            let query = Part::Query { query: self.query, reserve: last.batch.version.major };
+            let times = cx.stamps.with_query(cx.now.local, self.waiting.iter().map(|it| &it.dates));
+            let query = Part::Query { query: self.query, reserve: last.batch.version.major, times };
             for peer in cx.others().filter(|&peer| peers.contains(peer)) {
                 cx.link.send(peer, query.clone());
             }
+        }
+    }
+
+    /// Takes what came with an answer.
+    pub fn take_times(&mut self, cx: &mut Context, times: &[GatewayTime]) {
+        cx.stamps.hear_copy(cx.now.local, times);
+        for write in self.waiting.iter_mut().filter(|_| !times.is_empty()) {
+            cx.stamps.take_answer(cx.now.local, &mut write.dates, times);
         }
     }
 
@@ -199,15 +212,20 @@ impl Queries {
         reserved.map(|write| (write.ticket, write.batch.version))
     }
 
-    /// Takes those, up to the first that may not go on yet.
+    /// Takes those, up to the first that may not go on yet, and dates their orders.
     pub fn take_reserved(
         &mut self,
         cx: &mut Context,
+        values: &Values,
         may_go: impl Fn(Ticket, Version) -> bool,
     ) -> Vec<(Batch, Ticket)> {
         let mut reserved = Vec::new();
         for _ in 0..self.reserved(cx).take_while(|&(ticket, it)| may_go(ticket, it)).count() {
-            reserved.extend(self.pop_if(|_| true).map(|write| (write.batch, write.ticket)));
+            let Some(Waiting { mut batch, ticket, dates, .. }) = self.pop_if(|_| true) else {
+                break;
+            };
+            cx.stamps.stamp((cx.now.local, cx.me), values.registers(), dates, &mut batch.values);
+            reserved.push((batch, ticket));
             self.retry = cx.begin_retry(cx.link.round_trip().hedge());
         }
         reserved

@@ -156,11 +156,12 @@ impl Replica {
         let (cx, State { values, pending, withdrawals, actions }) = (&mut self.cx, &mut self.state);
         match part {
             // A write, in the order of its steps.
-            Part::Query { query, reserve } => {
+            Part::Query { query, reserve, times } => {
                 self.rivals.note_query(cx.now.local, from);
-                queries::answer(cx, values, from, query, reserve);
+                queries::answer(cx, values, from, query, reserve, &times);
             }
-            Part::Counter { query, counter } => {
+            Part::Counter { query, counter, times } => {
+                self.queries.take_times(cx, &times);
                 self.queries.take_counter(cx, values, from, query, counter);
                 self.propose_reserved();
             }
@@ -169,6 +170,7 @@ impl Replica {
                 self.rivals.take_answer(cx.now.local, from, &answer);
                 self.propose_reserved();
             }
+            Part::Times(times) => cx.stamps.hear_copy(cx.now.local, &times),
             // The withdrawal has overtaken it.
             Part::Propose { batch, write_back: false, .. }
                 if withdrawals.is_known(batch.version) => {}
@@ -350,7 +352,8 @@ impl Replica {
         dated.ask(cx, state, queries, rivals, pulls);
         dated.enquire(cx, queries, rivals);
         let (now, State { values, pending, .. }) = (cx.now.local, state);
-        let reserved = queries.take_reserved(cx, |ticket, it| dated.allows(now, ticket, it));
+        let reserved =
+            queries.take_reserved(cx, values, |ticket, it| dated.allows(now, ticket, it));
         rivals.note_reserved(cx, &reserved);
         let quorum = pending.quorum(cx, queries.silent(cx));
         pending.propose_writes(cx, values, reserved, quorum);

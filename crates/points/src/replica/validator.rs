@@ -31,8 +31,9 @@ impl Validator {
     pub fn fits(&mut self, cx: &Context, values: &Values, streams: &Streams, part: &Part) -> bool {
         match part {
             Part::Heartbeat(heartbeat) => self.believes_counter(cx, heartbeat.counter),
-            Part::Query { reserve: counter, .. } | Part::Counter { counter, .. } => {
+            Part::Query { reserve: counter, times, .. } | Part::Counter { counter, times, .. } => {
                 self.believes_counter(cx, *counter)
+                    && times.iter().all(|time| time.gateway.index() < self.gateways)
             }
             Part::Enquiry(enquiry) => self.believes_counter(cx, enquiry.version.major),
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(cx, values, batch),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{CopyId, Epoch, Issued, Line, LocalTime, PointId, Setting, Stamp, Update};
+use baton_model::{CopyId, Epoch, Issued, Line, LocalTime, PointId, Setting, Update};
 
 use super::context::Context;
 use super::inherited::Inherited;
@@ -96,16 +96,6 @@ impl Values {
         let marks = line.marks(|point| values.get(&register(point)?).copied()).into_iter();
         values.extend(marks.filter_map(|(mark, value)| Some((register(mark)?, value))));
         values.into_iter().collect()
-    }
-
-    /// Adds to a client's batch when each order in it was issued. That is saved, and shown to
-    /// control, together with the order. One that has no stamp is too late from the start.
-    pub fn stamp_orders(&self, values: &mut Vec<(Register, f64)>, heard: &[Option<Stamp>]) {
-        let stamps = values.iter().filter_map(|&(register, _)| {
-            let (stamp_register, gateway) = self.registers.stamp_of(register)?;
-            Some((stamp_register, Issued::after((*heard.get(gateway.index())?)?).to_value()))
-        });
-        values.extend(stamps.collect::<Vec<_>>());
     }
 
     /// Shows a saved value unless a later one is shown. Readers get it once our disk has synced `save`.

@@ -1,4 +1,4 @@
-//! What a copy saves with a stop, so that no later order can hide it from control.
+//! Orders beside the stops and trips that they would undo: which came first, and that none is hidden.
 
 use baton_sim::MOTOR;
 
@@ -72,22 +72,216 @@ fn a_trip_that_is_saved_late_does_not_stop_the_motor_that_was_restarted_since() 
     }
 }
 
+const STOP: (&str, f64) = ("T1-M.CMD", 0.0);
+const START: (&str, f64) = ("T1-M.CMD", 1.0);
+const LOCK_OUT: (&str, f64) = ("T1-M.TRIP", 1.0);
+const RESET: (&str, f64) = ("T1-M.TRIP", 0.0);
+
+/// A line whose motor runs. Each seed has another phase of the cycle.
+fn running(copies: u8, seed: u64) -> Story {
+    let mut story = Story::steady(Setup { copies, has_logic: true, ..Setup::default() }, seed);
+    story.world.set_sensor("T1-TE", 50.0);
+    story.order(A, &[START]);
+    story.wait(1_000 + seed * 23);
+    story
+}
+
+fn save(story: &mut Story, at: NodeId, values: &[(&str, f64)]) {
+    let write = story.order(at, values);
+    assert!(story.await_answer(write).saved().is_some());
+}
+
+fn links(from: &[NodeId], to: &[NodeId]) -> Links {
+    Links { from: from.to_vec(), to: to.to_vec(), only: None }
+}
+
+fn runs_in_the_end(mut story: Story) -> bool {
+    story.wait(2_000);
+    story.outputs(G1)[MOTOR] == 100.0
+}
+
 #[test]
 fn a_start_just_after_a_stop_stands_though_its_copy_has_missed_some_scans() {
-    baton_known::still_fails("a-quick-restart-is-taken-back", "it was taken back", || {
-        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
-        story.world.set_sensor("T1-TE", 50.0);
-        story.order(A, &[("T1-M.CMD", 1.0)]);
-        story.wait(1_000);
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    story.world.set_sensor("T1-TE", 50.0);
+    story.order(A, &[("T1-M.CMD", 1.0)]);
+    story.wait(1_000);
 
-        let loss = story.cut(&[G1], &[C]);
-        story.wait(350);
-        for (at, command) in [(B, 0.0), (C, 1.0)] {
-            let write = story.order(at, &[("T1-M.CMD", command)]);
-            assert!(story.await_answer(write).saved().is_some());
-        }
-        story.heal(loss);
-        story.wait(2_000);
-        assert_eq!(story.outputs(G1)[MOTOR], 100.0, "it was taken back");
+    let loss = story.cut(&[G1], &[C]);
+    story.wait(350);
+    for (at, command) in [(B, 0.0), (C, 1.0)] {
+        let write = story.order(at, &[("T1-M.CMD", command)]);
+        assert!(story.await_answer(write).saved().is_some());
+    }
+    story.heal(loss);
+    story.wait(2_000);
+    assert_eq!(story.outputs(G1)[MOTOR], 100.0, "it was taken back");
+}
+
+#[test]
+fn so_does_a_reset_after_a_lock_out_even_at_a_copy_that_is_cut_off_or_hears_the_gateway_late() {
+    let faults = [
+        (3, Fault::Cut(links(&[G1, A, B], &[C]))),
+        (3, Fault::Delay(links(&[G1], &[C]), ms(600))),
+        (5, Fault::Cut(links(&[G1], &[A, C, D, E]))),
+        (3, Fault::Cut(links(&[G1], &[A, B, C]))),
+    ];
+    for (copies, fault) in faults {
+        over_seeds(4, |seed| {
+            let mut story = running(copies, seed);
+            let id = story.inject(fault.clone());
+            story.wait(800);
+            save(&mut story, B, &[LOCK_OUT]);
+            story.wait(5);
+            story.order(C, &[RESET, START]);
+            story.wait(200);
+            story.heal(id);
+            assert!(runs_in_the_end(story), "seed {seed}, {fault:?}");
+        });
+    }
+}
+
+/// The client sees what control has done at the holder, and answers at once at a copy that missed that scan.
+#[test]
+fn and_so_does_an_order_that_answers_a_trip_an_alarm_or_a_latch() {
+    let cases: [(_, &[_]); 4] = [
+        (("T1-M.TRIP", 10.0), &[RESET]),
+        (("T1-XA.ACKED", 0.0), &[("T1-XA.ACKED", 1.0)]),
+        (("T1-LIC.MODE", 0.0), &[("T1-LIC.MODE", 1.0)]),
+        (("T1-LIC.MODE", 0.0), &[("T1-LIC.MAN", 33.0)]),
+    ];
+    let stood = cases.map(|((shown, value), order)| {
+        let stood = over_seeds(4, |seed| {
+            let mut story = running(3, seed);
+            story.cut(&[G1], &[B, C]);
+            story.wait(200);
+            story.world.set_sensor("T1-TE", 99.0);
+            story.wait(100);
+            story.world.set_sensor("T1-TE", 50.0);
+            story.within(1_000, |story| story.value_at(A, shown) == Some(value));
+            story.wait(120);
+            save(&mut story, C, order);
+            story.wait(1_000);
+            match order[0] {
+                ("T1-LIC.MAN", value) => f64::from(story.outputs(G1)[MOTOR + 1]) == value,
+                (point, value) => story.value_at(A, point) == Some(value),
+            }
+        });
+        stood == [true; 4]
     });
+    assert_eq!(stood, [true; 4]);
+}
+
+#[test]
+fn an_order_that_was_held_up_undoes_no_later_halt_whoever_has_heard_the_gateway() {
+    let faults = [
+        Fault::Cut(links(&[G1], &[C])),
+        Fault::Cut(links(&[G1], &[B])),
+        Fault::Cut(links(&[G1], &[A, B])),
+        Fault::Cut(links(&[G1], &[A, B, C])),
+        Fault::Delay(links(&[G1], &[A, B]), ms(600)),
+        Fault::ClockRate(G1, -100),
+    ];
+    for fault in faults {
+        over_seeds(4, |seed| {
+            let mut story = running(3, seed);
+            let id = story.inject(fault.clone());
+            story.wait(500);
+            let queue = Fault::Clog(links(&[C], &[A, B]));
+            let deafness = Fault::Cut(links(&[A, B], &[C]));
+            let hold_ups = [queue, deafness].map(|it| story.inject(it));
+            let order = story.order(C, &[RESET, START]);
+            story.wait(250);
+            save(&mut story, B, &[[STOP, LOCK_OUT][seed as usize % 2]]);
+            story.heal(id);
+            hold_ups.into_iter().for_each(|it| story.heal(it));
+            assert!(story.await_answer(order).saved().is_some());
+            assert!(!runs_in_the_end(story), "seed {seed}, {fault:?}");
+        });
+    }
+}
+
+#[test]
+fn but_it_is_carried_out_if_the_halts_were_for_another_motor() {
+    const MOTORS: &[(&str, &str)] = &[
+        (r#"{ name = "M", safe = 0 }"#, r#"{ name = "M", safe = 0 }, { name = "N", safe = 0 }"#),
+        (r#"motors = ["#, r#"motors = [{ actuator = "N" }, "#),
+    ];
+    for halted in ["T1-N.CMD", "T1-M.CMD"] {
+        let setup = Setup { has_logic: true, amendments: MOTORS, ..Setup::default() };
+        let mut story = Story::steady(setup, 0);
+        story.world.set_sensor("T1-TE", 50.0);
+        let stop = |story: &mut Story, point, times| {
+            for _ in 0..times {
+                story.wait(110);
+                save(story, B, &[(point, 0.0)]);
+            }
+        };
+        stop(&mut story, "T1-N.CMD", 80);
+        let (cut_off, deaf) = (story.part(&[C], &[A, B]), story.cut(&[G1], &[A, B]));
+        story.order(C, &[START]);
+        story.wait(150);
+        stop(&mut story, halted, 1);
+        story.heal(deaf);
+        stop(&mut story, "T1-N.CMD", 6);
+        story.heal(cut_off);
+        story.wait(1_000);
+        assert_eq!(runs_in_the_end(story), halted == "T1-N.CMD");
+    }
+}
+
+#[test]
+fn a_held_up_order_undoes_no_later_trip_though_its_copy_or_the_gateway_is_frozen_with_its_clock() {
+    for frozen in [C, G1] {
+        over_seeds(4, |seed| {
+            let mut story = running(3, seed);
+            let freeze = [Fault::Stall(frozen, None), Fault::ClockRate(frozen, -100)];
+            let mut faults = vec![story.cut(&[C], &[A, B]), story.cut(&[G1], &[C])];
+            let mut order = (frozen == C).then(|| story.order(C, &[RESET, START]));
+            story.wait(10);
+            let freeze = freeze.map(|it| story.inject(it));
+            story.wait(800);
+            order.get_or_insert_with(|| story.order(C, &[RESET, START]));
+            story.world.set_sensor("T1-TE", 99.0);
+            match frozen {
+                C => faults.extend(freeze),
+                _ => freeze.into_iter().for_each(|it| story.heal(it)),
+            }
+            story.within(1_000, |story| story.value_at(A, "T1-M.TRIP") == Some(10.0));
+            story.world.set_sensor("T1-TE", 50.0);
+            story.wait(100);
+            faults.into_iter().for_each(|it| story.heal(it));
+            assert!(story.await_answer(order.unwrap()).saved().is_some());
+            assert!(!runs_in_the_end(story), "seed {seed}, {frozen:?}");
+        });
+    }
+}
+
+/// C gives a start 50 ms after B has saved a stop, or `earlier` by so many ms.
+fn runs_after_a_start_over_slow_links(slow: Links, earlier: u64) -> bool {
+    let mut story = running(3, 0);
+    story.inject(Fault::Delay(slow, ms(600)));
+    story.wait(1_000);
+    let (stop_at, start_at) = (1_000, 1_050 - earlier);
+    for now in 0..=1_050 {
+        _ = (now == stop_at).then(|| story.order(B, &[STOP]));
+        _ = (now == start_at).then(|| story.order(C, &[START]));
+        story.wait(1);
+    }
+    story.wait(2_000);
+    runs_in_the_end(story)
+}
+
+#[test]
+fn a_start_just_after_a_stop_stands_though_all_that_its_copy_hears_is_late() {
+    baton_known::still_fails("a-quick-restart-is-taken-back", "it was taken back", || {
+        let slow = links(&[A, B, G1, G2], &[C]);
+        assert!(runs_after_a_start_over_slow_links(slow, 0), "it was taken back");
+    });
+}
+
+/// Each node gets the same messages as there, at the same times, but for the zero of C's clock.
+#[test]
+fn yet_it_looks_just_like_an_earlier_start_from_a_copy_whose_every_word_is_late() {
+    assert!(!runs_after_a_start_over_slow_links(links(&[C], &[A, B, G1, G2]), 600));
 }

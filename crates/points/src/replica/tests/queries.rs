@@ -10,6 +10,12 @@ struct Writer {
     queries: Queries,
 }
 
+fn write(cx: &mut Context) -> (Vec<(Register, f64)>, crate::replica::stamps::Dates) {
+    let values = vec![(POINT, 7.0)];
+    let dates = cx.stamps.begin(cx.now.local, cx.me, &values, &[]);
+    (values, dates)
+}
+
 impl Writer {
     fn new() -> Self {
         let (cx, State { values, .. }) = serving();
@@ -18,7 +24,8 @@ impl Writer {
 
     /// Begins a write, and returns the number of its query.
     fn begin(&mut self) -> u64 {
-        self.queries.begin(&mut self.cx, &mut self.values, vec![(POINT, 7.0)], 0, only(B)).unwrap();
+        let write = write(&mut self.cx);
+        self.queries.begin(&mut self.cx, &mut self.values, write, 0, only(B)).unwrap();
         self.query_to_b()
     }
 
@@ -36,7 +43,7 @@ impl Writer {
     }
 
     fn reserved(&mut self) -> Vec<u64> {
-        let reserved = self.queries.take_reserved(&mut self.cx, |_, _| true);
+        let reserved = self.queries.take_reserved(&mut self.cx, &self.values, |_, _| true);
         reserved.iter().map(|(batch, _)| batch.version.major / COUNTER_STEP).collect()
     }
 }
@@ -87,10 +94,10 @@ fn a_writer_counts_itself_only_up_to_the_ceiling_on_its_disk() {
 fn a_copy_answers_only_up_to_the_ceiling_on_its_disk() {
     let (mut cx, State { mut values, .. }) = serving();
     let reserve = cx.log.label.counter_ceiling + COUNTER_STEP;
-    queries::answer(&mut cx, &mut values, B, 1, reserve);
+    queries::answer(&mut cx, &mut values, B, 1, reserve, &[]);
     assert_eq!(sent(&mut cx), []);
     sync(&mut cx);
-    assert_eq!(sent(&mut cx), [(B.into(), Part::Counter { query: 1, counter: 0 })]);
+    assert_eq!(sent(&mut cx), [(B.into(), Part::Counter { query: 1, counter: 0, times: vec![] })]);
     assert!(values.counter() == reserve && cx.log.has_synced_ceiling(reserve));
 }
 
@@ -108,7 +115,8 @@ fn everybody_is_asked_when_the_quorum_is_slow() {
 #[test]
 fn a_write_is_refused_while_too_much_is_pending() {
     let Writer { mut cx, mut values, mut queries } = Writer::new();
-    let answer = queries.begin(&mut cx, &mut values, vec![(POINT, 7.0)], 1 << 30, only(B));
+    let write = write(&mut cx);
+    let answer = queries.begin(&mut cx, &mut values, write, 1 << 30, only(B));
     assert_eq!(answer, Err(Error::Busy));
 }
 
@@ -116,7 +124,7 @@ fn a_write_is_refused_while_too_much_is_pending() {
 fn only_a_copy_that_has_caught_up_gives_its_counter() {
     for (standing, answers) in [(Standing::CatchingUp, 0), (Standing::Provisional, 1)] {
         let (mut cx, mut state) = starting_as(standing);
-        queries::answer(&mut cx, &mut state.values, B, 1, COUNTER_STEP);
+        queries::answer(&mut cx, &mut state.values, B, 1, COUNTER_STEP, &[]);
         assert_eq!(sent(&mut cx).len(), answers);
     }
 }

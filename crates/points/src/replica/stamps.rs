@@ -1,0 +1,284 @@
+//! When an order was given, on the clock of the gateway that is to carry it out.
+//!
+//! Control takes back an order that is dated before the trip, the alarm or the stop that it would undo. So a
+//! date must never be later than the truth, and should be no earlier than anything that the client had seen.
+//! The last stamp that one copy has heard is not enough for that, since it may have missed some scans.
+//!
+//! So stamps are passed on with every write that bears on orders, and the majority that reserves an order's
+//! version gives its own. That majority also has a copy which knows of each halt that the order outranks. If
+//! such a halt may have come later, the order is dated before it, whatever either copy has heard of the gateway.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_model::{CopyId, GatewayId, Issued, Line, LocalTime, PointId, Stamp, Timing};
+
+use crate::message::{AgedStamp, GatewayTime};
+use crate::registers::{Batch, Register, Registers};
+
+/// An order and a halt that are given within so many cycles count in the order of their versions.
+/// Control allows less than this for the error of their dates.
+const OVERLAP_CYCLES: u32 = 2;
+
+/// Older halts than so many are merged: in a message, and in memory.
+const MOST_HALTS_TOLD: usize = 3;
+const MOST_HALTS_KEPT: usize = 64;
+
+/// What a copy knows of the gateways' clocks.
+#[derive(Clone, Debug)]
+pub(super) struct Stamps {
+    timing: Timing,
+    orders: BTreeMap<PointId, GatewayId>,
+    marks: BTreeSet<PointId>,
+    /// Each gateway's newest stamp, and a time by which it had been issued.
+    newest: BTreeMap<GatewayId, Seen>,
+    /// Those for which we have reserved a version, by their writer.
+    halts: BTreeMap<(GatewayId, CopyId), Halts>,
+}
+
+/// The dates of one write's orders, until its version is reserved.
+#[derive(Clone, Debug)]
+pub(super) struct Dates {
+    given_at: LocalTime,
+    each: BTreeMap<GatewayId, Date>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Date {
+    /// The newest stamp that we had when the write was given.
+    first: Seen,
+    /// How much later it is known to have been.
+    gain: Duration,
+    has_halt: bool,
+    /// The latest date that is before every halt which may have been given after it.
+    limit: Option<Stamp>,
+}
+
+/// A stamp, and a time on our own clock.
+#[derive(Clone, Copy, Debug)]
+struct Seen {
+    stamp: Stamp,
+    at: LocalTime,
+}
+
+/// Some dates of halts, each with when the last of that date was given, oldest first.
+#[derive(Clone, Debug, Default)]
+struct Halts(Vec<Seen>);
+
+/// What is heard.
+impl Stamps {
+    pub fn new(line: &Line) -> Self {
+        Self {
+            timing: line.timing,
+            orders: line.orders().into_iter().collect(),
+            marks: line.motors.iter().flat_map(|motor| [motor.held, motor.locked]).collect(),
+            newest: BTreeMap::new(),
+            halts: BTreeMap::new(),
+        }
+    }
+
+    /// Only the gateway itself says which of its lives is the present one.
+    pub fn hear_gateway(&mut self, gateway: GatewayId, stamp: Stamp, at: LocalTime) {
+        let known = self.newest.entry(gateway).or_insert(Seen { stamp, at });
+        if known.stamp.boot() != stamp.boot() {
+            *known = Seen { stamp, at };
+        }
+        known.advance(Seen { stamp, at });
+    }
+
+    pub fn hear_copy(&mut self, now: LocalTime, times: &[GatewayTime]) {
+        for time in times {
+            let Some(AgedStamp { stamp, age_ms }) = time.newest else { continue };
+            let age = self.timing.least_on_another_clock(Duration::from_millis(age_ms.into()));
+            let seen = Seen { stamp, at: now - age };
+            self.newest.entry(time.gateway).and_modify(|known| known.advance(seen));
+        }
+    }
+
+    /// What goes with a batch that is proposed. It is nothing unless that has a point which takes orders.
+    pub fn with_batch(&self, now: LocalTime, batch: &Batch) -> Vec<GatewayTime> {
+        let time = |gateway| self.time_of(now, gateway, Halts::default());
+        self.gateways_of(batch.values.iter()).into_iter().map(time).collect()
+    }
+
+    fn time_of(&self, now: LocalTime, gateway: GatewayId, mut halts: Halts) -> GatewayTime {
+        halts.merge_down_to(MOST_HALTS_TOLD);
+        let newest = self.newest.get(&gateway).map(|seen| seen.aged(now));
+        GatewayTime { gateway, newest, halts: halts.0.iter().map(|it| it.aged(now)).collect() }
+    }
+
+    fn gateways_of<'a>(
+        &self,
+        values: impl Iterator<Item = &'a (Register, f64)>,
+    ) -> BTreeSet<GatewayId> {
+        values.filter_map(|(register, _)| self.orders.get(&PointId(register.0)).copied()).collect()
+    }
+
+    fn is_mark(&self, register: Register) -> bool {
+        self.marks.contains(&PointId(register.0))
+    }
+}
+
+/// The steps of a write, in order.
+impl Stamps {
+    /// A client has given us a write. Its orders get no date for a gateway that we have not `heard`.
+    pub fn begin(
+        &mut self,
+        now: LocalTime,
+        me: CopyId,
+        values: &[(Register, f64)],
+        heard: &[Option<Stamp>],
+    ) -> Dates {
+        let halted = self.gateways_of(values.iter().filter(|&&(at, _)| self.is_mark(at)));
+        let mut each = BTreeMap::new();
+        for gateway in self.gateways_of(values.iter()) {
+            let Some(&Some(stamp)) = heard.get(gateway.index()) else { continue };
+            self.hear_gateway(gateway, stamp, now);
+            let (first, has_halt) = (self.newest[&gateway], halted.contains(&gateway));
+            if has_halt {
+                self.note_halt(now, gateway, me, Seen { at: now, ..first });
+            }
+            each.insert(gateway, Date { first, gain: Duration::ZERO, has_halt, limit: None });
+        }
+        Dates { given_at: now, each }
+    }
+
+    /// What goes with a query for these writes.
+    pub fn with_query<'a>(
+        &self,
+        now: LocalTime,
+        writes: impl Iterator<Item = &'a Dates>,
+    ) -> Vec<GatewayTime> {
+        let mut each = BTreeMap::<_, Halts>::new();
+        for Dates { given_at, each: dates } in writes {
+            for (&gateway, date) in dates {
+                let halt = date.has_halt.then_some(Seen { at: *given_at, ..date.first });
+                each.entry(gateway).or_default().extend(halt);
+            }
+        }
+        each.into_iter().map(|(gateway, halts)| self.time_of(now, gateway, halts)).collect()
+    }
+
+    /// Takes what came with a peer's query, and returns what goes with the answer.
+    pub fn answer(
+        &mut self,
+        now: LocalTime,
+        from: CopyId,
+        theirs: &[GatewayTime],
+    ) -> Vec<GatewayTime> {
+        self.hear_copy(now, theirs);
+        let answer = |time: &GatewayTime| {
+            for halt in &time.halts {
+                self.note_halt(now, time.gateway, from, Seen::of_halt(now, halt));
+            }
+            self.time_of(now, time.gateway, self.halts_of_others(now, time.gateway, from))
+        };
+        theirs.iter().map(answer).collect()
+    }
+
+    /// Takes what came with an answer to a query for this write. Its stamps have been [heard](Self::hear_copy).
+    pub fn take_answer(&self, now: LocalTime, dates: &mut Dates, theirs: &[GatewayTime]) {
+        for time in theirs {
+            let halts = time.halts.iter().map(|halt| Seen::of_halt(now, halt));
+            self.refine(dates, time.gateway, halts);
+        }
+    }
+
+    /// Sets when each order in a batch was given. That is saved, and shown to control, together with
+    /// the order. One that has no date is too late from the start.
+    pub fn stamp(
+        &self,
+        (now, me): (LocalTime, CopyId),
+        registers: &Registers,
+        mut dates: Dates,
+        values: &mut Vec<(Register, f64)>,
+    ) {
+        for gateway in Vec::from_iter(dates.each.keys().copied()) {
+            self.refine(&mut dates, gateway, self.halts_of_others(now, gateway, me).0.into_iter());
+        }
+        let stamps = values.iter().filter_map(|&(register, _)| {
+            let (stamp_register, gateway) = registers.stamp_of(register)?;
+            let Date { first, gain, limit, .. } = *dates.each.get(&gateway)?;
+            let limit = limit.filter(|_| !self.is_mark(register));
+            let date = earlier_of(first.stamp.later_by(gain), limit);
+            Some((stamp_register, Issued::after(date).to_value()))
+        });
+        values.extend(stamps.collect::<Vec<_>>());
+    }
+
+    /// To count back from a newer stamp is sound even if the gateway's clock has stood still. In case ours has,
+    /// as in a paused virtual machine, the date is also no later than we would get by counting on from the first.
+    fn refine(&self, dates: &mut Dates, gateway: GatewayId, halts: impl Iterator<Item = Seen>) {
+        let (Some(date), given_at) = (dates.each.get_mut(&gateway), dates.given_at) else { return };
+        let Seen { stamp, at } = self.newest[&gateway];
+        let counted_back = stamp.earlier_by(self.timing.on_another_clock(at - given_at));
+        let gain = counted_back.since(date.first.stamp).unwrap_or_default();
+        date.gain = date.gain.max(gain.min(self.timing.on_another_clock(given_at - date.first.at)));
+
+        let is_later = |halt: &Seen| halt.at > given_at + self.timing.cycle * OVERLAP_CYCLES;
+        for halt in halts.filter(is_later).filter(|it| it.stamp.boot() == date.first.stamp.boot()) {
+            date.limit = Some(earlier_of(halt.stamp.earlier_by(halt.at - given_at), date.limit));
+        }
+    }
+
+    fn note_halt(&mut self, now: LocalTime, gateway: GatewayId, writer: CopyId, halt: Seen) {
+        let halts = self.halts.entry((gateway, writer)).or_default();
+        halts.0.retain(|halt| halt.is_recent(now, &self.timing));
+        halts.extend([halt]);
+    }
+
+    /// A writer's own halts need no such care, since its versions are in the order of its writes.
+    fn halts_of_others(&self, now: LocalTime, gateway: GatewayId, writer: CopyId) -> Halts {
+        let others = self.halts.iter().filter(|&(&(of, by), _)| of == gateway && by != writer);
+        let mut all = Halts::default();
+        all.extend(
+            others.flat_map(|it| &it.1.0).filter(|it| it.is_recent(now, &self.timing)).copied(),
+        );
+        all
+    }
+}
+
+impl Seen {
+    fn of_halt(now: LocalTime, &AgedStamp { stamp, age_ms }: &AgedStamp) -> Self {
+        Self { stamp, at: now - Duration::from_millis(age_ms.into()) }
+    }
+
+    fn aged(self, now: LocalTime) -> AgedStamp {
+        let age_ms = (now - self.at).as_millis().try_into().unwrap_or(u32::MAX);
+        AgedStamp { stamp: self.stamp, age_ms }
+    }
+
+    /// Whether an order from before it may still be within its deadline.
+    fn is_recent(&self, now: LocalTime, timing: &Timing) -> bool {
+        now - self.at < timing.on_another_clock(timing.action_deadline)
+    }
+
+    fn advance(&mut self, other: Self) {
+        if self.stamp.precedes(other.stamp) || self.stamp == other.stamp && other.at < self.at {
+            *self = other;
+        }
+    }
+}
+
+impl Halts {
+    fn extend(&mut self, more: impl IntoIterator<Item = Seen>) {
+        for halt in more {
+            let same = self.0.extract_if(.., |it| it.stamp == halt.stamp);
+            let at = same.fold(halt.at, |at, same| at.max(same.at));
+            self.0.insert(self.0.partition_point(|it| it.at <= at), Seen { at, ..halt });
+            self.merge_down_to(MOST_HALTS_KEPT);
+        }
+    }
+
+    /// Two become one that dates an order as early as either would. An earlier life's orders are void anyway.
+    fn merge_down_to(&mut self, most: usize) {
+        while self.0.len() > most {
+            let (oldest, next) = (self.0.remove(0), &mut self.0[0]);
+            next.stamp = earlier_of(next.stamp, Some(oldest.stamp.later_by(next.at - oldest.at)));
+        }
+    }
+}
+
+fn earlier_of(stamp: Stamp, other: Option<Stamp>) -> Stamp {
+    other.filter(|other| other.precedes(stamp)).unwrap_or(stamp)
+}
