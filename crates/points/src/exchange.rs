@@ -79,6 +79,8 @@ pub enum Request {
     Save(Vec<Reply>),
     /// A survivor's control runs on these, which came with its state and are later than what it was told.
     InUse(Vec<(PointId, Setting)>),
+    /// A survivor is still fetching the states that use these. Writes of them wait, so as to outrank what is in use.
+    AwaitsStates(Vec<PointId>),
     /// The leases are in a queue, and take this long to be answered. It is said again while that lasts.
     MakeRoom(Duration),
     /// The network loses nothing, and commands are so long on their way that it may be narrow. It is said again

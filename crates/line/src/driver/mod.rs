@@ -108,6 +108,8 @@ pub struct Driver {
     /// The newest epoch for which we have asked whose saved settings it has delivered so far, and the answer.
     sources: (Epoch, Copies),
     in_touch_at: Option<LocalTime>,
+    /// Our token's epoch, when that began, and the gateways whose states its clients' writes wait for.
+    surviving: Option<(Epoch, LocalTime, Vec<GatewayId>)>,
     /// Why we were last elected.
     cause: Option<Cause>,
     pending_actions: PendingActions,
@@ -157,6 +159,7 @@ impl Driver {
             refreshed: (Epoch::NONE, now.local),
             sources: (Epoch::NONE, Copies::default()),
             in_touch_at: None,
+            surviving: None,
             cause: None,
             pending_actions: PendingActions::default(),
             queue_alarm: QueueAlarm::default(),
@@ -343,6 +346,7 @@ impl Driver {
         } else {
             self.releases.chains.stand_by(now.local);
         }
+        self.await_states(now.local);
         if let Some(heir) = self.elector.heir(now.local) {
             self.bequeath(now.local, heir, false);
         }
@@ -421,6 +425,23 @@ impl Driver {
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
         self.tasks[gateway.index()].handle_report(&report, self.elector.newest_rival());
+    }
+
+    /// A gateway's state may have settings that a survivor has missed, and that its first writes must outrank.
+    fn await_states(&mut self, now: LocalTime) {
+        let Self { surviving: Some((epoch, since, awaited)), tasks, line, .. } = self else {
+            return;
+        };
+        let is_new = now - *since < line.timing.max_input_age;
+        let awaits =
+            |id: &GatewayId| tasks[id.index()].awaits_state(now, *epoch, is_new, &line.timing);
+        let gateways: Vec<_> = line.roster().gateway_ids().filter(awaits).collect();
+        if gateways != *awaited {
+            let used = gateways.iter().flat_map(|id| tasks[id.index()].section.written_points());
+            let request = Request::AwaitsStates(used.collect());
+            *awaited = gateways;
+            self.request(request);
+        }
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
@@ -694,10 +715,15 @@ impl Driver {
             }
             Event::Surviving { epoch, number, reseed, counter } => {
                 self.request(Request::CountOnFrom(counter));
+                self.surviving = Some((epoch, self.now, Vec::new()));
+                self.await_states(self.now);
                 self.request(Request::Survive { number, reseed });
                 self.refresh(epoch);
             }
-            Event::Lost(epoch, _) if epoch.is_token() => self.request(Request::StopSurviving),
+            Event::Lost(epoch, _) if epoch.is_token() => {
+                self.surviving = None;
+                self.request(Request::StopSurviving);
+            }
             _ => {}
         }
     }

@@ -330,6 +330,20 @@ impl Task {
         age.is_some_and(|age| age < timing.action_deadline)
     }
 
+    /// Whether the gateway's state is on its way to us, or may be: an epoch that `is_new` has yet to hear.
+    pub fn awaits_state(
+        &self,
+        now: LocalTime,
+        epoch: Epoch,
+        is_new: bool,
+        timing: &Timing,
+    ) -> bool {
+        let is_fenced = self.scan.as_ref().is_some_and(|(scan, came)| {
+            scan.report.quote.fence == epoch && now - *came < timing.lease
+        });
+        (is_new || is_fenced) && self.lineage.as_ref().is_none_or(|it| it.epoch != epoch)
+    }
+
     /// The survivor that computed the state from which the next step begins, if one did.
     pub fn last_survivor(&self) -> Option<CopyId> {
         let StateId { epoch, .. } = self.lineage.as_ref()?.parent().id?;

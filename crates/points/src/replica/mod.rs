@@ -241,6 +241,7 @@ impl Replica {
     pub fn handle_hang_up(&mut self, now: Now, ticket: Ticket) {
         self.cx.now = now;
         self.queries.abandon(&mut self.cx, ticket, Error::Abandoned);
+        self.survivor.abandon(&mut self.cx, ticket);
     }
 
     /// Saves an action under its id, or finds the one that is saved. `heard` is from the
@@ -305,6 +306,7 @@ impl Replica {
             }
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
             Request::InUse(settings) => self.note_in_use(settings),
+            Request::AwaitsStates(used) => survivor.await_states(cx, &mut state.values, &used),
             Request::Narrow(in_flight_for) => return cx.link.note_narrow(in_flight_for),
             Request::MakeRoom(round_trip) => cx.link.note_leases_queue(round_trip),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),

@@ -8,7 +8,9 @@
 //! They keep their versions when they are written again, so doing that twice, as an old disk might,
 //! changes nothing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use baton_model::PointId;
 
 use super::context::Context;
 use super::pulls::{Pulls, Survey};
@@ -19,7 +21,7 @@ use crate::log::SaveNumber;
 use crate::record::Record;
 use crate::registers::{Batch, Register};
 use crate::version::COUNTER_STEP;
-use crate::{Error, Event, MAX_BATCH, Standing, Ticket, Written};
+use crate::{Error, Event, MAX_BATCH, Standing, Ticket, Version, Written};
 
 /// Each token begins so much further into a gap, up to its middle. A second survivor's
 /// writes then outrank a thousand of the first's that it never saw.
@@ -33,6 +35,9 @@ pub(super) struct Survivor {
     /// Writes on their way to our own disk. They are shown only then, so that a restart does not
     /// take them back.
     syncing: VecDeque<(SaveNumber, Option<Ticket>, Batch)>,
+    /// What the states use that control is still fetching, and the writes that wait for their versions until it has.
+    awaited: BTreeSet<Register>,
+    early: BTreeMap<Ticket, Vec<(Register, f64)>>,
     /// Finds what the majority saved meanwhile, before we write over it.
     survey: Option<Survey>,
 }
@@ -55,6 +60,11 @@ pub(super) enum Reseed {
 /// How far into a gap the writes under the token of this number begin.
 fn first_place(token: u32) -> u64 {
     (u64::from(token) * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2)
+}
+
+fn next_version(cx: &Context, values: &mut Values) -> Result<Version, Error> {
+    let least = first_place(cx.token.map_or(0, |token| token.number));
+    values.next_version_in_gap(cx, least).ok_or(Error::SurvivorIsFull)
 }
 
 /// The next holder takes a survivor's control to have every write that the survivor helped to save. So one
@@ -80,6 +90,33 @@ impl Survivor {
 
     pub fn stop(&mut self, cx: &mut Context) {
         cx.token = None;
+        self.awaited.clear();
+        for ticket in std::mem::take(&mut self.early).into_keys() {
+            cx.answer_write(ticket, Err(Error::NoMajority));
+        }
+    }
+
+    pub fn await_states(&mut self, cx: &mut Context, values: &mut Values, used: &[PointId]) {
+        self.awaited = used.iter().filter_map(|&it| values.registers().of_point(it)).collect();
+        for (ticket, written) in std::mem::take(&mut self.early) {
+            if self.is_early(&written) {
+                self.early.insert(ticket, written);
+            } else if cx.tickets.is_open(ticket) {
+                match next_version(cx, values) {
+                    Ok(version) => {
+                        let batch = Batch { version, values: written };
+                        self.keep_unsaved(cx, values, batch, Some(ticket));
+                    }
+                    Err(error) => cx.answer_write(ticket, Err(error)),
+                }
+            }
+        }
+    }
+
+    pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
+        if self.early.remove(&ticket).is_some() {
+            cx.answer_write(ticket, Err(Error::Abandoned));
+        }
     }
 
     /// Drops the writes from before a reseed that we missed. A survivor under a later token may have known
@@ -114,15 +151,24 @@ impl Survivor {
         values: &mut Values,
         written: Vec<(Register, f64)>,
     ) -> Result<Ticket, Error> {
-        if self.batches(values).map(Batch::weight).sum::<usize>() > MAX_WEIGHT {
+        self.early.retain(|&ticket, _| cx.tickets.is_open(ticket));
+        let early = self.early.values().map(Vec::len);
+        if self.batches(values).map(Batch::weight).chain(early).sum::<usize>() > MAX_WEIGHT {
             return Err(Error::Busy);
         }
-        let least = first_place(cx.token.map_or(0, |token| token.number));
-        let version = values.next_version_in_gap(cx, least).ok_or(Error::SurvivorIsFull)?;
+        if self.is_early(&written) {
+            let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
+            self.early.insert(ticket, written);
+            return Ok(ticket);
+        }
+        let version = next_version(cx, values)?;
         let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
-        let batch = Batch { version, values: written };
-        self.keep_unsaved(cx, values, batch, Some(ticket));
+        self.keep_unsaved(cx, values, Batch { version, values: written }, Some(ticket));
         Ok(ticket)
+    }
+
+    fn is_early(&self, written: &[(Register, f64)]) -> bool {
+        written.iter().any(|(register, _)| self.awaited.contains(register))
     }
 
     pub fn keep_unsaved(

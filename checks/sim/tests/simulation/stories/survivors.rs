@@ -1,6 +1,7 @@
 //! What a survivor shows when it has restarted, and has nobody to catch up from.
 
 use baton_points::{Quality, Reading};
+use baton_sim::Answer;
 
 use super::*;
 
@@ -302,4 +303,40 @@ fn a_mended_survivor_does_not_go_back_while_its_next_token_is_slow_to_take_effec
     story.heal(cut);
     story.wait(5_000);
     story.end();
+}
+
+/// C has missed two writes that control uses. It can know of them only from the gateways' states, which are slow to come.
+#[test]
+fn a_survivors_first_write_outranks_what_is_in_a_state_that_it_is_still_fetching() {
+    for slow_for in [300, 1_000, 2_500, 8_000] {
+        let sizes = Setup { more_loops: 74, has_more_meters: false, ..Setup::default() };
+        let mut story = Story::steady(sizes, 0);
+        story.part(&[C], &[A, B]);
+        for _ in 0..2 {
+            story.write_at(A);
+            story.wait(500);
+        }
+        story.kill(&[A, B]);
+        story.wait(4_000);
+        let links = Links { from: vec![G1], to: vec![C], only: None };
+        let narrow = story.inject(Fault::Narrow(links, 1_000));
+        let token = story.token_for(C, ms(60_000));
+        story.world.present(copy(C), token);
+        story.wait(200);
+        let mut write = story.write_at(C);
+        for _ in 0..slow_for / 100 {
+            story.wait(100);
+            if matches!(story.world.answer(write), Some(Answer::Failed(_))) {
+                write = story.write_at(C);
+            }
+        }
+        story.heal(narrow);
+        if matches!(story.await_answer(write), Answer::Failed(_)) {
+            write = story.write_at(C);
+        }
+        story.wait(3_000);
+        assert!(matches!(story.world.answer(write), Some(Answer::Written(_))), "{slow_for} ms");
+        let station = story.world.last_accepted(GatewayId(0)).unwrap().station;
+        assert_eq!(station, write.value(), "{slow_for} ms");
+    }
 }
