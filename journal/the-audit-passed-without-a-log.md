@@ -15,5 +15,8 @@ It keeps the newest number in an extended attribute of the directory, and uses n
 
 **Tried.** The newest number was first kept in the name of an empty file, which any copy of the directory would carry. Two tests that take each file there for a part of the log then failed, as a plant's own tools would.
 
-**Open.** A log whose last records are gone still passes, and so does one without its newest file where the attribute is lost too (`a-log-cut-short-passes-the-audit`; `the_audit_fails_a_bare_copy_of_a_log_whose_newest_file_is_gone` is expected to fail).
+**A file in the middle** that had been emptied or cut short passed too. Each file now says how many records the one before it has, within a life. In older logs, a torn or empty file fails if its life goes on
+(`a_log_fails_if_a_file_has_lost_its_end_and_that_life_goes_on_in_the_next`).
+
+**Open.** A life whose last records are gone still passes, and so does one without its newest file where the attribute is lost too (`a-log-cut-short-passes-the-audit`; `the_audit_fails_a_bare_copy_of_a_log_whose_newest_file_is_gone` is expected to fail).
 No design can tell from the files: a log that has been cut back to some moment is, byte for byte, that of a gateway which was killed then. To fail both would fail every audit of a running plant, and of a drill that kills a gateway. `--max-gap-ms` does just that for whoever asks.

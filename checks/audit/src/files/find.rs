@@ -48,6 +48,8 @@ pub(super) struct Source {
     pub clock: Clock,
     /// The gateway whose log it begins as, or `None` for a history.
     pub gateway: Option<Name>,
+    /// Whether the file before it in its directory has no whole record.
+    pub follows_an_empty_file: bool,
 }
 
 #[derive(Default)]
@@ -71,13 +73,17 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     let lengths: Vec<_> = files.iter().map(length).collect();
     let mut found = Found { flaws: search.flaws, ..Found::default() };
     let mut previous: Option<(&Path, Name, Name)> = None;
+    let mut empty_in = None;
     let twins =
         files.iter().filter(|it| is_compressed(it) && files.contains(&it.with_extension("")));
     let spare: BTreeSet<_> = twins.map(|compressed| lesser_twin(compressed)).collect();
     for (path, length) in files.iter().zip(lengths).filter(|(path, _)| !spare.contains(*path)) {
         let directory = path.parent().unwrap_or(path);
         let (line, gateway) = match heading(path).map_err(FileError::at(path))? {
-            Heading::Empty => continue,
+            Heading::Empty => {
+                empty_in = Some(directory);
+                continue;
+            }
             Heading::Unknown => {
                 found.flaws.push(format!("{}: not a log or a history", path.display()));
                 continue;
@@ -95,7 +101,9 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
         let stated = if is_on_wall_clock { None } else { stated_clock(path)? };
         let clock =
             stated.unwrap_or(Clock { offset_ns: 0, error_ns: Time::from(options.clock_error).0 });
-        let source = Source { path: path.clone(), length: length?, clock, gateway };
+        let follows_an_empty_file = empty_in.take() == Some(directory);
+        let source =
+            Source { path: path.clone(), length: length?, clock, gateway, follows_an_empty_file };
         found.lines.entry(line).or_default().push(source);
     }
     if found.lines.is_empty() && found.flaws.is_empty() {

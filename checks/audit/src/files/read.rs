@@ -1,5 +1,6 @@
 //! Reads one line's files into memory, on the audit's clock.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
@@ -20,17 +21,58 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
     let mut records = Records::new(name.clone());
     records.faults = options.faults.get(name).cloned().unwrap_or_default();
     let mut report = Report::default();
+    let mut last_files = BTreeMap::new();
     for source in sources {
-        let mut gateway = source.gateway.clone();
+        let (mut gateway, mut file) = (source.gateway.clone(), Extent::default());
         let take = |text: &[u8]| match &mut gateway {
-            Some(gateway) => take_log(text, gateway, source.clock, options, &mut records),
+            Some(gateway) => {
+                file.note(text);
+                take_log(text, gateway, source.clock, options, &mut records)
+            }
             None => take_history(text, source.clock, options, &mut records),
         };
+        let torn_before = report.torn_files;
         if let Err(error) = each_record(source, &mut report, take) {
             report.flaws.push(format!("{}: {error}", source.path.display()));
         }
+        file.is_torn = report.torn_files > torn_before;
+        let log = (source.path.parent(), &source.gateway);
+        if last_files.get(&log).is_some_and(|last| file.misses_the_end_of(last, source)) {
+            let path = source.path.display();
+            report.flaws.push(format!("{path}: records are missing just before this file"));
+        }
+        last_files.insert(log, file);
     }
     (records, report)
+}
+
+/// What one file of a log says of itself and of the one before it, and how it ends.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Extent {
+    boot: Option<serde_json::Value>,
+    /// How many records the file before it has, if that is of the same life.
+    follows: Option<u64>,
+    #[serde(skip)]
+    records: u64,
+    #[serde(skip)]
+    is_torn: bool,
+}
+
+impl Extent {
+    fn note(&mut self, record: &[u8]) {
+        if self.records == 0 {
+            *self = serde_json::from_slice(record).unwrap_or_default();
+        }
+        self.records += 1;
+    }
+
+    /// Only the end of a life tears a file, or leaves one empty.
+    fn misses_the_end_of(&self, last: &Self, source: &Source) -> bool {
+        let is_same_life = self.boot.is_some() && self.boot == last.boot;
+        is_same_life && (last.is_torn || source.follows_an_empty_file)
+            || self.follows.is_some_and(|records| !is_same_life || records != last.records)
+    }
 }
 
 /// Reads on after a bad record, since what follows it may prove a breach.

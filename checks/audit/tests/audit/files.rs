@@ -103,6 +103,27 @@ fn half_a_record_is_forgiven_only_at_the_end_of_a_file() {
 }
 
 #[test]
+fn a_log_fails_if_a_file_has_lost_its_end_and_that_life_goes_on_in_the_next() {
+    let first = start("one", "g1") + &cycle(1, "a", 1);
+    let start_at = |seconds: u64| {
+        start("one", "g1").replace(r#""t":0"#, &format!(r#""t":{seconds}000000000"#))
+    };
+    let is_whole = |middle: &str, fields: &str| {
+        let last = start_at(4).replace(r#""boot":7"#, fields) + &cycle(4, "a", 1);
+        let files = [("1.jsonl", first.clone()), ("2.jsonl", middle.into()), ("3.jsonl", last)];
+        audit(directory(&files)).flaws.is_empty()
+    };
+    let short = start_at(2) + &cycle(2, "a", 1);
+    let whole = short.clone() + &cycle(3, "a", 1);
+    let counted = r#""boot":7,"follows":3"#;
+    assert!(is_whole(&whole, counted) && !is_whole(&short, counted));
+    for damaged in ["", &whole[..whole.len() - 9]] {
+        assert!(!is_whole(damaged, r#""boot":7"#), "{damaged}");
+        assert!(is_whole(damaged, r#""boot":8"#), "{damaged}");
+    }
+}
+
+#[test]
 fn nothing_to_read_is_an_error_and_nothing_driven_a_failure() {
     let nothing = audit_paths(&[directory(&[])], &Options::default());
     assert!(matches!(nothing, Err(FileError::NothingFound)));

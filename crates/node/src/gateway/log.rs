@@ -47,7 +47,7 @@ impl Log {
         let mut recent = RecentActions::new(t, boot, earlier);
         let actions = recent.list(t);
         let file = LogFile::begin(&dir, t, |file| {
-            Entry::start(&line, me, boot, Summary::of(actions, file))
+            Entry::start(&line, me, boot, None, Summary::of(actions, file))
         })?;
         Ok(Self { dir, line, me, boot, file, recent })
     }
@@ -64,8 +64,9 @@ impl Log {
         }
         if is_lost || t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
             let actions = self.recent.list(t);
+            let follows = Some(self.file.records);
             let start = |file: &File| {
-                Entry::start(&self.line, self.me, self.boot, Summary::of(actions, file))
+                Entry::start(&self.line, self.me, self.boot, follows, Summary::of(actions, file))
             };
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
@@ -120,6 +121,7 @@ struct LogFile {
     path: PathBuf,
     begun: Duration,
     length: u64,
+    records: u64,
     syncs: SyncSender<()>,
     latches: Writer,
 }
@@ -133,7 +135,8 @@ impl LogFile {
         let (file, path) = log_files::create_next(dir)?;
         let start = start(&file);
         let syncs = sync_in_background(dir.into(), file.try_clone()?);
-        let mut file = Self { file, path, begun: t, length: 0, syncs, latches: Writer::default() };
+        let mut file =
+            Self { file, path, begun: t, length: 0, records: 0, syncs, latches: Writer::default() };
         file.append(t, start)?;
         log_files::mark_newest(dir);
         tidy_in_background(dir.into());
@@ -150,6 +153,7 @@ impl LogFile {
             return self.file.set_len(self.length).and(Err(error));
         }
         self.length += text.len() as u64;
+        self.records += 1;
         Ok(())
     }
 }
@@ -202,6 +206,9 @@ enum Entry<'a> {
         identity: Option<Identity>,
         gateway: &'a str,
         boot: String,
+        /// How many records this life's file before it has.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        follows: Option<u64>,
         actuators: Vec<&'a str>,
         #[serde(flatten)]
         actions: Summary,
@@ -268,13 +275,20 @@ enum Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    fn start(line: &'a Line, me: GatewayId, boot: BootId, actions: Summary) -> Self {
+    fn start(
+        line: &'a Line,
+        me: GatewayId,
+        boot: BootId,
+        follows: Option<u64>,
+        actions: Summary,
+    ) -> Self {
         Self::Start {
             line: &line.name,
             identity: line.identity,
             gateway: line.name_of(me),
             // As text, because JSON's numbers are exact only below 2^53.
             boot: format!("{:016x}", boot.0),
+            follows,
             actuators: line.actuators_of(me).iter().map(|actuator| &*actuator.name).collect(),
             actions,
         }
@@ -507,6 +521,8 @@ mod tests {
         let mut files = files(&dir);
         let boots: Vec<_> = files.iter().map(|file| file[0]["boot"].as_str().unwrap()).collect();
         assert_eq!(boots, ["0000000000000001", "0000000000000001", "0000000000000002"]);
+        let follows: Vec<_> = files.iter().map(|file| file[0]["follows"].as_u64()).collect();
+        assert_eq!(follows, [None, Some(1), None]);
         let wall = files[1][1].as_object_mut().unwrap().remove("wall").unwrap();
         humantime::parse_rfc3339(wall.as_str().unwrap()).unwrap();
         let expected = json!({
