@@ -281,6 +281,7 @@ Those that are still open are in the README's known issues.
 - [After a reseed, a dose is refused though its gateway's log is whole](a-dose-is-refused-beside-a-whole-log.md)
 - [A line is `healthy` while a slow disk keeps a copy stale](healthy-beside-a-slow-disk.md)
 - [A gateway's old outputs read `good` when it is heard again](an-old-output-is-good-after-a-cut.md)
+- [`baton check` accepts a line that can never be published](a-line-too-large-to-publish.md)
 
 ## Security, crashes and hangs
 

@@ -230,3 +230,14 @@ fn a_gateway_with_more_inputs_than_fit_in_a_scan_is_refused() {
     assert!(message.contains("behind g1") && message.contains("more `gateways`"), "{message}");
     with_units(500, "'g1', 'g2'").unwrap();
 }
+
+#[test]
+fn a_line_is_refused_a_broker_if_its_names_do_not_fit_in_the_publishers_request() {
+    let long = format!("{}{{00001..40000}}", "P".repeat(30));
+    let line = |name: &str, tail: &str| {
+        Line::parse("line.toml", &(VALID.replace("P{08..12}", name) + tail)).map(drop)
+    };
+    let mqtt = "[mqtt]\nbroker = 'mqtt://127.0.0.1:1883'";
+    assert!(line(&long, "").is_ok() && line("P{00001..40000}", mqtt).is_ok());
+    assert!(line(&long, mqtt).unwrap_err().to_string().contains("too long in all"));
+}

@@ -73,6 +73,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     simulation::check_intended(file, &line)?;
     timing::check_input_age(&line, &file.timing)?;
     timing::check_action_deadline(&line, &file.timing)?;
+    file.mqtt.as_ref().map(|mqtt| mqtt::check_size(mqtt, &line.catalog)).transpose()?;
     // Hundreds of processes on one machine may each hold a line.
     line.actuators.shrink_to_fit();
     line.loops.shrink_to_fit();

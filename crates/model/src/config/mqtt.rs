@@ -4,11 +4,26 @@ use std::time::Duration;
 
 use super::error::{Checked, Mistake, require};
 use super::{file, names};
-use crate::{Broker, Mqtt};
+use crate::{Broker, Catalog, Mqtt};
 
 const USUAL_GROUP: &str = "baton";
 const USUAL_INTERVAL_MS: u32 = 1000;
 const LEAST_INTERVAL_MS: u32 = 100;
+/// The publisher names every point in one request. This leaves room for the rest of that.
+const MOST_NAME_BYTES: usize = (4 << 20) - 64;
+
+pub fn check_size(mqtt: &file::Mqtt, catalog: &Catalog) -> Checked<()> {
+    // Each is quoted, and has a comma.
+    let bytes: usize = catalog.ids().map(|id| catalog.point(id).name.len() + 3).sum();
+    let excess = bytes.saturating_sub(MOST_NAME_BYTES);
+    require!(
+        excess == 0,
+        &mqtt.broker,
+        "the points' names are too long in all to be published",
+        "shorten or remove names by {excess} characters, or leave out [mqtt]"
+    );
+    Ok(())
+}
 
 pub fn resolve(mqtt: &file::Mqtt) -> Checked<Mqtt> {
     // The text is not quoted back, since someone may have put a password in it.
