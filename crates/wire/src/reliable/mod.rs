@@ -144,7 +144,7 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// Takes a round trip that other messages have shown, so that even the first pieces allow for a queue.
     pub fn note_round_trip(&mut self, now: LocalTime, peer: NodeId, round_trip: Duration) {
-        self.pace.iter_mut().for_each(|pace| _ = pace.note_round_trip(now, peer, round_trip));
+        self.pace.iter_mut().for_each(|pace| pace.note_round_trip(now, peer, round_trip));
     }
 
     /// Another message, which was `sent` to a peer then, has been answered. Its `round_trip` may be an overestimate.

@@ -48,6 +48,11 @@ impl Path {
     fn is_clear(&self) -> bool {
         self.passed >= self.last_piece
     }
+
+    /// Whether a slow answer that comes now is a straggler: something that went after its question was quick.
+    fn has_overtaken(&self, now: LocalTime, round_trip: Duration) -> bool {
+        round_trip > QUICK && now - round_trip < self.passed
+    }
 }
 
 impl Default for Pace {
@@ -61,21 +66,28 @@ impl Pace {
     /// Learns from a receipt. The transport never has more than `most` pieces on their way.
     pub fn note_receipt(&mut self, now: LocalTime, from: NodeId, sample: Duration, most: usize) {
         self.unanswered.0 = 0;
-        let watch = self.note_round_trip(now, from, sample);
+        let watch = self.note_sample(now, from, sample);
         if !watch.has_queue() {
             let growth = (1.0 - sample.div_duration_f64(watch.limit())).max(LEAST_GROWTH);
             self.window = (self.window + growth).min(most as f64);
         }
     }
 
-    /// Learns from any answer, and returns what that path now shows.
-    pub fn note_round_trip(
-        &mut self,
-        now: LocalTime,
-        from: NodeId,
-        sample: Duration,
-    ) -> QueueWatch {
-        let Path { watch, samples, .. } = self.paths.entry(from).or_default();
+    /// Learns from any other answer. One that any peer's has overtaken shows at most a queue on its own
+    /// link, of which receipts will tell, and its sender may be dead.
+    pub fn note_round_trip(&mut self, now: LocalTime, from: NodeId, sample: Duration) {
+        if !self.paths.values().any(|path| path.has_overtaken(now, sample)) {
+            self.note_sample(now, from, sample);
+        }
+    }
+
+    /// Returns what that path now shows.
+    fn note_sample(&mut self, now: LocalTime, from: NodeId, sample: Duration) -> QueueWatch {
+        let path = self.paths.entry(from).or_default();
+        if path.has_overtaken(now, sample) {
+            return path.watch;
+        }
+        let Path { watch, samples, .. } = path;
         samples.push_front((now, sample));
         samples.truncate(SAMPLES.0);
         let recent = samples.iter().filter(|&&(at, _)| now - at < SAMPLES.1);

@@ -203,3 +203,28 @@ fn a_copy_that_cannot_sync_what_it_fetched_is_not_serving() {
     story.expect(C, Standing::Serving);
     story.end();
 }
+
+/// D's answers are held up for seconds, and go on arriving after it has died and all else is quick again.
+/// Each shows a long round trip. Until C has its snapshot there is no majority.
+#[test]
+fn late_answers_from_a_queue_that_has_gone_do_not_hold_up_a_snapshot() {
+    let mut story = Story::serving(Setup { copies: 4, ..with_points(200) });
+    for point in story.world.writable_points() {
+        story.write(A, &[point]).1.unwrap();
+    }
+    let links = Links { from: vec![D], to: vec![A, B], only: Some(Plane::Points) };
+    let queue = story.inject(Fault::Delay(links, ms(2_500)));
+    let cut = story.cut(&[A, B, C], &[A, B]);
+    for _ in 0..24 {
+        story.world.write(copy(A), &[story.recipe(0)]);
+        story.world.write(copy(B), &[story.recipe(0)]);
+        story.wait(100);
+    }
+    story.kill(&[D]);
+    story.heal([queue, cut].concat());
+    story.wait(300);
+    story.restart_with(C, Damage::Empty);
+    let took = story.expect(C, Standing::Serving);
+    assert!(took < ms(200), "it took {took:?}");
+    story.end();
+}
