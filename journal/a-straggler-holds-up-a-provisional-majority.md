@@ -13,4 +13,4 @@ Nothing is now done that would not have been done if that message had been lost.
 **Cost.** A copy that returns just as the others settle for a bare majority counts one round trip later.
 
 **Tried.** The same rule during the silence too, where waiting costs nothing. That moved the draws of seed 1834, which then took 2.2 s: a copy on a clock 10% slow completes a majority on the congested network.
-That is [an open bug](waiting-gateways-are-driven-late.md), which that seed escapes only by its draws.
+That was [another bug](an-election-waits-for-a-silence.md).

@@ -219,6 +219,8 @@ Those that are still open are in the README's known issues.
 - [A lost page of sensors is sent again late](a-lost-page-is-sent-again-late.md)
 - [Output is late when a provisional majority is completed after a blackout](a-provisional-blackout-ends-late.md)
 - [A dead copy's late message holds up a provisional majority](a-straggler-holds-up-a-provisional-majority.md)
+- [Stragglers from a queue that has gone hold up a snapshot](stragglers-hold-up-a-snapshot.md)
+- [An election waits for a starting copy's silence, or is held again after it](an-election-waits-for-a-silence.md)
 - [A survivor that cannot drive holds up the majority](a-survivor-that-cannot-drive-holds-up-the-majority.md)
 - [A dead holder's late renewal holds up its successor](a-late-renewal-holds-up-a-successor.md)
 

@@ -1,25 +1,12 @@
 # Gateways that wait for a majority are driven late on a congested network
 
-**Still open.**
+**Still open,** for gateways that have restarted and need the starting copy's answer.
 
 **Showed.** Seed 76040323. A blackout left one voter, a copy with an empty disk, and gateways that waited for a majority. The third copy's clock was 10% slow, and output returned 2.09 s after that copy did.
 It is rare among the seeds, and usual in its own story. Of 400 runs on the congested network 239 were late, by up to 0.6 s, and with the slow clock all were, by up to 1 s. On the busy network none was, or 4 with the slow clock.
 
-It takes no blackout. With gateways that run throughout, let every copy of a `provisional` line die, one return, and later a second. Of 200 runs on the congested network 64 were late, by up to 0.4 s, and 175 with the slow clock, by up to 0.8 s.
-None was on the healthy, the busy or the lossy network. Nor was any where the first copy had never stopped.
-Four more seeds are of this kind. In each, starting copies complete a majority on the congested network, and the late gateway has not just started.
-
-| Seed | Late by | The lease comes after | And then |
-|---|---|---|---|
-| 664280798 | 183 ms | 2.12 s | It is late already: the election and the lease took 0.6 s after the silence |
-| 771000752 | 19 ms | 1.83 s, on a slow clock | One gateway gets two holds before a computed command |
-| 553171011 | 45 ms | 1.75 s, on slow clocks | No command reaches one gateway for 0.3 s |
-| 81284253 | 4 ms | 1.46 s | One gateway gets a hold, and then no command for 0.48 s |
-
-The last two are as much [a spell of loss after the wait](loss-after-a-waited-lease.md). All that the four share is the silence.
-
-Seed 640191756 is late by 0.1 s in another way, on a line of four with one copy dead. The copy that completes the majority had started behind a narrow link with a deep queue,
-and caught up only 2.1 s after that link had widened. Why it took so long was not traced, and no fix was tried.
+Seeds with gateways that ran throughout were first put down to this too. They had [causes of their own](an-election-waits-for-a-silence.md), which are fixed, and so had [seed 640191756](stragglers-hold-up-a-snapshot.md).
+In seeds 553171011, 771000752 and 81284253 the lease came after 1.5 to 1.8 s, and [a spell of loss](loss-after-a-waited-lease.md) did the rest.
 
 **Cause.** The copy's silence takes 1.5 s, or 1.67 on that clock. Then come nine hops at the least, one after another: it recalls the epoch, answers the gateways, they report their [floor](../docs/protocol.md#eras), a candidate claims an epoch above that, fences and gets its lease, and commands.
 A hop takes 30 ms on average on that network, and one in ten is lost. A pre-vote and the gateways' complaints add to them.
@@ -38,8 +25,19 @@ A floor is the era after all that a majority has promised, so an election that w
 
 None closes it, and two waits of at most 50 ms that are left could not. The early pre-votes made the worst run worse, 3.1 s for 2.6, and the relay fills deep queues, so neither was kept.
 
+Two more were built later, and measured in the seed's own story.
+
+| Late of 600 on the congested network, and the worst | True clocks | The slow clock |
+|---|---|---|
+| As it was, with the gateway's early complaint | 251, 2.46 s | 589, 2.56 s |
+| A copy answers the waiting gateways the moment that it votes, and not when they next ask | 163, 2.38 s | 565, 2.48 s |
+| And a candidate needs no complaints from gateways that want a new era | 77, 2.26 s | 434, 2.64 s |
+| The same, once every gateway that it hears is ready | 95, 2.36 s | 495, 2.63 s |
+
+**The first of these is kept.** A gateway reports only once its own silence is over, so its report asks as much as its question does.
+The others made the worst runs worse, and were not kept. A gateway that hears its last answer after the claim needs yet another era, and candidates that stand at the same moment fence each other.
+
 **Test.** `gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return` tells the seed's story with 24 draws, and is expected to fail. It also holds the healthy and the busy network to their 2 s.
-`gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` is expected to fail too, both there and on a network that loses nothing and always takes 50 ms.
-The other four seeds pass or fail as changes move their draws. Seed 76040323 is in time once a gateway says at once that it is ready, but only by its draws, so it is no test either way.
+`a_new_voter_answers_waiting_gateways_without_being_asked_again` is for what was kept. Seed 76040323 passes or fails as changes move its draws, so it is no test either way.
 
 **Cost.** None.

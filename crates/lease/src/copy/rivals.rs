@@ -8,14 +8,16 @@ use std::collections::BTreeMap;
 use baton_model::{CopyId, LocalTime, Timing};
 
 use crate::message::PreVote;
+use crate::outbox::Outbox;
 use crate::{Message, figures};
 
 #[derive(Debug, Default)]
 pub(super) struct Rivals {
     /// How many gateways each said that it reaches, and when it last asked for anything.
     heard: BTreeMap<CopyId, (usize, LocalTime)>,
-    /// The last pre-votes that came before we could back any. Overdue ones are seldom repeated.
+    /// The last pre-vote of each that has yet to claim. Overdue ones are seldom repeated, so our answers are.
     waiting: BTreeMap<CopyId, PreVote>,
+    next_answer: LocalTime,
     backing_since: Option<LocalTime>,
 }
 
@@ -25,17 +27,20 @@ impl Rivals {
         match message {
             &Message::PreVote(pre_vote) => {
                 self.heard.insert(from, (pre_vote.reach.len(), now));
-                self.waiting.extend(self.backing_since.is_none().then_some((from, pre_vote)));
+                self.waiting.insert(from, pre_vote);
             }
             Message::Claim(_) | Message::Renew { .. } => {
                 self.heard.entry(from).and_modify(|(_, at)| *at = now);
+                self.waiting.remove(&from);
             }
             _ => {}
         }
     }
 
-    pub fn take_waiting(&mut self) -> BTreeMap<CopyId, PreVote> {
-        std::mem::take(&mut self.waiting)
+    /// The pre-votes to answer now, as if they had come again.
+    pub fn due(&mut self, now: LocalTime, out: &mut Outbox) -> BTreeMap<CopyId, PreVote> {
+        let is_due = out.fires(now, &mut self.next_answer, out.timing.retry);
+        if is_due { self.waiting.clone() } else { BTreeMap::new() }
     }
 
     /// Whether another reaches more gateways than this one, and has yet to have its chance.

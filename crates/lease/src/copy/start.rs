@@ -10,7 +10,7 @@ use super::stand_in::StandIn;
 use super::witnesses::Witnesses;
 use crate::message::Memory;
 use crate::recall::Recall;
-use crate::{Closure, Event, Message, figures};
+use crate::{Closure, Event, Message, Quote, figures};
 
 impl Elector {
     /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
@@ -50,7 +50,7 @@ impl Elector {
 
     pub(super) fn step_start(&mut self, now: Now) {
         if self.is_about_to_vote(now) {
-            for (from, pre_vote) in self.rivals.take_waiting() {
+            for (from, pre_vote) in self.rivals.due(now.local, &mut self.out) {
                 self.handle_peer(now, from, Message::PreVote(pre_vote));
             }
         }
@@ -77,6 +77,15 @@ impl Elector {
         if let Some((from, request)) = self.early_request.take() {
             self.handle_peer(now, from, request);
         }
+        self.answer_starting_gateways(now);
+    }
+
+    /// A life that reports has ended its silence, and one that is not ready is asking us again and again.
+    fn answer_starting_gateways(&mut self, now: Now) {
+        let starting = self.detector.audible(now.local).filter(|heard| !heard.report.ready);
+        for Quote { gateway, stamp, .. } in starting.map(|it| it.report.quote).collect::<Vec<_>>() {
+            self.handle_message(now, gateway.into(), Message::Recall { asker: stamp.boot() });
+        }
     }
 
     /// Whether to back a candidate, and its claim, though we cannot vote yet. That lets it fence, which
@@ -95,11 +104,16 @@ impl Elector {
     /// What we expect to take as promised, for such a candidate to claim above. Without the gateways' word
     /// that is our ceiling, which costs every voter a sync, so we wait until it is plain that we are needed.
     pub(super) fn expected_promise(&self, now: LocalTime) -> Option<Epoch> {
-        if self.witnesses.have_all_answered() {
-            Some(self.detector.newest_fence())
-        } else {
+        if self.expects_to_guess() {
             self.ceiling_found.filter(|_| self.detector.is_output_overdue(now))
+        } else {
+            Some(self.detector.newest_fence())
         }
+    }
+
+    /// A gateway that has obeyed nobody since it started may answer us, but has no word to give.
+    fn expects_to_guess(&self) -> bool {
+        self.restart == Restart::Provisional && self.witnesses.newest(false).is_none()
     }
 
     fn is_line_dark(&self, now: LocalTime) -> bool {
@@ -123,11 +137,25 @@ impl Elector {
         let is_stuck = guess.is_some() && is_short && self.restart == Restart::Strict;
         let needs_gateways = self.asks_gateways() && (self.is_vote_wanted || is_stuck);
         let by_gateways = self.witnesses.newest(recall.is_silent(now)).filter(|_| needs_gateways);
-        if let Some(epoch) = by_gateways.or_else(|| certain(recall, ours, roster)) {
+        let known = by_gateways.or_else(|| certain(recall, ours, roster));
+        if let Some(epoch) = known.or_else(|| self.as_first_voter(now, recall).filter(|_| is_short))
+        {
             return Some((epoch, true));
         }
         let may_guess = self.role.voter().is_none() && self.restart == Restart::Provisional;
         guess.filter(|_| may_guess).map(|epoch| (epoch, false))
+    }
+
+    /// If no copy votes yet, there is none to ask for our vote. The rest may be keeping their silence, in which
+    /// they could already back us. So we take the gateways' word, and go above the ceilings as a cold start would.
+    /// Beside a lost ceiling we do not, since it may take an operator to make a majority.
+    fn as_first_voter(&self, now: Now, recall: &Recall) -> Option<Epoch> {
+        let is_first = self.is_caught_up
+            && self.asks_gateways()
+            && recall.asked_for(now) >= self.out.timing.cycle / 2
+            && recall.answers().all(|memory| matches!(memory, Memory::Disk { saved: Some(_), .. }));
+        let word = self.witnesses.newest(recall.is_silent(now)).filter(|_| is_first)?;
+        Some(word.max(self.ceiling_found?).max(recall.newest()))
     }
 
     /// After a blackout the missing copies are likely to be starting too. But a line that has a

@@ -1,5 +1,7 @@
 //! Takeovers that have little of their 2 s to spare. These stories read the gateways' logs, and excuse nothing.
 
+use baton_lease::Event;
+
 use super::*;
 
 const G4_LIMIT: Duration = ms(2_000);
@@ -320,23 +322,105 @@ fn majority_returns_to_running_gateways(network: Conditions, drift: i32, seed: u
     darkest
 }
 
-/// The last network loses nothing and always takes as long, so no draws can hide it there.
+/// It loses nothing and always takes as long, so no draws can hide a needless round trip there.
+const DISTANT: Conditions = Conditions { latency: ms(50), ..Conditions::HEALTHY };
+
 #[test]
 fn gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return() {
-    let late_on = |network, drift| {
-        late_of(24, |seed| majority_returns_to_running_gateways(network, drift, seed))
+    let late_on = |seeds, network| {
+        late_of(seeds, |seed| majority_returns_to_running_gateways(network, -10, seed))
     };
-    for network in [Conditions::HEALTHY, Conditions::BUSY, Conditions::LOSSY] {
-        assert_eq!(late_on(network, -10), []);
+    for network in [Conditions::HEALTHY, Conditions::BUSY, Conditions::LOSSY, DISTANT] {
+        assert_eq!(late_on(24, network), []);
     }
-    let slow = Conditions { latency: ms(50), ..Conditions::HEALTHY };
-    for network in [Conditions::congested(HEALTHY_RATE), slow] {
-        let late = late_on(network, -10);
-        assert!(late.iter().all(|&(gap, _)| gap < ms(4_000)), "it stayed dark: {late:?}");
-        baton_known::still_fails("waiting-gateways-are-driven-late", "are late", || {
-            assert!(late.is_empty(), "{late:?} are late");
-        });
-    }
+    // About one run in 100 meets a spell of loss that takes all that the silence leaves.
+    let late = late_on(100, Conditions::congested(HEALTHY_RATE));
+    assert!(late.len() <= 6 && late.iter().all(|&(gap, _)| gap < ms(4_000)), "{late:?}");
+}
+
+/// A steady line on a distant network, which may be provisional. One copy's clock is 10% slow.
+fn distant_line(slow: NodeId) -> Story {
+    let mut story = Story::steady(provisional(Setup { gateways: 3, ..Setup::default() }), 0);
+    story.inject(Fault::Network(DISTANT));
+    story.inject(Fault::ClockRate(slow, -10));
+    story.wait(2_000);
+    story
+}
+
+/// The silence of a copy on such a clock, in milliseconds.
+const SLOW_SILENCE: u64 = 1_667;
+
+/// A copy starts, and completes a majority. The only election must be over before it can vote.
+#[track_caller]
+fn assert_elected_during_the_silence(mut story: Story, gateways: &[NodeId]) {
+    story.forget();
+    story.wait(SLOW_SILENCE);
+    let before = story.reports(|event| matches!(event, Event::Elected(..))).len();
+    story.wait(2_000);
+    assert_eq!([before, story.reports(|event| matches!(event, Event::Elected(..))).len()], [1, 1]);
+    assert!(gateways.iter().all(|&gateway| story.longest_wait_at(gateway) < G4_LIMIT));
+    story.end();
+}
+
+/// G3 answers B, but has obeyed nobody since it started. So B will take its ceiling as promised.
+#[test]
+fn a_starting_copy_names_its_ceiling_early_beside_a_gateway_that_cannot_bear_witness() {
+    let mut story = distant_line(B);
+    story.kill(&[B, C]);
+    story.wait(1_500);
+    story.respawn(G3);
+    story.wait(3_000);
+    story.start(&[B]);
+    assert_elected_during_the_silence(story, &[G1, G2, G3]);
+}
+
+/// The story of seed 1834. The claimant has lost its other voter, and A's ceiling is above its epoch.
+#[test]
+fn and_to_a_claimant_that_was_elected_before_it_started() {
+    let mut story = distant_line(A);
+    story.kill(&[A, G3]);
+    let claimant = story.until(Path::ElectedHolderFailed);
+    story.kill(&[if claimant == B { C } else { B }]);
+    story.wait(1);
+    story.start(&[A]);
+    assert_elected_during_the_silence(story, &[G1, G2]);
+}
+
+/// B's first answer is lost, and A's pre-votes are overdue and seldom repeated. Sometimes A has just begun afresh.
+#[test]
+fn a_starting_copy_repeats_its_backing() {
+    let is_elected_soon = over_seeds(8, |phase| {
+        let mut story = Story::steady(provisional(Setup::default()), 0);
+        story.kill(&[B, C]);
+        story.wait(8_000 + phase * 100);
+        story.start(&[B]);
+        story.wait(1_090);
+        let spell = story.cut(&[B], &[A]);
+        story.wait(120);
+        story.heal(spell);
+        story.forget();
+        story.wait(60);
+        let is_elected = story.was_elected(A);
+        story.end();
+        is_elected
+    });
+    assert!(is_elected_soon.iter().filter(|&&it| it).count() >= 6, "{is_elected_soon:?}");
+}
+
+/// Their questions are lost from just before B can answer them.
+#[test]
+fn a_new_voter_answers_waiting_gateways_without_being_asked_again() {
+    let mut story = Story::steady(provisional(Setup { gateways: 3, ..Setup::default() }), 0);
+    story.blackout();
+    story.start(&[A, G1, G2, G3]);
+    story.wait(4_000);
+    story.start(&[B]);
+    story.wait(1_490);
+    story.cut(&story.gateways(), &[B]);
+    story.wait(400);
+    story.reconnect();
+    assert!(story.holder_at(G1).is_some());
+    story.end();
 }
 
 /// A's renewals to C are held up while G1 restarts. They name its first life, so no fence could release a
