@@ -5,6 +5,7 @@ pub mod memory;
 pub mod output;
 pub mod random;
 pub mod retry;
+pub mod sockets;
 pub mod systemd;
 pub mod tcp;
 pub mod threads;

@@ -5,6 +5,7 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::net::IpAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_adapter::Adapter;
 use baton_api::tls;
 use baton_model::Broker;
+use baton_os::sockets;
 use bytes::{Bytes, BytesMut};
 use rumqttc::{
     Connect, ConnectReturnCode, LastWill, Login, Packet, PubAck, Publish, QoS, Subscribe,
@@ -41,6 +43,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
 
 pub struct Connection {
     stream: Box<dyn Stream>,
+    /// That of `stream`.
+    socket: RawFd,
     login: Option<Login>,
     unread: BytesMut,
     /// The commands that we have taken and not yet acknowledged.
@@ -54,9 +58,11 @@ impl Connection {
         let login = read_if_there(&adapter.dir.join(LOGIN_FILE))?;
         let stream = timeout(PATIENCE, open(adapter, broker)).await;
         let stream = stream.context("it does not answer").flatten();
+        let (stream, socket) =
+            stream.with_context(|| format!("cannot reach {}:{}", broker.host, broker.port))?;
         Ok(Self {
-            stream: stream
-                .with_context(|| format!("cannot reach {}:{}", broker.host, broker.port))?,
+            stream,
+            socket,
             login: login.as_deref().map(parse_login).transpose()?,
             unread: BytesMut::new(),
             owed: Vec::new(),
@@ -98,6 +104,11 @@ impl Connection {
             self.send(Packet::Disconnect).await
         };
         timeout(PARTING, farewell).await.context("the broker is silent")?
+    }
+
+    /// Whether a message that is made now would not have to wait for earlier ones.
+    pub fn has_room(&self) -> bool {
+        sockets::is_drained(self.socket)
     }
 
     pub async fn publish(&mut self, message: Message) -> Result<()> {
@@ -158,17 +169,18 @@ impl Connection {
     }
 }
 
-async fn open(adapter: &Adapter, broker: &Broker) -> Result<Box<dyn Stream>> {
+async fn open(adapter: &Adapter, broker: &Broker) -> Result<(Box<dyn Stream>, RawFd)> {
     let stream = connect(adapter.address(), broker).await?;
     stream.set_nodelay(true)?;
+    let socket = stream.as_raw_fd();
     if !broker.tls {
-        return Ok(Box::new(stream));
+        return Ok((Box::new(stream), socket));
     }
     let path = adapter.dir.join(AUTHORITY_FILE);
     let authority = read_if_there(&path)?
         .with_context(|| format!("put its authority's certificate in {}", path.display()))?;
     let tls = TlsConnector::from(Arc::new(tls::client(&authority)));
-    Ok(Box::new(tls.connect(broker.host.clone().try_into()?, stream).await?))
+    Ok((Box::new(tls.connect(broker.host.clone().try_into()?, stream).await?), socket))
 }
 
 /// On loopback it sends from the copy's own address, so that a firewall can tell copies apart.

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use baton_adapter::{Adapter, ticks};
+use baton_api::client::Watch;
 use baton_api::{CopyState, State, WatchRequest};
 use baton_model::Mqtt;
 use tokio::time::sleep;
@@ -33,6 +34,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 const BIRTHS_APART: Duration = Duration::from_secs(2);
 /// The longest that a copy's watch may wait between two looks.
 const SLOWEST_WATCH: Duration = Duration::from_secs(10);
+
+const UNREAD: &str = "the copy's points cannot be read";
 
 /// Publishes whenever the copy holds the lease, until the adapter is stopped.
 pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
@@ -96,10 +99,9 @@ async fn keep_publishing(
 ) -> Result<()> {
     let points = adapter.catalog.ids().map(|id| adapter.catalog.point(id).name.clone()).collect();
     let every_ms = Some(config.interval.min(SLOWEST_WATCH).as_millis() as u64);
-    let unread = "the copy's points cannot be read";
     let mut watch =
-        adapter.copy().watch(&WatchRequest { points, every_ms }).await.context(unread)?;
-    node.note(&watch.next().await.context(unread)?);
+        adapter.copy().watch(&WatchRequest { points, every_ms }).await.context(UNREAD)?;
+    node.note(&watch.next().await.context(UNREAD)?);
     adapter.report(None);
     let (mut ticks, mut stopping) = (ticks(LOOK_EVERY), pin!(adapter.stopping()));
     let (mut born, mut owes_birth, mut data_due) = (None, false, Instant::now());
@@ -107,8 +109,8 @@ async fn keep_publishing(
         tokio::select! {
             biased;
             () = &mut stopping => return Ok(()),
-            _ = ticks.tick() => broker.keep_alive().await?,
-            news = watch.next() => node.note(&news.context(unread)?),
+            _ = ticks.tick() => keep_noting(&mut watch, node, broker.keep_alive()).await?,
+            news = watch.next() => node.note(&news.context(UNREAD)?),
             command = broker.receive() => {
                 owes_birth |= edge_node::asks_for_rebirth(&command?);
                 continue;
@@ -117,16 +119,40 @@ async fn keep_publishing(
         let (now, Some(epoch)) = (Instant::now(), held_epoch(adapter.copy_state())) else {
             return Ok(());
         };
+        if !broker.has_room() {
+            continue;
+        }
         if born.is_none_or(|(at, under)| (owes_birth || under != epoch) && now >= at + BIRTHS_APART)
         {
             (born, owes_birth) = (Some((now, epoch)), false);
-            broker.publish(node.birth(epoch)).await?;
+            let birth = node.birth(epoch);
+            keep_noting(&mut watch, node, broker.publish(birth)).await?;
         } else if now >= data_due
             && let Some(data) = node.data()
         {
             // A little early, so that news that comes once in an interval never waits for the next.
             data_due = now + config.interval.saturating_sub(LOOK_EVERY);
-            broker.publish(data).await?;
+            keep_noting(&mut watch, node, broker.publish(data)).await?;
+        }
+    }
+}
+
+/// Waits for the broker to take a packet. News that lay unread meanwhile would later pass for fresh.
+async fn keep_noting(
+    watch: &mut Watch,
+    node: &mut EdgeNode<'_>,
+    sending: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let mut sending = pin!(sending);
+    loop {
+        tokio::select! {
+            biased;
+            sent = &mut sending => return sent,
+            news = watch.next() => match news {
+                Ok(news) => node.note(&news),
+                // Half a packet would swallow our farewell.
+                Err(error) => return sending.await.and(Err(error).context(UNREAD)),
+            }
         }
     }
 }

@@ -1,11 +1,12 @@
 //! The console in Chromium, whose stories are in `tests/console`, and the stream behind it.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use baton_admin::client::{Error, Overview, WatchRequest};
+use socket2::{Domain, Socket, Type};
 
 use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, id, peer, text};
 
@@ -109,6 +110,48 @@ fn a_watcher_that_reads_nothing_holds_back_nobody_and_is_owed_no_backlog() {
     }
     let told = seen.matches(RECIPE).count();
     assert!(told < usize::from(LAST) / 2, "it was told of {told} values");
+}
+
+#[test]
+fn nothing_waits_in_the_copys_socket_for_a_watcher_that_is_slow() {
+    let old = old_events_after_a_pause(4096);
+    assert!(old <= 3, "it was given {old} old events");
+}
+
+#[test]
+fn a_watcher_with_a_large_buffer_of_its_own_is_given_nothing_old() {
+    let old = old_events_after_a_pause(1 << 20);
+    baton_known::still_fails("a-slow-reader-queues-for-itself", "old events", || {
+        assert!(old <= 3, "it was given {old} old events");
+    });
+}
+
+/// How many a watcher reads before the newest, if it has read nothing during twenty writes.
+fn old_events_after_a_pause(receive_buffer: usize) -> usize {
+    const LAST: u8 = 20;
+    let plant = Plant::start("");
+    let copy = plant.client("a");
+    let names = block_on(copy.catalog()).unwrap().points.into_iter().map(|point| point.name);
+    let points = Vec::from_iter(names.filter(|name| name.contains("-RCP")).take(300));
+    let request = WatchRequest { points: points.clone(), every_ms: Some(100) };
+    let (body, token) = (serde_json::to_string(&request).unwrap(), plant.site.manifest().token);
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(receive_buffer).unwrap();
+    socket.connect(&plant.socket("a").parse::<SocketAddr>().unwrap().into()).unwrap();
+    let mut slow = TcpStream::from(socket);
+    let head = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
+    write!(slow, "POST /v1/watch HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+
+    for value in (1..=LAST).map(f64::from) {
+        let batch = Vec::from_iter(points.iter().map(|name| (name.as_str(), value)));
+        block_on(plant.client("a").write(&batch)).unwrap();
+        std::thread::sleep(Duration::from_millis(120));
+    }
+    slow.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let lines = BufReader::new(slow).lines().map(Result::unwrap);
+    let last = format!(r#""value":{LAST}.0"#);
+    let events = lines.filter(|line| line.contains(&points[0]));
+    events.take_while(|event| event.matches(&last).count() < points.len()).count()
 }
 
 #[test]

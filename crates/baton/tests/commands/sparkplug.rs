@@ -39,6 +39,11 @@ fn a_bad_broker_or_host_costs_nothing_but_its_data() {
 }
 
 #[test]
+fn nothing_is_queued_for_a_broker_that_is_slow() {
+    small("").play(STORIES, "slow_broker");
+}
+
+#[test]
 fn a_broker_may_ask_for_tls_and_a_password_and_off_loopback_it_must_have_tls() {
     small("--tls").play(STORIES, "tls_and_password");
     Site::new().fails("init plant --mqtt mqtt://192.0.2.1", "must speak TLS");

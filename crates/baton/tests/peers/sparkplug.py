@@ -1,6 +1,7 @@
 """Stories of a historian, told with Mosquitto, the paho client and pysparkplug's decoder."""
 
 import asyncio
+import itertools
 import json
 import os
 import random
@@ -18,6 +19,7 @@ from plant import COPIES, RECIPE, SENSOR, eventually, order
 
 BROKER = urlsplit(json.loads(Path("plant/options.json").read_text())["mqtt"])
 GOOD, STALE = 192, 500
+PUBLISH, CONNECTION_ACCEPTED = 0x30, b"\x20\x02\x00\x00"
 
 
 async def start_broker(more="allow_anonymous true"):
@@ -212,6 +214,38 @@ async def bad_broker():
     await start_broker()
     historian = Historian()
     await historian.sees(lambda: historian.points.get(RECIPE) == (2.0, GOOD))
+
+
+async def slow_broker():
+    """It takes the birth, and then nothing for some seconds."""
+    server = socket.create_server((BROKER.hostname, BROKER.port))
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    server.settimeout(60)
+    connection, _ = server.accept()
+    connection.settimeout(60)
+    connection.sendall(CONNECTION_ACCEPTED)
+    messages = published(connection.makefile("rb"))
+    recipes = [metric for metric in next(messages).metrics if "-RCP" in metric.name][:1000]
+    for value in range(1, 21):
+        plant.http("a", "/v1/write", {"points": {metric.name: value for metric in recipes}})
+        await asyncio.sleep(0.25)
+    values = (it.double_value for message in messages for it in message.metrics if it.alias == recipes[0].alias)
+    old = list(itertools.takewhile(lambda value: value != 20, values))
+    assert len(old) <= 2, f"old values were queued for it: {old}"
+
+
+def published(stream):
+    """The payloads that an MQTT client publishes at QoS 0."""
+    while True:
+        [kind], length = stream.read(1), 0
+        for shift in itertools.count(step=7):
+            [byte] = stream.read(1)
+            length |= (byte & 127) << shift
+            if byte < 128:
+                break
+        body = stream.read(length)
+        if kind == PUBLISH:
+            yield Payload.FromString(body[2 + int.from_bytes(body[:2], "big") :])
 
 
 async def tls_and_password():

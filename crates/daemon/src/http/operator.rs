@@ -1,5 +1,7 @@
 //! The calls that show a line to its operators. The console uses no others than any client can.
 
+use std::sync::Arc;
+
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -9,12 +11,14 @@ use axum::{Extension, Json};
 use baton_api::{Alarms, Directory, Faceplates, Overview, Problem, Tenure, WatchRequest};
 use baton_node::access::Caller;
 use baton_node::copy::Service;
+use baton_os::sockets;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::connections::Connection;
 use super::problem::JsonBody;
 
 pub fn documented() -> OpenApiRouter<Service> {
@@ -38,11 +42,14 @@ pub fn documented() -> OpenApiRouter<Service> {
 async fn watch(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
+    Extension(connection): Extension<Arc<Connection>>,
     JsonBody(request): JsonBody<WatchRequest>,
 ) -> Result<impl IntoResponse, Problem> {
     let (first, watcher) = service.watch(&caller, &request).await?;
-    let later =
-        stream::unfold(watcher, async |mut watcher| Some((watcher.next().await.ok()?, watcher)));
+    let socket = connection.socket;
+    let later = stream::unfold(watcher, move |mut watcher| async move {
+        Some((watcher.next(|| sockets::is_drained(socket)).await.ok()?, watcher))
+    });
     Ok(Sse::new(stream::iter([first]).chain(later).map(|news| Event::default().json_data(news))))
 }
 

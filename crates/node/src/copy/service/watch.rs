@@ -121,7 +121,8 @@ impl Service {
 impl Watcher {
     /// Waits for the points whose value or quality has changed. After a second there may be none.
     /// It fails once the copy answers no reads, or the token is revoked or has expired.
-    pub async fn next(&mut self) -> Result<Readings, Refusal> {
+    /// It looks only while its connection `has_room`.
+    pub async fn next(&mut self, has_room: impl Fn() -> bool) -> Result<Readings, Refusal> {
         loop {
             self.beat.changed().await.expect("we hold the service, which holds the beat");
             if self.service.access().role_of(&self.caller).is_none() {
@@ -129,6 +130,9 @@ impl Watcher {
             }
             if timeout(LONGEST_WAIT_FOR_LOOK, self.service.await_last_look()).await.is_err() {
                 return Err(Refusal::Unavailable("this copy is waiting for a majority".into()));
+            }
+            if !has_room() {
+                continue;
             }
             let beat = *self.beat.borrow();
             let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;

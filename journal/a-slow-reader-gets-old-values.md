@@ -1,0 +1,19 @@
+# A slow watcher or broker got old values as good and fresh
+
+**Showed.** A watcher that took 25 kB/s got a reading 7.8 s after its successor was saved, `good`, with an age of 71 ms. Behind a broker that took 30 kB/s, Sparkplug stamped a value
+5.8 s after its successor was saved, and it arrived 21 s after.
+
+**Cause.** Both made their next message whenever the socket would take it, and a socket takes megabytes. While the adapter waited for the broker, its own watch backed up too.
+
+**Fix.** Neither makes a message until the kernel has sent all that came before, and at most 4 KiB of it is unacknowledged. The second rule keeps a queue from forming in a router.
+The adapter reads its watch while it waits. The three figures are now 0.3, 0.2 and 2.6 s, of which the last is the time that the messages take to pass.
+
+**Test.** `nothing_waits_in_the_copys_socket_for_a_watcher_that_is_slow` and `nothing_is_queued_for_a_broker_that_is_slow`.
+
+**Cost.** Messages of over 4 KiB come at most once in a round trip. At 10% loss watchers got about a sixth fewer events.
+
+## What remains
+
+A program that reads more slowly than its link delivers has a queue in its own receive buffer: `a_watcher_with_a_large_buffer_of_its_own_is_given_nothing_old`.
+Its kernel acknowledges each event whether or not the program has read it, and need not narrow its window until the buffer is nearly full. Until then the copy sees the same from
+a client that keeps up and from one that does not, and it owes the first every event. Only the client can close this, by reading all that has come before it acts.
