@@ -229,7 +229,10 @@ Those that are still open are in the README's known issues.
 - [A watcher that changes copies keeps an old value as good](a-watcher-keeps-an-old-value.md)
 - [`baton act` calls a used id done, as if it had run now](act-hides-a-repeat.md)
 - [What a restore under a token should have undone comes back](a-restore-at-a-survivor-is-undone.md)
+- [A stale copy said that no alarm stands](a-stale-copy-says-no-alarms.md)
+- [A copy with stale values had the best `ServiceLevel`, and no alarm](a-useless-copy-has-the-best-service-level.md)
 - [A slow watcher or broker got old values as good and fresh](a-slow-reader-gets-old-values.md)
+- [A line was `healthy` though no copy could record a change](healthy-without-a-record-of-changes.md)
 - [The audit passes a breach in records that it was given](the-audit-reads-the-lesser-of-two-files.md)
 - [A restore says more than it did](a-restore-says-more-than-it-did.md)
 - [`--help` exited with 0 though it could not be written](help-that-was-not-written-succeeded.md)

@@ -168,6 +168,23 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'baton_waits{line="l",copy="a"}', values: 0x20 1x30}
+      - {series: 'baton_state{line="l",copy="a",state="serving"}', values: 1x51}
+      - {series: 'baton_waits{line="m",copy="a"}', values: 1x51}
+      - {series: 'baton_state{line="m",copy="a",state="serving"}', values: 0x51}
+      - {series: 'baton_state{line="m",copy="a",state="survivor"}', values: 1x51}
+    alert_rule_test:
+      - {alertname: BatonCopyDegraded, eval_time: 5m}
+      - alertname: BatonCopyDegraded
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, copy: a}
+            exp_annotations:
+              summary: "a of l serves, but finds something amiss"
+              remedy: "`baton status` says what: stale values, a hung disk or a blocked port, for instance."
+
+  - interval: 30s
+    input_series:
       - {series: 'baton_disk_failing{line="l",copy="a"}', values: 0x20 1x30}
     alert_rule_test:
       - {alertname: BatonDiskFailing, eval_time: 5m}

@@ -110,6 +110,14 @@ groups:
           summary: "{{ $labels.copy }} of {{ $labels.line }} is not serving"
           remedy: "`baton status` says what it waits for."
 
+      - alert: BatonCopyDegraded
+        expr: max by (line, copy) (baton_waits) > 0 and on (line, copy) baton_state{state="serving"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.copy }} of {{ $labels.line }} serves, but finds something amiss"
+          remedy: "`baton status` says what: stale values, a hung disk or a blocked port, for instance."
+
       - alert: BatonDiskFailing
         expr: max by (line, copy) (baton_disk_failing) == 1
         for: 15s

@@ -1,9 +1,12 @@
 // One line, known through whichever of its copies answer.
 
+import { PRIORITIES } from "./alarms.js";
 import { PROMPTLY_MS, call } from "./api.js";
 import { announce, repeat } from "./tasks.js";
 
 const FOLLOW_EVERY_MS = 500;
+/** How well a copy is placed to speak for its line, from worst to best. */
+const [NO_VALUES, CUT_OFF, IMPAIRED, PARTLY_STALE, SOUND] = [0, 1, 2, 3, 4];
 
 export class Line {
   /** What each copy said when it was last asked, if it answered. */
@@ -11,6 +14,7 @@ export class Line {
   #source;
   #catalog;
   #trustedForMs = 0;
+  #glances = 0;
   /** Why a copy last turned the console away, such as a revoked token. */
   refusal = null;
   hasBeenAsked = false;
@@ -31,27 +35,32 @@ export class Line {
     return answer && performance.now() - answer.at < this.#trustedForMs ? answer.overview : null;
   }
 
-  /** The overview of the copy that is best placed to know, or null if none answers. */
+  /** The overview of the copy that is best placed to know, with the others' impairments, or null if none answers. */
   get overview() {
     const merit = (seen) => [standing(seen), seen.status.epoch, seen.status.holder === seen.status.copy];
     const answers = this.copies.map((copy) => this.saidBy(copy)).filter(Boolean);
-    return answers.reduce((best, next) => (isAbove(merit(next), merit(best)) ? next : best), answers[0]) ?? null;
+    const best = answers.reduce((best, next) => (isAbove(merit(next), merit(best)) ? next : best), answers[0]) ?? null;
+    const others = answers.flatMap((seen) => (seen !== best && impairment(seen)) || []);
+    return others.length ? { ...best, system_alarms: [...best.system_alarms, ...others].sort(byPriority) } : best;
   }
 
   /** The copy for values and writes: the same one, for as long as no other is better. */
   get source() {
     const merit = (copy) => standing(this.saidBy(copy));
     this.#source = this.copies.reduce((best, next) => (merit(next) > merit(best) ? next : best), this.#source);
-    return merit(this.#source) > 0 ? this.#source : null;
+    return merit(this.#source) > NO_VALUES ? this.#source : null;
   }
 
-  /** One call for a line in good order. Bad news is believed only once every copy has been asked. */
+  /** One call for a line in good order, to each copy in turn. Bad news is believed only once every copy has been asked. */
   async glance(trustedForMs) {
     this.#trustedForMs = trustedForMs;
-    const first = this.source ?? this.#source;
+    const last = this.overview;
+    const running = this.copies.filter((copy) => last?.copies[copy] === "serving");
+    const first = running[this.#glances++ % running.length] ?? this.source ?? this.#source;
     const seen = await this.#ask(first);
     const others = this.copies.filter((copy) => copy !== first);
-    if (seen?.status.holder && standing(seen) === 2) others.forEach((copy) => this.#answers.delete(copy));
+    const isInOrder = seen?.status.holder && standing(seen) === SOUND && !impairment(last);
+    if (isInOrder) others.forEach((copy) => this.#answers.delete(copy));
     else await Promise.all(others.map((copy) => this.#ask(copy)));
     this.hasBeenAsked = true;
   }
@@ -114,11 +123,17 @@ export function longestGap(tenure) {
   return gaps.length ? Math.max(...gaps) : null;
 }
 
-/** 0 if a copy gives no values, 1 if it is cut off, and 2 if they are the line's own. */
+/** The alarm that a copy raises about its own disk or values. No other copy knows of it. */
+const impairment = (seen) => seen?.system_alarms.find(({ name }) => name.startsWith("SYS-COPY-"));
+
 function standing(seen) {
-  if (!seen || seen.status.state === "catching_up") return 0;
-  return seen.spare >= 0 || seen.status.state === "survivor" ? 2 : 1;
+  if (!seen || seen.status.state === "catching_up") return NO_VALUES;
+  if (seen.spare < 0 && seen.status.state !== "survivor") return CUT_OFF;
+  if (impairment(seen)) return IMPAIRED;
+  return seen.alarm_quality === "stale" ? PARTLY_STALE : SOUND;
 }
+
+const byPriority = (a, b) => PRIORITIES.indexOf(a.priority) - PRIORITIES.indexOf(b.priority);
 
 function isAbove(ours, theirs) {
   const at = ours.findIndex((value, place) => value !== theirs[place]);

@@ -9,17 +9,15 @@ import { flag, link, panel, receipt, symbol, table } from "./widgets.js";
 
 const SHELVES_H = [0.25, 1, 8, 24];
 const HOUR_MS = 3_600_000;
-const QUALITIES = { provisional: "unconfirmed", survivor: "unconfirmed" };
 
 const needsAcknowledging = ({ state }) => ["unacknowledged", "returned"].includes(state);
 
 export function alarmsPage(line, signal) {
   let [process, quality] = [undefined, "pending"];
   repeat(signal, 500, async () => {
-    const source = line.saidBy(line.source);
     const answer = await line.get("/v1/alarms");
     process = answer ?? process;
-    if (answer) quality = QUALITIES[source.status.state] ?? (source.spare < 0 ? "stale" : "good");
+    if (answer) quality = answer.quality ?? "unconfirmed";
     else if (process) quality = "stale";
     announce();
   });

@@ -25,7 +25,7 @@ export function frame({ plant, line, page, pages }, body) {
 function summary(lines, href) {
   const total = tally(lines);
   const counts = alarmCounts(total);
-  const isKnown = lines.every((line) => line.overview?.process_alarms);
+  const isKnown = lines.every((line) => line.overview?.alarm_quality === "good");
   const quiet = isKnown ? "No alarms" : "Alarms not known";
   const unacknowledged = total.unacknowledged > 0 && h("b", `${count(total.unacknowledged)} unacknowledged`);
   return h("a.summary", { href }, counts.length ? counts : quiet, unacknowledged);

@@ -119,6 +119,9 @@ pub struct CopyState {
     pub state: State,
     /// Whether it hears no majority.
     pub is_cut_off: bool,
+    /// Whether its disk has been failing, or its values stale, for some seconds. An earlier release does not say.
+    #[serde(default)]
+    pub is_impaired: bool,
     /// The epoch under which it holds a lease, if it does.
     pub holds: Option<u64>,
 }

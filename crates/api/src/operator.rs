@@ -7,7 +7,7 @@ use baton_model::Priority;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{State, Status};
+use super::{Quality, State, Status};
 
 /// Where every line of a plant answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -44,6 +44,8 @@ pub struct Overview {
     pub system_alarms: Vec<SystemAlarm>,
     /// How many process alarms stand, unless the copy is catching up.
     pub process_alarms: Option<AlarmCount>,
+    /// How far that count can be trusted, as the `quality` of `/v1/alarms` says.
+    pub alarm_quality: Option<Quality>,
 }
 
 /// One holder's time at the head of the line, as the gateways saw it.
@@ -95,6 +97,8 @@ pub struct AlarmCount {
 /// The process alarms.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Alarms<'a> {
+    /// `good`, `unconfirmed` or `stale`. Unless it is `good`, an alarm may be missing.
+    pub quality: Quality,
     /// Those that are not normal: by state, and then the most urgent first.
     pub alarms: Vec<AlarmRow<'a>>,
     /// The latest changes of state, newest first.

@@ -15,6 +15,7 @@ const HOLDER: u8 = 255;
 const SERVING: u8 = 250;
 const SURVIVOR: u8 = 190;
 const PROVISIONAL: u8 = 150;
+const IMPAIRED: u8 = 100;
 const CUT_OFF: u8 = 50;
 const NO_DATA: u8 = 1;
 
@@ -50,6 +51,7 @@ fn level(copy_state: CopyState) -> u8 {
         State::CatchingUp => NO_DATA,
         State::Survivor => SURVIVOR,
         _ if copy_state.is_cut_off => CUT_OFF,
+        _ if copy_state.is_impaired => IMPAIRED,
         State::Provisional => PROVISIONAL,
         State::Serving if copy_state.holds.is_some() => HOLDER,
         State::Serving => SERVING,

@@ -33,6 +33,11 @@ fn alarms_of_the_process_and_of_the_system_are_acknowledged_in_one_list() {
 }
 
 #[test]
+fn the_console_leaves_a_copy_whose_disk_hangs_and_shows_the_alarm_that_only_it_raises() {
+    in_chromium("hung_disk");
+}
+
+#[test]
 fn the_console_shows_the_takeover_when_the_holder_that_served_it_dies() {
     in_chromium("takeover");
 }

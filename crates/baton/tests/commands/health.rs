@@ -11,6 +11,7 @@ use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use rustix::process;
+use serde_json::Value;
 use socket2::{SockFilter, SockRef};
 
 use crate::harness::{Plant, RECIPE, block_on, eventually, id};
@@ -66,6 +67,38 @@ fn a_line_whose_data_directories_are_moved_saves_nothing_until_they_are_back() {
     places.iter().for_each(|(data, away)| fs::rename(away, data).unwrap());
     plant.site.wait_for_health("healthy");
     eventually(|| write().map_err(|error| error.to_string()));
+}
+
+#[test]
+fn a_copy_that_lacks_saved_writes_calls_its_alarms_stale_and_raises_one_of_its_own() {
+    let plant = Plant::start("");
+    let shows = |copy: &str, quality: &str, is_impaired: bool| {
+        eventually(|| {
+            let get = |path| block_on(plant.client(copy).get::<Value>(path)).unwrap();
+            let (list, overview) = (get("/v1/alarms"), get("/v1/overview"));
+            let is_marked = list["quality"] == quality && overview["alarm_quality"] == quality;
+            let is_raised = overview["system_alarms"].to_string().contains("SYS-COPY-c");
+            let is_right = is_marked && is_raised == is_impaired;
+            is_right.then_some(()).ok_or(format!("{quality} at {copy}: {overview}"))
+        })
+    };
+    let held = Held::new(&plant, "c", "point-log");
+    block_on(plant.client("a").write(&[("R02-M206.TRIP", 1.0)])).unwrap();
+    shows("c", "stale", true);
+    shows("a", "good", false);
+    drop(held);
+    shows("c", "good", false);
+}
+
+#[test]
+fn a_line_is_degraded_while_a_copy_cannot_record_changes() {
+    let plant = Plant::start("");
+    let record = plant.site.path("plant/lines/line-01/a/changes/changes.log");
+    fs::create_dir_all(&record).unwrap();
+    block_on(plant.client("a").write(&[(RECIPE, 5.0)])).unwrap();
+    wait_for_reason(&plant, "cannot record who changes what");
+    fs::remove_dir(record).unwrap();
+    plant.site.wait_for_health("healthy");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use baton_admin::client::{CopyClient, Endpoint};
 
 use crate::harness::{Plant, block_on};
+use crate::health::Held;
 
 const STORIES: &str = "opc_ua.py";
 const ATTACKS: &str = "opc_ua_attacks.py";
@@ -35,6 +36,13 @@ fn by_default_a_good_write_is_shown_again_once_every_copy_is_back() {
 #[test]
 fn status_codes_and_the_service_level_follow_the_copy_even_when_values_are_steady() {
     play("quality");
+}
+
+#[test]
+fn a_copy_whose_disk_hangs_has_a_lower_service_level_than_the_others() {
+    let plant = Plant::start("--opcua");
+    let _held = Held::new(&plant, "c", "point-log");
+    plant.play(STORIES, "hung_disk");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -15,6 +16,8 @@ from playwright.sync_api import expect, sync_playwright
 # Only a test that fails waits this long.
 PATIENCE_S = 60
 PR_SET_PDEATHSIG = 1
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_THREADS = 0x40000000
 
 expect.set_options(timeout=PATIENCE_S * 1000)
 
@@ -62,6 +65,19 @@ class Plant:
     def signal(self, number, *names):
         for name in names:
             self.running[name].send_signal(number)
+
+    @contextmanager
+    def hung_disk(self, name):
+        """Holds the thread with which a copy saves."""
+        tasks = Path(f"/proc/{self.running[name].pid}/task").iterdir()
+        thread = next(int(task.name) for task in tasks if (task / "comm").read_text() == "point-log\n")
+        for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+            assert ctypes.CDLL(None).ptrace(request, thread, None, None) == 0
+        os.waitpid(thread, WAIT_FOR_THREADS)
+        try:
+            yield
+        finally:
+            ctypes.CDLL(None).ptrace(PTRACE_DETACH, thread, None, None)
 
     def baton(self, *words):
         """Runs a command as an operator would, beside the plant's directory."""

@@ -85,6 +85,21 @@ def alarms(plant, page):
     expect(page.locator(".detail")).to_contain_text("M206.TRIP != 0")
 
 
+def hung_disk(plant, page):
+    go(page, "line-01/alarms")
+    expect(page.get_by_text("Live from copy")).to_be_visible()
+    source = page.locator(".source").inner_text()[-1]
+    with plant.hung_disk(source):
+        plant.baton("set", "R02-M206.TRIP=1")
+        expect(page.locator(".source")).to_have_text(re.compile(f"Live from copy [^{source}]"))
+        expect(page.locator('[data-alarm="R02-XA206"]')).to_be_visible()
+        expect(page.locator(f'[data-alarm="SYS-COPY-{source}"]')).to_contain_text("its disk")
+        go(page, "")
+        page.reload()
+        expect(page.locator(".troubles")).to_contain_text(f"Copy {source}: its disk")
+    expect(page.locator(".troubles")).not_to_contain_text("its disk")
+
+
 def takeover(plant, page):
     go(page, "line-01")
     # The page came from copy a. Make that the holder too, by way of another.

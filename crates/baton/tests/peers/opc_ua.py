@@ -234,6 +234,17 @@ async def best_copy():
     return max(found, key=found.get) if 255 in found.values() else None
 
 
+async def hung_disk():
+    """The test holds up copy c's disk."""
+    plant.http("a", "/v1/write", {"points": {RECIPE: 5.0}})
+
+    async def ranks_it_last():
+        found = await levels()
+        return found.get("c") == 100 and min(found.get("a", 0), found.get("b", 0)) >= 250
+
+    await eventually(ranks_it_last)
+
+
 async def moves_on():
     first = await eventually(best_copy)
     assert await levels() == {copy: 255 if copy == plant.holder() else 250 for copy in COPIES}

@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -114,10 +115,11 @@ struct Record<'a> {
 }
 
 impl ChangeLog {
-    pub fn start(dir: PathBuf, lost: Counter) -> io::Result<Self> {
+    pub fn start(dir: PathBuf, lost: Counter, is_failing: Arc<AtomicBool>) -> io::Result<Self> {
         let waiting = Arc::<Mutex<Waiting>>::default();
         let theirs = waiting.clone();
-        let writer = threads::spawn("changes", move || keep_writing(&dir, &theirs, &lost))?;
+        let writer =
+            threads::spawn("changes", move || keep_writing(&dir, &theirs, &lost, &is_failing))?;
         Ok(Self { waiting, writer: writer.thread().clone() })
     }
 
@@ -156,7 +158,12 @@ impl Drop for Entry<'_> {
     }
 }
 
-fn keep_writing(dir: &Path, waiting: &Mutex<Waiting>, lost_ever: &Counter) {
+fn keep_writing(
+    dir: &Path,
+    waiting: &Mutex<Waiting>,
+    lost_ever: &Counter,
+    is_failing: &AtomicBool,
+) {
     let mut unreported = 0;
     loop {
         let Waiting { mut text, records, lost, .. } = {
@@ -184,6 +191,7 @@ fn keep_writing(dir: &Path, waiting: &Mutex<Waiting>, lost_ever: &Counter) {
                 unreported = count + records;
             }
         }
+        is_failing.store(unreported > 0, Ordering::Relaxed);
         thread::park_timeout(SYNC_EVERY);
     }
 }

@@ -43,7 +43,9 @@ pub fn start(
 ) -> Result<Service> {
     let thread = start_planes(node, me, data)?;
     let changes_dir = node.changes_dir(options);
-    let change_log = ChangeLog::start(changes_dir, thread.metrics.changes_lost.clone())?;
+    let (lost, is_failing) =
+        (thread.metrics.changes_lost.clone(), thread.is_record_failing.clone());
+    let change_log = ChangeLog::start(changes_dir, lost, is_failing)?;
     Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
 }
 
@@ -104,6 +106,8 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         start: start::Start::Lease,
         last_look: last_look::LastLook::NotDue(baton_api::State::CatchingUp),
         history: Default::default(),
+        impairment: Default::default(),
+        is_record_failing: Default::default(),
         adapters: Adapters::new(&node.line),
         writes: Default::default(),
         given_up_at: Vec::new(),

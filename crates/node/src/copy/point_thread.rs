@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use baton_api::State;
@@ -15,7 +16,7 @@ use tokio::sync::oneshot;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::point_log::PointLog;
-use super::report::{Adapters, History, Metrics, events};
+use super::report::{Adapters, History, Impairment, Metrics, events};
 use super::start::Start;
 use crate::queue;
 use crate::transport::{Adoption, LongPings, Payload, Port, Transport};
@@ -49,6 +50,9 @@ pub struct PointThread {
     pub start: Start,
     pub last_look: LastLook,
     pub history: History,
+    pub impairment: Impairment,
+    /// Set by the thread that records changes, for as long as it fails to.
+    pub is_record_failing: Arc<AtomicBool>,
     pub adapters: Adapters,
     pub writes: Waiters<Written>,
     /// When the client of a write stops waiting without hanging up, for those that have said.
@@ -86,6 +90,7 @@ impl PointThread {
             self.advance_start(now);
         }
         self.perform_effects(now);
+        self.note_impairment(now);
         self.to_drive.flush();
         if self.log.set_awaited(self.replica.awaits_save()) {
             return Duration::ZERO;

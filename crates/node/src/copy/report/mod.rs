@@ -6,10 +6,12 @@ pub mod system_alarms;
 mod adapters;
 mod devices;
 mod history;
+mod impairment;
 mod metrics;
 mod status;
 mod waits;
 
 pub use self::adapters::Adapters;
 pub use self::history::History;
+pub use self::impairment::Impairment;
 pub use self::metrics::{Metrics, TurnedAway};

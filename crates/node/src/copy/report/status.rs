@@ -1,6 +1,7 @@
 //! What a copy says of itself, put together from both planes.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use baton_api::{CopyState, Link, Neighbour, State, Status, Wait};
@@ -17,7 +18,13 @@ impl PointThread {
     pub fn copy_state(&self, now: Now) -> CopyState {
         let points = self.replica.status(now);
         let holds = (!self.lease_left(now).is_zero()).then_some(self.view.lease.epoch.0);
-        CopyState { state: self.state_given(&points), is_cut_off: points.cut_off, holds }
+        let is_impaired = self.impairment.lasting().is_some();
+        CopyState {
+            state: self.state_given(&points),
+            is_cut_off: points.cut_off,
+            is_impaired,
+            holds,
+        }
     }
 
     pub fn state(&self, now: Now) -> State {
@@ -75,6 +82,8 @@ impl PointThread {
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status.waiting.extend(self.unanswered_pings(&status));
+        let is_record_failing = self.is_record_failing.load(Ordering::Relaxed);
+        status.waiting.extend(is_record_failing.then(waits::for_record_of_changes));
         status
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baton_api::{Link, Overview, State, SystemAlarm};
+use baton_api::{Link, Overview, State, SystemAlarm, Wait};
 use baton_model::{Line, LocalTime, Loop, Priority};
 
 use super::adapters::troubles;
@@ -20,12 +20,19 @@ const LATE_FOR: Duration = Duration::from_secs(60);
 const APPROXIMATE_FOR: Duration = Duration::from_secs(600);
 
 /// The most urgent first.
-pub fn all(line: &Line, seen: &Overview, history: &History, now: LocalTime) -> Vec<SystemAlarm> {
+pub fn all(
+    line: &Line,
+    seen: &Overview,
+    history: &History,
+    impairment: Option<&Wait>,
+    now: LocalTime,
+) -> Vec<SystemAlarm> {
     let late = history.lateness(now).filter(|late| late.ago < LATE_FOR).max_by_key(|late| late.gap);
     let of_line = [
         stopped(seen),
         standing(seen),
         redundancy(line, seen),
+        impairment.map(|wait| impaired(&seen.status.copy, wait)),
         approximate(line, history, now),
         late.map(|late| late_cycle(line, &late)),
     ];
@@ -78,6 +85,10 @@ fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<
     };
     let remedy = "start or reconnect any copy that is silent, and stop no other meanwhile";
     Some(alarm("REDUNDANCY", priority, format!("{loss}: {trouble}"), remedy))
+}
+
+fn impaired(copy: &str, Wait { reason, remedy }: &Wait) -> SystemAlarm {
+    alarm(&format!("COPY-{copy}"), Priority::Medium, format!("Copy {copy}: {reason}"), remedy)
 }
 
 fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {

@@ -64,12 +64,28 @@ pub fn all(
         .collect()
 }
 
-fn for_disk(points: &points::Status) -> Option<Wait> {
+pub fn for_disk(points: &points::Status) -> Option<Wait> {
     let stalled = || wait("its disk has not finished a sync for over a second", CHECK_DISK);
     let failed = points.disk_error.as_ref().map(|error| {
         wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")
     });
     failed.or_else(|| points.is_disk_stalled.then(stalled))
+}
+
+pub fn for_stale_values(points: &points::Status) -> Option<Wait> {
+    points.is_stale.then(|| {
+        wait(
+            "it may lack saved writes, so its values are stale",
+            "if this lasts, check the copies' disks, and that datagrams of full size pass both ways",
+        )
+    })
+}
+
+pub fn for_record_of_changes() -> Wait {
+    wait(
+        "it cannot record who changes what",
+        "check that the disk with its changes works and has room",
+    )
 }
 
 /// A copy goes on saying `serving` when it has fallen out of step, and then it is no standby to rely on.
@@ -83,12 +99,6 @@ fn for_serving(
     if status.state != State::Serving || points.cut_off {
         return Vec::new();
     }
-    let stale = points.is_stale.then(|| {
-        wait(
-            "it may lack saved writes, so its values are stale",
-            "if this lasts, check the copies' disks, and that datagrams of full size pass both ways",
-        )
-    });
     let uncounted = is_uncounted.then(|| {
         wait(
             "the holder does not count its vote",
@@ -112,7 +122,10 @@ fn for_serving(
             "check that datagrams pass between their lease ports, both ways, or a takeover may fail",
         )
     });
-    [stale, uncounted, unheard, unheard_by, blocked].into_iter().flatten().collect()
+    [for_stale_values(points), uncounted, unheard, unheard_by, blocked]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// What is amiss if these nodes do not answer pings on the point plane.

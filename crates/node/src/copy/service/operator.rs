@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use baton_api::{AlarmCount, Alarms, Faceplates, Overview, State, Tenure};
+use baton_api::{AlarmCount, Alarms, Faceplates, Overview, Quality, State, Tenure};
 use baton_control::AlarmState;
 use baton_control::panel::Panel;
 use baton_model::{Line, Now, PointId, Priority};
-use baton_points::Standing;
+use baton_points::{self as points, Standing};
 
 use super::points::open_state;
 use super::{Refusal, Service};
@@ -22,7 +22,8 @@ impl Service {
     /// The line at a glance.
     pub fn overview(&self) -> Overview {
         let line = self.line();
-        let process_alarms = self.at_panel(|panel| count_alarms(line, panel)).ok();
+        let (process_alarms, alarm_quality) =
+            self.at_panel(|panel, quality| (count_alarms(line, panel), quality())).ok().unzip();
         self.look(|thread, now| {
             let (status, points) = (thread.status(now), thread.replica.status(now));
             let peers = points.peers.iter().filter_map(|&(copy, standing)| {
@@ -44,9 +45,15 @@ impl Service {
                 status,
                 copies,
                 process_alarms,
+                alarm_quality,
             };
-            overview.system_alarms =
-                system_alarms::all(line, &overview, &thread.history, now.local);
+            overview.system_alarms = system_alarms::all(
+                line,
+                &overview,
+                &thread.history,
+                thread.impairment.lasting(),
+                now.local,
+            );
             overview
         })
     }
@@ -58,27 +65,50 @@ impl Service {
 
     /// The alarms, and their journal.
     pub fn alarms(&self) -> Result<Alarms<'_>, Refusal> {
-        self.at_panel(|panel| Alarms { alarms: panel.alarms(), journal: panel.journal() })
+        self.at_panel(|panel, quality| Alarms {
+            quality: quality(),
+            alarms: panel.alarms(),
+            journal: panel.journal(),
+        })
     }
 
     /// Of the blocks whose names begin with `prefix`.
     pub fn faceplates(&self, prefix: &str) -> Result<Faceplates<'_>, Refusal> {
         let loops = self.line().loops.iter().filter(|block| block.name.starts_with(prefix));
         let motors = self.line().motors.iter().filter(|block| block.name.starts_with(prefix));
-        self.at_panel(|panel| Faceplates {
+        self.at_panel(|panel, _| Faceplates {
             loops: loops.map(|block| panel.pid_loop(block)).collect(),
             motors: motors.map(|block| panel.motor(block)).collect(),
         })
     }
 
-    fn at_panel<'a, T>(&'a self, show: impl FnOnce(&Panel<'a, Reader>) -> T) -> Result<T, Refusal> {
+    /// `show` may also ask how far the alarms' states can be trusted at that moment.
+    fn at_panel<'a, T>(
+        &'a self,
+        show: impl FnOnce(&Panel<'a, Reader>, &dyn Fn() -> Quality) -> T,
+    ) -> Result<T, Refusal> {
         let shown = self.look(|thread, now| {
             open_state(thread, now)?;
             let read = |id| thread.replica.read(now, &[id]).ok()?.pop()?.latest();
-            Ok(show(&Panel::new(self.line(), &read)))
+            Ok(show(&Panel::new(self.line(), &read), &|| quality_of_alarms(thread, now)))
         });
         shown.map_err(|error| self.refusal(error))
     }
+}
+
+/// The worst of the points that hold the alarms' states. One without a value would pass for normal.
+fn quality_of_alarms(thread: &PointThread, now: Now) -> Quality {
+    let states = thread.line.alarms.iter().flat_map(|it| [it.active, it.acknowledged, it.shelve]);
+    let Ok(readings) = thread.replica.read(now, &Vec::from_iter(states)) else {
+        return Quality::Stale;
+    };
+    readings.iter().fold(Quality::Good, |worst, reading| match reading.quality {
+        points::Quality::Stale | points::Quality::Bad => Quality::Stale,
+        points::Quality::Unconfirmed | points::Quality::Unsaved if worst == Quality::Good => {
+            Quality::Unconfirmed
+        }
+        _ => worst,
+    })
 }
 
 fn tenures(thread: &PointThread, now: Now) -> Vec<Tenure> {
