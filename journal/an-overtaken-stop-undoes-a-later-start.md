@@ -13,3 +13,15 @@ two had come together.
 `a_halt_that_arrives_after_the_next_order_is_judged_by_when_each_was_given`.
 
 **Cost.** Two more words of state for each motor. A halt that arrives after that deadline still stops the motor.
+
+## The same order started the motor twice
+
+**Showed.** In seed 1101523899 a stop that was never answered landed after a blackout, when the next start had been running its motor for seconds. The motor stopped for one step, and started again.
+
+**Cause.** The order was judged again as a new start. That was the new holder's first step, in which no start could yet be allowed.
+
+**Fix.** Control remembers whether the present command switched the motor on. If so it has been judged, and a stop that it overtook changes nothing. One that found the motor running is still judged as a start.
+
+**Test.** `an_order_does_not_start_its_motor_again_when_an_older_stop_arrives`, `but_one_that_found_it_running_has_yet_to_pass_its_permissives`, and that seed.
+
+**Cost.** One more word of state for each motor, so the protocol changes.

@@ -110,6 +110,8 @@ pub struct MotorBlock {
     ordered_at: Cell<Millis>,
     /// Whether an approximate start found it off, and has had no reading to say if it should be.
     is_unexplained: Cell<bool>,
+    /// Whether it runs because its present command switched it on, and not since before that.
+    was_switched_on: Cell<bool>,
 }
 
 impl MotorBlock {
@@ -135,6 +137,7 @@ impl MotorBlock {
             bad_input: Timer::new(layout),
             ordered_at: layout.cell(),
             is_unexplained: layout.cell(),
+            was_switched_on: layout.cell(),
         }
     }
 
@@ -188,7 +191,10 @@ impl MotorBlock {
         let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
         let is_found_off = self.is_found_off(scan, is_known, was_left_on && !was_on);
         // A command that follows a stop is a start, even if no cycle came between them.
-        let runs_on = was_on && !self.is_halted(scan);
+        // But if it has switched the motor on already, a stop that it overtook changes nothing.
+        let is_carried_out = scan.get(self.was_switched_on)
+            && scan.rank(self.command.point) == self.command.point.get(scan.before).rank;
+        let runs_on = was_on && (is_carried_out || !self.is_halted(scan));
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
         let is_early = !runs_on && self.is_early(scan);
         let [interlocks, permissives] =
@@ -204,6 +210,7 @@ impl MotorBlock {
         }
         let on = self.is_wanted(scan, runs_on) && (runs_on || free && !is_early);
         scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
+        scan.set(self.was_switched_on, on && (is_carried_out || !runs_on));
         if on && !runs_on && self.command(scan) == Command::Run {
             scan.note_order(self.actuator, scan.get(self.ordered_at));
         }

@@ -159,6 +159,32 @@ fn a_halt_that_arrives_after_the_next_order_is_judged_by_when_each_was_given() {
     }
 }
 
+/// The motor's output in each of the next cycles, after a stop arrives that is older than its start.
+/// Its permissive cannot be read in the first of them.
+fn after_an_overtaken_stop(was_off: bool) -> [f32; 2] {
+    let mut rig = Rig::unit(MIXER);
+    rig.set(CMD, if was_off { 0.0 } else { 1.0 });
+    rig.run(1.0);
+    // The first of these only makes room for the stop's version.
+    (0..2).for_each(|_| rig.set(CMD, 1.0));
+    rig.run(0.4);
+    rig.set_overtaken(CMD, 0.0, 0.5);
+    [f32::NAN, 50.0].map(|reading| {
+        read_for(&mut rig, "T-S2", reading, 0.1);
+        rig.output("T-M")
+    })
+}
+
+#[test]
+fn an_order_does_not_start_its_motor_again_when_an_older_stop_arrives() {
+    assert_eq!(after_an_overtaken_stop(true), [100.0, 100.0]);
+}
+
+#[test]
+fn but_one_that_found_it_running_has_yet_to_pass_its_permissives() {
+    assert_eq!(after_an_overtaken_stop(false), [0.0, 100.0]);
+}
+
 #[test]
 fn a_command_from_before_the_reset_starts_nothing() {
     for come_back in [Rig::take_over, Rig::restart] {
