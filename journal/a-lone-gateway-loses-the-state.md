@@ -53,9 +53,18 @@ The rules for using one are unchanged, and the model already lets a holder send 
 | 10% loss | 93 | 39 | 21 | 1.65 s, 1.67 s | 1.85 s, 1.97 s |
 | congested | 94 | 65 | 36 | 1.99 s, 2.00 s | 2.55 s, 2.66 s |
 
-With a cut one way, 0, 30 and 45 are. The question is asked once, so it does not help if that or the promise is lost.
-If it is lost, the heir waits its whole 0.5 s. In 1,500 more runs at 10% loss, 8 gave output over 2 s after the restart, at worst 2.07 s, where none did without the question.
-G4 holds in them, since its 2 s begin when the gateways' silence ends. A holder that dies about then cost nothing more: 1 in 1,500 either way.
+**That question was asked only once,** and only on a promise. Its answer was in effect sent once too, since a holder that the gateways do not answer takes that for a queue, and put off its repeats.
+Now any answer from that holder to a pre-vote, a claim or a request shows that it lives. The heir then asks until the states come, within the same 0.5 s, and they are repeated as promptly. A holder that missed the claim answers too.
+This replaces the rule that it must have stood itself (`though_the_question_or_its_answer_is_lost_twice`, `and_nearly_always_on_a_network_that_loses_a_tenth`). In 1,000 runs, half with the cut one way:
+
+| Network | Approximate: asked once | Now | Output after the restart: mean before, and now | Worst |
+|---|--:|--:|--:|--:|
+| healthy | 7 | 0 | 1.72 s, 1.72 s | 1.72 s, 1.72 s |
+| 10% loss | 290 | 4 | 1.78 s, 1.75 s | 2.07 s, 1.89 s |
+| congested links | 433 | 136 | 2.10 s, 2.09 s | 2.97 s, 2.82 s |
+
+With a holder that is dead, or dies just then, the times are as they were. In the one remaining run that was traced, a rival had got a vote and lost. The heir cannot know that it never drove.
+To repeat the answer without backing off saved only 21 more of the congested runs, and could fill a queue.
 
 **After a hidden token.** If all the gateways go back to whole-machine snapshots while a survivor is away, nobody knows of its steps, and the last holder's older state passes for exact
 (`nor_if_a_survivor_has_and_all_the_gateways_go_back_to_snapshots`, expected to fail). That is part of [`a-snapshot-hides-a-token`](an-image-can-hide-a-generation.md), and happens with no question if that holder hears the gateways.

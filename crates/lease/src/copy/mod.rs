@@ -362,8 +362,14 @@ impl Elector {
         self.claim_of_another().filter(|_| is_wanted)
     }
 
+    /// Whether another copy's claim is the newest. We may have missed it, but then we must hold no lease.
+    pub fn may_be_heir(&self, now: LocalTime, claim: Epoch) -> bool {
+        self.claim_of_another() == Some(claim)
+            || claim > self.newest_epoch() && !claim.is_token() && self.leased_epoch(now).is_none()
+    }
+
     /// The newest epoch, if another copy has claimed it from a majority.
-    pub fn claim_of_another(&self) -> Option<Epoch> {
+    fn claim_of_another(&self) -> Option<Epoch> {
         Some(self.newest_epoch()).filter(|newest| newest.owner() != self.me && !newest.is_token())
     }
 

@@ -2,6 +2,7 @@
 //! last holder sends it that state. The heir uses it in place of the blank one, if its voters have signed
 //! no later lease.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_lease::Message;
@@ -18,7 +19,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// On a quiet network, for this long. The silence of a restarted gateway leaves no more to spare.
 const QUIET_PATIENCE: Duration = Duration::from_millis(150);
 
-/// Output waits for a bequest, so its pieces are repeated about as soon as a scan is on a quiet network.
+/// Output waits for a bequest, so its pieces and the question are repeated about as soon as a scan is on a quiet network.
 pub(super) const TRIES_PER_RETRY: u32 = 3;
 
 /// The state that one life of a gateway has lost.
@@ -65,38 +66,35 @@ impl Giving {
 /// An heir's side. A holder that is dead, deaf or restarted sends nothing, and must not be waited for.
 #[derive(Debug, Default)]
 pub(super) struct Awaiting {
-    /// The life that last asked us for a lease, and when it last stood for gateways that it hears.
-    holder: Option<(CopyId, BootId, Option<LocalTime>)>,
-    /// The last copy to show that it will send its states, and when it did.
+    /// The life that last asked us for a lease.
+    holder: Option<(CopyId, BootId)>,
+    /// The last copy to show that it can send its states, and when it did.
     giver: Option<(CopyId, LocalTime)>,
     /// The last claim of ours for which they have come.
     received_for: Epoch,
+    question: Question,
+}
+
+/// A last holder may not hear the gateways, so its heir names their lives, until it has an answer.
+#[derive(Debug, Default)]
+struct Question {
+    claim: Epoch,
+    /// One that has obeyed our order to hold no longer says that it is undriven, so they are kept.
+    lives: BTreeMap<GatewayId, BootId>,
+    due: Option<LocalTime>,
 }
 
 impl Awaiting {
     pub fn hear(&mut self, now: LocalTime, from: CopyId, message: &Message) {
-        match (message, self.holder.as_mut().filter(|(holder, ..)| *holder == from)) {
-            (Message::Renew { lease, .. }, same) => {
-                let life = lease.asked.boot();
-                let stood_at = same.filter(|it| it.1 == life).and_then(|it| it.2);
-                self.holder = Some((from, life, stood_at));
-            }
-            (Message::Recall { asker }, Some((_, life, _))) if asker != life => self.holder = None,
-            (Message::PreVote(pre_vote), Some((_, life, stood_at))) => {
-                *stood_at = (pre_vote.attempt.boot() == *life).then_some(now);
-            }
+        match (message, self.holder.filter(|(holder, _)| *holder == from)) {
+            (Message::Renew { lease, .. }, _) => self.holder = Some((from, lease.asked.boot())),
+            (Message::Recall { asker }, Some((_, life))) if *asker != life => self.holder = None,
             (
                 Message::PreVoteReply { .. } | Message::Promise { .. } | Message::Vote { .. },
-                Some((.., Some(stood_at))),
-            ) if now - *stood_at < PATIENCE => self.hear_giver(now, from),
+                Some(_),
+            ) => self.hear_giver(now, from),
             _ => {}
         }
-    }
-
-    /// Whether this copy is the last to have asked us for a lease, and has shown no sign of sending its states.
-    pub fn is_unaware(&self, now: LocalTime, copy: CopyId) -> bool {
-        self.holder.is_some_and(|(holder, ..)| holder == copy)
-            && self.giver.is_none_or(|(giver, at)| giver != copy || now - at >= PATIENCE)
     }
 
     pub fn hear_giver(&mut self, now: LocalTime, from: CopyId) {
@@ -104,15 +102,45 @@ impl Awaiting {
     }
 
     pub fn note_received(&mut self, claim: Epoch) {
-        self.received_for = claim;
+        (self.received_for, self.question.due) = (claim, None);
+    }
+
+    /// Whom to ask now, and for which lives' states.
+    pub fn poll_question(
+        &mut self,
+        now: LocalTime,
+        claim: Claim,
+        undriven: impl FnOnce() -> Vec<(GatewayId, BootId)>,
+        retry: Duration,
+    ) -> Option<(CopyId, Vec<(GatewayId, BootId)>)> {
+        let is_open = claim.epoch != Epoch::NONE && now - claim.announced_at < PATIENCE;
+        let giver = self.giver_for(claim).filter(|_| is_open);
+        if giver.is_none() || self.question.claim != claim.epoch {
+            self.question = Question { claim: claim.epoch, ..Question::default() };
+        }
+        let (giver, Question { lives, due, .. }) = (giver?, &mut self.question);
+        for (gateway, life) in undriven() {
+            if lives.insert(gateway, life) != Some(life) {
+                *due = Some(now);
+            }
+        }
+        due.filter(|&due| now >= due)?;
+        *due = Some(now + retry);
+        Some((giver, lives.clone().into_iter().collect()))
+    }
+
+    /// When to ask again.
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.question.due
+    }
+
+    fn giver_for(&self, claim: Claim) -> Option<CopyId> {
+        self.giver.filter(|&(_, at)| claim.announced_at - at < PATIENCE).map(|(giver, _)| giver)
     }
 
     /// Whether a start from the blank state is to be put off.
     pub fn waits(&self, now: LocalTime, claim: Claim, last_driver: Epoch, is_quiet: bool) -> bool {
-        let is_coming = |(giver, at): (CopyId, LocalTime)| {
-            giver == last_driver.owner() && claim.announced_at - at < PATIENCE
-        };
-        self.giver.is_some_and(is_coming)
+        self.giver_for(claim) == Some(last_driver.owner())
             && self.received_for != claim.epoch
             && now - claim.announced_at < if is_quiet { QUIET_PATIENCE } else { PATIENCE }
     }

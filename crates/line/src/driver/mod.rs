@@ -195,7 +195,6 @@ impl Driver {
             (_, Message::Lease(message)) => {
                 if let NodeId::Copy(copy) = from {
                     self.awaiting.hear(now.local, copy, &message);
-                    self.ask_for_states(now.local, copy, &message);
                 }
                 self.elector.handle_message(now, from, message);
             }
@@ -347,6 +346,7 @@ impl Driver {
             self.releases.chains.stand_by(now.local);
         }
         self.await_states(now.local);
+        self.ask_for_states(now.local);
         if let Some(heir) = self.elector.heir(now.local) {
             self.bequeath(now.local, heir, false);
         }
@@ -371,7 +371,9 @@ impl Driver {
     /// When to call [`Self::handle_timeout`]. After most input, that is at once.
     pub fn deadline(&self) -> LocalTime {
         let work = self.has_work.then(LocalTime::default).into_iter();
-        work.chain(self.transfers.deadline()).fold(self.elector.deadline(), LocalTime::min)
+        work.chain(self.transfers.deadline())
+            .chain(self.awaiting.deadline())
+            .fold(self.elector.deadline(), LocalTime::min)
     }
 
     /// An interlock that was written just before an action was asked for must reach the gateway first.
@@ -531,28 +533,27 @@ impl Driver {
         let is_wanted = is_asked || !lives.is_empty() || self.elector.was_last_holder();
         let Some(id) = is_wanted.then(|| self.giving.begin(heir, lives)).flatten() else { return };
         let all = self.tasks.iter().filter_map(|task| task.bequeath(now, &self.giving));
-        let wait = self.least_repeat(now).max(self.line.timing.retry / bequest::TRIES_PER_RETRY);
+        // One that must be asked has had no answer from the gateways, and takes their silence for a queue.
+        let queue = if is_asked { self.in_flight_for(now) } else { self.least_repeat(now) };
+        let wait = queue.max(self.line.timing.retry / bequest::TRIES_PER_RETRY);
         let is_lossy = self.elector.network_is_lossy(now);
         let patience = if is_lossy { Patience::Fixed(wait) } else { Patience::Short(wait) };
         let message = || (heir, all.collect::<Vec<_>>());
         self.transfers.send(now, (heir.owner().into(), heir), id, patience, message);
     }
 
-    /// A last holder that promises, and has not stood itself, may not know that the gateways have restarted.
-    fn ask_for_states(&mut self, now: LocalTime, from: CopyId, message: &baton_lease::Message) {
-        if let baton_lease::Message::Promise { epoch, .. } = *message
-            && self.awaiting.is_unaware(now, from)
-            && let lives = self.elector.undriven_lives(now)
-            && !lives.is_empty()
+    fn ask_for_states(&mut self, now: LocalTime) {
+        let retry = self.least_repeat(now).max(self.line.timing.retry / bequest::TRIES_PER_RETRY);
+        let undriven = || self.elector.undriven_lives(now);
+        if let Some((giver, lives)) = self.awaiting.poll_question(now, self.claim, undriven, retry)
         {
-            self.awaiting.hear_giver(now, from);
-            let message = Message::WantStates(epoch, lives);
-            self.effects.push_back(DriverEffect::Send(from.into(), message));
+            let message = Message::WantStates(self.claim.epoch, lives);
+            self.effects.push_back(DriverEffect::Send(giver.into(), message));
         }
     }
 
     fn handle_want_states(&mut self, now: LocalTime, heir: Epoch, lives: Vec<(GatewayId, BootId)>) {
-        if self.elector.claim_of_another() != Some(heir) {
+        if !self.elector.may_be_heir(now, heir) {
             return;
         }
         for (gateway, life) in lives {

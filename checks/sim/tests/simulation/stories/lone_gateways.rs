@@ -171,6 +171,43 @@ fn whenever_it_ceased_to_hear_them() {
 }
 
 #[test]
+fn though_the_question_or_its_answer_is_lost_twice() {
+    let kinds: [fn(&Message) -> bool; 2] =
+        [|it| matches!(it, Message::WantStates(..)), |it| matches!(it, Message::Packet(..))];
+    for is_lost in kinds {
+        let (story, _) = after_a_restart_and(|story| {
+            story.part(&[A], &[G1, G2]);
+            let mut losses = 0..2;
+            story.world.forge(move |plane, bytes| {
+                let is_due = postcard::from_bytes(bytes).is_ok_and(|it| is_lost(&it));
+                if plane == Plane::Lease && is_due && losses.next().is_some() {
+                    bytes.clear();
+                }
+            });
+        });
+        assert!(!story.is_approximate(G1) && !story.is_approximate(G2), "it is approximate");
+        story.end();
+    }
+}
+
+/// About one run in 250 is approximate. With one question it was over one in four.
+#[test]
+fn and_nearly_always_on_a_network_that_loses_a_tenth() {
+    let are_approximate = over_seeds(60, |seed| {
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
+        story.inject(Fault::Network(Conditions::LOSSY));
+        [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+        story.part(&[A], &[G1, G2]);
+        story.wait(3_000);
+        let is_approximate = story.is_approximate(G1) || story.is_approximate(G2);
+        story.end();
+        is_approximate
+    });
+    let count = are_approximate.into_iter().filter(|&it| it).count();
+    assert!(count <= 4, "{count} of 60 are approximate");
+}
+
+#[test]
 fn but_not_if_it_hears_none_of_them_and_a_third_copy_has_driven_since() {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
     story.part(&[A], &[B, C, G1, G2]);
