@@ -95,8 +95,8 @@ The last two break the operator's word that a gateway which is left out stays is
 
 A pass is as good as the arbiter's count. If `arbiter/grants` is lost too, it carries only what the copy that asked knows.
 
-One limit has nothing to do with tokens, and stays. With clocks beyond the margin, a copy's silent start can end before its last life's vote arrives. Two such restarts in one takeover let a
-majority forget an epoch, and a gateway that then loses its fence obeys the older one (15 steps, in the `lease` model). It is listed as `wrong-clocks-let-an-epoch-fall`.
+One limit had nothing to do with tokens, and [has since been closed](fast-clocks-let-a-majority-forget-an-epoch.md). With clocks beyond the margin, a copy's silent start can end before its last life's vote arrives. Two such restarts in one takeover let a
+majority forget an epoch, and a gateway that then loses its fence obeys the older one (15 steps, in the `lease` model).
 
 These rules were built into a copy of that model, on any clocks, with one gateway. None went into the product.
 
@@ -108,4 +108,3 @@ These rules were built into a copy of that model, on any clocks, with one gatewa
 | The same, and a starting copy takes those bars over from whoever answers it | 4 copies and 3 restarts, with the first rule | 3 copies and 3 restarts. So with 5 copies and the first rule too |
 
 Each only asks for one more fault. The second would let one stalled disk hold up a takeover, which needs no wrong clock at all, and the last two need every vote to name its voters' lives.
-We have not shown that no rule can close it. A gateway that keeps its fence on its disk or in its log is safe on any clocks.

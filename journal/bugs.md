@@ -152,6 +152,7 @@ Those that are still open are in the README's known issues.
 
 ## An epoch falls, or output is late
 
+- [Fast clocks let a majority forget an epoch that a gateway has obeyed](fast-clocks-let-a-majority-forget-an-epoch.md)
 - [Sixty lines once collapsed together on a bad network](sixty-lines-collapsed-on-a-bad-network.md)
 - [A gateway that has missed a renewal is taken for lost, and the line moves](a-lost-renewal-moves-the-line.md)
 - [A takeover beside a restarting standby is late on a congested network](a-restarting-standby-is-late-under-congestion.md)

@@ -11,7 +11,7 @@ use baton_modelcheck::lease::Leases;
 use baton_modelcheck::order::Order;
 use baton_modelcheck::points::Points;
 use baton_modelcheck::token::Tokens;
-use baton_modelcheck::{Disks, Restart, Specification, explore};
+use baton_modelcheck::{Clocks, Disks, Restart, Specification, explore};
 
 const LEASES: Leases = Leases::BASE;
 const TOKENS: Tokens = Tokens::BASE;
@@ -21,6 +21,7 @@ fn main() -> ExitCode {
     let no_blackout = Points { blackouts: false, restarts: AtMost(2), ..POINTS };
     let one_restart = Leases { copy_restarts: AtMost(1), ..LEASES };
     let strict = Leases { disks: Disks::Old, restart: Restart::Strict, ..LEASES };
+    let wild = Leases { clocks: Clocks::Wild, gateways: 1, requests: 1, ..LEASES };
     let verdicts = [
         check("lease-three-epochs", Leases { epochs: 3, ..LEASES }),
         check("lease-four-epochs", Leases { epochs: 4, ..one_restart }),
@@ -31,6 +32,10 @@ fn main() -> ExitCode {
         check("lease-five-copies", Leases { copies: 5, copy_restarts: AtMost(3), ..LEASES }),
         check("lease-slow-answers", Leases { slow_answers: true, ..LEASES }),
         check("lease-old-disks", Leases { slow_answers: true, copy_restarts: AtMost(3), ..strict }),
+        check("lease-wild-slow-answers", Leases { slow_answers: true, ..wild }),
+        check("lease-wild-three-epochs", Leases { epochs: 3, ..wild }),
+        check("lease-wild-four-copies", Leases { copies: 4, ..wild }),
+        check("lease-wild-five-copies", Leases { copies: 5, copy_restarts: AtMost(3), ..wild }),
         check("token-three-tokens", Tokens { tokens: 3, requests: 1, ..TOKENS }),
         check("token-three-gateways", Tokens { gateways: 3, requests: 1, ..TOKENS }),
         check(

@@ -78,11 +78,18 @@ fn on_any_clocks_epochs_never_fall_if_one_copy_restarts() {
 }
 
 #[test]
-fn limit_wild_clocks_two_restarts_and_a_lost_fence_let_an_epoch_fall() {
-    let model = Leases { copy_restarts: AtMost(2), ..WILD };
-    baton_known::still_fails("wrong-clocks-let-an-epoch-fall", "an epoch falls", || {
-        let story = baton_modelcheck::refute(&model, Guarantee::EpochsNeverFall);
-        story.inspect(|story| panic!("an epoch falls: {model:?}\n{story}"));
+fn nor_if_any_number_do_and_the_gateway_loses_its_fence() {
+    common::holds(WILD);
+}
+
+#[test]
+fn nor_if_they_start_on_the_gateways_word() {
+    common::holds(Leases {
+        gateways_witness: true,
+        clocks: Clocks::Wild,
+        gateways: 1,
+        requests: 1,
+        ..STRICT
     });
 }
 
@@ -119,5 +126,9 @@ common::each_rule_is_needed! {
     without_every_gateway_as_a_witness: EveryGatewayWitnesses keeps NoOverlap in ONE_WITNESSED;
     without_witnesses_that_have_obeyed: WitnessHasObeyed keeps NoOverlap in ONE_WITNESSED;
     without_witnesses_that_outlast_old_leases: WitnessOutlastsLeases keeps NoOverlap in ONE_WITNESSED;
+    without_voters_older_than_the_request: VoterIsOlderThanRequest keeps EpochsNeverFall
+        in Leases { requests: 1, ..WILD };
+    without_an_answer_voiding_a_vote: AnswerVoidsVote keeps EpochsNeverFall
+        in Leases { copy_restarts: AtMost(2), ..WILD };
     without_witnesses_that_bar_later_leases: WitnessBarsLeases keeps NoOverlap in ONE_WITNESSED;
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::figures;
 use crate::grants::{Release, Remainder};
-use crate::{Certificate, Lease, Pass, Quote, Signature, Token, TokenError};
+use crate::{Certificate, Lease, Pass, Quote, Signature, Tenure, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,7 +24,13 @@ pub enum Message {
     PreVote(PreVote),
     /// Yes. The voter has `promised` an epoch, and its grants for the `bound` gateways stand. One that
     /// `stands_in` has no saved writes to give.
-    PreVoteReply { attempt: Stamp, promised: Epoch, bound: Gateways, stands_in: bool },
+    PreVoteReply {
+        attempt: Stamp,
+        promised: Epoch,
+        bound: Gateways,
+        stands_in: bool,
+        tenure: Tenure,
+    },
     /// A copy asks a gateway whether it hears, at this time on the copy's clock.
     Probe(Stamp),
     /// It does.
@@ -34,7 +40,7 @@ pub enum Message {
     Claim(Epoch),
     /// The promise. The voter has promised no other copy anything after `rival`, and has signed no
     /// lease between `leased` and this epoch.
-    Promise { epoch: Epoch, signature: Signature, rival: Epoch, leased: Epoch },
+    Promise { epoch: Epoch, signature: Signature, rival: Epoch, leased: Epoch, tenure: Tenure },
     /// A majority has promised: the gateway is to accept nothing older.
     Fence(Certificate<Epoch>),
     /// The owner of this epoch was elected, and has given up. No copy need wait for it any longer.
@@ -46,8 +52,14 @@ pub enum Message {
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
     /// A signature on the lease of this epoch that was `asked` for at that stamp. It is not to be
-    /// used until the `remainders` have run out, or been made void.
-    Vote { epoch: Epoch, asked: Stamp, signature: Signature, remainders: Vec<Remainder> },
+    /// used until the `remainders` have run out, or been made void. A copy names its `tenure`, here and in its earlier answers.
+    Vote {
+        epoch: Epoch,
+        asked: Stamp,
+        signature: Signature,
+        remainders: Vec<Remainder>,
+        tenure: Option<Tenure>,
+    },
     /// The voter has promised this later epoch.
     Outranked(Epoch),
     /// The gateway will not co-sign for the token of this epoch.

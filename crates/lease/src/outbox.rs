@@ -8,6 +8,7 @@ use baton_model::{
 };
 
 use crate::certificate::Statement;
+use crate::lives::Lives;
 use crate::round_trips::RoundTrips;
 use crate::{Effect, Event, Message, Notary, Signature};
 
@@ -24,6 +25,7 @@ pub(crate) struct Outbox {
     /// No question is repeated sooner than this. Only a copy sets it.
     pub least_retry: Duration,
     pub round_trips: RoundTrips,
+    pub lives: Lives,
     me: NodeId,
     effects: VecDeque<Effect>,
     to_self: VecDeque<Message>,
@@ -41,6 +43,7 @@ impl Outbox {
             deadline: LocalTime::default(),
             least_retry: Duration::ZERO,
             round_trips: RoundTrips::default(),
+            lives: Lives::new(boot),
             me,
             effects: VecDeque::new(),
             to_self: VecDeque::new(),

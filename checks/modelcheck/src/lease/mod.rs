@@ -100,6 +100,10 @@ pub enum Rule {
     WitnessOutlastsLeases,
     /// If it gives its word at once, it obeys no later epoch on a stamp that it has issued by then.
     WitnessBarsLeases,
+    /// Until an epoch has been obeyed, a vote counts only from a life that is older than the request.
+    VoterIsOlderThanRequest,
+    /// And only if that life has not answered a starting copy since.
+    AnswerVoidsVote,
 }
 
 /// What can happen. Copies, gateways and requests are numbered from 0.

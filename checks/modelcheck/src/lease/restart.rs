@@ -9,7 +9,7 @@ use crate::{Clocks, Disks, Observer, Restart};
 impl Leases {
     pub(super) fn restart_copy(&self, state: &mut State, copy: usize, disk: Disks) -> Option<()> {
         state.copy_restarts.spend()?;
-        forget(&mut state.voters[copy]);
+        self.forget(state, copy);
         if disk != Disks::Kept {
             state.voters[copy].ceiling = (disk == Disks::Old).then_some(0);
             state.voters[copy].has_bad_disk = true;
@@ -21,8 +21,28 @@ impl Leases {
     pub(super) fn blackout(&self, state: &mut State) -> Option<()> {
         require(self.blackouts)?;
         state.copy_restarts.spend()?;
-        state.voters[..self.copies].iter_mut().for_each(forget);
+        (0..self.copies).for_each(|copy| self.forget(state, copy));
         Some(())
+    }
+
+    fn forget(&self, state: &mut State, copy: usize) {
+        let voter = &mut state.voters[copy];
+        (voter.promised, voter.learning) = (0, Some(Learning::default()));
+        voter.barred = Set::default();
+        for vote in voter.votes.iter_mut().filter(|vote| **vote == Vote::Promised) {
+            *vote = Vote::Forgotten;
+        }
+        (0..self.requests)
+            .for_each(|slot| self.bar(state, copy, slot, Rule::VoterIsOlderThanRequest));
+    }
+
+    fn bar(&self, state: &mut State, copy: usize, slot: usize, by: Rule) {
+        let is_open = state.requests[slot].is_some_and(|it| it.holder.epoch > state.newest.epoch)
+            && state.signatures(slot) < self.majority()
+            && state.voters[copy].votes[slot] == Vote::None;
+        if is_open && self.clocks == Clocks::Wild && self.keeps(by) {
+            state.voters[copy].barred.insert(slot);
+        }
     }
 
     /// Whether a voter's silent start is over.
@@ -44,6 +64,11 @@ impl Leases {
         learning.voting += u8::from(is_voting);
         learning.readable += u8::from(answer.is_some());
         voter.promised = voter.promised.max(answer.unwrap_or(0));
+        // Only a life that began after the request is sure to be new to the source.
+        let votes = voter.votes;
+        for slot in (0..self.requests).filter(|&slot| votes[slot] == Vote::Forgotten) {
+            self.bar(state, from, slot, Rule::AnswerVoidsVote);
+        }
         Some(())
     }
 
@@ -137,12 +162,5 @@ impl Leases {
         seen.reach(BY_GATEWAYS, true);
         voter.promised = learning.fence;
         Some(())
-    }
-}
-
-fn forget(voter: &mut Voter) {
-    (voter.promised, voter.learning) = (0, Some(Learning::default()));
-    for vote in voter.votes.iter_mut().filter(|vote| **vote == Vote::Promised) {
-        *vote = Vote::Forgotten;
     }
 }

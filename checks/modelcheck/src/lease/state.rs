@@ -46,6 +46,8 @@ pub(super) struct Voter {
     /// Whether the disk was lost or rolled back since the ceiling was last synced.
     pub has_bad_disk: bool,
     pub votes: [Vote; REQUESTS],
+    /// The requests for which its vote would not count. Kept only under wild clocks: it only forbids.
+    pub barred: Set,
     /// The epochs of the undecided claims that any life of this copy has backed.
     pub backed: Set,
 }
@@ -133,7 +135,10 @@ impl State {
 
     pub(super) fn drop_request(&mut self, request: usize) {
         self.requests[request] = None;
-        self.voters.iter_mut().for_each(|voter| voter.votes[request] = Vote::None);
+        for voter in &mut self.voters {
+            voter.votes[request] = Vote::None;
+            voter.barred.remove(request);
+        }
         self.end_waits_for(request);
     }
 
@@ -169,7 +174,10 @@ impl State {
             (state.requests[request].map(|r| r.renamed(&[])), self.signatures(request))
         });
         state.requests = requests.map(|r| state.requests[r].map(|r| r.renamed(&requests)));
-        state.voters.iter_mut().for_each(|v| v.votes = requests.map(|request| v.votes[request]));
+        for voter in &mut state.voters {
+            voter.votes = requests.map(|request| voter.votes[request]);
+            voter.barred = voter.barred.renamed(&requests);
+        }
 
         let voters: [usize; COPIES] = order_by(|voter| {
             let learners = state.voters.iter().filter_map(|other| other.learning);

@@ -80,6 +80,7 @@ impl Leases {
         let epoch = request.holder.epoch;
         // A signature that no certificate needs would only bind the voter.
         require(state.signatures(index) < self.majority())?;
+        require(!state.voters[voter].barred.contains(index) || epoch <= state.newest.epoch)?;
         require(!request.is_expired || !self.keeps(Rule::EachCertificateWaits))?;
         require(epoch >= state.voters[voter].promised || !self.keeps(Rule::StopRenewing))?;
         for (slot, earlier) in state.requests.into_iter().enumerate() {

@@ -76,6 +76,8 @@ pub struct Elector {
     /// The last request for a lease that came just before we could vote.
     early_request: Option<(CopyId, Message)>,
     rivals: Rivals,
+    /// The newest epoch that this life signed for before it started again. The others see no new [life](crate::lives) in that.
+    signed_before: Epoch,
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
@@ -135,6 +137,7 @@ impl Elector {
             is_vote_wanted: false,
             early_request: None,
             rivals: Rivals::default(),
+            signed_before: Epoch::NONE,
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
@@ -168,13 +171,7 @@ impl Elector {
             return;
         }
         self.out.wake_at(now.local);
-        if let Message::Vote { asked, .. } | Message::Echo(asked, _) | Message::LongEcho(asked, ..) =
-            message
-            && let Some(took) = asked.age(self.out.boot, now.local)
-            && from != self.me.into()
-        {
-            self.out.round_trips.note_answer(now.local, from, took);
-        }
+        self.note_sender(now.local, from, &message);
         match (from, message) {
             (_, Message::Ping) => self.out.send(from, Message::Pong),
             (_, Message::Pong) => self.spare_links.hear_pong(now.local, from),
@@ -187,11 +184,13 @@ impl Elector {
                     campaign.handle_recall(now.local, copy, &self.out);
                 }
             }
-            (_, Message::Vote { epoch, asked, signature, remainders }) => {
+            (_, Message::Vote { epoch, asked, signature, remainders, tenure }) => {
                 let elected = self.campaign.as_mut().and_then(Campaign::term_mut);
                 let survival = self.survival.as_mut().map(|survival| &mut survival.term);
                 let mut terms = self.term.iter_mut().chain(elected).chain(survival);
-                if let Some(term) = terms.find(|term| term.epoch == epoch) {
+                if let Some(term) = terms.find(|term| term.epoch == epoch)
+                    && term.may_count(from, asked, tenure, &self.detector)
+                {
                     term.handle_vote(now, from, asked, signature, &remainders, &self.detector);
                 }
             }
@@ -413,6 +412,20 @@ impl Elector {
         }
     }
 
+    /// What a message shows of the network, and of its sender's life.
+    fn note_sender(&mut self, now: LocalTime, from: NodeId, message: &Message) {
+        if let Message::Vote { asked, .. } | Message::Echo(asked, _) | Message::LongEcho(asked, ..) =
+            *message
+            && let Some(took) = asked.age(self.out.boot, now)
+            && from != self.me.into()
+        {
+            self.out.round_trips.note_answer(now, from, took);
+        }
+        if let NodeId::Copy(copy) = from {
+            self.out.lives.hear(copy, message);
+        }
+    }
+
     /// A slower echo is no sign that we could drive its gateway, which refuses a command that takes so long.
     fn is_prompt(&self, now: LocalTime, asked: Stamp) -> bool {
         asked.age(self.out.boot, now).is_some_and(|age| age <= self.out.timing.max_input_age)
@@ -467,11 +480,7 @@ impl Elector {
                 self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from.into(), memory));
             }
             (None, _, Message::PreVote(PreVote { attempt, .. })) if is_about_to_vote => {
-                if let Some(promised) = self.expected_promise(now.local) {
-                    let bound = Gateways::default();
-                    self.out
-                        .send(from, Message::PreVoteReply { attempt, promised, bound, stands_in });
-                }
+                self.back_early(now.local, from, attempt);
             }
             (Some(voter), _, Message::PreVote(pre_vote)) => {
                 voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);
@@ -486,8 +495,9 @@ impl Elector {
                 // If it has to rise, it is synced by the time of our vote.
                 ceiling.covers(epoch, out);
                 self.reminders.note_backed(epoch);
-                let signature = out.sign(&epoch);
-                out.send(from, Message::Promise { epoch, signature, rival: epoch, leased: epoch });
+                let (signature, tenure) = (out.sign(&epoch), out.lives.ours);
+                let (rival, leased) = (epoch, epoch);
+                out.send(from, Message::Promise { epoch, signature, rival, leased, tenure });
             }
             (None, _, request @ Message::Renew { .. }) if is_about_to_vote => {
                 self.early_request = Some((from, request));
@@ -505,10 +515,14 @@ impl Elector {
                     Renewal { epoch: lease.epoch, at: now.local, reach, serving, present, release };
                 voter.handle_renew(now, &lease, renewal, &self.detector, ceiling, out);
             }
-            (_, Some(campaign), Message::PreVoteReply { attempt, promised, bound, stands_in }) => {
+            (
+                _,
+                Some(campaign),
+                Message::PreVoteReply { attempt, promised, bound, stands_in, .. },
+            ) => {
                 campaign.handle_pre_vote_reply(from, attempt, promised, bound, stands_in);
             }
-            (_, Some(campaign), Message::Promise { epoch, signature, rival, leased }) => {
+            (_, Some(campaign), Message::Promise { epoch, signature, rival, leased, .. }) => {
                 self.newest_rival = self.newest_rival.max(rival);
                 self.last_driver = self.last_driver.max(leased);
                 campaign.handle_promise(from.into(), epoch, signature);
@@ -525,6 +539,14 @@ impl Elector {
             }
             _ => {}
         }
+    }
+
+    /// Answers a pre-vote, though we cannot vote yet.
+    fn back_early(&mut self, now: LocalTime, from: CopyId, attempt: Stamp) {
+        let Some(promised) = self.expected_promise(now) else { return };
+        let (bound, stands_in, tenure) =
+            (Gateways::default(), !self.is_caught_up, self.out.lives.ours);
+        self.out.send(from, Message::PreVoteReply { attempt, promised, bound, stands_in, tenure });
     }
 
     fn newest_epoch(&self) -> Epoch {

@@ -6,6 +6,7 @@ use baton_model::{Gateways, LocalTime, NodeId, Now, PatientTime};
 
 use super::detector::Detector;
 use crate::grants::{Grants, Release, Remainder};
+use crate::lives::Tenures;
 use crate::{Certificate, Lease, Signature};
 
 #[derive(Debug)]
@@ -13,14 +14,22 @@ pub(super) struct Request {
     pub certificate: Certificate<Lease>,
     pub at: LocalTime,
     pub number: u64,
+    /// Those that we had heard when we made it.
+    pub tenures: Tenures,
     /// For each vote, what its voter had granted to older epochs. The vote counts once none of that
     /// stands. It says nothing of another request: the voter may restart, and grant anew, between.
     inherited: Vec<Grants>,
 }
 
 impl Request {
-    pub fn new(at: LocalTime, number: u64, lease: Lease) -> Self {
-        Self { certificate: Certificate::unsigned(lease), at, number, inherited: Vec::new() }
+    pub fn new(at: LocalTime, number: u64, lease: Lease, tenures: Tenures) -> Self {
+        Self {
+            certificate: Certificate::unsigned(lease),
+            at,
+            number,
+            tenures,
+            inherited: Vec::new(),
+        }
     }
 
     pub fn add_vote(

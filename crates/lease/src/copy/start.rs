@@ -39,7 +39,8 @@ impl Elector {
 
     fn start_again(&mut self, now: Now) {
         self.stand_in = StandIn::No;
-        if self.role.voter().is_some() {
+        if let Some(voter) = self.role.voter() {
+            self.signed_before = self.signed_before.max(voter.signed());
             self.witnesses = Witnesses::new(now.local, self.ceiling.saved(), &self.out);
             self.role = Role::Starting(Recall::new(now, self.out.timing.lease));
             self.ceiling_found = self.ceiling_found.and(self.ceiling.saved());
@@ -70,7 +71,7 @@ impl Elector {
         let ours = reseed.unwrap_or(self.disk_memory());
         let Some((promised, is_certain)) = self.learned(now, ours) else { return };
         let voter = self.role.advance(now.local, is_certain);
-        voter.recall(now.local, promised);
+        voter.recall(now.local, promised.max(self.signed_before));
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));

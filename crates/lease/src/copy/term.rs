@@ -12,7 +12,7 @@ use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::{Release, Remainder};
 use crate::outbox::Outbox;
-use crate::{Certificate, Lease, Message, Quote, Report, Signature, Token};
+use crate::{Certificate, Lease, Message, Quote, Report, Signature, Tenure, Token};
 
 /// How many requests may be open at once. On a slow network the old ones finish first.
 const MOST_REQUESTS: usize = 10;
@@ -33,6 +33,8 @@ pub(super) struct Term {
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
+    /// Whether a vote for the newest request could not count, so that it takes another.
+    has_lost_a_vote: bool,
     next_retry: LocalTime,
     quoting: Quoting,
     /// When each copy last voted.
@@ -53,6 +55,7 @@ impl Term {
             granted_at: now,
             next_renewal: now,
             renewal_is_due: false,
+            has_lost_a_vote: false,
             next_retry: now,
             quoting: Quoting::new(now, pre_voted, out),
             votes_at: vec![None; out.roster.copies.into()],
@@ -125,6 +128,24 @@ impl Term {
     /// The requests that are still gathering votes, or waiting for them to count.
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
         self.requests.iter()
+    }
+
+    /// Until some gateway has obeyed this epoch, a copy's vote must be from a [tenure](crate::lives) older than the request.
+    pub fn may_count(
+        &mut self,
+        from: NodeId,
+        asked: Stamp,
+        tenure: Option<Tenure>,
+        detector: &Detector,
+    ) -> bool {
+        let NodeId::Copy(copy) = from else { return true };
+        let is_void = |request: &Request| {
+            request.certificate.body.asked == asked
+                && request.tenures.get(&copy) != tenure.as_ref()
+                && detector.newest_obeyed() < self.epoch
+        };
+        self.has_lost_a_vote |= self.requests.back().is_some_and(is_void);
+        !self.requests.iter().any(is_void)
     }
 
     pub fn handle_vote(
@@ -244,6 +265,9 @@ impl Term {
         out: &Outbox,
     ) -> bool {
         let Some(newest) = self.newest_request() else { return true };
+        if self.has_lost_a_vote && newest.certificate.signature_count() < self.voters.needed {
+            return true;
+        }
         let (lease, age) = (&newest.certificate.body, now - newest.at);
         let meets =
             |news: &dyn Fn(&Quote) -> bool| age >= out.timing.retry && quotes.iter().any(news);
@@ -267,12 +291,12 @@ impl Term {
 
     fn begin_request(&mut self, now: LocalTime, quotes: Vec<Quote>, out: &Outbox) {
         let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
-        let request = Request::new(now, self.requests_made(), lease);
+        let request = Request::new(now, self.requests_made(), lease, out.lives.heard.clone());
         if self.requests.len() == MOST_REQUESTS {
             self.requests.pop_front();
         }
         self.requests.push_back(request);
-        self.next_retry = now;
+        (self.next_retry, self.has_lost_a_vote) = (now, false);
     }
 
     fn newest_request(&self) -> Option<&Request> {

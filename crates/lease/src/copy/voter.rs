@@ -67,6 +67,11 @@ impl Voter {
         self.promised
     }
 
+    /// The newest epoch in which we have signed a lease.
+    pub fn signed(&self) -> Epoch {
+        self.last_renewal.map_or(Epoch::NONE, |renewal| renewal.epoch)
+    }
+
     /// An earlier life may have promised this, or anything below it, to anybody.
     pub fn recall(&mut self, now: LocalTime, epoch: Epoch) {
         self.take_as_promised(now, epoch);
@@ -157,8 +162,8 @@ impl Voter {
             self.knows_takeover_under_way(now.local, (from, pre_vote.reach), detector, out);
         if !(is_old_news || we_reach_more || holder_does_as_well || is_taken) {
             let (promised, bound) = (self.promised, self.bound(now, detector));
-            let attempt = pre_vote.attempt;
-            out.send(from, Message::PreVoteReply { attempt, promised, bound, stands_in });
+            let (attempt, tenure) = (pre_vote.attempt, out.lives.ours);
+            out.send(from, Message::PreVoteReply { attempt, promised, bound, stands_in, tenure });
         }
     }
 
@@ -171,7 +176,8 @@ impl Voter {
     ) {
         if self.promise(now.local, epoch, ceiling, out) {
             let (signature, rival, leased) = (out.sign(&epoch), self.rival, self.leased_before);
-            out.send(epoch.owner(), Message::Promise { epoch, signature, rival, leased });
+            let tenure = out.lives.ours;
+            out.send(epoch.owner(), Message::Promise { epoch, signature, rival, leased, tenure });
         }
     }
 
@@ -205,7 +211,8 @@ impl Voter {
         let until = |quote: &Quote| detector.closes_by(now.patient, quote.gateway, quote.stamp);
         self.grants.make(now.patient, lease, renewal.release, until);
         let (epoch, asked, signature) = (lease.epoch, lease.asked, out.sign(lease));
-        out.send(epoch.owner(), Message::Vote { epoch, asked, signature, remainders });
+        let tenure = Some(out.lives.ours);
+        out.send(epoch.owner(), Message::Vote { epoch, asked, signature, remainders, tenure });
     }
 
     /// The gateways whose grants will still stand when a fence that is begun on hearing this

@@ -50,7 +50,8 @@ impl Gate {
             let until = now.patient + self.out.timing.lease;
             self.cosigned.make(now.patient, lease, Release::Fence, |_| until);
             let (asked, signature) = (lease.asked, self.out.sign(lease));
-            self.out.send(from, Message::Vote { epoch, asked, signature, remainders: Vec::new() });
+            let (remainders, tenure) = (Vec::new(), None);
+            self.out.send(from, Message::Vote { epoch, asked, signature, remainders, tenure });
         }
     }
 

@@ -69,6 +69,7 @@ mod watchdogs;
 mod withdrawals;
 mod writes;
 mod writing_again;
+mod wrong_clocks;
 
 use std::time::Duration;
 

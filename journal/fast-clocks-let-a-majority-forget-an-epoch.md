@@ -1,0 +1,16 @@
+# Fast clocks let a majority forget an epoch that a gateway has obeyed
+
+**Showed.** First in the `lease` model, and then in simulation on a line of five. Two voters whose clocks ran far too fast restarted during one takeover. A gateway obeyed epoch 65, came back from an image, and obeyed 19.
+
+**Cause.** A voter signed the claimant's first lease, restarted, and learned the newest epoch from copies that had yet to sign. One of those then completed the certificate, so at no time did a majority know the epoch.
+Only the silence of a starting copy ruled that out, and it is timed on that copy's clock.
+
+**Fix.** The point plane has the same problem and no clock, and solves it with rounds. The lease plane now does likewise. Each answer to a candidate names its voter's *tenure*: its life, and how many new lives have asked it for the newest epoch.
+Until a gateway has obeyed the epoch, a vote counts only if the claimant had heard that same tenure before it made the request. Otherwise it makes a new request at once.
+So the signers were all alive when the request was made, and whichever of them a restarted signer asks has signed by then, or cannot. A copy that starts again within one life is no new life to the others, so it keeps the epoch that it last signed for.
+
+**Test.** `no_gateway_obeys_an_epoch_that_a_majority_has_forgotten`. On any clocks the `lease` model now holds with any number of restarts on three or four copies, and with three on five. It fails without either half of the rule.
+
+**Cost.** Protocol 10: about 11 bytes in each pre-vote's answer, promise and vote. A takeover takes one more round trip if it needs a voter whose earlier answers were both lost or late, or which a starting copy has first asked since then.
+
+**Tried.** [Four rules before this one](admitting-a-gateway.md#what-remains), which each asked only for one more fault. They left it to voters to remember, and voters restart. The claimant's memory is enough, since its restart ends its requests.
