@@ -10,6 +10,7 @@ Until a gateway has obeyed the epoch, a vote counts only if the claimant had hea
 So the signers were all alive when the request was made, and whichever of them a restarted signer asks has signed by then, or cannot. A copy that starts again within one life is no new life to the others, so it keeps the epoch that it last signed for.
 
 **Test.** `no_gateway_obeys_an_epoch_that_a_majority_has_forgotten`. On any clocks the `lease` model now holds with any number of restarts on three or four copies, and with three on five. It fails without either half of the rule.
+Two older stories staged just such a certificate, to show that the silence and each certificate's own wait make it harmless. With the same faults they now require that it is never completed, and unit tests hold those two rules.
 
 **Cost.** Protocol 10: about 11 bytes in each pre-vote's answer, promise and vote. A takeover takes one more round trip if it needs a voter whose earlier answers were both lost or late, or which a starting copy has first asked since then.
 

@@ -373,3 +373,29 @@ fn has_just_fenced(lease: &Lease, quotes: &[Quote]) -> bool {
     let all_fenced = |quotes: &[Quote]| quotes.iter().all(|quote| quote.fence >= lease.epoch);
     all_fenced(quotes) && !all_fenced(&lease.quotes)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{A, B, G1, OURS, THEIRS, at, epoch, line, ms, quote, seal_of};
+
+    #[test]
+    fn every_certificate_waits_for_its_own_votes() {
+        let (out, detector) =
+            (Outbox::new(&line(), A.into(), OURS, seal_of(A)), Detector::new(&line(), A));
+        let mut term = Term::of_majority(at(0).local, at(0).local, epoch(2, A), &out);
+        let quote = quote(THEIRS, 0, epoch(1, B));
+        let older =
+            Remainder { epoch: epoch(1, B), gateway: G1, stamp: quote.stamp, left: ms(500) };
+        for (now, remainders) in [(at(0), &[][..]), (at(100), &[older])] {
+            term.begin_request(now.local, vec![quote], &out);
+            let (asked, signature) = (out.stamp(now.local), out.sign(&term.epoch));
+            for voter in [A, B] {
+                term.handle_vote(now, voter.into(), asked, signature, remainders, &detector);
+            }
+            assert!(term.was_granted_since(0) && !term.was_granted_since(1));
+        }
+        term.take_up(at(600), &detector);
+        assert!(term.was_granted_since(1));
+    }
+}

@@ -86,6 +86,17 @@ fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_ha
 }
 
 #[test]
+fn what_it_is_told_during_its_silence_does_not_count() {
+    let mut copy = Copy { now: at(1_499), ..Copy::starting(Some(Epoch::NONE)) };
+    for witness in [B, C] {
+        copy.hear(witness, answer(Memory::Live(epoch(5, B))));
+    }
+    copy.now = at(1_500);
+    copy.hear(B, Message::Ping);
+    assert!(matches!(copy.readiness(), Readiness::Recalling(_)));
+}
+
+#[test]
 fn a_promise_above_the_ceiling_waits_for_the_disk() {
     let (mut copy, far) = (Copy::voting(Some(Epoch::NONE)), epoch(500_000, C));
     assert!(!copy.promises(far));
@@ -172,6 +183,23 @@ fn a_voter_whose_points_turn_out_to_be_old_starts_again() {
     copy.elector.handle_caught_up(copy.now, false);
     assert_eq!(copy.readiness(), Readiness::Silent(ms(1_500)));
     assert!(!copy.promises(epoch(6, C)));
+}
+
+#[test]
+fn but_it_does_not_forget_what_it_has_signed() {
+    let mut copy = Copy::voting(Some(Epoch::NONE));
+    let (lease, release) =
+        (lease(epoch(8, C), quote(THEIRS, 0, epoch(5, B))), crate::grants::Release::Fence);
+    let (reach, serving, present) = Default::default();
+    let vote = copy.hear(C, Message::Renew { lease, release, reach, serving, present });
+    assert!(matches!(vote, Some(Message::Vote { .. })));
+    copy.elector.handle_caught_up(copy.now, false);
+    copy.elector.handle_caught_up(copy.now, true);
+    copy.now = at(3_000);
+    for witness in [B, C] {
+        copy.hear(witness, answer(Memory::Live(epoch(5, B))));
+    }
+    assert!(!copy.promises(epoch(7, B)) && copy.promises(epoch(9, B)));
 }
 
 #[test]

@@ -13,35 +13,35 @@ use crate::certificate::Statement;
 use crate::message::Memory;
 use crate::*;
 
-const A: CopyId = CopyId(0);
-const B: CopyId = CopyId(1);
+pub(crate) const A: CopyId = CopyId(0);
+pub(crate) const B: CopyId = CopyId(1);
 const C: CopyId = CopyId(2);
-const G1: GatewayId = GatewayId(0);
+pub(crate) const G1: GatewayId = GatewayId(0);
 const G2: GatewayId = GatewayId(1);
 /// The life of the machine under test, and of every other.
-const OURS: BootId = BootId(1);
-const THEIRS: BootId = BootId(2);
+pub(crate) const OURS: BootId = BootId(1);
+pub(crate) const THEIRS: BootId = BootId(2);
 
 /// Three copies and two gateways, with a lease of 1.5 s.
-fn line() -> Line {
+pub(crate) fn line() -> Line {
     let line = baton_model::example(3);
     assert_eq!((line.gateways.len(), line.timing.lease), (2, ms(1_500)));
     line
 }
 
-fn ms(millis: u64) -> Duration {
+pub(crate) fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-fn at(millis: u64) -> Now {
+pub(crate) fn at(millis: u64) -> Now {
     Now::default() + ms(millis)
 }
 
-fn epoch(round: u64, owner: CopyId) -> Epoch {
+pub(crate) fn epoch(round: u64, owner: CopyId) -> Epoch {
     Epoch::NONE.rounds_later(round - 1).next_for(owner)
 }
 
-fn quote(boot: BootId, millis: u64, fence: Epoch) -> Quote {
+pub(crate) fn quote(boot: BootId, millis: u64, fence: Epoch) -> Quote {
     Quote { gateway: G1, stamp: Stamp::new(boot, at(millis).local), fence }
 }
 
@@ -50,7 +50,7 @@ fn lease(epoch: Epoch, quote: Quote) -> Lease {
 }
 
 /// Signs with a hash of the signer's name.
-struct Seal(Signer);
+pub(crate) struct Seal(Signer);
 
 impl Notary for Seal {
     fn sign(&self, text: &[u8]) -> Signature {
@@ -64,7 +64,7 @@ impl Notary for Seal {
     }
 }
 
-fn seal_of(node: impl Into<NodeId>) -> Box<Seal> {
+pub(crate) fn seal_of(node: impl Into<NodeId>) -> Box<Seal> {
     Box::new(Seal(Signer::Node(node.into())))
 }
 

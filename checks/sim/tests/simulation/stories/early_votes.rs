@@ -85,16 +85,16 @@ fn a_gateway_restarts_out_of_the_voters_reach(stop: Stop) {
 }
 
 #[test]
-fn a_certificate_of_stale_votes_does_not_excuse_the_next_from_waiting() {
-    (0..300).step_by(20).for_each(a_claimant_is_granted_a_lease_that_has_long_expired);
+fn stale_votes_do_not_excuse_a_later_certificate_from_waiting() {
+    (0..300).step_by(20).for_each(a_claimant_gets_a_vote_for_a_lease_that_has_long_expired);
 }
 
-fn a_claimant_is_granted_a_lease_that_has_long_expired(delay: u64) {
+fn a_claimant_gets_a_vote_for_a_lease_that_has_long_expired(delay: u64) {
     let (mut story, held) = with_a_forgotten_vote();
     let ForgottenVote { nobody_has_g1, stopped, to_d, b_from_c } = held;
     story.wait(2_000);
 
-    // A drives G1 in an older epoch, on C's word. Only now does D complete B's certificate.
+    // A drives G1 in an older epoch, on C's word. Only now does D sign B's request, which is older than its life.
     story.part(&[A], &[D]);
     story.heal(nobody_has_g1);
     story.inject_at(&[A, G1], |node| Fault::ClockRate(node, -10));
@@ -104,7 +104,8 @@ fn a_claimant_is_granted_a_lease_that_has_long_expired(delay: u64) {
     story.part(&[A], &[C]);
     story.wait(500);
     story.heal(to_d);
-    assert_eq!(story.until(Path::Leased), B);
+    story.wait(5);
+    assert_eq!(story.lease_status(B).lease_left, None);
 
     // B's next certificate has C's early vote in it.
     story.heal([stopped, b_from_c].concat());

@@ -81,14 +81,14 @@ pub(super) fn with_a_forgotten_vote() -> (Story, ForgottenVote) {
 }
 
 #[test]
-fn a_vote_that_completes_a_certificate_after_its_voter_restarted_is_not_forgotten() {
+fn no_certificate_is_completed_by_a_voter_that_is_younger_than_its_request() {
     let (mut story, ForgottenVote { nobody_has_g1, to_d, .. }) = with_a_forgotten_vote();
     story.wait(100);
     story.heal(to_d);
     story.wait(300);
-    assert_eq!(story.holder_at(G2), Some(B));
+    assert_eq!(story.holder_at(G2), None);
 
-    // C is now the only member of the next majority that can know of B's epoch.
+    // C is the only member of the next majority that can know of B's epoch.
     story.wait(2_000);
     story.part(&[B, D], &[A, C, E]);
     story.heal(nobody_has_g1);
