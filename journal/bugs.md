@@ -140,6 +140,8 @@ Those that are still open are in the README's known issues.
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 - [A new line's pumps are tripped at its first start](a-new-lines-first-start-is-approximate.md)
 - [A start that closely follows a stop is taken back, and one from before it undoes it](a-quick-restart-is-taken-back.md)
+- [A start that closely follows a stop is taken back](a-quick-restart-is-taken-back.md)
+- [A setpoint or a permissive overtakes the halt before it](a-setting-overtakes-a-halt.md)
 - [Orders suffer behind a start that waits for a chain of blocks](orders-suffer-behind-a-chain.md)
 - [A trip that is saved late stops the motor again](a-late-trip-stops-a-restarted-motor.md)
 - [A dose opens though its interlock was saved first](a-dose-outruns-its-saved-interlock.md)

@@ -154,15 +154,9 @@ fn cascades(line: &Line) -> impl Iterator<Item = Described<'_>> {
             Target::Inner(at) => Some(&line.loops[at]),
             Target::Legs(_) => None,
         });
-        let points = loops.clone().flat_map(|block| {
-            let it = block.points;
-            let ratio = match block.remote {
-                Some(Remote::Ratio { ratio, .. }) => Some(ratio),
-                _ => None,
-            };
-            let optional = [it.integral, it.derivative, it.ramp, ratio].into_iter().flatten();
-            block.kept_points().chain([it.setpoint, it.manual, it.gain]).chain(optional)
-        });
+        let points = loops
+            .clone()
+            .flat_map(|it| it.kept_points().chain(it.settings()).chain([it.points.manual]));
         let conditions = plain(loops.flat_map(|it| &it.tracking).flat_map(|it| &it.when));
         (line.actuators[outer.actuator.index()].gateway, points.collect(), conditions)
     })

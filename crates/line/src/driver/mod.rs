@@ -3,6 +3,7 @@
 mod bequest;
 mod chains;
 mod claim;
+mod kinds;
 mod lineage;
 mod links;
 mod pending_actions;
@@ -107,6 +108,8 @@ pub struct Driver {
     refreshed: (Epoch, LocalTime),
     /// The newest epoch for which we have asked whose saved settings it has delivered so far, and the answer.
     sources: (Epoch, Copies),
+    /// The newest epoch in which we have found a survivor's state.
+    after_a_token: Epoch,
     in_touch_at: Option<LocalTime>,
     /// Our token's epoch, when that began, and the gateways whose states its clients' writes wait for.
     surviving: Option<(Epoch, LocalTime, Vec<GatewayId>)>,
@@ -158,6 +161,7 @@ impl Driver {
             now: now.local,
             refreshed: (Epoch::NONE, now.local),
             sources: (Epoch::NONE, Copies::default()),
+            after_a_token: Epoch::NONE,
             in_touch_at: None,
             surviving: None,
             cause: None,
@@ -391,8 +395,11 @@ impl Driver {
 
     /// Gives control the settings that wait no longer, and has a holder look for what the rest may follow.
     fn pass_on_releases(&mut self, now: LocalTime) {
-        let Self { line, tasks, releases, .. } = self;
         let epoch = self.elector.leased_epoch(now);
+        if epoch == Some(self.after_a_token) && self.refreshed.0 < self.after_a_token {
+            self.releases.give_settings();
+        }
+        let Self { line, tasks, releases, .. } = self;
         match epoch {
             None => releases.chains.stand_by(now),
             Some(epoch) if epoch.is_token() => releases.do_without_look(),
@@ -474,6 +481,9 @@ impl Driver {
         // It falls silent at all gateways at once, since any that it served would renew its lease.
         if self.tasks.iter().any(has_given_up) {
             return;
+        }
+        if self.tasks[gateway.index()].last_survivor().is_some() {
+            self.after_a_token = epoch;
         }
         if self.sources.0 < epoch
             && self.lacks_writes_after_a_token(now, epoch, &self.tasks[gateway.index()])

@@ -1,8 +1,8 @@
 //! Keeps a *release* from control until control has everything that was saved before it.
 //!
 //! Writes reach a copy in any order. A release sets something moving on the strength of other settings:
-//! a start, a reset, a change to automatic, a manual move, or an action with an interlock that is no
-//! sensor. So it waits for a [look](baton_points::Request::Look) that began after it came. The rest of its
+//! a start, a reset, a change to automatic, a manual move, a setpoint, a value that lifts an interlock or
+//! grants a permissive, or an action with an interlock that is no sensor. So it waits for a [look](baton_points::Request::Look) that began after it came. The rest of its
 //! batch waits with it, but for halts.
 //!
 //! A write that began after that look would outrank the release. So the look serves all lower ranks too,
@@ -15,11 +15,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_model::{
-    Action, ActionId, ActuatorId, Command, Condition, Issued, Line, LocalTime, Mode, PointId, Rank,
-    Setting, Timing, Update,
+    Action, ActionId, ActuatorId, Issued, Line, LocalTime, PointId, Rank, Setting, Timing, Update,
 };
 
 use super::chains::{Chain, Chains, Reach, Wait};
+use super::kinds::{Kind, Kinds, Role};
 use super::links::Blocks;
 use super::task::Task;
 
@@ -31,14 +31,10 @@ const MOST_BATCHES: usize = 1_024;
 
 #[derive(Debug)]
 pub(super) struct Releases {
-    roles: BTreeMap<PointId, Role>,
-    /// The interlocks that read each point, with the conditions on which loops track.
-    interlocks: BTreeMap<PointId, Vec<Condition>>,
+    kinds: Kinds,
     pub chains: Chains,
     /// After so long an order has expired on any clock.
     deadline: Duration,
-    /// The `.MODE` of each loop that control has been told to keep in manual.
-    in_manual: BTreeSet<PointId>,
     batches: BTreeMap<Rank, Batch>,
     /// All the values in those.
     places: BTreeSet<(PointId, Rank)>,
@@ -51,16 +47,6 @@ pub(super) struct Releases {
     ready: Vec<Update>,
     /// How many of those the chains have been told of.
     noted: usize,
-}
-
-/// What a point is to its block.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Role {
-    Command,
-    Trip,
-    Mark,
-    Mode,
-    Manual,
 }
 
 #[derive(Debug)]
@@ -91,42 +77,13 @@ enum Stage {
     Batches(Rank),
 }
 
-impl Role {
-    /// Whether this value is a release. If not, it is a halt.
-    fn releases(self, value: f64) -> bool {
-        match self {
-            Self::Command => Command::of(value) != Command::Stop,
-            Self::Trip => value == 0.0,
-            Self::Mark => false,
-            Self::Mode => Mode::of(value) != Mode::Manual,
-            Self::Manual => true,
-        }
-    }
-}
-
 /// What arrives.
 impl Releases {
     pub fn new(line: &Line) -> Self {
-        let motors = line.motors.iter().flat_map(|it| {
-            let marks = [it.held, it.locked].map(|mark| (mark, Role::Mark));
-            [(it.command, Role::Command), (it.trip, Role::Trip)].into_iter().chain(marks)
-        });
-        let loops = (line.loops.iter())
-            .flat_map(|it| [(it.points.mode, Role::Mode), (it.points.manual, Role::Manual)]);
-        let in_manual = line.loops.iter().filter(|it| it.normal_mode == Mode::Manual);
-        let mut interlocks = BTreeMap::<_, Vec<_>>::new();
-        let of_motors = line.motors.iter().flat_map(|it| &it.interlocks);
-        let of_loops = line.loops.iter().flat_map(|it| &it.tracking).flat_map(|it| &it.when);
-        let of_actions = line.actuators.iter().flat_map(|it| &it.interlocks);
-        for it in of_actions.chain(of_motors).chain(of_loops) {
-            interlocks.entry(it.point).or_default().push(it.clone());
-        }
         Self {
-            roles: motors.chain(loops).collect(),
-            interlocks,
+            kinds: Kinds::new(line),
             chains: Chains::new(line),
             deadline: line.timing.on_another_clock(line.timing.action_deadline),
-            in_manual: in_manual.map(|it| it.points.mode).collect(),
             batches: BTreeMap::new(),
             places: BTreeSet::new(),
             actions: BTreeMap::new(),
@@ -140,14 +97,16 @@ impl Releases {
     pub fn take_settings(&mut self, now: LocalTime, updates: Vec<Update>) {
         for &update in &updates {
             if let Update::Value(point, setting) = update
-                && self.releases(point, setting) == Some(true)
+                && self.kind(point, setting) == Kind::Release
             {
-                let values = BTreeMap::new();
-                let batch = Batch { values, came_at: now, reach: None, wait: None };
+                let batch =
+                    Batch { values: BTreeMap::new(), came_at: now, reach: None, wait: None };
                 self.batches.entry(setting.rank).or_insert(batch);
             }
         }
         updates.into_iter().for_each(|update| self.take_update(update));
+        // A value's kind depends on the one before it, which may have come with it.
+        self.batches.retain(|_, batch| !batch.values.is_empty());
     }
 
     pub fn hold_action(&mut self, now: LocalTime, action: Action) {
@@ -169,24 +128,18 @@ impl Releases {
     }
 
     pub fn is_halt(&self, point: PointId, setting: Setting) -> bool {
-        self.releases(point, setting) == Some(false)
+        self.kind(point, setting) == Kind::Halt
     }
 
-    /// Whether a write is a release or a halt, if it is either.
-    fn releases(&self, point: PointId, Setting { rank, value, .. }: Setting) -> Option<bool> {
-        // A value that lifts one interlock as it sets another is no halt.
-        let sets_all = |all: &&Vec<Condition>| all.iter().all(|it| it.holds(value, 0.0));
-        let by_role = self.roles.get(&point).map(|role| role.releases(value));
-        by_role
-            .or_else(|| self.interlocks.get(&point).filter(sets_all).map(|_| false))
-            .filter(|_| is_a_clients(rank))
+    fn kind(&self, point: PointId, Setting { rank, value, .. }: Setting) -> Kind {
+        if is_a_clients(rank) { self.kinds.of(point, value) } else { Kind::Plain }
     }
 
     fn take_update(&mut self, update: Update) {
         match update {
             Update::Value(point, setting)
                 if self.batches.contains_key(&setting.rank)
-                    && self.releases(point, setting) != Some(false) =>
+                    && self.kind(point, setting) != Kind::Halt =>
             {
                 let last = self.ranks_of(point).rfind(|&rank| rank < setting.rank);
                 if let Some(last) = last.filter(|_| self.batches.len() > MOST_BATCHES) {
@@ -199,11 +152,7 @@ impl Releases {
                 });
             }
             Update::Value(point, setting) => {
-                // Control takes only the newest, and may need to know what that repeats.
-                for rank in Vec::from_iter(self.ranks_of(point)) {
-                    let older = self.remove(point, rank);
-                    older.into_iter().for_each(|older| self.make_ready(point, older));
-                }
+                self.give_up_to(point, Rank(u64::MAX));
                 self.make_ready(point, (setting, None));
             }
             Update::Issued(point, rank, issued) => {
@@ -215,6 +164,13 @@ impl Releases {
         }
     }
 
+    /// Control takes only the newest, and may need to know what that repeats.
+    fn give_up_to(&mut self, point: PointId, last: Rank) {
+        for rank in Vec::from_iter(self.ranks_of(point).filter(|&rank| rank <= last)) {
+            self.remove(point, rank).into_iter().for_each(|it| self.make_ready(point, it));
+        }
+    }
+
     fn ranks_of(&self, point: PointId) -> impl DoubleEndedIterator<Item = Rank> {
         self.places.range((point, Rank::default())..=(point, Rank(u64::MAX))).map(|place| place.1)
     }
@@ -223,7 +179,7 @@ impl Releases {
         self.places.remove(&(point, rank));
         let Batch { values, wait, .. } = self.batches.get_mut(&rank)?;
         let value = values.remove(&point);
-        if self.roles.contains_key(&point) {
+        if self.kinds.role(point).is_some() {
             *wait = None;
         }
         if values.is_empty() {
@@ -236,12 +192,7 @@ impl Releases {
         let (setting, issued) = value;
         self.ready.push(Update::Value(point, setting));
         self.ready.extend(issued.map(|issued| Update::Issued(point, setting.rank, issued)));
-        if self.roles.get(&point) == Some(&Role::Mode) {
-            match Mode::of(setting.value) {
-                Mode::Manual => self.in_manual.insert(point),
-                _ => self.in_manual.remove(&point),
-            };
-        }
+        self.kinds.note_given(point, setting.value);
     }
 }
 
@@ -340,7 +291,7 @@ impl Releases {
         let values = old.flat_map(|(&rank, batch)| batch.values.iter().map(move |it| (rank, it)));
         let needed = values.filter(|&(_, (&point, &(_, issued)))| {
             let is_timely = issued.is_some_and(|issued| task.is_timely(issued, timing));
-            task.section.uses(point) && !(is_timely && self.in_manual.contains(&point))
+            task.section.uses(point) && !(is_timely && self.kinds.is_in_manual(point))
         });
         for (rank, point) in Vec::from_iter(needed.map(|(rank, (&point, _))| (rank, point))) {
             for earlier in Vec::from_iter(self.ranks_of(point).filter(|&it| it <= rank)) {
@@ -349,11 +300,22 @@ impl Releases {
         }
     }
 
+    /// Lets everything go on that is no order. A holder whose backers only stand in can have no look, but
+    /// must not go on with a survivor's settings in place of the saved ones that they have brought.
+    pub fn give_settings(&mut self) {
+        let places = self.places.iter().filter(|&&(point, _)| self.kinds.role(point).is_none());
+        for (point, rank) in Vec::from_iter(places.copied()) {
+            self.give_up_to(point, rank);
+        }
+    }
+
     /// Lets go what it can of a batch that has had its look. `held` has the blocks of those that wait before it.
     fn advance(&mut self, now: LocalTime, tasks: &[Task], rank: Rank, held: &Blocks) {
-        let Self { batches, chains, roles, .. } = self;
-        let Some(Batch { values, came_at, reach, wait }) = batches.get_mut(&rank) else { return };
-        let releases = || values.keys().copied().filter(|point| roles.contains_key(point));
+        let Self { batches, chains, kinds, .. } = self;
+        let Some(Batch { values, came_at, reach, wait }) = batches.get_mut(&rank) else {
+            return;
+        };
+        let releases = || values.keys().copied().filter(|&point| kinds.role(point).is_some());
         let (is_new, waited) = (reach.is_none(), now - *came_at);
         let is_next =
             !reach.get_or_insert_with(|| chains.reach_of_writes(releases())).all.meets(held);
@@ -367,7 +329,7 @@ impl Releases {
         }
         for point in Vec::from_iter(values.keys().copied()) {
             let alone = || self.chains.wait_of_writes([point].into_iter());
-            if chain == Chain::AtRest || !self.roles.contains_key(&point) {
+            if chain == Chain::AtRest || self.kinds.role(point).is_none() {
                 self.remove(point, rank).into_iter().for_each(|it| self.make_ready(point, it));
             } else if has_expired
                 || is_stuck && self.chains.judge(now, tasks, &alone()) == Chain::Stuck
@@ -389,7 +351,7 @@ impl Releases {
             if let Update::Value(point, setting) = update
                 && is_a_clients(setting.rank)
             {
-                let stands = self.roles.get(&point) != Some(&Role::Manual);
+                let stands = self.kinds.role(point) != Some(Role::Manual);
                 self.chains.note_write(tasks, point, stands.then_some(setting.value));
             }
         }

@@ -69,6 +69,18 @@ impl Loop {
         }
     }
 
+    /// The written points that say what it works to, and how.
+    pub fn settings(&self) -> impl Iterator<Item = PointId> {
+        let it = self.points;
+        let ratio = match self.remote {
+            Some(Remote::Ratio { ratio, .. }) => Some(ratio),
+            _ => None,
+        };
+        [Some(it.setpoint), Some(it.gain), it.integral, it.derivative, it.ramp, ratio]
+            .into_iter()
+            .flatten()
+    }
+
     /// The points that control computes or replies to.
     pub fn kept_points(&self) -> impl Iterator<Item = PointId> {
         let it = self.points;

@@ -1,11 +1,12 @@
 //! A release that was begun after another write was saved, and that reaches the holder first.
 
 use baton_model::Outcome;
-use baton_sim::MOTOR;
+use baton_sim::{MOTOR, STATION};
 
 use super::*;
 
 mod chains;
+mod settings;
 
 const MOTORS: &str = r#"motors = [{ actuator = "M", interlocks = ["T1-TE > 98"] }]"#;
 const PERMITTED: &[(&str, &str)] = &[
@@ -211,19 +212,22 @@ fn a_stream_of_moves_does_not_keep_them_all_waiting() {
 }
 
 #[test]
-fn a_stop_and_a_setpoint_do_not_wait_with_a_start_for_which_nobody_can_be_asked() {
+fn a_stop_and_a_hand_station_do_not_wait_with_a_start_for_which_nobody_can_be_asked() {
     let mut story = line(3, PERMITTED, 0);
     story.save_at(A, &[("T1-M.CMD", 1.0)]);
     story.wait(500);
     story.cut(&[A], &[B, C]);
     story.save_at(B, &[("T2-M.CMD", 1.0), ("T1-M.CMD", 0.0)]);
     story.save_at(B, &[("T1-FIC.SP", 80.0)]);
-    let before = story.outputs(G1)[VALVE];
+    story.world.write(copy(B), &[story.world.point("T1-HS")]);
+    let before = story.outputs(G1);
     story.wait(110);
     assert_eq!([G1, G2].map(|gateway| story.outputs(gateway)[MOTOR]), [0.0; 2]);
-    assert!(story.outputs(G1)[VALVE] > before + 1.0);
+    assert!(story.outputs(G1)[STATION] > before[STATION]);
     story.reconnect();
-    story.within(400, |story| story.outputs(G2)[MOTOR] == 100.0);
+    story.within(400, |story| {
+        story.outputs(G2)[MOTOR] == 100.0 && story.outputs(G1)[VALVE] > before[VALVE] + 10.0
+    });
     story.end();
 }
 

@@ -135,7 +135,7 @@ fn a_start_at_the_end_of_a_long_queue_goes_by_the_gateway_whose_block_it_reads()
 }
 
 /// A1 is raised while it is clear, and cleared while it is raised.
-const RESTLESS: Amendments = &[
+pub(super) const RESTLESS: Amendments = &[
     CHAINED[0],
     (
         MOTORS,

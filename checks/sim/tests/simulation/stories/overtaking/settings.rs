@@ -1,0 +1,128 @@
+//! A setting that was begun after a halt was saved, and that reaches the holder first.
+
+use super::*;
+
+/// How far the valve moves when a setpoint follows a mode that the holder has missed. From when the
+/// setpoint has come, nothing from these copies is heard.
+fn valve_after_a_setpoint(mode: f64, unheard: &[NodeId]) -> Vec<f32> {
+    at_every_phase(PERMITTED, |story, at| {
+        let before = story.outputs(G1)[VALVE];
+        story.save_unheard_by_the_holder(&[("T1-FIC.MODE", mode)]);
+        if !unheard.is_empty() {
+            story.cut(&[A], &[B, C]);
+        }
+        story.save_at(if at == A && !unheard.is_empty() { B } else { at }, &[("T1-FIC.SP", 100.0)]);
+        story.wait(5);
+        for &it in unheard {
+            story.cut(&[it], &[A, B, C]);
+        }
+        story.wait(8_000);
+        (story.outputs(G1)[VALVE] - before).abs()
+    })
+}
+
+fn assert_that_it_goes_by_the_mode(unheard: &[NodeId]) {
+    let moves = valve_after_a_setpoint(0.0, unheard);
+    assert!(moves.iter().all(|&moved| moved < 1.0), "the valve moved: {moves:?}");
+    if unheard.len() < 2 {
+        let moves = valve_after_a_setpoint(1.0, unheard);
+        assert!(moves.iter().all(|&moved| moved > 30.0), "{moves:?}");
+    }
+}
+
+#[test]
+fn a_setpoint_does_not_overtake_the_change_to_manual_before_it() {
+    assert_that_it_goes_by_the_mode(&[]);
+}
+
+#[test]
+fn nor_does_it_at_a_holder_that_nobody_hears() {
+    assert_that_it_goes_by_the_mode(&[A]);
+}
+
+#[test]
+fn nor_where_no_copy_hears_another() {
+    assert_that_it_goes_by_the_mode(&[A, B, C]);
+}
+
+#[test]
+fn a_setpoint_does_not_wait_with_a_start_for_its_chain() {
+    let moves = at_every_phase(chains::RESTLESS, |story, at| {
+        story.save_at(at, &[("T1-M.CMD", 1.0)]);
+        story.save_at(at, &[("T1-FIC.SP", 80.0)]);
+        let before = story.outputs(G1)[VALVE];
+        story.wait(110);
+        story.outputs(G1)[VALVE] - before
+    });
+    assert!(moves.iter().all(|&moved| moved > 1.0), "{moves:?}");
+}
+
+#[test]
+fn a_permissive_does_not_overtake_the_lock_out_before_it() {
+    const AUTOMATIC: &[(&str, &str)] = &[(
+        MOTORS,
+        "motors = [{ actuator = 'M', permissives = ['RCP0001 > 0.5'], auto = { pv = 'FT', start = 40, stop = 20 } }]",
+    )];
+    for (trip, runs) in [(0.0, true), (1.0, false)] {
+        let ran = at_every_phase(AUTOMATIC, |story, at| {
+            story.save_at(B, &[("T1-M.CMD", 2.0)]);
+            story.wait(1_000);
+            story.save_unheard_by_the_holder(&[("T1-M.TRIP", trip)]);
+            story.save_at(at, &[("T1-RCP0001", 1.0)]);
+            story.ever_runs(G1, 1_000)
+        });
+        assert_eq!(ran, [runs; 12]);
+    }
+}
+
+#[test]
+fn the_end_of_tracking_does_not_overtake_the_change_to_manual_before_it() {
+    const TRACKING: &[(&str, &str)] = &[(
+        "integral_s = 10 }",
+        "integral_s = 10, track = { when = ['RCP0001 > 0.5'], output = 0 } }",
+    )];
+    let valves = at_every_phase(TRACKING, |story, at| {
+        story.save_at(B, &[("T1-RCP0001", 1.0), ("T1-FIC.SP", 100.0)]);
+        story.wait(1_000);
+        story.save_unheard_by_the_holder(&[("T1-FIC.MODE", 0.0)]);
+        story.save_at(at, &[("T1-RCP0001", 0.0)]);
+        story.wait(1_000);
+        story.outputs(G1)[VALVE]
+    });
+    assert_eq!(valves, [0.0; 12]);
+}
+
+#[test]
+fn a_value_that_sets_only_one_of_two_interlocks_waits_for_nobody() {
+    const TWO: &[(&str, &str)] = &[
+        (MOTORS, "motors = [{ actuator = 'M', interlocks = ['RCP0001 > 5'] }]"),
+        ("actions = true", "actions = true, interlocks = ['RCP0001 > 50']"),
+    ];
+    let outputs = at_every_phase(TWO, |story, _| {
+        story.save_at(B, &[("T1-M.CMD", 1.0)]);
+        story.within(1_000, |story| story.outputs(G1)[MOTOR] == 100.0);
+        story.cut(&[A], &[B, C]);
+        story.save_at(B, &[("T1-RCP0001", 9.0), ("T1-FIC.SP", 61.0)]);
+        story.wait(110);
+        story.outputs(G1)[MOTOR]
+    });
+    assert_eq!(outputs, [0.0; 12]);
+}
+
+#[test]
+fn a_holder_that_a_stand_in_backs_takes_the_setpoint_that_the_survivor_lacked() {
+    let amendments = &[("integral_s = 10 }", "integral_s = 10, latch = false }")];
+    let mut story = Story::steady(Setup { amendments, ..Setup::default() }, 0);
+    story.part(&[B, C], &[A, G1, G2]);
+    story.wait(4_000);
+    story.grant(A);
+    story.wait(10_000);
+    story.save_at(B, &[("T1-FIC.SP", 100.0)]);
+    story.kill(&[B]);
+    story.restart(&[A]);
+    let before = story.outputs(G1)[VALVE];
+    story.reconnect();
+    story.within(2_000, |story| story.epoch_at(G1).is_some_and(|epoch| !epoch.is_token()));
+    story.within(2_000, |story| story.outputs(G1)[VALVE] > before + 2.0);
+    story.end();
+}
