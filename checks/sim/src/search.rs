@@ -1,9 +1,11 @@
 //! Many seeds, on many threads.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
-use std::sync::{Arc, Mutex, mpsc};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fmt, fs};
 
 use baton_audit::{Promise, Time};
 
@@ -11,8 +13,10 @@ use crate::{Compared, Detail, Hazard, Path, Tally, Verdict, run};
 
 /// How many failures a summary spells out.
 const MOST_SHOWN: usize = 40;
-/// In real time, and hundreds of times what the slowest seed needs.
+/// In processor time, so that a busy machine fails no seed. The slowest need about a tenth of it.
 const LONGEST_RUN: Duration = Duration::from_secs(120);
+/// The unit in which Linux tells a thread's processor time.
+const TICK: Duration = Duration::from_millis(10);
 
 /// What many runs came to.
 #[derive(Debug, Default)]
@@ -33,6 +37,41 @@ pub struct Summary {
     pub simulated: Duration,
 }
 
+enum News {
+    Began(Stopwatch),
+    Ended(Box<Verdict>),
+}
+
+/// Watches the processor time of the thread that started it.
+struct Stopwatch {
+    stat: PathBuf,
+    started_at: Option<Duration>,
+    last_seen: Option<Duration>,
+}
+
+impl Stopwatch {
+    fn start() -> Self {
+        let stat = fs::canonicalize("/proc/thread-self/stat").unwrap_or_default();
+        let started_at = processor_time(&stat);
+        Self { stat, started_at, last_seen: None }
+    }
+
+    /// Whether the thread has used up `limit`, or has not run since this was last asked, or there is no telling.
+    fn is_stuck(&mut self, limit: Duration) -> bool {
+        let Some((then, now)) = self.started_at.zip(processor_time(&self.stat)) else {
+            return true;
+        };
+        self.last_seen.replace(now) == Some(now) || now.saturating_sub(then) >= limit
+    }
+}
+
+fn processor_time(stat: &std::path::Path) -> Option<Duration> {
+    let text = fs::read_to_string(stat).ok()?;
+    // The 12th and 13th fields after the thread's name are its times outside and inside the kernel.
+    let times = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    times.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
+}
+
 /// Runs the seeds until they are used up or `most_failures` have failed.
 ///
 /// A machine that loops for ever cannot be stopped, so its thread is left behind.
@@ -50,23 +89,32 @@ pub fn search(
         std::thread::spawn(move || -> Option<()> {
             loop {
                 let seed = next_seed()?;
-                news.send((seed, None)).ok()?;
-                news.send((seed, Some(run(seed, &hazards, Detail::Nothing)))).ok()?;
+                news.send((seed, News::Began(Stopwatch::start()))).ok()?;
+                news.send((seed, News::Ended(run(seed, &hazards, Detail::Nothing).into()))).ok()?;
             }
         });
     }
     drop(news);
-    let (mut summary, mut running) = (Summary::default(), BTreeSet::new());
+    let (mut summary, mut running) = (Summary::default(), BTreeMap::new());
     while summary.failures.len() < most_failures {
         match inbox.recv_timeout(LONGEST_RUN) {
-            Ok((seed, None)) => assert!(running.insert(seed), "seed {seed} was given twice"),
-            Ok((seed, Some(verdict))) => {
-                running.remove(&seed);
-                summary.add(seed, verdict);
+            Ok((seed, News::Began(watch))) => {
+                assert!(running.insert(seed, watch).is_none(), "seed {seed} was given twice");
             }
-            Err(_) => {
-                summary.failures.extend(running.iter().map(|&seed| (seed, "never ends".into())));
-                break;
+            Ok((seed, News::Ended(verdict))) => {
+                running.remove(&seed);
+                summary.add(seed, *verdict);
+            }
+            Err(why) => {
+                let have_all_gone = why == RecvTimeoutError::Disconnected;
+                running.retain(|&seed, watch| {
+                    let is_stuck = have_all_gone || watch.is_stuck(LONGEST_RUN);
+                    summary.failures.extend(is_stuck.then(|| (seed, "never ends".into())));
+                    !is_stuck
+                });
+                if running.is_empty() {
+                    break;
+                }
             }
         }
     }
@@ -112,5 +160,20 @@ impl fmt::Display for Summary {
         }
         let hours = self.simulated.as_secs_f64() / 3600.0;
         write!(f, "{} seeds, {hours:.1} simulated hours, {} failed", self.runs, self.failures.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_is_timed_by_the_processor_and_not_by_the_clock() {
+        let (mut watch, limit) = (Stopwatch::start(), TICK * 20);
+        std::thread::sleep(limit * 2);
+        assert!(!watch.is_stuck(limit));
+        let began = watch.started_at.unwrap();
+        while processor_time(&watch.stat).unwrap() < began + limit {}
+        assert!(watch.is_stuck(limit));
     }
 }
