@@ -15,6 +15,8 @@ const ONE_RESTART: Leases =
     Leases { copy_restarts: AtMost(1), gateway_restarts: AtMost(0), ..LINE };
 const WILD: Leases = Leases { clocks: Clocks::Wild, gateways: 1, ..LINE };
 const WILD_WITH_FENCE: Leases = Leases { gateway_restarts: AtMost(0), ..WILD };
+const WILD_AND_OLD: Leases =
+    Leases { disks: Disks::Old, copy_restarts: AtMost(2), ..WILD_WITH_FENCE };
 
 #[test]
 fn fencing_keeps_holders_apart() {
@@ -70,6 +72,7 @@ fn a_starting_copy_may_collect_its_answers_slowly() {
 #[test]
 fn on_any_clocks_epochs_never_fall_at_a_gateway_that_keeps_its_fence() {
     common::holds(WILD_WITH_FENCE);
+    common::holds(WILD_AND_OLD);
 }
 
 #[test]
@@ -101,7 +104,7 @@ fn limit_a_provisional_start_is_only_as_good_as_its_disks() {
 common::each_rule_is_needed! {
     without_the_epoch_check: EpochCheck keeps EpochsNeverFall in WILD_WITH_FENCE;
     without_the_epoch_check_fences_revoke_nothing: EpochCheck keeps NoOverlap in STEADY;
-    without_tying_an_epoch_to_a_boot: EpochTiedToBoot keeps OneHolderPerEpoch in WILD_WITH_FENCE;
+    without_tying_an_epoch_to_a_boot: EpochTiedToBoot keeps OneHolderPerEpoch in WILD_AND_OLD;
     without_the_gateways_deadline: GatewayDeadline keeps NoOverlap in STEADY;
     without_a_stamp_of_this_boot: StampOfThisBoot keeps NoOverlap in STEADY;
     without_an_end_to_renewals: StopRenewing keeps NoOverlap in STEADY;
