@@ -174,3 +174,11 @@ Each of these changes to the outside check was judged by someone who did not mak
 | P1 owes `serving` all that was saved before the copy last said anything else (`828a281`) | Stricter: it only adds a later time to those that counted | It had not failed |
 | S3 lets a former survivor say `provisional` on a strict line (`828a281`) | **No:** a request for a token that was *refused* excused the copy too. **Mended** | Yes. [The guides say so](an-ex-survivor-says-serving.md), and P1 still judges its reads |
 | C2 allows the glide of a ramp that restarts from under 0.5% (`04a790e`) | **No:** it allowed that after any restart, however short, from any such output, and upward too. **Mended:** the gap must be long, the output where it was, and the glide downward | Yes. In the record that failed, the ramps that glide had stood for over 3 s, and went on from just where they stood, as [the guide](../docs/control.md#takeovers-and-restarts) says |
+
+## An allowance for late runs
+
+This was judged by someone who did not make the change.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` ceased to be an expected failure, and allowed 6 late runs of 100 on the congested network (`a8630c15`) | **No.** About 1 in 100 was still late, and passed with no known issue's name on it. **Mended:** it has its old form again, which allows none and is expected to fail | No. Each late run breaks G4, however few there are. The fix behind it [was undone](waiting-gateways-are-driven-late.md#when-only-the-copies-have-restarted) for another reason |

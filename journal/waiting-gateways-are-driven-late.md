@@ -1,11 +1,11 @@
 # Gateways that wait for a majority are driven late on a congested network
 
-**Still open,** for gateways that have restarted and need the starting copy's answer.
+**Still open,** for gateways that have restarted and need the starting copy's answer, and [when every copy has restarted](#when-only-the-copies-have-restarted).
 
 **Showed.** Seed 76040323. A blackout left one voter, a copy with an empty disk, and gateways that waited for a majority. The third copy's clock was 10% slow, and output returned 2.09 s after that copy did.
 It is rare among the seeds, and usual in its own story. Of 400 runs on the congested network 239 were late, by up to 0.6 s, and with the slow clock all were, by up to 1 s. On the busy network none was, or 4 with the slow clock.
 
-Seeds with gateways that ran throughout were first put down to this too. They had [causes of their own](an-election-waits-for-a-silence.md), which are fixed, and so had [seed 640191756](stragglers-hold-up-a-snapshot.md).
+Seeds with gateways that ran throughout were first put down to this too. They had [causes of their own](an-election-waits-for-a-silence.md), of which one remains. [Seed 640191756](stragglers-hold-up-a-snapshot.md) is fixed.
 In seeds 553171011, 771000752 and 81284253 the lease came after 1.5 to 1.8 s, and [a spell of loss](loss-after-a-waited-lease.md) did the rest.
 
 **Cause.** The copy's silence takes 1.5 s, or 1.67 on that clock. Then come nine hops at the least, one after another: it recalls the epoch, answers the gateways, they report their [floor](../docs/protocol.md#eras), a candidate claims an epoch above that, fences and gets its lease, and commands.
@@ -41,3 +41,18 @@ The others made the worst runs worse, and were not kept. A gateway that hears it
 `a_new_voter_answers_waiting_gateways_without_being_asked_again` is for what was kept. Seed 76040323 passes or fails as changes move its draws, so it is no test either way.
 
 **Cost.** None.
+
+## When only the copies have restarted
+
+**Showed.** The gateways run throughout. Every copy of a `provisional` line dies, one returns, and later a second. Of 200 runs on the congested network 54 are late, by up to 0.6 s, and 175 with the slow clock. On the busy network none is.
+
+**Cause.** The first copy does not vote until it has the second's ceiling, and that one tells it only after its silence. So the whole election comes afterwards.
+
+**Tried.** The first copy voted on the gateways' word and its own ceiling, and stood during that silence. Then 0 and 2 of those runs were late. But its pre-vote made the second copy take the gateways' word too, so nobody heeded that copy's ceiling.
+A claim that it had backed, and whose fence was held up, was forgotten. After a token in that claim's era, a gateway on a snapshot obeyed epoch 532,480 after 1,054,721.
+That widened [the one gap in eras](an-image-can-hide-a-generation.md) to plain restarts of every copy, so it was undone. The `lease` model could not show it, since it has no tokens, and in `eras` no voter restarts.
+
+A pre-vote could say that its sender has heard no majority's ceilings, so that its backers keep to their own. That changes the protocol, and was not built.
+
+**Test.** `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` is expected to fail, on the congested network and on one that loses nothing and always takes 50 ms.
+`nor_if_the_backer_and_the_only_other_copy_both_restart_meanwhile` is the story that refuted the attempt.

@@ -138,25 +138,11 @@ impl Elector {
         let is_stuck = guess.is_some() && is_short && self.restart == Restart::Strict;
         let needs_gateways = self.asks_gateways() && (self.is_vote_wanted || is_stuck);
         let by_gateways = self.witnesses.newest(recall.is_silent(now)).filter(|_| needs_gateways);
-        let known = by_gateways.or_else(|| certain(recall, ours, roster));
-        if let Some(epoch) = known.or_else(|| self.as_first_voter(now, recall).filter(|_| is_short))
-        {
+        if let Some(epoch) = by_gateways.or_else(|| certain(recall, ours, roster)) {
             return Some((epoch, true));
         }
         let may_guess = self.role.voter().is_none() && self.restart == Restart::Provisional;
         guess.filter(|_| may_guess).map(|epoch| (epoch, false))
-    }
-
-    /// If no copy votes yet, there is none to ask for our vote. The rest may be keeping their silence, in which
-    /// they could already back us. So we take the gateways' word, and go above the ceilings as a cold start would.
-    /// Beside a lost ceiling we do not, since it may take an operator to make a majority.
-    fn as_first_voter(&self, now: Now, recall: &Recall) -> Option<Epoch> {
-        let is_first = self.is_caught_up
-            && self.asks_gateways()
-            && recall.asked_for(now) >= self.out.timing.cycle / 2
-            && recall.answers().all(|memory| matches!(memory, Memory::Disk { saved: Some(_), .. }));
-        let word = self.witnesses.newest(recall.is_silent(now)).filter(|_| is_first)?;
-        Some(word.max(self.ceiling_found?).max(recall.newest()))
     }
 
     /// After a blackout the missing copies are likely to be starting too. But a line that has a

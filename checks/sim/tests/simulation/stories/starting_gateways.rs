@@ -363,6 +363,32 @@ fn nor_if_the_backer_restarts_while_that_fence_is_on_its_way() {
     });
 }
 
+/// A is away while the others' ceilings rise, so only the backer's covers the claim whose fence is held up.
+/// A is then the first copy back. If it voted on the gateways' word, it would ask the backer to do so too.
+#[test]
+fn nor_if_the_backer_and_the_only_other_copy_both_restart_meanwhile() {
+    let mut story = Story::driven(provisional(Setup { gateways: 1, ..Setup::default() }));
+    story.back_up(G1);
+    story.kill(&[A, B, C]);
+    story.start(&[B, C]);
+    story.wait(5_000);
+    story.kill(&[B, C]);
+    story.start(&[B, C]);
+    let claimant = story.until(Path::FenceSent);
+    let backer = if claimant == B { C } else { B };
+    let late = story.clog(&[claimant], &[G1]);
+    story.part(&[claimant], &[A, backer]);
+    story.kill(&[backer]);
+    story.start(&[A]);
+    story.wait(4_000);
+    story.start(&[backer]);
+    story.within(4_000, |story| story.holder_at(G1).is_some());
+    story.part(&[A, backer], &[G1]);
+    story.heal(late);
+    let token = after_a_snapshot_has_hidden(claimant, &mut story);
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
+}
+
 /// C knows no more than that backer. If it named its ceiling, the next epoch would have to wait for the disks.
 #[test]
 fn a_copy_that_started_on_the_gateways_word_makes_no_later_start_wait_for_a_disk() {
