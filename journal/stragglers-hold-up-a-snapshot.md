@@ -10,4 +10,5 @@ A piece's receipt is set aside only for that peer's own, so a queue on one link 
 
 **Test.** `late_answers_from_a_queue_that_has_gone_do_not_hold_up_a_snapshot`, in which catching up took 555 ms and now takes 3. The seed's copy catches up after 0.44 s.
 
-**Cost.** If only one peer is behind a queue, the first two pieces for it go without a rest, as they do when there has been no write.
+**Cost.** If only one peer is behind a queue, the first pieces for it go without a rest, as they do when there has been no write. That is two, or up to eight if others' receipts have opened the window.
+On a queue that all share nothing overtakes, so nothing is set aside. Of 1,200 storms [behind a deep one](a-burst-fills-a-deep-queue.md), 45 failed with this rule and 54 without.
