@@ -236,6 +236,7 @@ Those that are still open are in the README's known issues.
 - [A copy with stale values had the best `ServiceLevel`, and no alarm](a-useless-copy-has-the-best-service-level.md)
 - [A slow watcher or broker got old values as good and fresh](a-slow-reader-gets-old-values.md)
 - [A line was `healthy` though no copy could record a change](healthy-without-a-record-of-changes.md)
+- [A line was `degraded` just after `baton up` called it under control](degraded-just-after-up.md)
 - [The audit passes a breach in records that it was given](the-audit-reads-the-lesser-of-two-files.md)
 - [A restore says more than it did](a-restore-says-more-than-it-did.md)
 - [`--help` exited with 0 though it could not be written](help-that-was-not-written-succeeded.md)

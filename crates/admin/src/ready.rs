@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Error, LINES_AT_ONCE, LineClient, State, Status};
 use crate::manifest::Manifest;
+use crate::survey::{Health, survey};
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -53,6 +54,24 @@ pub async fn wait_for_adapters(manifest: &Manifest, patience: Duration) -> bool 
         }
     };
     manifest.adapters().next().is_none() || timeout(patience, wait).await.is_ok()
+}
+
+/// Waits for a while until every line is healthy, and returns those that are not.
+///
+/// A node that started late counts as unreachable until it has answered the next ping, which may be
+/// after its line is driven.
+pub async fn wait_for_health(manifest: &Manifest, patience: Duration) -> Vec<String> {
+    let deadline = Instant::now() + patience;
+    let mut lines = Vec::from_iter(manifest.lines().into_iter().map(String::from));
+    loop {
+        let surveys = survey(manifest, &Vec::from_iter(lines.iter().map(String::as_str))).await;
+        let unwell = surveys.into_iter().filter(|survey| survey.health != Health::Healthy);
+        lines = unwell.map(|survey| survey.line).collect();
+        if lines.is_empty() || Instant::now() >= deadline {
+            return lines;
+        }
+        sleep(POLL).await;
+    }
 }
 
 fn describe(status: &Result<Status, Error>) -> String {

@@ -30,6 +30,8 @@ use crate::target::DEFAULT_PLANT;
 
 /// How long a start may take before we say what it is waiting for.
 const SLOW_START: Duration = Duration::from_secs(20);
+/// How long a line that is driven may take to become healthy. What lasts longer, such as a faulty device, is told.
+const SETTLING: Duration = Duration::from_secs(5);
 
 /// How long the console's link waits for its copy to start, and how often that is asked.
 const LINK_PATIENCE: Duration = Duration::from_secs(10);
@@ -180,6 +182,9 @@ async fn announce(manifest: &Manifest, dir: &Path, output: &Output) {
     }
     if !ready::wait_for_adapters(manifest, SLOW_START).await {
         output.warn("an adapter is still down: `baton status` says which");
+    }
+    for line in ready::wait_for_health(manifest, SETTLING).await {
+        output.warn(format!("{line} is not healthy: `baton status` says why"));
     }
     let plant = match dir.to_str() {
         Some(DEFAULT_PLANT) => String::new(),

@@ -71,6 +71,19 @@ fn no_node_outlives_an_up_that_is_killed() {
 }
 
 #[test]
+fn a_gateway_that_started_late_is_not_called_unreachable_once_the_line_is_under_control() {
+    let site = Site::new();
+    site.ok(&format!("init plant {SMALL} {}", site.base()));
+    let mut manifest = site.manifest();
+    let late = manifest.processes.iter_mut().find(|process| process.id == "g2").unwrap();
+    late.argv.splice(..0, ["sh", "-c", r#"sleep 2.1; exec "$@""#, "sh"].map(String::from));
+    manifest.save(&site.path("plant")).unwrap();
+    let _up = up(&site, "");
+    let status = site.status().to_string();
+    assert!(!status.contains("gets no answer"), "{status}");
+}
+
+#[test]
 fn a_killed_holder_stays_down_and_up_says_so_and_carries_on() {
     let site = Site::new();
     let mut up = up(&site, &format!("{SMALL} {}", site.base()));
