@@ -146,13 +146,20 @@ fn old_events_after_a_pause(receive_buffer: usize) -> usize {
     let mut slow = TcpStream::from(socket);
     let head = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
     write!(slow, "POST /v1/watch HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    slow.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    slow.peek(&mut [0]).unwrap();
 
     for value in (1..=LAST).map(f64::from) {
         let batch = Vec::from_iter(points.iter().map(|name| (name.as_str(), value)));
         block_on(plant.client("a").write(&batch)).unwrap();
+        // A watch shows a write only once this copy's own disk has it.
+        eventually(|| {
+            let read = block_on(plant.client("a").read(&points[..1])).map_err(|e| e.to_string())?;
+            let is_shown = read.points[&points[0]].value == Some(value);
+            is_shown.then_some(()).ok_or(format!("{value} at a"))
+        });
         std::thread::sleep(Duration::from_millis(120));
     }
-    slow.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     let lines = BufReader::new(slow).lines().map(Result::unwrap);
     let last = format!(r#""value":{LAST}.0"#);
     let events = lines.filter(|line| line.contains(&points[0]));

@@ -19,7 +19,7 @@ from plant import COPIES, RECIPE, SENSOR, eventually, order
 
 BROKER = urlsplit(json.loads(Path("plant/options.json").read_text())["mqtt"])
 GOOD, STALE = 192, 500
-PUBLISH, CONNECTION_ACCEPTED = 0x30, b"\x20\x02\x00\x00"
+PUBLISH, CONNECTION_ACCEPTED, PING_ANSWER = 0x30, b"\x20\x02\x00\x00", b"\xd0\x00"
 
 
 async def start_broker(more="allow_anonymous true"):
@@ -218,8 +218,11 @@ async def bad_broker():
 
 async def slow_broker():
     """It takes the birth, and then nothing for some seconds."""
-    server = socket.create_server((BROKER.hostname, BROKER.port))
+    server = socket.socket()
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    server.bind((BROKER.hostname, BROKER.port))
+    server.listen()
     server.settimeout(60)
     connection, _ = server.accept()
     connection.settimeout(60)
@@ -228,6 +231,9 @@ async def slow_broker():
     recipes = [metric for metric in next(messages).metrics if "-RCP" in metric.name][:1000]
     for value in range(1, 21):
         plant.http("a", "/v1/write", {"points": {metric.name: value for metric in recipes}})
+        await eventually(lambda: plant.value(plant.holder(), recipes[0].name) == value)
+        # However long the writes take, the adapter must not give this broker up.
+        connection.sendall(PING_ANSWER)
         await asyncio.sleep(0.25)
     values = (it.double_value for message in messages for it in message.metrics if it.alias == recipes[0].alias)
     old = list(itertools.takewhile(lambda value: value != 20, values))
