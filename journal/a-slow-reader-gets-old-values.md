@@ -5,12 +5,17 @@
 
 **Cause.** Both made their next message whenever the socket would take it, and a socket takes megabytes. While the adapter waited for the broker, its own watch backed up too.
 
-**Fix.** Neither makes a message until the kernel has sent all that came before, and at most 4 KiB of it is unacknowledged. The second rule keeps a queue from forming in a router.
+**Fix.** Neither makes a message until the kernel has sent all that came before. If round trips take 100 ms more than their shortest, it also waits until at most 4 KiB is unacknowledged,
+which keeps a queue from forming in a router.
 The adapter reads its watch while it waits. The three figures are now 0.3, 0.2 and 2.6 s, of which the last is the time that the messages take to pass.
 
 **Test.** `nothing_waits_in_the_copys_socket_for_a_watcher_that_is_slow` and `nothing_is_queued_for_a_broker_that_is_slow`.
 
-**Cost.** Messages of over 4 KiB come at most once in a round trip. At 10% loss watchers got about a sixth fewer events.
+**Cost.** While round trips are that much longer, messages of over 4 KiB come at most once in each. When a fast link suddenly fell to 25 kB/s, one reading came 1.4 s after its successor was saved.
+
+**Tried.** At first it always waited for the acknowledgement. With round trips of 600 ms, watchers got a third of their events. With 2% loss as well they heard nothing for up to 2.5 s, at which the console
+gives a copy up, since no later event showed that the end of one was lost. Now that is about a second, as it was before either rule:
+`a_long_event_need_not_be_acknowledged_before_the_next_is_made_if_no_queue_has_been_seen`.
 
 ## What remains
 

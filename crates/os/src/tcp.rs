@@ -12,6 +12,12 @@ pub fn silence_of_peer(socket: RawFd) -> Option<Duration> {
     established(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
 }
 
+/// How much longer its round trips have lately been than its shortest, unless the peer has hung up.
+pub(crate) fn time_in_queues(socket: RawFd) -> Option<Duration> {
+    let info = established(socket)?;
+    Some(Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()))
+}
+
 /// Gives a peer that hung up long ago the time to say so.
 ///
 /// When its packets have been lost for a while, TCP sends only the oldest again. The end of the

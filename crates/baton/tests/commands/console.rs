@@ -1,12 +1,13 @@
 //! The console in Chromium, whose stories are in `tests/console`, and the stream behind it.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use baton_admin::client::{Error, Overview, WatchRequest};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
 use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, id, peer, text};
 
@@ -129,6 +130,20 @@ fn a_watcher_with_a_large_buffer_of_its_own_is_given_nothing_old() {
     baton_known::still_fails("a-slow-reader-queues-for-itself", "old events", || {
         assert!(old <= 3, "it was given {old} old events");
     });
+}
+
+#[test]
+fn a_long_event_need_not_be_acknowledged_before_the_next_is_made_if_no_queue_has_been_seen() {
+    const DROP: SockFilter = SockFilter::new(0x06, 0, 0, 0);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut copy = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut watcher, _) = listener.accept().unwrap();
+    // To the copy, the acknowledgements are still on their way.
+    SockRef::from(&copy).attach_filter(&[DROP]).unwrap();
+    copy.set_nodelay(true).unwrap();
+    copy.write_all(&[0; 8192]).unwrap();
+    watcher.read_exact(&mut [0; 8192]).unwrap();
+    assert!(baton_os::sockets::is_drained(copy.as_raw_fd()));
 }
 
 /// How many a watcher reads before the newest, if it has read nothing during twenty writes.
