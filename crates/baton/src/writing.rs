@@ -19,7 +19,13 @@ pub async fn write(line: &LineClient, values: &[(&str, f64)]) -> Result<Written>
     // The points before the first attempt that may have taken effect.
     let in_doubt = OnceCell::new();
     let attempt = async |copy: &CopyClient| {
-        let present = copy.read_confirmed(&names).await?;
+        let present = match copy.read_confirmed(&names).await {
+            // Such a majority saves writes. If this reading is old, that only keeps us from a repeat.
+            Err(error) if in_doubt.get().is_none() && needs_a_provisional_copy(&error) => {
+                copy.read(&names).await?
+            }
+            confirmed => confirmed?,
+        };
         if let Some(before) = in_doubt.get().filter(|&before| !is_untouched(before, &present)) {
             return Ok(as_saved(values, before, &present));
         }
@@ -46,6 +52,10 @@ async fn write_at(copy: &CopyClient, values: &[(&str, f64)]) -> Result<Written, 
             print::warning(format!("copy {id} went silent, and may still make this write later"));
         }
     })
+}
+
+fn needs_a_provisional_copy(error: &Error) -> bool {
+    matches!(error, Error::Refused { detail, .. } if detail.contains("needs a provisional one"))
 }
 
 /// A stop or a lock-out is none: it is safe to repeat, and must wait for nothing.

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use baton_admin::client::State;
+
 use crate::harness::{Plant, Relayed, block_on, eventually, text};
 
 const COMMAND: &str = "R01-M206.CMD";
@@ -64,6 +66,24 @@ fn a_start_is_saved_once_whether_its_copy_dies_before_or_after_saving_it() {
     });
     assert_eq!(plant.site.json(START)["versions"][COMMAND], first_version.recv().unwrap());
     assert_eq!(read()["value"], 1.0);
+}
+
+#[test]
+fn an_order_is_saved_through_a_copy_whose_majority_needs_a_provisional_one() {
+    let plant = Plant::start("--restart provisional");
+    plant.kill(&["b", "c"]);
+    plant.restart(&["b"]);
+    eventually(|| match block_on(plant.client("b").status()) {
+        Ok(status) if status.state == State::Provisional => Ok(()),
+        other => Err(format!("{other:?}")),
+    });
+    let mut manifest = plant.site.manifest();
+    manifest.processes.retain(|process| process.id != "b");
+    manifest.save(&plant.site.path("without-b")).unwrap();
+    eventually(|| {
+        let output = plant.site.output("set R01-FIC101.MAN=4 --plant without-b");
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
 }
 
 #[test]
