@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if backup.from_survivor {
         print::warning("this backup is a survivor's, and may lack writes that were saved");
     }
-    let (changes, saved) = block_on(async {
+    let (changes, left_out, saved) = block_on(async {
         let line = args.target.connect().await?;
         let (ours, theirs) = (line.name(), &backup.line);
         ensure!(
@@ -69,16 +69,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         let change =
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
-        let (same, mut changes): (Vec<_>, Vec<_>) =
+        let (same, differing): (Vec<_>, Vec<_>) =
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
         warn_of_outputs_that_stay(copy, &backup, &same).await?;
-        if !args.with_modes {
-            changes.retain(|change| !would_move_an_actuator(&catalog, change));
-        }
+        let (changes, left_out): (Vec<_>, Vec<_>) = differing
+            .into_iter()
+            .partition(|change| args.with_modes || !would_move_an_actuator(&catalog, change));
         // What a survivor has already may be on its disk alone.
         let is_settled = !changes.is_empty() || state != State::Survivor;
         let saved = !args.dry_run && write(&line, &changes).await? && is_settled;
-        Ok((changes, saved))
+        Ok((changes, left_out, saved))
     })?;
 
     let outcome = match (args.dry_run, saved) {
@@ -91,11 +91,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     });
     let (table, points) =
         (print::table("POINT\tFROM\tTO", rows), count(changes.len(), "point", "points"));
-    let text = match changes.len() {
-        0 => format!("Nothing differs from the backup of {}.", backup.taken),
+    let mut text = match (changes.len(), left_out.len()) {
+        (0, 0) => format!("Nothing differs from the backup of {}.", backup.taken),
+        (0, _) => format!("Nothing is restored from the backup of {}.", backup.taken),
         _ => format!("{table}\n\n{points} {outcome}, from the backup of {}.", backup.taken),
     };
-    args.format.report(&json!({ "changes": changes, "saved": saved }), text)?;
+    if !left_out.is_empty() {
+        let points = count(left_out.len(), "point that differs is", "points that differ are");
+        text += &format!("\n{points} left out, since actuators would move: see --with-modes.");
+    }
+    let report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
+    args.format.report(&report, text)?;
     Ok(ExitCode::SUCCESS)
 }
 

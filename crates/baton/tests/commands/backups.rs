@@ -166,6 +166,10 @@ fn a_plain_restore_moves_no_actuator_that_follows_a_point() {
     let plain = plant.site.output("restore backup.json");
     assert_eq!(plant.site.value("LINE-BURST"), 1.0);
     assert!(plain.status.success() && text(plain.stderr).contains("LINE-BURST"));
+    let said = text(plain.stdout);
+    assert!(said.contains("1 point that differs is left out"), "{said}");
+    assert!(!said.contains("Nothing differs"), "{said}");
+    assert_eq!(plant.site.json("restore backup.json")["left_out"][0]["point"], "LINE-BURST");
     plant.site.ok("restore backup.json --with-modes");
     assert_eq!(plant.site.value("LINE-BURST"), 2.0);
 }
