@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_admin::client::{CopyClient, Endpoint, PATIENCE_HEADER};
 use baton_audit::LogEvent;
 use baton_known::still_fails;
+use nix::errno::Errno;
 use nix::libc;
 
 use crate::harness::{Plant, RECIPE, block_on};
@@ -16,6 +17,42 @@ use crate::harness::{Plant, RECIPE, block_on};
 /// By then TCP has timed out, and sends nothing more until its oldest packet is acknowledged.
 const GIVES_UP_AFTER: Duration = Duration::from_millis(700);
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The peer's kernel drops packets that bear a signature (RFC 2385) which it does not expect.
+/// That loses one connection's packets, and needs no firewall.
+#[allow(unsafe_code)]
+fn sign(socket: &TcpStream, is_on: bool) -> nix::Result<()> {
+    #[repr(C)]
+    struct Signature(socket2::SockAddrStorage, [u8; 2], u16, i32, [u8; 80]);
+    let peer = socket2::SockAddr::from(socket.peer_addr().unwrap()).as_storage();
+    let signature = Signature(peer, [0; 2], is_on.into(), 0, [1; 80]);
+    let (place, length) = ((&raw const signature).cast(), size_of::<Signature>() as u32);
+    // SAFETY: the kernel reads `length` bytes of `signature`, which has that many.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_MD5SIG, place, length)
+    };
+    Errno::result(result).map(drop)
+}
+
+/// Not every kernel has those signatures, so this tries them. If they lose nothing, it says that the test is left out.
+pub fn can_lose_packets() -> bool {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut receiver = listener.accept().unwrap().0;
+    let mut arrives_within = |limit| {
+        receiver.set_read_timeout(Some(limit)).unwrap();
+        receiver.read_exact(&mut [0]).is_ok()
+    };
+    let can = sign(&sender, true).is_ok()
+        && sender.write_all(b"?").is_ok()
+        && !arrives_within(Duration::from_millis(100))
+        && sign(&sender, false).is_ok()
+        && arrives_within(Duration::from_secs(10));
+    if !can {
+        eprintln!("left out: this kernel lacks TCP_MD5SIG");
+    }
+    can
+}
 
 /// A kept-alive connection to copy c.
 struct Client<'a> {
@@ -60,21 +97,8 @@ impl<'a> Client<'a> {
         self.stream.get_ref().shutdown(Shutdown::Write).unwrap();
     }
 
-    /// The copy's kernel drops packets that bear a signature (RFC 2385) which it does not expect.
-    /// That loses one connection's packets, and needs no firewall.
-    #[allow(unsafe_code)]
     fn lose_packets(&self, are_lost: bool) {
-        #[repr(C)]
-        struct Signature(socket2::SockAddrStorage, [u8; 2], u16, i32, [u8; 80]);
-        let socket = self.stream.get_ref();
-        let peer = socket2::SockAddr::from(socket.peer_addr().unwrap()).as_storage();
-        let signature = Signature(peer, [0; 2], are_lost.into(), 0, [1; 80]);
-        let (place, length) = ((&raw const signature).cast(), size_of::<Signature>() as u32);
-        // SAFETY: the kernel reads `length` bytes of `signature`, which has that many.
-        let result = unsafe {
-            libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_MD5SIG, place, length)
-        };
-        assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+        sign(self.stream.get_ref(), are_lost).unwrap();
     }
 
     /// Saves a newer value at another copy, and heals the path. Gives the value that the point ends with.
@@ -90,6 +114,9 @@ impl<'a> Client<'a> {
 
 #[test]
 fn a_write_or_a_dose_whose_client_hung_up_while_its_packets_were_lost_is_not_made() {
+    if !can_lose_packets() {
+        return;
+    }
     let plant = Plant::start("");
     let [mut writer, mut doser] = [(); 2].map(|()| Client::used(&plant));
     writer.lose_packets(true);
@@ -110,6 +137,9 @@ fn a_write_or_a_dose_whose_client_hung_up_while_its_packets_were_lost_is_not_mad
 
 #[test]
 fn a_write_whose_patience_ran_out_on_its_way_replaces_nothing_newer() {
+    if !can_lose_packets() {
+        return;
+    }
     let (plant, patience) =
         (Plant::start(""), format!("{PATIENCE_HEADER}: {}\r\n", PATIENCE.as_millis()));
     let mut client = Client::used(&plant);
@@ -128,6 +158,9 @@ fn a_write_whose_patience_ran_out_on_its_way_replaces_nothing_newer() {
 
 #[test]
 fn a_write_whose_client_gave_no_sign_of_giving_up_replaces_nothing_newer() {
+    if !can_lose_packets() {
+        return;
+    }
     let plant = Plant::start("");
     let mut client = Client::used(&plant);
     client.lose_packets(true);

@@ -3,6 +3,7 @@
 use baton_known::still_fails;
 
 use crate::harness::{Plant, RECIPE, block_on};
+use crate::held_up_changes::can_lose_packets;
 
 fn play(story: &str) {
     Plant::start("--opcua").play("opc_ua_abandoned.py", story);
@@ -48,7 +49,9 @@ fn a_write_given_up_at_once_at_a_frozen_adapter_or_copy_is_not_made() {
 
 #[test]
 fn a_write_that_bears_no_time_is_not_made_if_its_client_hung_up_while_its_packets_were_lost() {
-    play("undated_and_hung_up");
+    if can_lose_packets() {
+        play("undated_and_hung_up");
+    }
 }
 
 #[test]
