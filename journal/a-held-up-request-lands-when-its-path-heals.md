@@ -12,9 +12,23 @@ that acknowledgement off for 40 ms. So the copy saw new bytes on an open connect
 - If a change comes on a new connection, or over 100 ms after the last answer, the copy acknowledges it at once, waits two round trips, and looks for the client again (`os/src/tcp.rs`). That serves the console and other people's clients. The OPC UA server does the same for a write that bears no time.
 - Patience counts from the arrival of the request's head. And no request was sent before the last answer on its connection, so one with a patience was not given up before that time and the patience. It is handled as [a write of that date](a-hasty-opc-ua-client-is-overwritten.md), which replaces nothing newer.
 
-**Test.** Those in `commands/held_up_changes.rs`, and `a_write_that_bears_no_time_is_not_made_if_its_client_hung_up_while_its_packets_were_lost`. They lose real packets, on loopback. The wait has not been tried on a link with a longer round trip.
+**Test.** Those in `commands/held_up_changes.rs`, and `a_write_that_bears_no_time_is_not_made_if_its_client_hung_up_while_its_packets_were_lost`. They lose real packets, on loopback. That takes a kernel with `TCP_MD5SIG`, so they try it first, and are left out without it.
 
-**Cost.** Such a change is later by two round trips: at least a millisecond, for the timer, and 300 ms at most. A write with a patience that follows a longer silence gets 409 if anybody has written its point meanwhile, though it may be new. A repeat at once is served.
+**Cost.** Such a change is later by two round trips: at least a millisecond, for the timer, and 200 ms at most, or 300 at the OPC UA server. A write with a patience that follows a longer silence gets 409 if anybody has written its point meanwhile, though it may be new. A repeat at once is served.
+
+## The wait refused distant clients
+
+The first version did this, on links with a real delay:
+
+| Round trip | Showed | Now |
+|---|---|---|
+| 60 ms | Of 25 OPC UA writes that were sent together, 15 to 18 were refused, if they bore no time or a coarse clock's. Each had its own wait, one after another | One wait serves all that had come before it |
+| 160 ms | Every write with a patience of 300 ms was refused | The wait takes at most a third of the patience |
+| 160 ms | A write without a majority took 1.7 s and 300 ms, the whole of its two seconds | The wait is 200 ms at most. The time on the link comes on top |
+
+A write that bears `baton-sent-us`, as the OPC UA server's do, no longer waits at the copy: its date protects newer values.
+With round trips of 10, 60 and 160 ms, a write whose client had hung up was refused in 9 tries of 9.
+The tests are `chunks_that_came_together_share_one_wait_for_a_hanging_up` and `the_wait_for_a_hanging_up_makes_no_distant_clients_write_late`.
 
 ## What remains
 

@@ -24,6 +24,8 @@ pub struct Socket {
     /// When the first and the last of the unread bytes came, at the earliest.
     first_came: Instant,
     last_came: Instant,
+    /// How many more bytes had come before we last [waited](Self::await_hang_up), until a later one is taken.
+    awaited: Option<usize>,
 }
 
 impl Socket {
@@ -31,13 +33,15 @@ impl Socket {
         // It fails only on a connection that has already ended.
         drop(stream.set_nodelay(true));
         let (unread, now) = (BytesMut::new(), Instant::now());
-        Self { stream, unread, arrivals: Arrivals::new(now), first_came: now, last_came: now }
+        let arrivals = Arrivals::new(now);
+        Self { stream, unread, arrivals, first_came: now, last_came: now, awaited: None }
     }
 
     /// A chunk, and when it began to come, at the earliest. Nothing is lost if this is given up.
     pub async fn next_chunk(&mut self) -> Result<(Bytes, Instant)> {
         loop {
             if let Some(chunk) = chunk::take(&mut self.unread)? {
+                self.awaited = self.awaited.and_then(|bytes| bytes.checked_sub(chunk.len()));
                 return Ok((chunk, std::mem::replace(&mut self.first_came, self.last_came)));
             }
             let count = self.stream.read_buf(&mut self.unread).await;
@@ -60,8 +64,14 @@ impl Socket {
     }
 
     /// Gives a peer whose packets were held up the time to say that it has hung up.
-    pub async fn await_hang_up(&self) {
-        baton_os::tcp::await_hang_up(self.stream.as_raw_fd()).await;
+    ///
+    /// One wait serves all that has come by then, or the last of many writes would be too old to make.
+    pub async fn await_hang_up(&mut self) {
+        if self.awaited.is_none() {
+            let in_kernel = rustix::io::ioctl_fionread(&self.stream).unwrap_or_default();
+            self.awaited = Some(self.unread.len() + in_kernel as usize);
+            baton_os::tcp::await_hang_up(self.stream.as_raw_fd()).await;
+        }
     }
 
     /// Whether the peer has closed its end, even if some of its requests are still unread.
@@ -81,6 +91,9 @@ impl Socket {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
     use tokio::net::TcpListener;
 
     use super::*;
@@ -93,5 +106,24 @@ mod tests {
         let more_than_any_buffer = vec![0; 128 << 20];
         let sent = timeout(6 * STALLED_AFTER, socket.send(&more_than_any_buffer)).await;
         assert_eq!(sent, Ok(Err(CLOSED)));
+    }
+
+    #[tokio::test]
+    async fn chunks_that_came_together_share_one_wait_for_a_hanging_up() {
+        const CHUNK: &[u8] = b"MSGF\x10\0\0\0contents";
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = Socket::new(listener.accept().await.unwrap().0);
+        for _ in 0..2 {
+            peer.write_all(&CHUNK.repeat(3)).await.unwrap();
+            let mut waits = Vec::new();
+            for _ in 0..3 {
+                socket.next_chunk().await.unwrap();
+                let mut wait = pin!(socket.await_hang_up());
+                waits
+                    .push(wait.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            }
+            assert_eq!(waits, [true, false, false]);
+        }
     }
 }

@@ -21,6 +21,7 @@ use baton_api::{ClientTiming, PATIENCE_HEADER, Problem, SENT_HEADER};
 use baton_node::copy::{Service, TurnedAway};
 use baton_os::tcp;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use super::connections::Connection;
 use super::problem::{parse, read_body};
@@ -31,6 +32,9 @@ pub const STALE_AFTER: Duration = Duration::from_secs(1);
 /// TCP waits longer before it sends a lost packet again. So nothing was lost of a request that follows
 /// our last answer this closely.
 const SOONEST_REPEAT: Duration = Duration::from_millis(100);
+
+/// A write that finds no majority takes 1.7 s more, and its answer is owed within two.
+const LONGEST_WAIT_FOR_HANG_UP: Duration = Duration::from_millis(200);
 
 /// A JSON body that arrived just now, from a client that is still there, and what that client has
 /// said of its waiting.
@@ -67,8 +71,10 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
             let detail = "more changes are coming than this copy can take; nothing has changed";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
-        if !connection.has_answered() || connection.silence() > SOONEST_REPEAT {
-            tcp::await_hang_up(connection.socket).await;
+        let may_be_old = !connection.has_answered() || connection.silence() > SOONEST_REPEAT;
+        let longest = longest_wait_for_hang_up(ClientTiming { patience, sent });
+        if may_be_old && !longest.is_zero() {
+            _ = timeout(longest, tcp::await_hang_up(connection.socket)).await;
             waited = fresh_wait()?;
         }
         // It may have been sent right after our last answer, and given up as long ago as this.
@@ -76,6 +82,14 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         let sent = sent.or_else(|| Some(service.uptime().saturating_sub(given_up?)));
         let patience = patience.map(|patience| patience.saturating_sub(age(waited)));
         Ok(Self(parse(&bytes)?, ClientTiming { patience, sent }))
+    }
+}
+
+/// The wait must not itself make a change too late. One that bears its date needs none.
+fn longest_wait_for_hang_up(ClientTiming { patience, sent }: ClientTiming) -> Duration {
+    match sent {
+        Some(_) => Duration::ZERO,
+        None => LONGEST_WAIT_FOR_HANG_UP.min(patience.unwrap_or(STALE_AFTER) / 3),
     }
 }
 
@@ -96,4 +110,18 @@ pub fn count_unread(socket: RawFd) -> usize {
 
 fn number_in(request: &Request, header: &str) -> Option<u64> {
     request.headers().get(header)?.to_str().ok()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_for_a_hanging_up_makes_no_distant_clients_write_late() {
+        let ms = Duration::from_millis;
+        let longest = |patience, sent| longest_wait_for_hang_up(ClientTiming { patience, sent });
+        assert_eq!(longest(None, None), ms(200));
+        assert_eq!(longest(Some(ms(300)), None), ms(100));
+        assert_eq!(longest(Some(ms(300)), Some(ms(1))), Duration::ZERO);
+    }
 }
