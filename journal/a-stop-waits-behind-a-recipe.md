@@ -8,8 +8,11 @@ A snapshot that was given up was begun again, with no end. On a slow link a stop
 **Fix.** In `line/src/driver/staging.rs`:
 - Up to 16 halts and marks go with each command meanwhile, in whole batches, the newest first.
 - A holder whose snapshot is given up while its commands go on falls silent at that gateway, so that another copy takes over.
-- After 2 s in which no snapshot has arrived, such commands count as unconfirmed. That is carried in the state, so however many copies try in turn, output stops after `max_settings_age`.
+- After 2 s in which no more of a snapshot has arrived, such commands count as unconfirmed. That is carried in the state, so however many copies try in turn, output stops after `max_settings_age`.
 
-**Test.** `stories/behind_a_recipe.rs`. All four stories fail without it.
+**Tried.** At first only a *whole* snapshot counted. A gateway that came back after 30 s then got no command until its recipe had come, so it had its holder replaced, and the next began again.
+That cost 2 to 4 s on a long link. Behind a deep queue it had not ended after two minutes. Now each further piece counts. A recipe of 5,000 points still [fills a queue](a-burst-fills-a-deep-queue.md) of 100 kB/s as the link returns, for 24 to 40 s, of which 24 are as before.
+
+**Test.** `stories/behind_a_recipe.rs`. Four stories fail without the fix, and the last fails with its first form.
 
 **Cost.** A gateway that no copy can reach with a long datagram goes to its safe state after a recipe, where it ran on with the old settings. A batch of more halts than 16 still waits for its snapshot, for as long as that is on its way.

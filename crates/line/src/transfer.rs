@@ -72,6 +72,11 @@ impl Transfers {
         (!self.reliable.is_sending(to, subject)).then(|| self.reliable.has_in_hand(to, subject))
     }
 
+    /// How many of a snapshot's first pieces have arrived, while it is on its way.
+    pub fn headway(&self, (to, fence): (NodeId, Epoch), id: StateId) -> Option<u32> {
+        self.reliable.headway(to, &(fence, id))
+    }
+
     /// Whether a snapshot is on its way, and none of it had to wait for a receipt.
     pub fn went_at_once(&self, (to, fence): (NodeId, Epoch), id: StateId) -> bool {
         self.reliable.fits_the_window(to, &(fence, id))

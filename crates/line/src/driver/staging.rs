@@ -28,7 +28,7 @@ const MOST_HALTS: usize = 16;
 /// Commands that have gone on for so long without some settings show that the gateway is in reach.
 const LONG_BEHIND: Duration = Duration::from_secs(2);
 
-/// How the steps stand that have left settings to a snapshot, since the last that took them all.
+/// How the steps stand that have left settings to a snapshot, since any more of that last arrived.
 #[derive(Debug, Default)]
 pub(super) struct Arrears {
     /// The cycles that those steps have covered.
@@ -57,13 +57,10 @@ pub(super) fn keep_halts(offers: &mut Vec<Offer>, is_halt: impl Fn(&Offer) -> bo
 pub(super) enum Staging {
     #[default]
     Idle,
-    Sending(StateId, Arc<State>),
+    /// With how many of its first pieces are known to have arrived.
+    Sending(StateId, Arc<State>, u32),
     /// The gateway has it. It is the base of every patch until the first of those is known to have arrived.
-    Ready {
-        id: StateId,
-        state: Arc<State>,
-        first_use: Option<StateId>,
-    },
+    Ready { id: StateId, state: Arc<State>, first_use: Option<StateId> },
 }
 
 impl Staging {
@@ -98,13 +95,19 @@ impl Staging {
     /// Learns how the snapshot has fared, and says whether it was given up. It is then begun again if it is
     /// still needed.
     pub fn look(&mut self, has_arrived: impl FnOnce(StateId) -> Option<bool>) -> bool {
-        let Self::Sending(id, state) = self else { return false };
+        let Self::Sending(id, state, _) = self else { return false };
         match has_arrived(*id) {
             Some(true) => *self = Self::Ready { id: *id, state: state.clone(), first_use: None },
             Some(false) => *self = Self::Idle,
             None => {}
         }
         matches!(self, Self::Idle)
+    }
+
+    /// Whether the link has carried the snapshot, or more of it than when we last asked.
+    pub fn has_advanced(&mut self, headway: impl FnOnce(StateId) -> Option<u32>) -> bool {
+        let Self::Sending(id, _, known) = self else { return matches!(self, Self::Ready { .. }) };
+        headway(*id).is_some_and(|pieces| pieces > std::mem::replace(known, pieces))
     }
 
     /// The base for the patch of this step, if that is to be the snapshot.

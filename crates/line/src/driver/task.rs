@@ -537,23 +537,23 @@ impl Task {
             self.arrears = Arrears::default();
             return Some((step, stepped, true));
         }
-        // A snapshot that has arrived may have been outrun by the next recipe. That is no fault of the link's.
-        let has_arrived = matches!(self.staging, Staging::Ready { .. });
-        if has_arrived {
+        // A snapshot may be slow, or be outrun by the next recipe. Silence would only have it begun again.
+        let has_advanced = self.staging.has_advanced(|id| transfers.headway(to, id));
+        if has_advanced {
             self.arrears = Arrears::default();
         }
         if self.staging.is_free() {
             let id = self.next_id(epoch);
             let snapshot = || Snapshot { id, patch: stepped.state.since(&self.section.blank()) };
             transfers.send(now, to, id, patience, snapshot);
-            self.staging = Staging::Sending(id, Arc::new(stepped.state));
+            self.staging = Staging::Sending(id, Arc::new(stepped.state), 0);
         }
         parent.id?;
         staging::keep_halts(&mut step.offers, |offer| {
             releases.is_halt(self.section.point_of(offer), offer.setting)
         });
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
-        step.is_confirmed &= has_arrived
+        step.is_confirmed &= has_advanced
             || !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();
         loop {
             let stepped = self.section.step(&parent.state, &step);

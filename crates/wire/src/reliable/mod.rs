@@ -162,6 +162,11 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         self.outgoing.get(&to).is_some_and(|outgoing| outgoing.is_sending(subject))
     }
 
+    /// While it is on its way, how many of its first pieces have arrived. Those are all of full length.
+    pub fn headway(&self, to: NodeId, subject: &Subject) -> Option<u32> {
+        self.outgoing.get(&to)?.first_missing(subject)
+    }
+
     /// Whether it is on its way, and so short that all its pieces may be in flight together.
     pub fn fits_the_window(&self, to: NodeId, subject: &Subject) -> bool {
         let pieces = self.outgoing.get(&to).and_then(|outgoing| outgoing.pieces_of(subject));

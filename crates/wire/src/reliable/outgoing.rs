@@ -75,6 +75,10 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.messages.values().find(|it| it.subject == *subject).map(|it| count_of(&it.bytes))
     }
 
+    pub fn first_missing(&self, subject: &Subject) -> Option<u32> {
+        self.messages.values().find(|it| it.subject == *subject)?.missing.first().copied()
+    }
+
     pub fn has_delivered(&self, subject: &Subject) -> bool {
         self.delivered.iter().any(|(delivered, _)| delivered == subject)
     }

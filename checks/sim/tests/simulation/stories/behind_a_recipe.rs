@@ -87,3 +87,34 @@ fn a_gateway_that_no_copy_can_give_a_recipe_is_not_driven_on_the_old_settings_fo
         assert_eq!(story.value_at(B, "U100-XA.ACTIVE"), Some(1.0), "seed {seed}");
     }
 }
+
+/// The settings are by then older than they may be. But the link now carries the recipe, if slowly.
+#[test]
+fn a_gateway_that_returns_over_a_long_link_is_driven_while_its_recipe_is_on_its_way() {
+    let amendments = &[(
+        "[[copy]]",
+        "[[unit]]
+        name = 'U{0001..5000}'
+        gateways = ['g1']
+        points = [{ name = 'S', span = [0, 100] }]
+        alarms = [{ name = 'XA', when = 'S > 5', text = 'High' }]
+        [[copy]]",
+    )];
+    let mut story = Story::steady(Setup { amendments, ..Setup::default() }, 0);
+    let links = Links { from: vec![A, B, C], to: vec![G1], only: None };
+    let narrow = story.inject(Fault::Narrow(links, 1_000));
+    let names: Vec<_> = (1..=5_000).map(|unit| format!("U{unit:04}-S")).collect();
+    // Values with a pattern would be packed into one datagram.
+    let values = (2..).map(|n| f64::from(n).sqrt().fract());
+    let write = story.order(B, &Vec::from_iter(names.iter().map(String::as_str).zip(values)));
+    assert!(story.await_answer(write).saved().is_some());
+    story.wait(2_500);
+    let cut = story.part(&[G1], &[A, B, C]);
+    story.wait(40_000);
+    story.heal([narrow, cut].concat());
+    story.inject(Fault::Network(Conditions { latency: ms(80), ..QUIET }));
+    story.within(1_500, |story| story.holder_at(G1).is_some());
+    story.forget();
+    story.wait(5_000);
+    assert!(story.gap_at(G1) < ms(1_000), "{:?}", story.gap_at(G1));
+}
