@@ -7,6 +7,7 @@ A *new* holder uses whatever is pending, since any of it may have been answered 
 
 **Fix.** Control now also gets a client's write whose write-back has gone on for a second, among copies that are in touch, with its writer gone (`Held::is_stalled`).
 On sound disks it would have been in use by then. Readers see it only once it is saved again.
+No model needs the rule: to the point plane it only means that a copy no longer lets go of a write, which none ever must.
 
 **Test.** `control_takes_a_saved_write_that_its_writer_could_not_announce_and_nobody_can_save_again`, which fails without it.
 

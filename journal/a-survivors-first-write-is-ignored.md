@@ -11,4 +11,8 @@ Writes then [give way to what the survivor has missed](../docs/points.md#a-survi
 
 **Tried.** One wait for all writes, of at most 5 s for the other gateways' sake. A state that was held up for longer brought the bug back.
 
-**Cost.** A write at the start of a token can wait half a second, or get a 503 while a state is held up.
+**A second reading** found two gaps, which are closed:
+- A waiting write could be numbered after a newer one that shared a point with it and had no need to wait. It is now refused (`a_write_that_waits_for_a_state_does_not_replace_a_newer_one_that_had_no_need_to`).
+- A copy whose disk named no plant yet dropped all that control said before `Survive`, and so did not wait (`a_survivor_waits_for_the_states_though_its_disk_names_no_plant`).
+
+**Cost.** A write at the start of a token can wait half a second, or get a 503 while a state is held up. That holds for its whole batch, and for an interlock that other gateways read too. Their own motors can still be stopped one by one.

@@ -284,7 +284,11 @@ impl Replica {
     pub fn handle_request(&mut self, now: Now, request: Request) {
         self.cx.now = now;
         // Only a token lets a copy drive that has not caught up, and whoever gave it has chosen this disk.
-        if matches!(request, Request::Survive { .. } | Request::Refresh(_)) {
+        // `CountOnFrom` is the first thing that control says under one.
+        if matches!(
+            request,
+            Request::Survive { .. } | Request::Refresh(_) | Request::CountOnFrom(_)
+        ) {
             self.adopt_disk();
         } else if self.adoption.is_some() && !matches!(request, Request::Uses(_)) {
             return;

@@ -104,8 +104,7 @@ impl Survivor {
             } else if cx.tickets.is_open(ticket) {
                 match next_version(cx, values) {
                     Ok(version) => {
-                        let batch = Batch { version, values: written };
-                        self.keep_unsaved(cx, values, batch, Some(ticket));
+                        self.take_write(cx, values, Batch { version, values: written }, ticket);
                     }
                     Err(error) => cx.answer_write(ticket, Err(error)),
                 }
@@ -163,8 +162,18 @@ impl Survivor {
         }
         let version = next_version(cx, values)?;
         let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
-        self.keep_unsaved(cx, values, Batch { version, values: written }, Some(ticket));
+        self.take_write(cx, values, Batch { version, values: written }, ticket);
         Ok(ticket)
+    }
+
+    /// An older write that still waits would replace this one, though its client may have given it up unseen.
+    fn take_write(&mut self, cx: &mut Context, values: &mut Values, batch: Batch, ticket: Ticket) {
+        let written = BTreeSet::from_iter(batch.values.iter().map(|&(at, _)| at));
+        let is_written = |(at, _): &(Register, f64)| written.contains(at);
+        for (older, _) in self.early.extract_if(..ticket, |_, it| it.iter().any(is_written)) {
+            cx.answer_write(older, Err(Error::Overtaken));
+        }
+        self.keep_unsaved(cx, values, batch, Some(ticket));
     }
 
     fn is_early(&self, written: &[(Register, f64)]) -> bool {

@@ -1,11 +1,12 @@
 use baton_model::PointId;
 
 use super::*;
+use crate::record::Record;
 use crate::replica::reads::Reader;
 use crate::replica::streams::Streams;
 use crate::replica::survivor::Survivor;
 use crate::version::COUNTER_STEP;
-use crate::{Error, Quality, Reading, Written};
+use crate::{Error, Quality, Reading, Recovered, Replica, Request, Written};
 
 /// A survivor that hears nobody, and has taken a write of 7.
 fn survive(standing: Standing) -> (Context, State, Survivor) {
@@ -68,4 +69,39 @@ fn a_survivor_counts_from_what_it_holds_whatever_is_reserved_until_the_gap_is_fu
     let mut write = || survivor.write(&mut cx, &mut state.values, vec![(POINT, 7.0)]).err();
     assert_eq!([write(), write()], [None, Some(Error::SurvivorIsFull)]);
     assert_eq!(survivor.batches(&state.values).last().unwrap().version.major, next_step - 1);
+}
+
+#[test]
+fn a_write_that_waits_for_a_state_does_not_replace_a_newer_one_that_had_no_need_to() {
+    let (mut cx, mut state, mut survivor) = survive(Standing::Serving);
+    let awaited = Register(1);
+    let used = [state.values.registers().point_of(awaited).unwrap()];
+    survivor.await_states(&mut cx, &mut state.values, &used);
+    let older = survivor.write(&mut cx, &mut state.values, vec![(POINT, 8.0), (awaited, 1.0)]);
+    survivor.write(&mut cx, &mut state.values, vec![(POINT, 9.0)]).unwrap();
+    survivor.await_states(&mut cx, &mut state.values, &[]);
+    sync(&mut cx);
+    survivor.finish_synced_writes(&mut cx, &mut state);
+    assert_eq!(read(&cx, &state).unsaved, Some(9.0));
+    let is_refusal = |it: &_| matches!(*it, Effect::Written(ticket, Err(_)) if Ok(ticket) == older);
+    assert!(effects(&mut cx).iter().any(is_refusal));
+}
+
+#[test]
+fn a_survivor_waits_for_the_states_though_its_disk_names_no_plant() {
+    let (line, now) = (Arc::new(baton_model::example(3)), Now::default());
+    let saved = write(COUNTER_STEP, B, 1.0);
+    let records = vec![Record::Pending(saved.clone()), Record::Saved(saved.version)];
+    let disk = Recovered { label: label(), records, is_adopted: true };
+    let mut replica = Replica::new(line, A, BootId(0), 0, disk, now);
+    assert!(replica.adoption.is_some());
+    let survive = Request::Survive { number: 1, reseed: false };
+    for request in [Request::CountOnFrom(0), Request::AwaitsStates(vec![PointId(0)]), survive] {
+        replica.handle_request(now, request);
+    }
+    let Replica { cx, state, survivor, .. } = &mut replica;
+    survivor.write(cx, &mut state.values, vec![(POINT, 7.0)]).unwrap();
+    assert!(!survivor.is_syncing());
+    survivor.await_states(cx, &mut state.values, &[]);
+    assert!(survivor.is_syncing());
 }
