@@ -17,6 +17,7 @@ It keeps the newest number in an extended attribute of the directory, and uses n
 
 **A file in the middle** that had been emptied or cut short passed too. Each file now says how many records the one before it has, within a life. In older logs, a torn or empty file fails if its life goes on
 (`a_log_fails_if_a_file_has_lost_its_end_and_that_life_goes_on_in_the_next`).
+A power cut could leave just that, if an action had had the new file synced and the old one was not. So both are synced now (`the_file_before_is_synced_with_the_first_decision_in_the_next`). Where the kernel writes them out of order, the audit still says that records are missing, as they are.
 
 **Open.** A life whose last records are gone still passes, and so does one without its newest file where the attribute is lost too (`a-log-cut-short-passes-the-audit`; `the_audit_fails_a_bare_copy_of_a_log_whose_newest_file_is_gone` is expected to fail).
 No design can tell from the files: a log that has been cut back to some moment is, byte for byte, that of a gateway which was killed then. To fail both would fail every audit of a running plant, and of a drill that kills a gateway. `--max-gap-ms` does just that for whoever asks.

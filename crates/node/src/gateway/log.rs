@@ -31,6 +31,8 @@ pub struct Log {
     me: GatewayId,
     boot: BootId,
     file: LogFile,
+    /// For the file before it, until that has been synced.
+    earlier_syncs: Option<SyncSender<()>>,
     recent: RecentActions,
 }
 
@@ -49,7 +51,7 @@ impl Log {
         let file = LogFile::begin(&dir, t, |file| {
             Entry::start(&line, me, boot, None, Summary::of(actions, file))
         })?;
-        Ok(Self { dir, line, me, boot, file, recent })
+        Ok(Self { dir, line, me, boot, file, earlier_syncs: None, recent })
     }
 
     /// Logs what was decided at `t`, on the host's clock.
@@ -68,7 +70,8 @@ impl Log {
             let start = |file: &File| {
                 Entry::start(&self.line, self.me, self.boot, follows, Summary::of(actions, file))
             };
-            self.file = LogFile::begin(&self.dir, t, start)?;
+            let next = LogFile::begin(&self.dir, t, start)?;
+            self.earlier_syncs = Some(std::mem::replace(&mut self.file, next).syncs);
         }
         self.recent.note_record(t, record);
         let entry = Entry::of(record, &self.line, self.me, &mut self.file.latches);
@@ -78,6 +81,8 @@ impl Log {
             record,
             Record::Action { .. } | Record::ActionRefused { .. } | Record::ActionExpired { .. }
         ) {
+            // A power cut that left only the later of two files whole would fail the audit.
+            _ = self.earlier_syncs.take().map(|syncs| syncs.try_send(()));
             // If the queue is full, a sync has yet to begin, and will cover this too.
             _ = self.file.syncs.try_send(());
         }
@@ -460,6 +465,15 @@ mod tests {
 
     fn refuse(log: &mut Log, t: Duration, id: &str) {
         log.write(t, &Record::ActionRefused { id: ActionId(id.into()) }).unwrap();
+    }
+
+    #[test]
+    fn the_file_before_is_synced_with_the_first_decision_in_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, (syncs, requests)) = (start_in(dir.path()), sync_channel(1));
+        log.file.syncs = syncs;
+        refuse(&mut log, host_time() + ROTATE_AFTER, "in the second file");
+        requests.try_recv().unwrap();
     }
 
     #[test]
