@@ -182,3 +182,13 @@ This was judged by someone who did not make the change.
 | Change | As strict? | Fair? |
 |---|---|---|
 | `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` ceased to be an expected failure, and allowed 6 late runs of 100 on the congested network (`a8630c15`) | **No.** About 1 in 100 was still late, and passed with no known issue's name on it. **Mended:** it has its old form again, which allows none and is expected to fail | No. Each late run breaks G4, however few there are. The fix behind it [was undone](waiting-gateways-are-driven-late.md#when-only-the-copies-have-restarted) for another reason |
+
+## An OPC UA client that asks again
+
+[The change](an-opc-ua-test-fails-on-a-busy-host.md) (`af825e1f`) was judged by someone who did not make it. It is **fair**: the adapter must refuse a write that is a second old, whoever held it up.
+On an idle host it was as strict, since no thread waits for a core there. On a busy one it was **not as strict**, in two ways, and both are **mended**:
+
+- A thread that strangers keep at work also waits for its core, so the excuse covered the very fault that the stories look for. It now holds only if no thread of the adapter ran for a second.
+- `flood` asked again without limit, so a write that was refused throughout passed once the flood was over. No story now asks again after four seconds.
+
+This was found by reading, and not with a faulty adapter. One case is still excused that was not: an adapter that *sleeps* for a second, on a host that starves it or its client at the same time.

@@ -75,23 +75,30 @@ async def outcome(attempt):
 class Writer:
     """Writes beside an attack. A write that could not be begun within a second is given up.
 
-    That fails the story, unless the host kept the adapter or this program from a core for half of that second.
+    That fails the story, unless the host kept the adapter or this program from a core for half of that second,
+    and no thread of the adapter was at work for a whole one. Even then it is asked again only for four seconds.
     """
 
     def __init__(self, session, copy):
-        self.point = point(session)
-        self.processes = [Path("/proc/self"), plant.running(f"{copy}.opcua")]
-        self.waits = plant.waits_for_a_core(self.processes)
+        self.point, self.adapter = point(session), plant.running(f"{copy}.opcua")
+        self.times = plant.times_of_threads([Path("/proc/self"), self.adapter])
 
     async def write(self, value):
+        until = time.monotonic() + 4
         while True:
             result = await outcome(self.point.write_value(value))
-            before, self.waits = self.waits, plant.waits_for_a_core(self.processes)
+            before, self.times = self.times, plant.times_of_threads([Path("/proc/self"), self.adapter])
             if result == "Good":
                 return
-            waited = max(wait - before.get(thread, 0) for thread, wait in self.waits.items())
+            ran = waited = 0
+            for thread, (run, wait) in self.times.items():
+                run_before, wait_before = before.get(thread, (0, 0))
+                waited = max(waited, wait - wait_before)
+                if thread.is_relative_to(self.adapter):
+                    ran = max(ran, run - run_before)
             is_late = result in ("BadOutOfService", "BadTimeout")
-            assert is_late and waited >= 0.5, f"{result}, after {waited} s without a core"
+            is_excused = is_late and waited >= 0.5 and ran < 1 and time.monotonic() < until
+            assert is_excused, f"{result}, after {ran} s of work and {waited} s without a core"
 
 
 class Screen(dict):

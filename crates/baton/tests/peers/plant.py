@@ -75,13 +75,13 @@ def running(node):
     raise AssertionError(f"{node} does not run")
 
 
-def waits_for_a_core(processes):
-    """For how many seconds each of their threads has been ready to run, and has not."""
-    waits = {None: 0}
+def times_of_threads(processes):
+    """For how many seconds each of their threads has run, and has waited for a core."""
+    times = {}
     for thread in (thread for process in processes for thread in process.glob("task/*")):
         with contextlib.suppress(OSError):
-            waits[thread] = int((thread / "schedstat").read_text().split()[1]) / 1e9
-    return waits
+            times[thread] = [int(ns) / 1e9 for ns in (thread / "schedstat").read_text().split()[:2]]
+    return times
 
 
 def reconfigure(old, new):
