@@ -264,7 +264,13 @@ fn stage(scene: Scene) -> World {
             let (from, to) = (vec![HOLDER.into()], vec![GATEWAY.into()]);
             world.inject(Fault::Cut(Links { from, to, only: None }));
         }
-        Scene::MotorStarted => _ = world.write_values(STANDBY, &[(world.point("T1-M.CMD"), 1.0)]),
+        Scene::MotorStarted => {
+            // With the reset and the stop, both the query and its answer tell of halts.
+            let (command, trip) = (world.point("T1-M.CMD"), world.point("T1-M.TRIP"));
+            world.write_values(HOLDER, &[(command, 0.0)]);
+            world.run_for(ms(300));
+            world.write_values(STANDBY, &[(trip, 0.0), (command, 1.0)]);
+        }
     }
     world
 }

@@ -166,13 +166,11 @@ impl PointThread {
                     if holder.is_none() || epoch.is_token() || present.contains(self.me) {
                         self.counted_at = now.local;
                     }
-                    for GatewayView { report, age } in view.lease.gateways.iter().flatten() {
-                        self.replica.handle_stamp(
-                            now,
-                            report.quote.gateway,
-                            report.quote.stamp,
-                            *age,
-                        );
+                    // After a stall the view may be newer than `now`, and no stamp may pass for older than it is.
+                    let taken_at = self.clock.now();
+                    for &GatewayView { report, age } in view.lease.gateways.iter().flatten() {
+                        let quote = report.quote;
+                        self.replica.handle_stamp(taken_at, quote.gateway, quote.stamp, age);
                     }
                     (self.view, self.viewed_at) = (view, now.local);
                 }

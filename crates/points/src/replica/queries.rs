@@ -61,7 +61,7 @@ pub(super) fn answer(
     reserve: u64,
     times: &[GatewayTime],
 ) {
-    let times = cx.stamps.answer(cx.now.local, from, times);
+    let times = cx.stamps.answer(cx.now.local, (from, query), times);
     let answer = Part::Counter { query, counter: values.counter(), times };
     reserve_and_answer(cx, values, from, reserve, answer);
 }

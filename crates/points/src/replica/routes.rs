@@ -1,5 +1,7 @@
 //! Where each message goes, and what follows in other parts from what one part returns.
 
+use std::time::Duration;
+
 use baton_model::{CopyId, Epoch, GatewayId, NodeId, PointId, Reply, Setting};
 use baton_wire::Packet;
 
@@ -62,6 +64,7 @@ impl Replica {
         let is_new_life = self.cx.link.meet(from.into(), message.from);
         let ends_round = self.cx.peers.hear(now, from, &message, is_new_life, is_for_us);
         if is_new_life {
+            self.cx.stamps.forget(from);
             self.queries.forget(from);
             self.state.pending.forget(from);
             self.pulls.forget(now, from);
@@ -395,6 +398,8 @@ impl Replica {
         self.state.values.raise_counter(heartbeat.counter);
         self.remember(&heartbeat.remembered);
         self.cx.peers.take_heartbeat(self.cx.now.local, from, heartbeat);
+        let uptime = Duration::from_millis(heartbeat.sent_ms);
+        self.cx.stamps.hear_clock(self.cx.now.local, from, uptime);
         if let Some(echo) = heartbeat.echo {
             self.cx.link.note_echo(self.cx.now.local, self.cx.uptime(), from, echo);
         }

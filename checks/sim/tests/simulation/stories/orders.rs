@@ -1,6 +1,6 @@
 //! Orders beside the stops and trips that they would undo: which came first, and that none is hidden.
 
-use baton_sim::MOTOR;
+use baton_sim::{MOTOR, VALVE};
 
 use super::*;
 
@@ -257,6 +257,62 @@ fn a_held_up_order_undoes_no_later_trip_though_its_copy_or_the_gateway_is_frozen
     }
 }
 
+#[test]
+fn nor_though_that_copy_had_missed_seconds_of_scans_before_it_was_frozen() {
+    over_seeds(4, |seed| {
+        let mut story = running(3, seed);
+        let mut faults = vec![story.cut(&[G1], &[C])];
+        story.wait(3_000);
+        faults.push(story.cut(&[C], &[A, B]));
+        let order = story.order(C, &[RESET, START]);
+        story.wait(10);
+        faults
+            .extend([Fault::Stall(C, None), Fault::ClockRate(C, -100)].map(|it| story.inject(it)));
+        story.wait(200);
+        story.world.set_sensor("T1-TE", 99.0);
+        story.within(1_000, |story| story.value_at(A, "T1-M.TRIP") == Some(10.0));
+        story.world.set_sensor("T1-TE", 50.0);
+        story.wait(300);
+        faults.into_iter().for_each(|it| story.heal(it));
+        assert!(story.await_answer(order).saved().is_some());
+        assert!(!runs_in_the_end(story), "seed {seed}");
+    });
+}
+
+/// C is given `held`, and 400 ms later B saves `later`. Nobody hears the gateway meanwhile.
+fn overtake(story: &mut Story, held: (&str, f64), later: (&str, f64)) {
+    let mut faults = vec![story.cut(&[G1], &[A, B, C])];
+    story.wait(100);
+    faults.push(story.part(&[C], &[A, B]));
+    story.wait(500);
+    let order = story.order(C, &[held]);
+    story.wait(400);
+    save(story, B, &[later]);
+    faults.into_iter().for_each(|it| story.heal(it));
+    assert!(story.await_answer(order).saved().is_some());
+}
+
+#[test]
+fn a_held_up_start_does_not_pass_for_later_than_a_reset() {
+    over_seeds(4, |seed| {
+        let mut story = running(3, seed);
+        save(&mut story, B, &[LOCK_OUT]);
+        story.wait(1_000);
+        overtake(&mut story, START, RESET);
+        assert!(!runs_in_the_end(story), "seed {seed}");
+    });
+}
+
+#[test]
+fn nor_a_held_up_move_for_later_than_the_change_to_manual() {
+    over_seeds(4, |seed| {
+        let mut story = running(3, seed);
+        overtake(&mut story, ("T1-FIC.MAN", 99.0), ("T1-FIC.MODE", 0.0));
+        story.wait(2_000);
+        assert!(story.outputs(G1)[VALVE] < 90.0, "seed {seed}");
+    });
+}
+
 /// C gives a start 50 ms after B has saved a stop, or `earlier` by so many ms.
 fn runs_after_a_start_over_slow_links(slow: Links, earlier: u64) -> bool {
     let mut story = running(3, 0);
@@ -284,4 +340,24 @@ fn a_start_just_after_a_stop_stands_though_all_that_its_copy_hears_is_late() {
 #[test]
 fn yet_it_looks_just_like_an_earlier_start_from_a_copy_whose_every_word_is_late() {
     assert!(!runs_after_a_start_over_slow_links(links(&[C], &[A, B, G1, G2]), 600));
+}
+
+/// C hears of the stop only as a queue drains, and the start is given so many ms after it, or before.
+#[test]
+fn a_queue_that_keeps_a_stop_from_a_copy_does_not_change_which_came_first() {
+    for after in [2_000, 500, -300_i64] {
+        let ran = over_seeds(8, |seed| {
+            let mut story = running(3, seed);
+            let queues = [story.clog(&[A, B], &[C]), story.clog(&[C], &[A, B])];
+            let mut writes = [(B, STOP), (C, START)];
+            writes.rotate_left(usize::from(after < 0));
+            for (at, write) in writes {
+                story.order(at, &[write]);
+                story.wait(if at == writes[0].0 { after.unsigned_abs() } else { 400 });
+            }
+            queues.into_iter().for_each(|it| story.heal(it));
+            runs_in_the_end(story)
+        });
+        assert_eq!(ran, [after > 0; 8], "{after} ms after");
+    }
 }
