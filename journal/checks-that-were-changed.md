@@ -192,3 +192,18 @@ On an idle host it was as strict, since no thread waits for a core there. On a b
 - `flood` asked again without limit, so a write that was refused throughout passed once the flood was over. No story now asks again after four seconds.
 
 This was found by reading, and not with a faulty adapter. One case is still excused that was not: an adapter that *sleeps* for a second, on a host that starves it or its client at the same time.
+
+## Two stories of a certificate that is now forbidden
+
+[A vote now counts only from a tenure that is older than its request](fast-clocks-let-a-majority-forget-an-epoch.md). Two stories staged a certificate that broke that rule, to show that other rules made it harmless.
+Someone who did not change them (`a048ddb7`) judged them, and removed the rules that cite them.
+
+| Check | As strict? |
+|---|---|
+| `no_certificate_is_completed_by_a_voter_that_is_younger_than_its_request` | Yes, with its unit test. The faults, their times and the audit are the same, and it fails without the tenure rule. It no longer guards the order of silence and recall. `what_it_is_told_during_its_silence_does_not_count` does, and fails without it |
+| `stale_votes_do_not_excuse_a_later_certificate_from_waiting` | **Not alone.** It was also the story cited for `steps-expire`, and now passes without that rule. Two other stories still fail, and so does the new `steps_that_were_not_committed_in_time_are_dropped_with_all_that_rest_on_them`. Another story catches `holder-stops-itself`. It still requires that the claimant drives in the end. No story that was run notices if a later certificate does not wait, but `every_certificate_waits_for_its_own_votes` does |
+| The two texts in `removed-rules.toml` | Yes. They remove what they did, and both removals are still caught |
+| The model on wrong clocks | Stricter: it must now hold, with any number of restarts |
+| `without_tying_an_epoch_to_a_boot` (`26442699`) | Yes. On sound disks the tenure rule makes up for that one, so it is now removed beside old disks. The same model must hold with the rule in place |
+
+Nothing in the code's tests ended a tenure by a starting copy's question alone. A unit test now does, and both halves of the rule are in `removed-rules.toml`.

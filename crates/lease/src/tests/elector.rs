@@ -97,6 +97,21 @@ fn what_it_is_told_during_its_silence_does_not_count() {
 }
 
 #[test]
+fn a_voters_tenure_ends_each_time_that_a_new_life_asks_it_for_the_epoch() {
+    let mut copy = Copy::voting(Some(Epoch::NONE));
+    let mut tenure_after = |asker| {
+        copy.hear(B, Message::Recall { asker });
+        match copy.hear(C, Message::Claim(epoch(6, C))) {
+            Some(Message::Promise { tenure, .. }) => tenure,
+            other => panic!("it answers {other:?}"),
+        }
+    };
+    let first = tenure_after(THEIRS);
+    assert_eq!(tenure_after(THEIRS), first);
+    assert_ne!(tenure_after(BootId(3)), first);
+}
+
+#[test]
 fn a_promise_above_the_ceiling_waits_for_the_disk() {
     let (mut copy, far) = (Copy::voting(Some(Epoch::NONE)), epoch(500_000, C));
     assert!(!copy.promises(far));

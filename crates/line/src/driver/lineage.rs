@@ -226,4 +226,17 @@ mod tests {
         assert_eq!(lineage.parent().id, named(first, 1).id);
         assert!(!lineage.is_approximate);
     }
+
+    #[test]
+    fn steps_that_were_not_committed_in_time_are_dropped_with_all_that_rest_on_them() {
+        let (epoch, life, max_input_age) = (Epoch(8), BootId(1), Duration::from_millis(500));
+        let at = |millis| Stamp::new(life, LocalTime::default() + Duration::from_millis(millis));
+        let mut lineage = Lineage::from_held(epoch, life, named(epoch, 1));
+        lineage.push(named(epoch, 2), at(0));
+        lineage.push(named(epoch, 3), at(100));
+        assert!(!lineage.drop_expired(at(500), max_input_age));
+        assert_eq!(lineage.parent().id, named(epoch, 3).id);
+        assert!(lineage.drop_expired(at(501), max_input_age));
+        assert_eq!(lineage.parent().id, named(epoch, 1).id);
+    }
 }
