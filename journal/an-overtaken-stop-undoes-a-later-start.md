@@ -21,7 +21,8 @@ two had come together.
 **Cause.** The order was judged again as a new start. That was the new holder's first step, in which no start could yet be allowed.
 
 **Fix.** Control remembers whether the present command switched the motor on. If so it has been judged, and a stop that it overtook changes nothing. One that found the motor running is still judged as a start.
+Nor does such a stop explain why a motor is found off in the same step. It did at first, so a motor that its device had stopped was started again, where it should have tripped.
 
-**Test.** `an_order_does_not_start_its_motor_again_when_an_older_stop_arrives`, `but_one_that_found_it_running_has_yet_to_pass_its_permissives`, and that seed.
+**Test.** `an_order_does_not_start_its_motor_again_when_an_older_stop_arrives`, `but_one_that_found_it_running_has_yet_to_pass_its_permissives`, `an_older_stop_does_not_hide_that_a_motor_has_stopped_by_itself`, and that seed.
 
 **Cost.** One more word of state for each motor, so the protocol changes.

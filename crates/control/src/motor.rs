@@ -190,11 +190,7 @@ impl MotorBlock {
         let was_on = was_left_on && scan.output(self.actuator) >= 50.0;
         let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
         let is_found_off = self.is_found_off(scan, is_known, was_left_on && !was_on);
-        // A command that follows a stop is a start, even if no cycle came between them.
-        // But if it has switched the motor on already, a stop that it overtook changes nothing.
-        let is_carried_out = scan.get(self.was_switched_on)
-            && scan.rank(self.command.point) == self.command.point.get(scan.before).rank;
-        let runs_on = was_on && (is_carried_out || !self.is_halted(scan));
+        let runs_on = was_on && !self.begins_anew(scan);
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
         let is_early = !runs_on && self.is_early(scan);
         let [interlocks, permissives] =
@@ -210,7 +206,7 @@ impl MotorBlock {
         }
         let on = self.is_wanted(scan, runs_on) && (runs_on || free && !is_early);
         scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
-        scan.set(self.was_switched_on, on && (is_carried_out || !runs_on));
+        scan.set(self.was_switched_on, on && (self.is_carried_out(scan) || !runs_on));
         if on && !runs_on && self.command(scan) == Command::Run {
             scan.note_order(self.actuator, scan.get(self.ordered_at));
         }
@@ -271,7 +267,7 @@ impl MotorBlock {
     /// it is off, though control did not leave it so, or does not know.
     fn is_found_off(&self, scan: &mut Scan<'_>, is_known: bool, has_stopped: bool) -> bool {
         let is_unordered = has_stopped && !is_known && !self.is_ordered(scan);
-        let is_missed = is_unordered || has_stopped && is_known && !self.is_halted(scan);
+        let is_missed = is_unordered || has_stopped && is_known && !self.begins_anew(scan);
         if self.command(scan) != Command::Auto {
             return is_missed;
         }
@@ -338,6 +334,17 @@ impl MotorBlock {
     /// Whether it has been stopped or locked out since the last step, whatever came after.
     fn is_halted(&self, scan: &Scan<'_>) -> bool {
         self.command.is_news(scan) || self.trip.is_news(scan)
+    }
+
+    /// A command that follows a halt is a start, even if no cycle came between them. But if it has
+    /// switched the motor on already, a halt that it overtook changes nothing.
+    fn begins_anew(&self, scan: &Scan<'_>) -> bool {
+        self.is_halted(scan) && !self.is_carried_out(scan)
+    }
+
+    fn is_carried_out(&self, scan: &Scan<'_>) -> bool {
+        let point = self.command.point;
+        scan.get(self.was_switched_on) && scan.rank(point) == point.get(scan.before).rank
     }
 
     /// Whether it has a command that may still start it.

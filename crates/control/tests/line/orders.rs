@@ -186,6 +186,39 @@ fn but_one_that_found_it_running_has_yet_to_pass_its_permissives() {
 }
 
 #[test]
+fn an_older_stop_does_not_hide_that_a_motor_has_stopped_by_itself() {
+    for (point, value) in [(CMD, 0.0), (TRIP, 1.0)] {
+        let mut rig = Rig::unit(MIXER);
+        rig.set(CMD, 0.0);
+        rig.run(1.0);
+        (0..2).for_each(|_| rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], 0.0));
+        rig.run(0.4);
+        rig.find("T-M", 0.0);
+        rig.set_overtaken(point, value, 0.5);
+        assert_eq!(soon(&mut rig), (0.0, 0.0, 3.0), "{point}");
+    }
+}
+
+/// The halt has the lower rank, as after a reseed, but was given later or bears no date.
+#[test]
+fn a_later_halt_stops_a_motor_that_its_order_switched_on() {
+    for come_back in RETURNS.into_iter().chain([(|_| ()) as fn(&mut Rig)]) {
+        for (point, value, trip) in [(CMD, 0.0, 0.0), (TRIP, 1.0, 1.0)] {
+            for halt_s in [0.0, 6.0] {
+                let mut rig = Rig::unit(MIXER);
+                rig.set(CMD, 0.0);
+                rig.run(7.0);
+                (0..2).for_each(|_| rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], 0.0));
+                assert_eq!(soon(&mut rig), (100.0, 1.0, 0.0));
+                rig.set_overtaken(point, value, halt_s);
+                come_back(&mut rig);
+                assert_eq!(soon(&mut rig), (0.0, 0.0, trip), "{point} {halt_s}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_command_from_before_the_reset_starts_nothing() {
     for come_back in [Rig::take_over, Rig::restart] {
         let mut rig = tripped(MIXER);
