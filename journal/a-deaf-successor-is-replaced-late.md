@@ -19,3 +19,6 @@ These rules decide only who asks, and when. The models already let any copy ask 
 **Tried.** Voters gave up on a claimant as soon as their votes counted. The story was as late as before, and seven others failed.
 With the first rule alone, 1 run in 500 was still late on the congested network, where the rival's election came after the request had run out.
 At first a claimant that withdrew so also rested, and waited its turn. If its voter had died, and a starting copy was to take that one's place, 47 congested runs of 200 were then late, against 11 before. So it stands again at once.
+
+**With a short lease** the claimant at first gave up sooner, after 350 ms with the shortest. On a saturated network 35 takeovers of 1,200 were then late, where 9 had been. It now waits at least 800 ms,
+and 14 are (`with_the_shortest_lease_a_burst_of_loss_costs_a_claimant_no_second_election`).

@@ -135,8 +135,10 @@ pub const TAKEOVER_LEASES: u32 = 2;
 
 /// A claimant whose request has lacked its votes for so long gives up, since the lease would end before
 /// it could be renewed. A new request would bind voters that it may not hear, and a pre-vote binds nobody.
+/// However short the lease, it waits as long as for a claim's answers, and so outlasts a burst of loss.
 pub fn longest_unanswered(timing: &Timing) -> Duration {
-    timing.usable_lease().saturating_sub(detection_cycle(timing.cycle) * MISSED_CYCLES)
+    let cycle = detection_cycle(timing.cycle);
+    timing.usable_lease().saturating_sub(cycle * MISSED_CYCLES).max(cycle * OVERDUE_CYCLES)
 }
 
 /// How often an overdue pre-vote is repeated. By then every copy is asking, and if the network is the

@@ -51,3 +51,18 @@ fn on_a_sound_network_no_accepted_timing_loses_its_lease_or_its_holder() {
         });
     }
 }
+
+#[test]
+fn with_the_shortest_lease_a_burst_of_loss_costs_a_claimant_no_second_election() {
+    let mut story = line(SHORTEST_LEASE, Quiet, 0);
+    // It can vote, but is no rival.
+    story.part(&[C], &[G1, G2]);
+    story.kill(&[A]);
+    let claimant = story.until(Path::ElectedHolderFailed);
+    let burst = story.cut(&story.copies(), &[claimant]);
+    story.wait(400);
+    story.heal(burst);
+    story.wait(2_000);
+    assert_eq!((story.elections(), story.holder()), (1, Some(claimant)));
+    story.end();
+}
