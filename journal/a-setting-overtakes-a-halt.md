@@ -9,14 +9,33 @@ In the same way a locked-out pump ran for up to half a second when its permissiv
 
 - A loop's setpoint or tuning, and a value that lifts an interlock, grants a permissive, ends tracking or clears an alarm that a block reads is a release, like a start.
 - One that only forbids something is a halt, and waits for nothing. So is one that sets every interlock that reads it.
-- A holder that only stand-ins back can have no look. When it [replaces a survivor](a-survivors-settings-outlast-its-token.md), it takes each setting as it comes until it has been refreshed,
-  or the survivor's superseded one would stay in use.
+- A holder that [replaces a survivor](a-survivors-settings-outlast-its-token.md) computes nothing while a setting that its refresh has brought waits for its look, or the survivor's superseded one would stay in use.
+  One that only stand-ins back can have no look. It takes the settings that it has once its sources suffice, and no later ones.
+- A motor in automatic that has just become free to start, in a step with other writes, is judged in the next step, as an order is.
 
-A point that an actuator follows does not wait: no halt applies to such an actuator.
-
-**Test.** `stories/overtaking/settings.rs`. An older story required a holder that nobody hears to use a setpoint within a cycle, which is this bug. It now requires that of a hand station,
+**Test.** `stories/overtaking/settings.rs`. An older story required a holder that nobody hears to use a setpoint within a cycle, which is this bug. It [now requires that](checks-that-were-changed.md#a-setpoint-at-a-holder-that-nobody-hears) of a hand station,
 and of a setpoint behind a start that waits for its chain.
 
 **Cost.** [A round trip for each such write](../docs/cost-of-the-fixes.md).
 
 **Tried.** To let a setpoint go on after some seconds with no look. If no copy hears another, the valve then moves after all. A holder that withholds it is no worse off than one that has missed it.
+
+## What a second reader found
+
+Each is fixed, and has a story.
+
+- After a token, a holder took every setting without a look until it was refreshed.
+- If its refresh ended before it found the survivor's state, it computed from the superseded setpoint for another round trip.
+- With no fault, an automatic pump started in the step that stopped the pump that it needs, if its written permissive came in that step too.
+- A value that sets only some of the interlocks that read it [waited behind a recipe](a-stop-waits-behind-a-recipe.md), since it was compared with itself.
+
+The simulator's audit follows hand stations and not loops' setpoints, so no seed sees a setpoint wait. The second fault showed only when hand stations were made to wait as well.
+
+## Hand stations
+
+A point that an actuator follows waits for no look, so two of them can take effect in either order: `a_hand_station_does_not_overtake_another`, which is expected to fail.
+
+**Tried.** With each such write as a release, that story passes. It does too if only a rising value is one. Both forms fail `a_stop_and_a_hand_station_do_not_wait_…`.
+In the two stories a holder that nobody hears is given a hand station's write, and cannot tell whether it has missed an earlier one. One wants it to move, and the other to wait.
+To wait is the worse choice: such a write is the only way to stop that actuator, and nothing says which direction does. It would go unheeded for 3.5 s, or for 30 s if no copy is in touch.
+The first form also failed the audit in `dense_faults` and two stories of recipes, since a refreshed holder went on with an older value until its next look had ended.

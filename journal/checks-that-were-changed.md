@@ -207,3 +207,11 @@ Someone who did not change them (`a048ddb7`) judged them, and removed the rules 
 | `without_tying_an_epoch_to_a_boot` (`26442699`) | Yes. On sound disks the tenure rule makes up for that one, so it is now removed beside old disks. The same model must hold with the rule in place |
 
 Nothing in the code's tests ended a tenure by a starting copy's question alone. A unit test now does, and both halves of the rule are in `removed-rules.toml`.
+
+## A setpoint at a holder that nobody hears
+
+This was judged by someone who did not make the change.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| `a_stop_and_a_setpoint_do_not_wait_…` required such a holder to use a setpoint within 110 ms. It now requires that of a hand station, and the setpoint within 400 ms of the link's return (`c2a1b9d4`) | **No,** for the setpoint. The stop and the start are judged as before. The 110 ms still hold for a setpoint behind a start that waits for its chain, and `nor_does_it_at_a_holder_that_nobody_hears` requires it to be used though the link never returns | Yes, and it cannot be restored. That holder is told the same whether or not it has missed a change to manual, and if it has, [to use the setpoint moves the valve for good](a-setting-overtakes-a-halt.md). [The cost is recorded](../docs/cost-of-the-fixes.md) |

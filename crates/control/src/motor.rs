@@ -192,7 +192,7 @@ impl MotorBlock {
         let is_found_off = self.is_found_off(scan, is_known, was_left_on && !was_on);
         let runs_on = was_on && !self.begins_anew(scan);
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
-        let is_early = !runs_on && self.is_early(scan);
+        let is_early = !runs_on && self.is_early(scan, free);
         let [interlocks, permissives] =
             [interlocks, permissives].map(|it| if is_early { Verdict::Unknown } else { it });
         let cause = self.cause_to_trip(scan, was_on, is_found_off, interlocks, feedback);
@@ -352,17 +352,18 @@ impl MotorBlock {
         scan.now.saturating_sub(scan.get(self.ordered_at)) < scan.deadline()
     }
 
-    /// Whether its command has just come together with other writes. The blocks that it reads may show
-    /// those only at the end of this step, so it is judged in the next.
-    fn is_early(&self, scan: &Scan<'_>) -> bool {
+    /// Whether its command has just come together with other writes, or in automatic its freedom to start has.
+    /// The blocks that it reads may show those only at the end of this step, so it is judged in the next.
+    fn is_early(&self, scan: &Scan<'_>, is_free: bool) -> bool {
+        let was_blocked = scan.get(self.state) == Some((MotorState::Blocked as u8).into());
+        let is_freed = is_free && was_blocked && self.command(scan) == Command::Auto;
         let was_ordered =
             scan.now.saturating_sub(scan.before.get(self.ordered_at)) < scan.deadline();
         let is_repeat =
             was_ordered && Command::of(self.command.point.value(scan.before)) == self.command(scan);
         let own = [&self.command, &self.trip].map(|it| [it.point.index, it.mark.index]);
         self.reads_blocks
-            && self.is_ordered(scan)
-            && !is_repeat
+            && (self.is_ordered(scan) && !is_repeat || is_freed)
             && scan.written.keys().any(|index| !own.as_flattened().contains(index))
     }
 

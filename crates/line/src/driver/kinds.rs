@@ -69,11 +69,14 @@ impl Kinds {
     }
 
     pub fn of(&self, point: PointId, value: f64) -> Kind {
+        self.of_change(point, self.given.get(&point).copied().unwrap_or(value), value)
+    }
+
+    pub fn of_change(&self, point: PointId, given: f64, value: f64) -> Kind {
         if let Some(role) = self.role(point) {
             return if role.releases(value) { Kind::Release } else { Kind::Halt };
         }
         let guards = self.guards.get(&point).map_or(&[][..], Vec::as_slice);
-        let given = self.given.get(&point).copied().unwrap_or(value);
         let lifts =
             guards.iter().any(|it| it.bars(given, it.deadband) && !it.bars(value, it.deadband));
         let forbids = guards.iter().any(|it| !it.bars(given, 0.0) && it.bars(value, 0.0));

@@ -108,8 +108,8 @@ pub struct Driver {
     refreshed: (Epoch, LocalTime),
     /// The newest epoch for which we have asked whose saved settings it has delivered so far, and the answer.
     sources: (Epoch, Copies),
-    /// The newest epoch in which we have found a survivor's state.
-    after_a_token: Epoch,
+    /// The survivor whose state made us ask.
+    predecessor: Option<CopyId>,
     in_touch_at: Option<LocalTime>,
     /// Our token's epoch, when that began, and the gateways whose states its clients' writes wait for.
     surviving: Option<(Epoch, LocalTime, Vec<GatewayId>)>,
@@ -161,7 +161,7 @@ impl Driver {
             now: now.local,
             refreshed: (Epoch::NONE, now.local),
             sources: (Epoch::NONE, Copies::default()),
-            after_a_token: Epoch::NONE,
+            predecessor: None,
             in_touch_at: None,
             surviving: None,
             cause: None,
@@ -289,7 +289,10 @@ impl Driver {
                 self.elector.handle_points_in_touch(now);
             }
             Notice::Settings(updates) => self.releases.take_settings(now.local, updates),
-            Notice::Looked(number) => self.releases.end_look(number),
+            Notice::Looked(number) => {
+                self.releases.end_look(number);
+                self.has_work |= self.tasks.iter().any(|task| task.last_survivor().is_some());
+            }
             Notice::Refreshed(epoch) if epoch > self.refreshed.0 => {
                 self.journal.iter_mut().for_each(Journal::resume);
                 self.refreshed = (epoch, now.local);
@@ -300,6 +303,11 @@ impl Driver {
             }
             Notice::Sources(epoch, sources) if epoch == self.sources.0 => {
                 (self.sources.1, self.has_work) = (sources, true);
+                let mut survivors =
+                    self.tasks.iter().filter_map(Task::last_survivor).chain(self.predecessor);
+                if survivors.any(|survivor| self.has_sources_enough(epoch, survivor)) {
+                    self.releases.give_settings();
+                }
             }
             Notice::Refreshed(_) | Notice::Sources(..) => {}
             Notice::Inherited(inherited) => {
@@ -396,9 +404,6 @@ impl Driver {
     /// Gives control the settings that wait no longer, and has a holder look for what the rest may follow.
     fn pass_on_releases(&mut self, now: LocalTime) {
         let epoch = self.elector.leased_epoch(now);
-        if epoch == Some(self.after_a_token) && self.refreshed.0 < self.after_a_token {
-            self.releases.give_settings();
-        }
         let Self { line, tasks, releases, .. } = self;
         match epoch {
             None => releases.chains.stand_by(now),
@@ -482,13 +487,9 @@ impl Driver {
         if self.tasks.iter().any(has_given_up) {
             return;
         }
-        if self.tasks[gateway.index()].last_survivor().is_some() {
-            self.after_a_token = epoch;
-        }
-        if self.sources.0 < epoch
-            && self.lacks_writes_after_a_token(now, epoch, &self.tasks[gateway.index()])
-        {
-            self.sources = (epoch, Copies::default());
+        let survivor = self.tasks[gateway.index()].last_survivor().filter(|_| !epoch.is_token());
+        if survivor.is_some() && self.sources.0.max(self.refreshed.0) < epoch {
+            (self.sources, self.predecessor) = ((epoch, Copies::default()), survivor);
             self.effects.push_back(DriverEffect::Points(Request::ListSources(epoch)));
         }
         if self.tasks[gateway.index()].is_due(now, epoch, timing) {
@@ -524,13 +525,19 @@ impl Driver {
 
     /// A survivor's steps count as confirmed, though it may lack saved writes. So its state is of use only
     /// once a majority has confirmed our own settings, or it and our sources meet every majority.
+    /// The settings that a refresh has brought must have had their look too.
     fn lacks_writes_after_a_token(&self, now: LocalTime, epoch: Epoch, task: &Task) -> bool {
         let Some(survivor) = task.last_survivor() else { return false };
+        if self.refreshed.0 >= epoch {
+            return !epoch.is_token() && self.releases.withholds_settings(self.refreshed.1);
+        }
+        !self.is_confirmed(now, epoch) && !self.has_sources_enough(epoch, survivor)
+    }
+
+    fn has_sources_enough(&self, epoch: Epoch, survivor: CopyId) -> bool {
         let mut sources = if self.sources.0 == epoch { self.sources.1 } else { Copies::default() };
         sources.insert(survivor);
-        !self.is_confirmed(now, epoch)
-            && self.refreshed.0 < epoch
-            && sources.len() < self.line.roster().witnesses()
+        sources.len() >= self.line.roster().witnesses()
     }
 
     fn is_confirmed(&self, now: LocalTime, epoch: Epoch) -> bool {

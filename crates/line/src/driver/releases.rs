@@ -127,8 +127,17 @@ impl Releases {
         self.batches.is_empty()
     }
 
-    pub fn is_halt(&self, point: PointId, setting: Setting) -> bool {
-        self.kind(point, setting) == Kind::Halt
+    /// Whether anything that had come by then, and is no order, still waits.
+    pub fn withholds_settings(&self, came_by: LocalTime) -> bool {
+        let old = self.batches.values().filter(|batch| batch.came_at <= came_by);
+        old.flat_map(|batch| batch.values.keys()).any(|&point| self.kinds.role(point).is_none())
+    }
+
+    /// Whether a setting that control has been given is a halt to a section that still uses another value.
+    pub fn is_halt(&self, point: PointId, used: Option<f64>, setting: Setting) -> bool {
+        let Setting { rank, value, .. } = setting;
+        is_a_clients(rank)
+            && self.kinds.of_change(point, used.unwrap_or(value), value) == Kind::Halt
     }
 
     fn kind(&self, point: PointId, Setting { rank, value, .. }: Setting) -> Kind {
@@ -300,8 +309,8 @@ impl Releases {
         }
     }
 
-    /// Lets everything go on that is no order. A holder whose backers only stand in can have no look, but
-    /// must not go on with a survivor's settings in place of the saved ones that they have brought.
+    /// Lets everything go on that has come, and is no order. A holder must not go on with a survivor's
+    /// settings in place of the saved ones that it has fetched, and if its backers only stand in it can have no look.
     pub fn give_settings(&mut self) {
         let places = self.places.iter().filter(|&&(point, _)| self.kinds.role(point).is_none());
         for (point, rank) in Vec::from_iter(places.copied()) {

@@ -550,7 +550,8 @@ impl Task {
         }
         parent.id?;
         staging::keep_halts(&mut step.offers, |offer| {
-            releases.is_halt(self.section.point_of(offer), offer.setting)
+            let point = self.section.point_of(offer);
+            releases.is_halt(point, self.section.read(&parent.state, point), offer.setting)
         });
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
         step.is_confirmed &= has_advanced

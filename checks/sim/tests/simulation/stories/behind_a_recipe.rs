@@ -19,7 +19,15 @@ const AMENDMENTS: &[(&str, &str)] = &[
 
 /// The motor runs. Then these copies' long datagrams cease to reach G1, and a recipe is saved.
 fn after_a_recipe(narrowed: &[NodeId], seed: u64) -> (Story, Vec<FaultId>) {
-    let setup = Setup { has_logic: true, amendments: AMENDMENTS, ..Setup::default() };
+    after_a_recipe_on(AMENDMENTS, narrowed, seed)
+}
+
+fn after_a_recipe_on(
+    amendments: &'static [(&str, &str)],
+    narrowed: &[NodeId],
+    seed: u64,
+) -> (Story, Vec<FaultId>) {
+    let setup = Setup { has_logic: true, amendments, ..Setup::default() };
     let mut story = Story::steady(setup, seed);
     story.world.set_sensor("T1-TE", 50.0);
     story.order(B, &[("T1-M.CMD", 1.0)]);
@@ -45,6 +53,19 @@ fn a_halt_does_not_wait_behind_a_recipe_that_cannot_reach_its_gateway() {
         story.wait(300);
         assert_eq!(story.outputs(G1)[MOTOR], 0.0, "{halt:?}");
     }
+}
+
+#[test]
+fn nor_does_a_value_that_sets_only_one_of_two_interlocks() {
+    const TWO: &[(&str, &str)] = &[
+        AMENDMENTS[0],
+        AMENDMENTS[1],
+        ("actions = true", "actions = true, interlocks = ['RCP0001 > 50']"),
+    ];
+    let (mut story, _) = after_a_recipe_on(TWO, &[A, B, C], 0);
+    story.order(C, &[("T1-RCP0001", 9.0)]);
+    story.wait(300);
+    assert_eq!(story.outputs(G1)[MOTOR], 0.0);
 }
 
 #[test]

@@ -126,3 +126,146 @@ fn a_holder_that_a_stand_in_backs_takes_the_setpoint_that_the_survivor_lacked() 
     story.within(2_000, |story| story.outputs(G1)[VALVE] > before + 2.0);
     story.end();
 }
+
+#[test]
+fn a_setpoint_overtakes_nothing_at_a_holder_that_has_just_followed_a_survivor() {
+    let amendments = &[("integral_s = 10 }", "integral_s = 10, latch = false }")];
+    let moves = over_seeds(4, |seed| {
+        let mut story = Story::steady(Setup { amendments, ..Setup::default() }, seed);
+        let apart = story.part(&[B, C], &[A, G1, G2]);
+        story.wait(4_000);
+        story.grant(A);
+        story.wait(4_000);
+        story.plane = Some(Plane::Lease);
+        story.part(&[A], &[B, C, G1, G2]);
+        story.part(&[C], &[G1, G2]);
+        story.plane = Some(Plane::Points);
+        story.cut(&[B], &[A, C]);
+        story.heal(apart);
+        story.within(70_000, |story| story.holder_at(G1) == Some(B));
+        story.wait(500);
+        let deaf = story.cut(&[A, C], &[B]);
+        story.save_at(C, &[("T1-FIC.MODE", 0.0)]);
+        story.wait(20);
+        story.heal(deaf);
+        let before = story.outputs(G1)[VALVE];
+        story.save_at(C, &[("T1-FIC.SP", 100.0)]);
+        story.wait(1_000);
+        assert_eq!(story.holder_at(G1), Some(B));
+        (story.outputs(G1)[VALVE] - before).abs()
+    });
+    assert!(moves.iter().all(|&moved| moved < 1.0), "the valve moved: {moves:?}");
+}
+
+/// A's token has ended, and it has been elected again. What it hears from B's points comes so late.
+fn while_a_former_survivor_is_refreshed(seed: u64, setpoint: f64, delay: u64) -> Story {
+    let amendments = &[("integral_s = 10 }", "integral_s = 10, latch = false }")];
+    let mut story = Story::steady(Setup { amendments, ..Setup::default() }, seed);
+    let apart = story.part(&[B, C], &[A, G1, G2]);
+    story.save_at(B, &[("T1-FIC.SP", setpoint)]);
+    story.make_survivor(A);
+    story.plane = Some(Plane::Lease);
+    story.part(&[C], &[A, B]);
+    story.part(&[B, C], &[G1, G2]);
+    story.plane = Some(Plane::Points);
+    story.cut(&[A], &[C]);
+    let silent = [story.part(&[A], &[B, C]), story.part(&[B], &[C])].concat();
+    story.wait(66_000);
+    story.heal(apart);
+    story.within(20_000, |story| story.holder() == Some(A));
+    story.inject(Fault::Delay(Links { from: vec![B], to: vec![A], only: story.plane }, ms(delay)));
+    story.heal(silent);
+    story.forget();
+    story
+}
+
+#[test]
+fn the_first_step_after_a_token_has_the_setpoint_that_the_refresh_has_just_brought() {
+    let valves = over_seeds(4, |seed| {
+        let mut story = while_a_former_survivor_is_refreshed(seed, 100.0, 150);
+        story.within(5_000, |story| story.commands(G1).next().is_some());
+        story.outputs(G1)[VALVE]
+    });
+    assert!(valves.iter().all(|&valve| valve > 1.0), "{valves:?}");
+}
+
+#[test]
+fn a_setpoint_that_comes_during_that_refresh_overtakes_nothing() {
+    let valves = over_seeds(4, |seed| {
+        let mut story = while_a_former_survivor_is_refreshed(seed, SETPOINT.into(), 400);
+        let deaf = story.cut(&[C], &[A]);
+        story.wait(300);
+        story.save_at(C, &[("T1-FIC.MODE", 0.0)]);
+        story.wait(20);
+        story.heal(deaf);
+        story.save_at(C, &[("T1-FIC.SP", 100.0)]);
+        story.wait(5);
+        story.cut(&[C], &[A]);
+        story.wait(3_000);
+        assert!(story.commands(G1).next().is_some());
+        story.outputs(G1)[VALVE]
+    });
+    assert!(valves.iter().all(|&valve| valve < 1.0), "the valve moved: {valves:?}");
+}
+
+#[test]
+fn a_hand_station_does_not_overtake_another() {
+    let was_first = at_every_phase(PERMITTED, |story, _| {
+        let [first, second] = ["T1-HS", "T2-HS"].map(|name| story.world.point(name));
+        let has_moved = |story: &mut Story, gateway| story.outputs(gateway)[STATION] > 0.0;
+        story.cut(&[A], &[B, C]);
+        let deaf = story.cut(&[B, C], &[A]);
+        let write = story.world.write(copy(B), &[first]);
+        assert!(story.await_answer(write).saved().is_some());
+        story.wait(20);
+        story.heal(deaf);
+        story.world.write(copy(B), &[second]);
+        story.within(8_000, |story| has_moved(story, G2));
+        story.wait(110);
+        has_moved(story, G1)
+    });
+    baton_known::still_fails(
+        "hand-stations-move-in-either-order",
+        "the second moved alone",
+        || {
+            assert_eq!(was_first, [true; 12], "the second moved alone");
+        },
+    );
+}
+
+#[test]
+fn a_permissive_does_not_start_a_pump_beside_the_one_that_was_stopped_just_before() {
+    const LINE: &[(&str, &str)] = &[
+        CHAINED[0],
+        (
+            MOTORS,
+            "motors = [{ actuator = 'M', permissives = ['N.STATE = 1', 'RCP0001 > 0.5'], auto = { pv = 'FT', start = 40, stop = 20 } },
+                { actuator = 'N' }]",
+        ),
+    ];
+    for runs in [true, false] {
+        let ran = at_every_phase(LINE, |story, at| {
+            story.save_at(B, &[("T1-M.CMD", 2.0), ("T1-N.CMD", 1.0)]);
+            story.wait(1_000);
+            story.save_at(B, &[("T1-N.CMD", runs.into())]);
+            story.save_at(at, &[("T1-RCP0001", 1.0)]);
+            story.ever_runs(G1, 1_000)
+        });
+        assert_eq!(ran, [runs; 12]);
+    }
+}
+
+#[test]
+fn setpoints_in_a_stream_are_each_taken_in_time_on_a_slow_link() {
+    let mut story = line(3, PERMITTED, 0);
+    let links = Links { from: vec![B, C], to: vec![A], only: story.plane };
+    story.inject(Fault::Delay(links, ms(120)));
+    let setpoint = story.world.point("T1-FIC.SP");
+    for step in 0..300 {
+        story.world.write_values(copy(B), &[(setpoint, f64::from(step) / 3.0)]);
+        story.wait(10);
+    }
+    let working = story.value_at(A, "T1-FIC.WSP");
+    assert!(working > Some(80.0), "{working:?}");
+    story.end();
+}
