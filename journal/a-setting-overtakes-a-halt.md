@@ -29,6 +29,9 @@ Each is fixed, and has a story.
 - With no fault, an automatic pump started in the step that stopped the pump that it needs, if its written permissive came in that step too.
 - A value that sets only some of the interlocks that read it [waited behind a recipe](a-stop-waits-behind-a-recipe.md), since it was compared with itself.
 
+Every setpoint also came a whole cycle late, in real processes only. The point thread woke the drive thread for orders alone, so a setpoint's look began with the scan that should have used it.
+It now does so for every setting. `baton bench --case steady` gave a median of 145 ms from setpoint to actuator before that, and 62 ms after. No test holds it there.
+
 The simulator's audit follows hand stations and not loops' setpoints, so no seed sees a setpoint wait. The second fault showed only when hand stations were made to wait as well.
 
 ## Hand stations

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_api::State;
 use baton_lease::{GatewayView, Padding, Status};
-use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings, Update};
+use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
@@ -203,14 +203,9 @@ impl PointThread {
                     let then_send = std::mem::take(&mut save.then_send);
                     self.log.save(save, self.transport.prepare(now.local, then_send));
                 }
-                // The holder looks for earlier writes before it takes an order, and has only until that cycle.
-                Effect::Notice(Notice::Settings(updates))
-                    if updates.iter().any(|update| matches!(update, Update::Issued(..))) =>
-                {
-                    self.to_drive.send(ToDrive::Notice(Notice::Settings(updates)));
-                }
-                // They matter only to the next cycle, and its scan will wake the drive thread.
-                Effect::Notice(notice @ (Notice::Settings(_) | Notice::InTouch)) => {
+                // It matters only to the next cycle, and that one's scan will wake the drive thread.
+                // A setting cannot wait so long: the holder may have to look for earlier writes first.
+                Effect::Notice(notice @ Notice::InTouch) => {
                     self.to_drive.post(ToDrive::Notice(notice));
                 }
                 Effect::Notice(notice) => {
