@@ -181,7 +181,11 @@ fn our_own_client_takes_back_what_has_not_left_when_it_gives_up() {
     let copy = Endpoint { id, root, authority, certified_since: None, from: None, audience: None };
     let client = CopyClient::new(copy, "token").with_timeout(GIVES_UP_AFTER);
     assert!(block_on(client.write(&[("P".repeat(8000), 1.0)])).is_err());
-    let mut arrived = Vec::new();
-    drop(deaf.accept().unwrap().0.read_to_end(&mut arrived));
+    // A program that another test is starting has the client's socket too, for a moment. To read then would let the rest leave.
+    let (mut stream, mut arrived) = (deaf.accept().unwrap().0, Vec::new());
+    for _ in (0..1_000).take_while(|_| stream.peer_addr().is_ok()) {
+        thread::sleep(Duration::from_millis(10));
+    }
+    drop(stream.read_to_end(&mut arrived));
     assert!(!arrived.ends_with(b"}}"), "the whole write arrived after it was given up");
 }
