@@ -215,3 +215,15 @@ This was judged by someone who did not make the change.
 | Change | As strict? | Fair? |
 |---|---|---|
 | `a_stop_and_a_setpoint_do_not_wait_…` required such a holder to use a setpoint within 110 ms. It now requires that of a hand station, and the setpoint within 400 ms of the link's return (`c2a1b9d4`) | **No,** for the setpoint. The stop and the start are judged as before. The 110 ms still hold for a setpoint behind a start that waits for its chain, and `nor_does_it_at_a_holder_that_nobody_hears` requires it to be used though the link never returns | Yes, and it cannot be restored. That holder is told the same whether or not it has missed a change to manual, and if it has, [to use the setpoint moves the valve for good](a-setting-overtakes-a-halt.md). [The cost is recorded](../docs/cost-of-the-fixes.md) |
+
+## Tests that depended on their host
+
+These were judged by someone who made none of the changes.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| Four tests that lose packets are left out where `TCP_MD5SIG` loses none (`97a714f9`) | Yes, on a kernel that has it. On another they pass unchecked, and say so only with `--nocapture` | Yes. The probe uses two sockets of its own, so no fault of Baton's can switch them off |
+| The slow watcher and the slow broker wait for each write to show, and the broker answers pings unasked (`526012ba`) | Yes, or stricter: no two writes can now merge before they are queued, and the limits are the same. The story no longer happens to show that the adapter bears some seconds of a broker's silence | Yes. Neither reads sooner than it did |
+| An OPC UA write is excused only if the adapter was not at work, and for four seconds (`a132b4f1`) | Stricter than the form before it: it only adds conditions. [One case is still excused](#an-opc-ua-client-that-asks-again) | Yes |
+| A seed's 120 s are processor time (`1c7b6268`) | Yes. A seed that spins or panics fails as before, and one that blocks fails 120 s later than it did | Yes. That limit is on the simulator's own run, and no simulated deadline has changed |
+| `our_own_client_takes_back_what_has_not_left_when_it_gives_up` waits up to 10 s for the reset before it reads (`7023cbc0`) | Yes. If no reset comes it reads the whole write, and fails. The wait excuses no slow client, since the runtime that owns the connection has ended before it begins | Yes. A child of another test shares the socket until it starts its program, and no client can reset it before. That this caused the one failure is inferred, and was not seen |

@@ -109,9 +109,8 @@ fn a_gateway_that_no_copy_can_give_a_recipe_is_not_driven_on_the_old_settings_fo
     }
 }
 
-/// The settings are by then older than they may be. But the link now carries the recipe, if slowly.
-#[test]
-fn a_gateway_that_returns_over_a_long_link_is_driven_while_its_recipe_is_on_its_way() {
+/// Long datagrams cease to reach G1, and 5,000 points are saved with values from `least` up.
+fn after_a_long_recipe(least: f64) -> (Story, Vec<FaultId>) {
     let amendments = &[(
         "[[copy]]",
         "[[unit]]
@@ -122,13 +121,23 @@ fn a_gateway_that_returns_over_a_long_link_is_driven_while_its_recipe_is_on_its_
         [[copy]]",
     )];
     let mut story = Story::steady(Setup { amendments, ..Setup::default() }, 0);
-    let links = Links { from: vec![A, B, C], to: vec![G1], only: None };
-    let narrow = story.inject(Fault::Narrow(links, 1_000));
+    let narrow = narrow_to_g1(&mut story);
     let names: Vec<_> = (1..=5_000).map(|unit| format!("U{unit:04}-S")).collect();
     // Values with a pattern would be packed into one datagram.
-    let values = (2..).map(|n| f64::from(n).sqrt().fract());
+    let values = (2..).map(|n| least + f64::from(n).sqrt().fract());
     let write = story.order(B, &Vec::from_iter(names.iter().map(String::as_str).zip(values)));
     assert!(story.await_answer(write).saved().is_some());
+    (story, narrow)
+}
+
+fn narrow_to_g1(story: &mut Story) -> Vec<FaultId> {
+    story.inject(Fault::Narrow(Links { from: vec![A, B, C], to: vec![G1], only: None }, 1_000))
+}
+
+/// The settings are by then older than they may be. But the link now carries the recipe, if slowly.
+#[test]
+fn a_gateway_that_returns_over_a_long_link_is_driven_while_its_recipe_is_on_its_way() {
+    let (mut story, narrow) = after_a_long_recipe(0.0);
     story.wait(2_500);
     let cut = story.part(&[G1], &[A, B, C]);
     story.wait(40_000);
@@ -138,4 +147,24 @@ fn a_gateway_that_returns_over_a_long_link_is_driven_while_its_recipe_is_on_its_
     story.forget();
     story.wait(5_000);
     assert!(story.gap_at(G1) < ms(1_000), "{:?}", story.gap_at(G1));
+}
+
+/// Each time the link carries the first pieces of the recipe, and never the rest.
+#[test]
+fn a_link_that_carries_long_datagrams_only_for_moments_does_not_keep_the_old_settings_in_use() {
+    let (mut story, mut narrow) = after_a_long_recipe(10.0);
+    story.inject(Fault::Network(Conditions { latency: ms(40), ..QUIET }));
+    for _ in 0..5 {
+        story.wait(8_000);
+        story.heal(narrow);
+        story.wait(200);
+        narrow = narrow_to_g1(&mut story);
+        story.forget();
+    }
+    story.wait(5_000);
+    let is_driven = story.commands(G1).next().is_some();
+    let has_arrived = story.value_at(B, "U0001-XA.ACTIVE") == Some(1.0);
+    baton_known::still_fails("a-recipe-can-stay-on-its-way", "on the old settings", || {
+        assert!(has_arrived || !is_driven, "it is still driven on the old settings");
+    });
 }
