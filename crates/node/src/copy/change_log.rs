@@ -9,10 +9,9 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_api::{ActionRequest, ActionState};
 use baton_files::disk::sync_entry;
@@ -24,6 +23,8 @@ use crate::access::{Caller, Role};
 
 /// A lone change is synced at once. Those that follow it share one sync in this time.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
+/// A disk that takes longer over one write and its sync is said to hang.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 /// While the disk is stalled, records beyond this many bytes are lost, and counted.
 const MAX_WAITING: usize = 16 << 20;
 const FILE_BYTES: u64 = 32 << 20;
@@ -85,6 +86,16 @@ pub struct ChangeLog {
     writer: Thread,
 }
 
+/// From when the record counts as failing, unless its disk takes a write first.
+#[derive(Clone, Default)]
+pub struct RecordHealth(Arc<Mutex<Option<Instant>>>);
+
+impl RecordHealth {
+    pub fn is_failing(&self, now: Instant) -> bool {
+        lock(&self.0).is_some_and(|from| from <= now)
+    }
+}
+
 #[derive(Default)]
 struct Waiting {
     text: Vec<u8>,
@@ -115,11 +126,11 @@ struct Record<'a> {
 }
 
 impl ChangeLog {
-    pub fn start(dir: PathBuf, lost: Counter, is_failing: Arc<AtomicBool>) -> io::Result<Self> {
+    pub fn start(dir: PathBuf, lost: Counter, health: RecordHealth) -> io::Result<Self> {
         let waiting = Arc::<Mutex<Waiting>>::default();
         let theirs = waiting.clone();
         let writer =
-            threads::spawn("changes", move || keep_writing(&dir, &theirs, &lost, &is_failing))?;
+            threads::spawn("changes", move || keep_writing(&dir, &theirs, &lost, &health))?;
         Ok(Self { waiting, writer: writer.thread().clone() })
     }
 
@@ -158,12 +169,7 @@ impl Drop for Entry<'_> {
     }
 }
 
-fn keep_writing(
-    dir: &Path,
-    waiting: &Mutex<Waiting>,
-    lost_ever: &Counter,
-    is_failing: &AtomicBool,
-) {
+fn keep_writing(dir: &Path, waiting: &Mutex<Waiting>, lost_ever: &Counter, health: &RecordHealth) {
     let mut unreported = 0;
     loop {
         let Waiting { mut text, records, lost, .. } = {
@@ -181,6 +187,7 @@ fn keep_writing(
             thread::park();
             continue;
         }
+        lock(&health.0).get_or_insert(Instant::now() + HUNG_AFTER);
         match append(dir, &text) {
             Ok(()) => unreported = 0,
             Err(error) => {
@@ -191,7 +198,7 @@ fn keep_writing(
                 unreported = count + records;
             }
         }
-        is_failing.store(unreported > 0, Ordering::Relaxed);
+        *lock(&health.0) = (unreported > 0).then(Instant::now);
         thread::park_timeout(SYNC_EVERY);
     }
 }
@@ -235,13 +242,29 @@ fn wall() -> String {
     humantime::format_rfc3339_millis(clock::wall()).to_string()
 }
 
-fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {
-    waiting.lock().expect("a panic ends the process")
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("a panic ends the process")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_record_whose_disk_hangs_counts_as_failing() {
+        let (dir, health) = (tempfile::tempdir().unwrap(), RecordHealth::default());
+        // A pipe that nobody empties hangs, as a disk may.
+        let pipe = dir.path().join("changes.log");
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let began = Instant::now();
+        let log = ChangeLog::start(dir.path().into(), Counter::default(), health.clone()).unwrap();
+        *lock(&log.waiting) =
+            Waiting { text: vec![b'\n'; 4 << 20], records: 1, ..Waiting::default() };
+        log.writer.unpark();
+        File::open(pipe).unwrap();
+        assert!(!health.is_failing(began + HUNG_AFTER / 2));
+        assert!(health.is_failing(Instant::now() + HUNG_AFTER));
+    }
 
     #[test]
     fn a_torn_line_spoils_no_other_and_a_full_file_is_kept_as_an_older_one() {

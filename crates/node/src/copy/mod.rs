@@ -43,9 +43,8 @@ pub fn start(
 ) -> Result<Service> {
     let thread = start_planes(node, me, data)?;
     let changes_dir = node.changes_dir(options);
-    let (lost, is_failing) =
-        (thread.metrics.changes_lost.clone(), thread.is_record_failing.clone());
-    let change_log = ChangeLog::start(changes_dir, lost, is_failing)?;
+    let (lost, health) = (thread.metrics.changes_lost.clone(), thread.record_health.clone());
+    let change_log = ChangeLog::start(changes_dir, lost, health)?;
     Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
 }
 
@@ -107,7 +106,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         last_look: last_look::LastLook::NotDue(baton_api::State::CatchingUp),
         history: Default::default(),
         impairment: Default::default(),
-        is_record_failing: Default::default(),
+        record_health: Default::default(),
         adapters: Adapters::new(&node.line),
         writes: Default::default(),
         given_up_at: Vec::new(),

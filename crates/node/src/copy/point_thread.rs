@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use baton_api::State;
@@ -13,6 +12,7 @@ use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
 
+use super::change_log::RecordHealth;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::point_log::PointLog;
@@ -51,8 +51,8 @@ pub struct PointThread {
     pub last_look: LastLook,
     pub history: History,
     pub impairment: Impairment,
-    /// Set by the thread that records changes, for as long as it fails to.
-    pub is_record_failing: Arc<AtomicBool>,
+    /// Kept by the thread that records changes.
+    pub record_health: RecordHealth,
     pub adapters: Adapters,
     pub writes: Waiters<Written>,
     /// When the client of a write stops waiting without hanging up, for those that have said.

@@ -1,8 +1,8 @@
 //! What a copy says of itself, put together from both planes.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
+use std::time::Instant;
 
 use baton_api::{CopyState, Link, Neighbour, State, Status, Wait};
 use baton_lease::{GatewayView, Readiness};
@@ -82,7 +82,7 @@ impl PointThread {
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status.waiting.extend(self.unanswered_pings(&status));
-        let is_record_failing = self.is_record_failing.load(Ordering::Relaxed);
+        let is_record_failing = self.record_health.is_failing(Instant::now());
         status.waiting.extend(is_record_failing.then(waits::for_record_of_changes));
         status
     }
