@@ -24,11 +24,12 @@ The first version did this, on links with a real delay:
 |---|---|---|
 | 60 ms | Of 25 OPC UA writes that were sent together, 15 to 18 were refused, if they bore no time or a coarse clock's. Each had its own wait, one after another | One wait serves all that had come before it |
 | 160 ms | Every write with a patience of 300 ms was refused | The wait takes at most a third of the patience |
-| 160 ms | A write without a majority took 1.7 s and 300 ms, the whole of its two seconds | The wait is 200 ms at most. The time on the link comes on top |
+| 160 ms | A write without a majority took 1.7 s and 300 ms, the whole of its two seconds | The wait is 200 ms at most, and counts against the write's 1.6 s. While it did not, the client had its 503 after 2.06 s |
 
 A write that bears `baton-sent-us`, as the OPC UA server's do, no longer waits at the copy: its date protects newer values.
 With round trips of 10, 60 and 160 ms, a write whose client had hung up was refused in 9 tries of 9.
-The tests are `chunks_that_came_together_share_one_wait_for_a_hanging_up` and `the_wait_for_a_hanging_up_makes_no_distant_clients_write_late`.
+The tests are `chunks_that_came_together_share_one_wait_for_a_hanging_up` and `the_wait_for_a_hanging_up_makes_no_distant_clients_write_late`,
+and `a_write_that_was_held_back_fails_so_much_sooner_and_still_in_its_turn`. Requests must fail in their order, so those just before such a write lose time too, but keep 1.4 s.
 
 ## What remains
 

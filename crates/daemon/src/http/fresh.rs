@@ -33,12 +33,12 @@ pub const STALE_AFTER: Duration = Duration::from_secs(1);
 /// our last answer this closely.
 const SOONEST_REPEAT: Duration = Duration::from_millis(100);
 
-/// A write that finds no majority takes 1.7 s more, and its answer is owed within two.
+/// It is taken from the time that a write has to find its majority.
 const LONGEST_WAIT_FOR_HANG_UP: Duration = Duration::from_millis(200);
 
-/// A JSON body that arrived just now, from a client that is still there, and what that client has
-/// said of its waiting.
-pub struct FreshBody<T>(pub T, pub ClientTiming);
+/// A JSON body that arrived just now, from a client that is still there, what that client has
+/// said of its waiting, and how long we held it back to see whether the client would hang up.
+pub struct FreshBody<T>(pub T, pub ClientTiming, pub Duration);
 
 impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     type Rejection = Problem;
@@ -73,15 +73,18 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         }
         let may_be_old = !connection.has_answered() || connection.silence() > SOONEST_REPEAT;
         let longest = longest_wait_for_hang_up(ClientTiming { patience, sent });
+        let mut held_back = Duration::ZERO;
         if may_be_old && !longest.is_zero() {
+            let since = Instant::now();
             _ = timeout(longest, tcp::await_hang_up(connection.socket)).await;
+            held_back = since.elapsed().min(longest);
             waited = fresh_wait()?;
         }
         // It may have been sent right after our last answer, and given up as long ago as this.
         let given_up = patience.and_then(|patience| connection.silence().checked_sub(patience));
         let sent = sent.or_else(|| Some(service.uptime().saturating_sub(given_up?)));
         let patience = patience.map(|patience| patience.saturating_sub(age(waited)));
-        Ok(Self(parse(&bytes)?, ClientTiming { patience, sent }))
+        Ok(Self(parse(&bytes)?, ClientTiming { patience, sent }, held_back))
     }
 }
 

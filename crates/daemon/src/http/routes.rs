@@ -117,9 +117,9 @@ async fn read(
 async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request, timing): FreshBody<WriteRequest>,
+    FreshBody(request, timing, held_back): FreshBody<WriteRequest>,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
-    let written = service.write(&caller, request.points, timing).await?;
+    let written = service.write(&caller, request.points, timing, held_back).await?;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }
 
@@ -133,7 +133,7 @@ async fn act(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     id: Result<Path<String>, PathRejection>,
-    FreshBody(request, _): FreshBody<ActionRequest>,
+    FreshBody(request, ..): FreshBody<ActionRequest>,
 ) -> Answer<ActionAnswer> {
     let Path(id) = id.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     Ok(Json(service.act(&caller, &id, &request).await?))
@@ -147,7 +147,7 @@ async fn act(
 async fn handover(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request, _): FreshBody<HandoverRequest>,
+    FreshBody(request, ..): FreshBody<HandoverRequest>,
 ) -> Answer<Status> {
     Ok(Json(service.hand_over(&caller, &request.to).await?))
 }

@@ -220,6 +220,11 @@ impl Replica {
         Ok(ticket)
     }
 
+    /// Counts the time for which a write was held back, before it came here, against its time to be saved.
+    pub fn answer_sooner(&mut self, ticket: Ticket, held_back: Duration) {
+        self.cx.tickets.shorten(ticket, held_back);
+    }
+
     fn begin_write(
         &mut self,
         values: Vec<(PointId, f64)>,

@@ -65,12 +65,13 @@ impl Service {
         }
     }
 
-    /// Writes a batch, and waits until it is saved.
+    /// Writes a batch, and waits until it is saved. The time for which it was `held_back` counts against that wait.
     pub async fn write(
         &self,
         caller: &Caller,
         values: BTreeMap<String, f64>,
         timing: ClientTiming,
+        held_back: Duration,
     ) -> Result<Written, Refusal> {
         let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
         let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
@@ -81,8 +82,9 @@ impl Service {
             version => change_log::Outcome::Unsaved { version },
         };
         let change = Change::Write { points: &values };
-        let points::Written { version, saved } =
-            self.on_behalf_of(caller, needs, change, self.save(batch, timing), outcome).await?;
+        let points::Written { version, saved } = self
+            .on_behalf_of(caller, needs, change, self.save(batch, timing, held_back), outcome)
+            .await?;
         let version = version.to_string();
         let versions = values.into_keys().map(|name| (name, version.clone()));
         Ok(Written { saved, versions: versions.collect() })
@@ -92,6 +94,7 @@ impl Service {
         &self,
         batch: Vec<(PointId, f64)>,
         ClientTiming { patience, sent }: ClientTiming,
+        held_back: Duration,
     ) -> Result<points::Written, Refusal> {
         let (began, line) = (Instant::now(), self.line());
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
@@ -111,6 +114,7 @@ impl Service {
             }
             let sent = sent.map(|sent| now.local.min(LocalTime::default() + sent));
             let ticket = thread.replica.handle_dated_write(now, sent, batch, &heard)?;
+            thread.replica.answer_sooner(ticket, held_back);
             thread.given_up_at.extend(patience.map(|patience| (now.local + patience, ticket)));
             Ok(enlist(ticket, &mut thread.writes))
         });
