@@ -81,6 +81,15 @@ About 1 storm in 35 is late (35 of 1,200, and 32 before), which the fix for smal
 the first half second of a takeover, before any answer has timed the queue. On the smallest of them, bursts of small writes still stop output: 60 in 1 run of 12, and hundreds in most.
 `output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill` is expected to fail. The storm's other deep queue carries 50 kB/s whatever the line needs, and so stays excused.
 
+Two cases are far likelier than a storm's, and each has a story in `deep_queues.rs` that is expected to fail. In both the queue fills to nearly all of its 1.5 s, and every gateway goes without commands.
+
+| Case | Gap | The same, but |
+|---|---|---|
+| The holder dies, and the link with a quarter to spare also loses 2% | Over 2 s in 240 runs of 300 on lines of several shapes, with a median of 4.9 s. The release before had 249. With four gateways and 100 kB/s, 5 to 6 s in every run | with no loss, 0.6 s. With twice the line's need, up to 2.5 s, and with three times, 0.5 s |
+| A gateway returns that has missed a recipe of 5,000 points, on a link of 100 kB/s of which the line needs a third | 9 to 12 s after an absence of 5 s. [Other runs](a-stop-waits-behind-a-recipe.md) had 24 to 40 s | with one point, or at 1 MB/s, 0.2 s |
+
+Most of the restraint above applies only where nothing is lost, which would explain the first. The datagrams of these two were not counted by kind, and no fix was tried for them in particular.
+
 **Tried: a budget of bytes.** The planes share no lock, so each had its own. The gateways said in each beacon whether they were short of room. A copy's point plane then sent 5 kB/s beyond heartbeats, snapshots and paced pieces, and grew from that by half at each tick.
 
 | In 600 storms | Late | Also |

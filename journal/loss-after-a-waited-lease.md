@@ -37,3 +37,13 @@ In these runs candidates still threw away good proofs of their links, which made
 
 A full queue drops datagrams too, so it passes for a lossy link, and a relay triples what crosses it just when it must drain. That trades a rare tenth of a second for [outages of seconds](a-burst-fills-a-deep-queue.md), so it was not kept.
 Nor did it help where a gateway hears nobody.
+
+## Tests that allow a late run
+
+These stories in `late_takeovers.rs` can meet such a spell by chance. They pass with a few late runs, and do not check what made them late.
+
+| Test | Case | Allowed |
+|---|---|---|
+| `a_holder_that_goes_deaf_together_with_a_gateway_is_replaced_in_time` | The two go deaf on the congested network | 1 of 60 |
+| `a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gateway` | The two die on the saturated one | 3 of 1,000 |
+| `output_is_back_in_time_beside_a_restarting_standby_on_a_congested_network` | The holder dies just after a standby has restarted | 1 of 300 |

@@ -145,3 +145,70 @@ fn a_copy_still_fetches_every_sensor_through_the_room_that_is_left() {
     let readings = story.world.look(copy(owner), &sensors).unwrap();
     assert!(readings.iter().all(|it| it.quality == baton_points::Quality::Good));
 }
+
+/// Looks at so many seconds more. A gap with no long queue to explain it would be another bug.
+fn assert_no_queue_stops_output_in(mut story: Story, seconds: u64) {
+    story.forget();
+    let waits = (0..seconds * 10).map(|_| {
+        story.wait(100);
+        story.world.queueing()
+    });
+    let queue = waits.max().unwrap();
+    let gaps = Vec::from_iter(story.gateways().iter().map(|&it| story.longest_wait_at(it)));
+    let cause = if queue > ms(1_000) { "behind a full queue" } else { "for some other reason" };
+    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?} {cause}");
+}
+
+#[test]
+fn a_takeover_does_not_fill_the_queue_of_a_link_that_also_loses_a_little() {
+    let take_over_with = |loss| {
+        let setup = Setup { gateways: 4, more_loops: 60, encodes: false, ..Setup::default() };
+        let mut story = Story::seeded(setup, 0);
+        story.wait(4_000);
+        story.traffic_in(0);
+        let rate = story.traffic_in(2_000) as f64 / 2.0 * 1.25;
+        let queue = Some(Queue { rate, others: 0.0, depth: ms(1_500) });
+        let link = Conditions { queue, has_room: true, loss, ..Conditions::HEALTHY };
+        story.inject(Fault::Network(link));
+        story.wait(5_000);
+        story.kill(&[story.owner()]);
+        assert_no_queue_stops_output_in(story, 8);
+    };
+    take_over_with(0.0);
+    baton_known::still_fails("a-burst-fills-a-deep-queue", "behind a full queue", || {
+        take_over_with(0.02);
+    });
+}
+
+/// The link carries three times what this line needs in health.
+#[test]
+fn a_recipe_that_a_gateway_has_missed_does_not_fill_the_queue_as_it_returns() {
+    let amendments = &[(
+        "[[copy]]",
+        "[[unit]]
+        name = 'U{0001..5000}'
+        gateways = ['g1']
+        points = [{ name = 'S', span = [0, 100] }]
+        alarms = [{ name = 'XA', when = 'S > 5', text = 'High' }]
+        [[copy]]",
+    )];
+    let return_after = |points: u32| {
+        let mut story = Story::steady(Setup { amendments, ..Setup::default() }, 0);
+        story.wait(5_000);
+        let cut = story.part(&[G1], &[A, B, C]);
+        let names: Vec<_> = (1..=points).map(|unit| format!("U{unit:04}-S")).collect();
+        // Values with a pattern would be packed into one datagram.
+        let values = (2..).map(|n| f64::from(n).sqrt().fract());
+        let write = story.order(B, &Vec::from_iter(names.iter().map(String::as_str).zip(values)));
+        assert!(story.await_answer(write).saved().is_some());
+        story.wait(5_000);
+        let queue = Some(Queue { rate: 100_000.0, others: 0.0, depth: ms(1_500) });
+        story.inject(Fault::Network(Conditions { queue, has_room: true, ..Conditions::HEALTHY }));
+        story.heal(cut);
+        assert_no_queue_stops_output_in(story, 15);
+    };
+    return_after(1);
+    baton_known::still_fails("a-burst-fills-a-deep-queue", "behind a full queue", || {
+        return_after(5_000);
+    });
+}
