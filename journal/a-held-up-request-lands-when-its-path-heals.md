@@ -24,7 +24,7 @@ The first version did this, on links with a real delay:
 |---|---|---|
 | 60 ms | Of 25 OPC UA writes that were sent together, 15 to 18 were refused, if they bore no time or a coarse clock's. Each had its own wait, one after another | One wait serves all that had come before it |
 | 160 ms | Every write with a patience of 300 ms was refused | The wait takes at most a third of the patience |
-| 160 ms | A write without a majority took 1.7 s and 300 ms, the whole of its two seconds | The wait is 200 ms at most, and counts against the write's 1.6 s. While it did not, the client had its 503 after 2.06 s |
+| 160 ms | A write without a majority took 1.7 s and 300 ms, the whole of its two seconds | The wait is 200 ms at most, and counts against the write's 1.6 s. The client has its 503 after 1.8 s, where it had it after 2.06 |
 
 A write that bears `baton-sent-us`, as the OPC UA server's do, no longer waits at the copy: its date protects newer values.
 With round trips of 10, 60 and 160 ms, a write whose client had hung up was refused in 9 tries of 9.
