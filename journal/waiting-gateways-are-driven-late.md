@@ -8,6 +8,8 @@ It is rare among the seeds, and usual in its own story. Of 400 runs on the conge
 Seeds with gateways that ran throughout were first put down to this too. They had [causes of their own](an-election-waits-for-a-silence.md), of which one remains. [Seed 640191756](stragglers-hold-up-a-snapshot.md) is fixed.
 In seeds 553171011, 771000752 and 81284253 the lease came after 1.5 to 1.8 s, and [a spell of loss](loss-after-a-waited-lease.md) did the rest.
 
+Seeds 1400922180 and 2227001098 are later ones of this kind, late by 0.12 s and by 3 ms.
+
 **Cause.** The copy's silence takes 1.5 s, or 1.67 on that clock. Then come nine hops at the least, one after another: it recalls the epoch, answers the gateways, they report their [floor](../docs/protocol.md#eras), a candidate claims an epoch above that, fences and gets its lease, and commands.
 A hop takes 30 ms on average on that network, and one in ten is lost. A pre-vote and the gateways' complaints add to them.
 
