@@ -34,6 +34,20 @@ It now does so for every setting. `baton bench --case steady` gave a median of 1
 
 The simulator's audit follows hand stations and not loops' setpoints, so no seed sees a setpoint wait. The second fault showed only when hand stations were made to wait as well.
 
+## At a new holder
+
+**Still open:** `a-new-holder-lets-a-setpoint-overtake`.
+
+**Showed.** The change to manual is saved, and then a setpoint. A copy hears only the second, and nobody hears its points. In half a second the valve went from 30 to 32.4% after an approximate start, and from 0 to 42% after a survivor.
+If that copy hears both writes, the valve stays.
+
+**Cause.** In two places settings go on without a look. An approximate start takes all that had come by the end of the refresh, though the answers to that may be older than both writes (`give_as_records`).
+And a survivor's successor takes all that has come once its sources suffice (`give_settings`).
+
+**Test.** `a_setpoint_overtakes_nothing_at_an_approximate_start` and `nor_does_one_that_waits_at_a_copy_when_it_follows_a_survivor`, both expected to fail.
+
+**Tried.** No fix was tried. An approximate start could hold its outputs until those settings have had their look. So could a successor, but one that only stand-ins back can have no look, and would give no output.
+
 ## Hand stations
 
 A point that an actuator follows waits for no look, so two of them can take effect in either order: `a_hand_station_does_not_overtake_another`, which is expected to fail.

@@ -55,3 +55,14 @@ An alarm's delay, a ramp and the process are not waited for: the file asks for t
 A recent change from manual needs no date to take effect, so it waits on, and its loop stays in manual meanwhile.
 
 **Test.** `a_start_overtakes_nothing_when_a_gateway_begins_from_the_blank_state`.
+
+## What remains
+
+The stories are in `stories/overtaking/chains.rs`. The first two are expected to fail, and **no fix was tried for either.**
+
+- **`an-automatic-motor-waits-for-no-chain`.** M is in automatic, and needs P running and a written permissive. A stop of N, which trips P, is saved, and then the permissive. M starts and runs on, 12 times of 12, with no fault, whether N is behind its gateway or another.
+  Only orders wait for a chain, and the permissive is none. It could be made to wait for the chains of the motors that read it. The story is `a_motor_in_automatic_goes_by_its_chain`.
+- **`a-long-row-of-starts-expires`.** Thirty motors each need the one before, and their starts are saved one straight after another. 26 run, and the last four are taken back: each start waits two cycles for the one before, and its 5 s count from when it was given.
+  With 250 ms between them all run. This is a price of waiting for chains. The story is `thirty_motors_start_in_a_row`.
+- **A slow gateway in the chain shows no bug.** With a round trip of 360, 380 or 398 ms to it, the start is carried out, 12 times of 12. With 440 ms it is taken back every time, and `.CMD` shows that.
+  The README asks for round trips under 400 ms, so that is a safe refusal outside the limits. The story is `a_start_is_carried_out_if_the_round_trips_of_its_chain_are_under_400_ms`, and has no jitter or loss.

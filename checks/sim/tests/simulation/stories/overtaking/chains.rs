@@ -356,3 +356,79 @@ fn a_value_that_makes_a_loop_track_does_not_wait_with_a_start_in_its_batch() {
     });
     assert_eq!(valves, [0.0; 12]);
 }
+
+/// M is in automatic and needs P, which a stop of N trips. Its written permissive is granted just after that stop.
+#[test]
+fn a_motor_in_automatic_goes_by_its_chain() {
+    let ran_if = |first: &str, runs: bool| {
+        let motors = format!(
+            "motors = [{{ actuator = 'M', permissives = ['P.STATE = 1', 'RCP0001 > 0.5'], auto = {{ pv = 'FT', start = 40, stop = 20 }} }},
+                {{ actuator = 'P', interlocks = ['{first}.STATE = 0'] }}, {{ actuator = 'N' }}]"
+        );
+        at_every_phase(vec![CHAINED[0], (MOTORS, &*motors.leak())].leak(), |story, at| {
+            story.start_each([first]);
+            story.wait(1_000);
+            story.save_at(B, &[("T1-P.TRIP", 0.0), ("T1-P.CMD", 1.0), ("T1-M.CMD", 2.0)]);
+            story.wait(1_000);
+            story.save_at(B, &[(&format!("{first}.CMD"), runs.into())]);
+            story.save_at(at, &[("T1-RCP0001", 1.0)]);
+            story.wait(2_000);
+            story.runs("T1-M")
+        })
+    };
+    for first in ["T1-N", "T2-N"] {
+        assert_eq!(ran_if(first, true), [true; 12]);
+        let ran = ran_if(first, false);
+        baton_known::still_fails("an-automatic-motor-waits-for-no-chain", "it runs", || {
+            assert_eq!(ran, [false; 12], "it runs, though P has tripped");
+        });
+    }
+}
+
+/// Only P reads the slow gateway. From 400 ms on the start may be taken back, and `.CMD` must then show it.
+#[test]
+fn a_start_is_carried_out_if_the_round_trips_of_its_chain_are_under_400_ms() {
+    const LINE: Amendments = &[
+        CHAINED[0],
+        (
+            MOTORS,
+            "motors = [{ actuator = 'M', permissives = ['P.TRIP = 0'] },
+                { actuator = 'P', permissives = ['T2-N.STATE = 1'] }, { actuator = 'N' }]",
+        ),
+    ];
+    for round_trip in [360, 380, 398, 440] {
+        let ends = at_every_phase(LINE, |story, at| {
+            for (from, to) in [(vec![G2], vec![A, B, C]), (vec![A, B, C], vec![G2])] {
+                // Each way takes a millisecond already.
+                story.inject(Fault::Delay(Links { from, to, only: None }, ms(round_trip / 2 - 1)));
+            }
+            story.wait(5_000);
+            story.save_at(at, &[("T1-M.CMD", 1.0)]);
+            (story.ever_runs(G1, 6_500), story.value_at(A, "T1-M.CMD"))
+        });
+        let is_right =
+            |&end| end == (true, Some(1.0)) || round_trip >= 400 && end == (false, Some(0.0));
+        assert!(ends.iter().all(is_right), "{round_trip} ms: {ends:?}");
+    }
+}
+
+#[test]
+fn thirty_motors_start_in_a_row() {
+    let names = || (1..=30).map(|at| format!("T1-K{at}"));
+    let running_with = |pause| {
+        over_seeds(2, |seed| {
+            let mut story = line(3, conveyor(30), seed);
+            for name in names() {
+                story.start_each([name]);
+                story.wait(pause);
+            }
+            story.wait(10_000);
+            names().filter(|name| story.runs(name)).count()
+        })
+    };
+    assert_eq!(running_with(250), [30; 2]);
+    let running = running_with(0);
+    baton_known::still_fails("a-long-row-of-starts-expires", "some stay off", || {
+        assert_eq!(running, [30; 2], "some stay off");
+    });
+}

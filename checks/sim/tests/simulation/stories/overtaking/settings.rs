@@ -269,3 +269,80 @@ fn setpoints_in_a_stream_are_each_taken_in_time_on_a_slow_link() {
     assert!(working > Some(80.0), "{working:?}");
     story.end();
 }
+
+const UNLATCHED: &[(&str, &str)] = &[("integral_s = 10 }", "integral_s = 10, latch = false }")];
+
+/// C saves the change to manual, which the copy `misses` or hears, and then a setpoint, which it hears.
+fn save_manual_and_a_setpoint(story: &mut Story, copy: NodeId, misses: bool) {
+    let deaf = if misses { story.cut(&[A, B, C], &[copy]) } else { Vec::new() };
+    story.save_at(C, &[("T1-FIC.MODE", 0.0)]);
+    story.wait(20);
+    story.heal(deaf);
+    story.save_at(C, &[("T1-FIC.SP", 100.0)]);
+    story.wait(5);
+}
+
+/// B answers A's refresh before either write, and the answer comes after both. Then nobody hears A's points.
+#[test]
+fn a_setpoint_overtakes_nothing_at_an_approximate_start() {
+    let valves_if = |misses| {
+        over_seeds(4, |seed| {
+            let mut story = line(3, UNLATCHED, seed);
+            let down = story.kill(&[G1]);
+            story.respawn(A);
+            story.wait(4_000);
+            story.cut(&[A], &[C]);
+            let links = Links { from: vec![B], to: vec![A], only: story.plane };
+            story.inject(Fault::Delay(links, ms(300)));
+            story.world.hand_over(story.epoch().owner(), Some(copy(A)));
+            story.until(Path::Leased);
+            story.wait(50);
+            story.cut(&[A], &[B]);
+            save_manual_and_a_setpoint(&mut story, A, misses);
+            story.heal(down);
+            story.within(4_000, |story| story.holder_at(G1) == Some(A));
+            story.wait(500);
+            assert!(story.is_approximate(G1));
+            story.outputs(G1)[VALVE]
+        })
+    };
+    // That is where the gateway finds the valve.
+    assert_eq!(valves_if(false), [30.0; 4]);
+    let valves = valves_if(true);
+    baton_known::still_fails("a-new-holder-lets-a-setpoint-overtake", "the valve moved", || {
+        assert_eq!(valves, [30.0; 4], "the valve moved");
+    });
+}
+
+/// Both writes are saved before B follows A, and nobody hears B's points.
+#[test]
+fn nor_does_one_that_waits_at_a_copy_when_it_follows_a_survivor() {
+    let valves_if = |misses| {
+        over_seeds(4, |seed| {
+            let mut story =
+                Story::steady(Setup { amendments: UNLATCHED, ..Setup::default() }, seed);
+            let apart = story.part(&[B, C], &[A, G1, G2]);
+            story.wait(4_000);
+            story.grant(A);
+            story.wait(4_000);
+            story.plane = Some(Plane::Lease);
+            story.part(&[A], &[B, C, G1, G2]);
+            story.part(&[C], &[G1, G2]);
+            let unelected = story.part(&[B], &[C]);
+            story.plane = Some(Plane::Points);
+            story.heal(apart);
+            story.wait(66_000);
+            story.cut(&[B], &[A, C]);
+            save_manual_and_a_setpoint(&mut story, B, misses);
+            story.heal(unelected);
+            story.within(5_000, |story| story.holder_at(G1) == Some(B));
+            story.wait(500);
+            story.outputs(G1)[VALVE]
+        })
+    };
+    assert_eq!(valves_if(false), [0.0; 4]);
+    let valves = valves_if(true);
+    baton_known::still_fails("a-new-holder-lets-a-setpoint-overtake", "the valve moved", || {
+        assert_eq!(valves, [0.0; 4], "the valve moved");
+    });
+}
