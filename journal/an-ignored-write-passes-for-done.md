@@ -40,7 +40,7 @@ And a dose *to* the safe value was written in every cycle, so that a late write 
 
 **Cause.** A dose counted as running only while it was over 0.5% from its safe value. Found anywhere else, it was put right like a valve.
 
-**Fix.** A dose is any value over 0.1% from `rest`. It is written once, and read at each command. Back at rest it has ended. Anywhere else it runs its time, since the device may only be slow, but that time does not count towards `done`.
+**Fix.** A dose is any value over 0.1% from `rest` ([and now a fainter one too](a-faint-dose-is-opened-again.md)). It is written once, and read at each command. Back at rest it has ended. Anywhere else it runs its time, since the device may only be slow, but that time does not count towards `done`.
 
 **Test.** `a_dose_is_written_once_whatever_its_value_and_wherever_its_device_puts_it`, `a_dose_does_not_count_as_open_while_its_device_throttles_it`, `the_end_of_a_dose_of_less_than_a_devices_rounding_is_told_only_once_it_shows`.
 

@@ -115,6 +115,7 @@ Those that are still open are in the README's known issues.
 - [After a pause in the commands, none reaches a slow device again](a-pause-in-the-commands-freezes-a-slow-device.md)
 - [A motor that its device stops with a value below its range starts again](a-stop-below-the-range-is-undone.md)
 - [A late write opens a dose's valve twice, and the dose is done](a-late-write-opens-a-dose-twice.md)
+- [A faint dose that a late write has shut is opened again, and is done](a-faint-dose-is-opened-again.md)
 - [A pump restarts when its gateway returns just before the watchdog trips](pump-restarts-after-a-reconnection.md)
 - [A dose opens its valve again after the watchdog has closed it](dose-opens-twice.md)
 - [A valve that its watchdog closed is reopened with no command](stale-correction-reopens-a-valve.md)

@@ -178,7 +178,7 @@ impl Knowledge {
     /// Whether this value would open a dose.
     pub fn is_a_dose(&self, position: usize, value: f32) -> bool {
         let Wiring { channel, rest, is_dosed, .. } = &self.wiring[&position];
-        *is_dosed && !stands_safe(rounded(channel, value), rounded(channel, *rest))
+        *is_dosed && rounded(channel, value) != rounded(channel, *rest)
     }
 
     /// The doses that are to be read without waiting for a command, and how soon.
@@ -199,10 +199,10 @@ impl Knowledge {
         self.astray.remove(&position);
         let Some(output) = self.outputs.get(&position) else { return };
         let Move { value, latest, .. } = output.last_move;
-        let Wiring { channel, rest, modulates, .. } = self.wiring[&position];
+        let Wiring { channel, modulates, .. } = self.wiring[&position];
         let (is_running, is_started) = (self.is_running(position), self.is_started(position));
         if is_started {
-            let is_at_rest = stands_safe(found, rounded(&channel, rest));
+            let is_at_rest = self.is_at_rest(position, value, found);
             let has_left_rest = self.has_left_rest.entry(position).or_default();
             *has_left_rest |= !is_at_rest;
             if *has_left_rest && is_at_rest && self.is_dosing(position) {
@@ -401,11 +401,20 @@ impl Knowledge {
 
     /// Whether a device that was given `value` could read it back as `found`.
     fn explains(&self, position: usize, value: f32, found: f32) -> bool {
-        let Wiring { channel, rest, .. } = &self.wiring[&position];
-        let given = rounded(channel, value);
+        let given = rounded(&self.wiring[&position].channel, value);
         let has_stopped = self.is_off(position, found) && !self.is_off(position, given)
-            || self.is_a_dose(position, value) && stands_safe(found, rounded(channel, *rest));
+            || self.is_a_dose(position, value) && self.is_at_rest(position, value, found);
         (found - given).abs() <= ROUNDING && !has_stopped
+    }
+
+    /// Whether an output that was given `value` reads as at rest. The faintest doses are within the
+    /// margin for that, so they go by which of the two is nearer.
+    fn is_at_rest(&self, position: usize, value: f32, found: f32) -> bool {
+        let Wiring { channel, rest, .. } = &self.wiring[&position];
+        let [given, rest] = [value, *rest].map(|it| rounded(channel, it));
+        let is_faint_dose =
+            stands_safe(given, rest) && (found - given).abs() < (found - rest).abs();
+        stands_safe(found, rest) && !is_faint_dose
     }
 
     fn is_safe(&self, position: usize, found: f32) -> bool {

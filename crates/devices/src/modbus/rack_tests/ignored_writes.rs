@@ -165,3 +165,27 @@ fn a_dose_that_reads_back_a_coarse_step_from_its_value_counts_as_open() {
         assert_eq!(has_lasted, counts, "{value}% that reads as {put_at} tenths");
     }
 }
+
+/// The write that was given up says "shut", and lands once the dose has opened.
+#[test]
+fn a_dose_that_a_late_write_shuts_is_not_opened_again_however_small_it_is() {
+    for (value, steps) in [(2.0, 200), (0.15, 15), (0.07, 7), (0.01, 1)] {
+        for is_shut in [true, false] {
+            let mut rig = Rig::altered(&[Kind::Dose, Kind::Loop], AMPLE, |line| {
+                line.gateways[0].devices[0].outputs[0].1.raw = [0.0, 10_000.0];
+            });
+            (0..2).for_each(|_| _ = rig.command(&[0.0, 40.0]));
+            (0..2).for_each(|_| _ = rig.command(&[value, 41.0]));
+            let opening = rig.io.last_move(0).unwrap();
+            assert_eq!(rig.rack().value(0), steps);
+            rig.rack().registers.extend(is_shut.then_some((0, 0)));
+            rig.command(&[value, 42.0]);
+            if is_shut {
+                assert_eq!(rig.rack().value(0), 0, "{value}% has opened again");
+                assert!(until_found(&mut rig.io)[0].has_moved, "the end of {value}% is not told");
+            } else {
+                assert_ne!(rig.end_the_dose().earliest, opening.latest, "{value}% has not run");
+            }
+        }
+    }
+}
