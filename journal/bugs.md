@@ -151,6 +151,7 @@ Those that are still open are in the README's known issues.
 - [Two gateways of one line write to one device](two-gateways-share-a-device.md)
 - [A stop waits for ever behind a recipe that cannot reach its gateway](a-stop-waits-behind-a-recipe.md)
 - [A saved stop is never obeyed, when its writer dies and a disk is bad](a-saved-stop-is-left-pending.md)
+- [A restarted gateway's first command has old settings](a-restarted-gateway-gets-old-settings-first.md)
 - [A survivor's first write is answered, and ignored](a-survivors-first-write-is-ignored.md)
 
 ## An epoch falls, or output is late

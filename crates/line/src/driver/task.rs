@@ -548,7 +548,8 @@ impl Task {
             transfers.send(now, to, id, patience, snapshot);
             self.staging = Staging::Sending(id, Arc::new(stepped.state), 0);
         }
-        parent.id?;
+        // A gateway that has no state must wait for one anyway, and its first is to have every setting.
+        parent.id.and(base.as_ref())?;
         staging::keep_halts(&mut step.offers, |offer| {
             let point = self.section.point_of(offer);
             releases.is_halt(point, self.section.read(&parent.state, point), offer.setting)

@@ -168,3 +168,21 @@ fn a_link_that_carries_long_datagrams_only_for_moments_does_not_keep_the_old_set
         assert!(has_arrived || !is_driven, "it is still driven on the old settings");
     });
 }
+
+/// The state that the holder has kept is short enough for a command, and with the recipe it is not.
+#[test]
+fn a_restarted_gateways_first_command_has_a_recipe_that_was_saved_while_it_was_away() {
+    let setup = Setup { has_logic: true, amendments: AMENDMENTS, ..Setup::default() };
+    let mut story = Story::steady(setup, 0);
+    let away = story.kill(&[G1]);
+    let names: Vec<_> = (1..=100).map(|unit| format!("U{unit:03}-S")).collect();
+    let recipe = names.iter().zip(70..).map(|(name, n)| (name.as_str(), f64::from(n) / 70.0));
+    story.order(B, &Vec::from_iter(recipe));
+    let write = story.write_at(B);
+    story.wait(500);
+    story.forget();
+    story.heal(away);
+    story.within(5_000, |story| story.commands(G1).next().is_some());
+    assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, write.value());
+    story.end();
+}
