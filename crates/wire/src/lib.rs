@@ -5,6 +5,7 @@
 //! was altered, and none from outside the line. It does no I/O and reads no clock.
 //!
 //! A [`ReliableTransport`] carries what is too large to be lost and sent again whole.
+//! A [`LinkTable`] says how soon each peer answers, and whether it has failed.
 
 mod dropped;
 mod endpoint;
@@ -13,6 +14,7 @@ mod greeting;
 mod keyring;
 mod keys;
 mod link;
+mod liveness;
 mod origins;
 mod queue_watch;
 mod reliable;
@@ -27,6 +29,10 @@ pub use keys::{
     ArbiterKey, Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature,
 };
 pub use link::LinkState;
+pub use liveness::{
+    HEARTBEAT, Health, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable, MOST_PATIENCE,
+    PeerLink,
+};
 pub use origins::{Origin, Origins};
 pub use queue_watch::QueueWatch;
 pub use reliable::{MAX_CARRIED, Packet, Patience, ReliableTransport};
