@@ -16,7 +16,7 @@ In the same way a locked-out pump ran for up to half a second when its permissiv
 **Test.** `stories/overtaking/settings.rs`. An older story required a holder that nobody hears to use a setpoint within a cycle, which is this bug. It [now requires that](checks-that-were-changed.md#a-setpoint-at-a-holder-that-nobody-hears) of a hand station,
 and of a setpoint behind a start that waits for its chain.
 
-**Cost.** [A round trip for each such write](../docs/cost-of-the-fixes.md).
+**Cost.** [A round trip for each such write](what-the-fixes-cost.md).
 
 **Tried.** To let a setpoint go on after some seconds with no look. If no copy hears another, the valve then moves after all. A holder that withholds it is no worse off than one that has missed it.
 

@@ -22,7 +22,7 @@ With `max_input_age_ms = 5000` and that gateway away, one such start made an unr
 
 **Test.** `stories/overtaking.rs`, and `an_order_must_have_the_time_to_wait_behind_starts_that_read_across_gateways`.
 
-**Cost.** [A round trip for each release](../docs/cost-of-the-fixes.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.
+**Cost.** [A round trip for each release](what-the-fixes-cost.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.
 
 ## Chains of blocks
 
@@ -45,7 +45,7 @@ An alarm's delay, a ramp and the process are not waited for: the file asks for t
 
 **Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip` and those after it, `stories/overtaking/chains.rs`, and the [`release` model](../docs/model-check.md).
 
-**Cost.** [A cycle or two after a write to the chain](../docs/cost-of-the-fixes.md), and an order that cannot wait for that is not carried out.
+**Cost.** [A cycle or two after a write to the chain](what-the-fixes-cost.md), and an order that cannot wait for that is not carried out.
 
 ## The blank state
 

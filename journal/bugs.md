@@ -1,7 +1,7 @@
 # Bugs, by symptom
 
 One short entry for each bug: how it showed, its cause, its fix, its test and what the fix cost.
-Those that are still open are in the README's known issues.
+Those that are still open are under [Known issues](../docs/known-issues.md).
 
 ## A test fails now and then
 

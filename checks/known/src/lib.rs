@@ -1,7 +1,7 @@
 //! The one way to mark a test as expected to fail.
 //!
-//! Such a test asserts what ought to be true, and runs with all the others. Its bug has a row in the
-//! README's known issues, and `crates/baton/tests/documents.rs` holds the two lists to each other.
+//! Such a test asserts what ought to be true, and runs with all the others. Its bug has a row in
+//! `docs/known-issues.md`, and `crates/baton/tests/documents.rs` holds the two lists to each other.
 
 use std::any::Any;
 use std::panic::{self, AssertUnwindSafe};
@@ -14,7 +14,7 @@ use std::panic::{self, AssertUnwindSafe};
 pub fn still_fails(name: &str, symptom: &str, test: impl FnOnce()) {
     assert!(!symptom.is_empty(), "`{name}` must say how it fails");
     let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) else {
-        panic!("`{name}` no longer fails: make it an ordinary test, and take it out of README.md");
+        panic!("`{name}` no longer fails: make it an ordinary test, and take it out of its page");
     };
     let message = message_of(&*failure);
     assert!(message.contains(symptom), "`{name}` must fail with {symptom:?}, but said: {message}");

@@ -9,12 +9,17 @@ mod target;
 mod writing;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), baton_wire::PROTOCOL_VERSION)
+});
+
 /// A replicated edge controller: never two copies on one valve.
 #[derive(Parser)]
-#[command(name = "baton", version, after_help = "To see a line run: baton up")]
+#[command(name = "baton", version = VERSION.as_str(), after_help = "To see a line run: baton up")]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

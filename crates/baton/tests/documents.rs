@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
-const FRONT_PAGES: &[&str] = &["README.md", "ARCHITECTURE.md", "CONTRIBUTING.md"];
+const FRONT_PAGES: &[&str] = &["README.md", "ARCHITECTURE.md", "CHANGELOG.md", "CONTRIBUTING.md"];
 const FOLDERS: &[&str] = &[
     ".ci",
     "checks",
@@ -115,23 +116,36 @@ fn guides_name_no_commits() {
     }
 }
 
-#[test]
-fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
-    let readme = prose_of(&root().join("README.md"));
-    let section = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
-    let rows = section.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next());
-    let listed: BTreeSet<_> = rows.map(String::from).collect();
+/// The names in backticks that begin the rows of a page's tables.
+fn rows_of(page: &str) -> BTreeSet<String> {
+    let prose = prose_of(&root().join(page));
+    let names = prose.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next());
+    names.map(String::from).collect()
+}
 
+/// What `name_in` finds after each `marker` in the tests.
+fn names_after(marker: &str, name_in: fn(&str) -> Option<&str>) -> BTreeSet<String> {
     let is_source = |path: &PathBuf| path.extension().is_some_and(|it| it == "rs");
     let is_a_user =
         |path: &PathBuf| !path.ends_with("known/src/lib.rs") && !path.ends_with(file!());
-    let mut tested = BTreeSet::new();
+    let mut names = BTreeSet::new();
     for path in paths_in(&["checks", "crates"]).into_iter().filter(is_source).filter(is_a_user) {
         let source = fs::read_to_string(path).unwrap();
-        let calls = source.split("still_fails(").skip(1);
-        tested.extend(calls.filter_map(|call| call.split('"').nth(1)).map(String::from));
+        names.extend(source.split(marker).skip(1).filter_map(name_in).map(String::from));
     }
-    assert_eq!(listed, tested, "README.md's known issues, and the calls of `still_fails`");
+    names
+}
+
+#[test]
+fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
+    let tested = names_after("still_fails(", |call| call.split('"').nth(1));
+    assert_eq!(rows_of("docs/known-issues.md"), tested, "the page, and the calls of `still_fails`");
+}
+
+#[test]
+fn each_limit_has_a_test_that_shows_it() {
+    let tested = names_after("// Limit: ", |comment| comment.split_whitespace().next());
+    assert_eq!(rows_of("docs/limits.md"), tested, "the page, and the tests' comments");
 }
 
 #[test]
@@ -141,4 +155,12 @@ fn every_entry_of_the_journal_is_in_an_index() {
     let is_indexed = |name: &String| index.iter().any(|page| page.contains(&format!("]({name}")));
     let missing: Vec<_> = names.filter(|name| name != "README.md" && !is_indexed(name)).collect();
     assert!(missing.is_empty(), "{missing:#?}");
+}
+
+#[test]
+fn the_changelog_begins_with_this_release_and_its_protocol() {
+    let output = Command::new(env!("CARGO_BIN_EXE_baton")).arg("--version").output().unwrap();
+    let changelog = prose_of(&root().join("CHANGELOG.md"));
+    let newest = changelog.lines().find_map(|line| line.strip_prefix("## ")).unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), format!("baton {newest}\n"));
 }

@@ -109,17 +109,12 @@ fn files_that_were_set_aside_are_old_if_the_copy_has_caught_up_without_them() {
 
 /// As if the copy had run as a user who cannot reach the first receipt.
 #[test]
-fn a_backup_is_noticed_after_a_life_that_could_not_empty_the_receipt() {
+fn a_backup_passes_for_sound_after_a_life_that_could_not_empty_the_receipt() {
     let Some((machine, _)) = Machine::new() else { return };
     machine.open("another-receipt").0.save(&save(true)).unwrap();
     machine.run("rm -r data; cp -a image data");
-    baton_known::still_fails(
-        "two-bad-disks-can-lose-a-write-unnoticed",
-        "passes for sound",
-        || {
-            assert!(machine.open("receipt").1.is_some(), "the backup passes for sound");
-        },
-    );
+    // Limit: two-bad-disks-can-lose-a-write-unnoticed
+    assert!(machine.open("receipt").1.is_none(), "the backup has left a sign");
 }
 
 /// A snapshot of a volume has the birth and the attribute that go with its contents.

@@ -79,41 +79,39 @@ fn a_survivor_that_has_missed_a_saved_write_looks_like_one_that_has_missed_nothi
 }
 
 #[test]
-fn a_survivor_drives_on_what_it_showed_even_if_its_disk_is_old_and_nobody_knows() {
-    still_fails("a-survivor-with-a-bad-disk-goes-back", "drives on an older value", || {
-        let mut story = Story::serving(small(3));
-        story.part(&[A, B, C], &[G1, G2]);
-        story.back_up(C);
-        let saved = story.save(A);
-        story.wait(500);
-        story.assert_that_all_show(saved);
-        story.blackout();
-        story.reconnect();
-        story.world.damage(C, Damage::Old);
-        story.start(&[C, G1, G2]);
-        story.make_survivor(C);
-        assert_eq!(story.status(C).loss, None, "`baton arbiter` would have refused it");
-        let driven = valve(&story);
-        story.end();
-        assert_eq!(driven, saved, "the survivor drives on an older value than it has shown");
-    });
+fn a_survivor_drives_on_an_older_value_if_its_disk_is_old_and_nobody_knows() {
+    // Limit: a-survivor-with-a-bad-disk-goes-back
+    let mut story = Story::serving(small(3));
+    story.part(&[A, B, C], &[G1, G2]);
+    story.back_up(C);
+    let saved = story.save(A);
+    story.wait(500);
+    story.assert_that_all_show(saved);
+    story.blackout();
+    story.reconnect();
+    story.world.damage(C, Damage::Old);
+    story.start(&[C, G1, G2]);
+    story.make_survivor(C);
+    assert_eq!(story.status(C).loss, None, "`baton arbiter` would have refused it");
+    let driven = valve(&story);
+    story.end();
+    assert_ne!(driven, saved, "the survivor has found a write that no disk in reach holds");
 }
 
 #[test]
-fn a_line_that_has_lost_a_saved_write_does_not_start_unaided() {
-    still_fails("two-bad-disks-can-lose-a-write-unnoticed", "serves without", || {
-        let mut story = Story::serving(small(3));
-        story.part(&[A, B], &[C, G1, G2]);
-        story.wait(500);
-        story.back_up(B);
-        let saved = story.save(A);
-        story.blackout();
-        story.reconnect();
-        story.world.damage(A, Damage::Empty);
-        story.world.damage(B, Damage::Old);
-        story.start_all();
-        story.wait(10_000);
-        let is_wrong = story.status(B).standing == Standing::Serving && story.shown(B).0 != saved;
-        assert!(!is_wrong, "the line serves without a saved write");
-    });
+fn a_line_serves_without_a_saved_write_that_two_bad_disks_lost_without_a_sign() {
+    // Limit: two-bad-disks-can-lose-a-write-unnoticed
+    let mut story = Story::serving(small(3));
+    story.part(&[A, B], &[C, G1, G2]);
+    story.wait(500);
+    story.back_up(B);
+    let saved = story.save(A);
+    story.blackout();
+    story.reconnect();
+    story.world.damage(A, Damage::Empty);
+    story.world.damage(B, Damage::Old);
+    story.start_all();
+    story.wait(10_000);
+    let is_wrong = story.status(B).standing == Standing::Serving && story.shown(B).0 != saved;
+    assert!(is_wrong, "the line has noticed a loss that left no sign");
 }

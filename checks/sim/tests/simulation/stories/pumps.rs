@@ -319,7 +319,7 @@ fn a_dose_that_waits_while_its_gateways_log_is_refilled_still_runs() {
 /// The same as [`a_dose_does_not_run_again_after_a_reseed_though_its_gateway_has_lost_the_record`], but for
 /// a first request that only the lost disks and the lost log could show.
 #[test]
-fn a_new_dose_runs_though_the_log_was_lost_together_with_most_disks() {
+fn a_new_dose_is_refused_if_the_log_was_lost_together_with_most_disks() {
     let mut story = Story::of(3, Fence);
     story.part(&[C], &[A, B, G1, G2]);
     story.wait(2_000);
@@ -329,14 +329,13 @@ fn a_new_dose_runs_though_the_log_was_lost_together_with_most_disks() {
     story.wait(2_000);
     let (answer, runs) = (story.world.answer(call), story.times(Path::ActionRun));
     story.end();
-    still_fails("a-new-dose-is-refused-after-a-reseed", "Untraceable", || {
-        assert_eq!(runs, 1, "{answer:?}");
-    });
+    // Limit: a-new-dose-is-refused-after-a-reseed
+    assert!(runs == 0 && format!("{answer:?}").contains("Untraceable"), "{runs}, {answer:?}");
 }
 
 /// A log may lack its last records once its machine has rebooted, so it counts as lost.
 #[test]
-fn a_new_dose_runs_though_its_gateway_lost_power_together_with_most_disks() {
+fn a_new_dose_is_refused_if_its_gateway_lost_power_together_with_most_disks() {
     let mut story = after_doses_that_a_copy_has_missed();
     story.reseed_after_a_blackout();
     assert_eq!([1, 2].map(|id| story.doses_and_outcome(id).0), [1, 1], "a repeat has run");
@@ -344,9 +343,8 @@ fn a_new_dose_runs_though_its_gateway_lost_power_together_with_most_disks() {
     story.wait(2_000);
     let (answer, runs) = (story.world.answer(call), story.times(Path::ActionRun));
     story.end();
-    still_fails("a-new-dose-is-refused-after-a-reseed", "Untraceable", || {
-        assert_eq!(runs, 2, "{answer:?}");
-    });
+    // Limit: a-new-dose-is-refused-after-a-reseed
+    assert!(runs == 1 && format!("{answer:?}").contains("Untraceable"), "{runs}, {answer:?}");
 }
 
 #[test]

@@ -843,11 +843,10 @@ fn nor_do_those_whose_volumes_went_back_so_far() {
 }
 
 #[test]
-fn nor_do_those_on_such_snapshots() {
+fn gateways_on_snapshots_from_before_their_first_start_pass_for_a_new_line() {
     let story = after_losing_every_trace_of_a_life(Story::respawn_on_a_snapshot);
-    baton_known::still_fails("a-snapshot-passes-for-a-new-line", "it raises no alarm", || {
-        assert!(story.is_approximate(G1), "it raises no alarm");
-    });
+    // Limit: a-snapshot-passes-for-a-new-line
+    assert!(!story.is_approximate(G1), "it has noticed a life that left no trace");
 }
 
 #[test]

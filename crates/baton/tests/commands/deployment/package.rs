@@ -41,7 +41,7 @@ fn the_package_has_a_program_that_runs_its_user_and_its_completions() {
     let path = |relative: &str| root.path().join(relative);
     let field = |name| succeed(peer("dpkg-deb").arg("--field").arg(&*PACKAGE).arg(name));
     let version = succeed(Command::new(path("usr/bin/baton")).arg("--version"));
-    assert_eq!(version, format!("baton {}", field("Version")));
+    assert!(version.starts_with(&format!("baton {} (", field("Version").trim())), "{version}");
     for adapter in ["baton-opcua", "baton-sparkplug"] {
         let version = succeed(Command::new(path("usr/bin").join(adapter)).arg("--version"));
         assert_eq!(version, format!("{adapter} {}", field("Version")));
