@@ -114,7 +114,16 @@ async fn open_adapter() -> Client {
     let (line, copy) = ("line".into(), "a".to_owned());
     let settings = AdapterSettings { line, copies: vec![copy.clone()], copy, opcua, mqtt: None };
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
-    let point = CatalogPoint { name, kind: Kind::Written, unit, min: 0.0, max: 100.0, role };
+    let point = CatalogPoint {
+        name,
+        kind: Kind::Written,
+        unit,
+        min: 0.0,
+        max: 100.0,
+        whole: false,
+        choices: Vec::new(),
+        role,
+    };
     let adapter = DIR.with(|dir| {
         Adapter::detached(dir.path(), credentials, settings, Catalog::new(vec![point]))
     });

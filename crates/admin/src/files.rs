@@ -64,8 +64,8 @@ pub fn write_named(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Reads a JSON file. `what` says what it should be, as in "a token".
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("{} is not {what}", path.display()))
+    let text = baton_model::read_text(path)?;
+    serde_json::from_str(&text).with_context(|| format!("{} is not {what}", path.display()))
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_lease::{Pass, Petition, Token};
+use baton_model::Domain;
 use baton_wire::Editions;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -170,9 +171,22 @@ pub struct CatalogPoint {
     pub min: f64,
     /// The high end of its span.
     pub max: f64,
+    /// Whether it takes only whole numbers, as a choice or a code does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole: bool,
+    /// The name of each of its values from 0, if it stands for a choice.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub choices: Vec<String>,
     /// The least role that may write it, if it is a written point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<Role>,
+}
+
+impl CatalogPoint {
+    /// The values that it takes.
+    pub fn domain(&self) -> Domain<'_, String> {
+        Domain { min: self.min, max: self.max, is_whole: self.whole, choices: &self.choices }
+    }
 }
 
 /// Who gives a point its values.
@@ -302,6 +316,7 @@ pub enum Quality {
 pub struct WriteRequest {
     /// The new values, by name.
     #[schema(example = json!({"R01-RCP001": 42}))]
+    #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
     pub points: BTreeMap<String, f64>,
 }
 

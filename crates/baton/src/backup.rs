@@ -23,6 +23,7 @@ pub struct Backup {
     /// No majority has confirmed it, so it may lack saved writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub from_survivor: bool,
+    #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
     pub points: BTreeMap<String, f64>,
 }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use crate::fingerprint::{fingerprint, fingerprint_of_bytes};
-use crate::{GatewayId, PointId};
+use crate::{Domain, GatewayId, PointId, Steps};
 
 /// Who gives a point its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +36,8 @@ pub struct Point<'a> {
     pub min: f64,
     /// The high end of its span.
     pub max: f64,
+    /// Which numbers within its span it can have.
+    pub steps: Steps,
     /// A written point's value until it is first written.
     pub initial: f64,
 }
@@ -68,6 +70,7 @@ struct Traits {
     kind: PointKind,
     unit: Box<str>,
     span: (f64, f64),
+    steps: Steps,
     initial: f64,
 }
 
@@ -77,10 +80,11 @@ impl Catalog {
     pub(crate) fn of_families<'a>(families: impl Iterator<Item = (Point<'a>, u32)>) -> Self {
         let mut catalog = Self::default();
         let mut known = HashMap::new();
-        for (Point { name, kind, unit, min, max, initial }, count) in families {
-            let key = (kind, unit, [min, max, initial].map(f64::to_bits));
+        for (Point { name, kind, unit, min, max, steps, initial }, count) in families {
+            let key = (kind, unit, steps, [min, max, initial].map(f64::to_bits));
             let traits = *known.entry(key).or_insert_with(|| {
-                catalog.traits.push(Traits { kind, unit: unit.into(), span: (min, max), initial });
+                let (unit, span) = (unit.into(), (min, max));
+                catalog.traits.push(Traits { kind, unit, span, steps, initial });
                 catalog.traits.len() as u32 - 1
             });
             catalog.append(name, count, traits);
@@ -123,8 +127,8 @@ impl Catalog {
     /// when the name is not needed, use [`Self::kind`], [`Self::span`] or [`Self::initial`].
     pub fn point(&self, id: PointId) -> Point<'_> {
         let family = self.family_of(id);
-        let &Traits { kind, ref unit, span: (min, max), initial } = self.traits_of(family);
-        Point { name: self.name_in(family, id), kind, unit, min, max, initial }
+        let &Traits { kind, ref unit, span: (min, max), steps, initial } = self.traits_of(family);
+        Point { name: self.name_in(family, id), kind, unit, min, max, steps, initial }
     }
 
     /// Who gives this point its values.
@@ -135,6 +139,12 @@ impl Catalog {
     /// The low and high ends of this point's span.
     pub fn span(&self, id: PointId) -> (f64, f64) {
         self.traits_of(self.family_of(id)).span
+    }
+
+    /// The values that this point takes.
+    pub fn domain(&self, id: PointId) -> Domain<'static> {
+        let traits = self.traits_of(self.family_of(id));
+        Domain::new(traits.span, traits.steps)
     }
 
     /// This point's value until it is first written.

@@ -2,12 +2,14 @@
 
 pub mod bounded;
 pub mod modbus;
+pub mod strict;
 
 mod action;
 mod adapters;
 mod blocks;
 mod catalog;
 mod config;
+mod domain;
 mod epoch;
 mod fingerprint;
 mod founding;
@@ -21,6 +23,7 @@ mod sets;
 mod setting;
 mod shared_devices;
 mod simulation;
+mod text;
 mod time;
 mod timing;
 
@@ -32,6 +35,7 @@ pub use blocks::{
 };
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, device_addresses, example};
+pub use domain::{Domain, Misfit, Steps};
 pub use epoch::Epoch;
 pub use fingerprint::fingerprint_of_bytes;
 pub use founding::{Founding, Member};
@@ -45,5 +49,6 @@ pub use sets::{Copies, Gateways, Loops};
 pub use setting::{Issued, Rank, Reply, Serial, Setting, Update};
 pub use shared_devices::SharedDevice;
 pub use simulation::{Influence, Reactor, Response, Simulation};
+pub use text::read_text;
 pub use time::{Clock, Deadline, LocalTime, Now, PatientTime, Stamp};
 pub use timing::Timing;

@@ -87,6 +87,41 @@ fn slips_of_the_pen_are_refused_where_they_are() {
 }
 
 #[test]
+fn a_pair_with_a_thousands_comma_or_a_decimal_one_is_refused() {
+    let words = "a pair has two entries and this has 3";
+    check_refused("[0, 100]", "[0, 27,648]", 13, words);
+    check_refused("[0, 200]", "[0,5, 200]", 14, words);
+    check_refused("gain = 2", "gain = 2, setpoint_limits = [0, 1,5]", 18, words);
+    check_refused("gain = 2", "gain = 2, output_limits = [0, 7,5]", 18, words);
+    check_refused(
+        "gain = 2",
+        "gain = 2, ratio = { of = 'FT1', initial = 1, limits = [0, 1,5] }",
+        18,
+        words,
+    );
+    check_refused("[0, 200]", "[200]", 14, "this has 1");
+}
+
+#[test]
+fn a_list_is_not_taken_for_a_table() {
+    check_refused("gain = 2", "gain = 2, feedforward = ['FT1', 1,5]", 18, "write a table");
+}
+
+#[test]
+fn a_file_is_read_with_a_byte_order_mark_and_refused_in_another_encoding() {
+    let dir = tempfile::tempdir().unwrap();
+    let load = |bytes: Vec<u8>| {
+        std::fs::write(dir.path().join("line.toml"), bytes).unwrap();
+        Line::load(dir.path().join("line.toml"))
+    };
+    let marked = format!("\u{feff}{}", VALID.replace('\n', "\r\n"));
+    assert_eq!(load(marked.into()).unwrap().fingerprint(), valid().fingerprint());
+    let latin = VALID.replace("L/min", "°C").chars().map(|letter| letter as u8).collect();
+    let message = load(latin).unwrap_err().to_string();
+    assert!(message.contains("line.toml:14: ") && message.ends_with("as UTF-8"), "{message}");
+}
+
+#[test]
 fn dangling_and_repeated_names_are_refused() {
     check_refused("pv = \"FT1\"", "pv = \"FT9\"", 17, "unit T1 has no sensor `FT9`");
     check_refused("pv = \"FT1\"", "pv = \"P08\"", 17, "no sensor `P08`");
@@ -185,6 +220,11 @@ fn a_condition_that_could_never_work_is_refused() {
         |when| format!("alarms = [{{ name = 'A', text = '', when = '{when}' }}]\nloops = [");
     assert!(edited("loops = [", &alarm("FIC1.MODE != 1")).is_ok());
     check_refused("loops = [", &alarm("FT1 >= 5"), 16, "not a condition");
+    check_refused("loops = [", &alarm("FIC1.MODE = 0.5"), 16, "0 (manual) or 1 (auto)");
+    check_refused("loops = [", &alarm("FT1 > 7,5"), 16, "a point for decimals");
+    assert!(edited("loops = [", &alarm("FIC1.MODE > 0.5")).is_ok());
+    let named = edited("loops = [", &alarm("FIC1.ACTUAL = tracking")).unwrap();
+    assert_eq!(named.alarms[0].when.limit, 4.0);
     check_refused("loops = [", &alarm("FT7 > 5"), 16, "no point `FT7`");
     check_refused("loops = [", &alarm("FT1 > 500"), 16, "never reaches 500");
     check_refused(

@@ -105,11 +105,8 @@ pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> 
 impl LineFile {
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let file = path.display().to_string();
-        match fs::read_to_string(path) {
-            Ok(text) => Ok(Self { line: Line::parse(&file, &text)?, text }),
-            Err(error) => Err(ConfigError::Unreadable { file, error }),
-        }
+        let text = baton_model::read_text(path)?;
+        Ok(Self { line: Line::parse(&path.display().to_string(), &text)?, text })
     }
 }
 

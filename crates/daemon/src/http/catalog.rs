@@ -5,7 +5,7 @@ use std::iter::once;
 
 use axum::body::Body;
 use baton_api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
-use baton_model::{Line, PointId, PointKind};
+use baton_model::{Domain, Line, PointId, PointKind};
 use baton_node::copy::Service;
 use serde::Serialize;
 
@@ -43,7 +43,9 @@ fn point(service: &Service, id: PointId) -> CatalogPoint {
     };
     let (name, unit) = (point.name.to_string(), point.unit.to_string());
     let role = (kind == Kind::Written).then(|| service.access().role_to_write(id));
-    CatalogPoint { name, kind, unit, min: point.min, max: point.max, role }
+    let Domain { min, max, is_whole: whole, choices } = service.line().catalog.domain(id);
+    let choices = choices.iter().map(|&name| name.to_owned()).collect();
+    CatalogPoint { name, kind, unit, min, max, whole, choices, role }
 }
 
 fn loops(line: &Line) -> Vec<CatalogLoop> {

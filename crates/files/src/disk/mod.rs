@@ -37,8 +37,7 @@ pub fn read_text<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) ->
 where
     E: std::error::Error + Send + Sync + 'static,
 {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
-    parse(&text?).with_context(|| format!("cannot use {}", path.display()))
+    parse(&baton_model::read_text(path)?).with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// [`read_text`] for a secret. A node still starts if others can read it: a stopped line is worse.

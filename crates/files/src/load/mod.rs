@@ -50,7 +50,8 @@ pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<(
         device_addresses(text).iter().any(|&address| ours.iter().any(|it| it.address == address))
     };
     let lines = fs::read_dir(dir.plant().lines()).into_iter().flatten().flatten();
-    let texts = lines.filter_map(|it| fs::read_to_string(LineDir::new(it.path()).config()).ok());
+    let texts =
+        lines.filter_map(|it| baton_model::read_text(&LineDir::new(it.path()).config()).ok());
     // No node starts on a file that does not parse.
     let others = texts.filter(may_clash).filter_map(|text| Line::parse("", &text).ok());
     let mut others = others.filter(|other| other.name != line.name);

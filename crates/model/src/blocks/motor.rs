@@ -38,8 +38,11 @@ impl Motor {
     pub const FIRST_INTERLOCK: u8 = 10;
     /// The most interlocks that one motor can have.
     pub const MAX_INTERLOCKS: usize = 32;
+    /// The name of each value of `.STATE`.
+    pub const STATES: &[&str] =
+        &["stopped", "running", "starting", "stopping", "blocked", "tripped"];
     /// The highest value of `.STATE`.
-    pub const LAST_STATE: u8 = 5;
+    pub const LAST_STATE: u8 = Self::STATES.len() as u8 - 1;
 
     /// The points that control computes or replies to.
     pub fn kept_points(&self) -> impl Iterator<Item = PointId> {
@@ -80,6 +83,9 @@ pub enum Command {
 }
 
 impl Command {
+    /// The name of each value, as in the file.
+    pub const NAMES: &[&str] = &["stop", "run", "auto"];
+
     /// The command that a point's value stands for.
     pub fn of(value: f64) -> Self {
         match value.round() as u8 {

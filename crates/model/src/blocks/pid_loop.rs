@@ -166,6 +166,9 @@ pub enum Mode {
 }
 
 impl Mode {
+    /// The name of each value, as in the file.
+    pub const NAMES: &[&str] = &["manual", "auto", "cascade", "initializing", "tracking"];
+
     /// The mode that a point's value stands for.
     pub fn of(value: f64) -> Self {
         match value.round() as u8 {

@@ -184,13 +184,12 @@ impl Resolver<'_> {
             Mistake::at(text, format!("`{text}` is not a condition"), remedy)
         })?;
         let point = self.unit.point(self.line, &Spanned::new(text.span(), name.into()))?;
-        let (min, max) = self.line.catalog.span(point);
-        require!(
-            (min..=max).contains(&limit),
-            text,
-            "{name} never reaches {limit}",
-            "compare it with a number from {min} to {max}"
-        );
+        let mut domain = self.line.catalog.domain(point);
+        domain.is_whole &= matches!(comparison, Comparison::Equal | Comparison::Unequal);
+        let limit = domain.parse(limit).map_err(|misfit| {
+            let problem = format!("{name} never reaches {limit}");
+            Mistake::at(text, problem, format!("it {misfit}"))
+        })?;
         self.need(point);
         Ok(Condition { point, comparison, limit, text: text.get_ref().as_str().into() })
     }
@@ -232,11 +231,12 @@ impl Resolver<'_> {
     }
 }
 
-fn split_condition(text: &str) -> Option<(&str, Comparison, f64)> {
+fn split_condition(text: &str) -> Option<(&str, Comparison, &str)> {
     use Comparison::{Above, Below, Equal, Unequal};
     let (name, rest) = text.split_at(text.find(['>', '<', '!', '='])?);
     let mut signs = [(">", Above), ("<", Below), ("!=", Unequal), ("=", Equal)].into_iter();
     signs.find_map(|(sign, comparison)| {
-        Some((name.trim(), comparison, rest.strip_prefix(sign)?.trim().parse().ok()?))
+        let limit = rest.strip_prefix(sign).filter(|it| !it.contains(['>', '<', '=']))?;
+        Some((name.trim(), comparison, limit.trim()))
     })
 }

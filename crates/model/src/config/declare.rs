@@ -5,7 +5,8 @@ use super::families::{self, Family, Scale};
 use super::file::{self, Name, Number, Positive, Safe};
 use super::names::{self, Pattern};
 use super::scope::Unit;
-use crate::{Actuator, Alarm, Command, Journal, Line, Mode, Motor, PointKind};
+use crate::strict::Pair;
+use crate::{Actuator, Alarm, Command, Journal, Line, Mode, Motor, PointKind, Steps};
 
 /// A command for all of a gateway's actuators must fit in one message.
 const MAX_ACTUATORS: usize = 4_000;
@@ -13,6 +14,7 @@ const MAX_ACTUATORS: usize = 4_000;
 const TUNING_RANGE: f64 = 10.0;
 /// The largest whole number that a point holds exactly.
 const LARGEST_WHOLE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+const FLAG: &[&str] = &["no", "yes"];
 
 pub fn declare(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
     let mut families = Vec::new();
@@ -114,7 +116,7 @@ fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
 }
 
 fn journal<'a>(at: &'a Name, first: &str) -> Family<'a> {
-    let scale = Scale { unit: "", min: Journal::BLANK, max: LARGEST_WHOLE };
+    let scale = Scale { min: Journal::BLANK, ..Scale::up_to(LARGEST_WHOLE) };
     let (kind, count) = (PointKind::Written, Journal::LENGTH);
     Family { at, first: first.into(), count, kind, scale, initial: Journal::BLANK }
 }
@@ -136,10 +138,11 @@ impl<'a, 'b> Block<'a, 'b> {
         let limited = |scale: Scale<'a>, limits: Option<_>| {
             limits.map_or(Ok(scale), |limits| Scale::new(at, scale.unit, limits))
         };
-        let output_limits = table.output_limits.map(|limits| limits.map(|end| Number(end.0)));
+        let output_limits = table.output_limits.map(|ends| Pair(ends.0.map(|end| Number(end.0))));
         let output = limited(Scale::PERCENT, output_limits)?;
         self.written("SP", limited(measured, table.setpoint_limits)?, table.setpoint.0);
-        self.written("MODE", Scale::up_to(highest.value()), table.mode.unwrap_or(highest).value());
+        let modes = Scale::choices(&Mode::NAMES[..=highest as usize]);
+        self.written("MODE", modes, table.mode.unwrap_or(highest).value());
         self.written("MAN", output, output.min);
         self.tuning("GAIN", "", Some(table.gain));
         self.tuning("TI", "s", table.integral_s);
@@ -149,34 +152,34 @@ impl<'a, 'b> Block<'a, 'b> {
             self.written("RATIO", Scale::new(at, "", ratio.limits)?, ratio.initial.0);
         }
         if table.latch {
-            self.written("HELD", Scale::up_to(1), 0.0);
+            self.written("HELD", Scale::choices(FLAG), 0.0);
         }
         self.computed("OUT", Scale::PERCENT);
         self.computed("WSP", measured);
-        self.computed("ACTUAL", Scale::up_to(Mode::Tracking.value()));
+        self.computed("ACTUAL", Scale::choices(Mode::NAMES));
         Ok(())
     }
 
     fn motor(mut self, table: &file::Motor) {
         let highest = if table.auto.is_some() { Command::Auto } else { Command::Run };
         let command = table.command.unwrap_or(Command::Stop);
-        self.written("CMD", Scale::up_to(highest.value()), command.value());
+        self.written("CMD", Scale::choices(&Command::NAMES[..=highest as usize]), command.value());
         let trips = Scale::up_to(Motor::FIRST_INTERLOCK + Motor::MAX_INTERLOCKS as u8);
         self.written("TRIP", trips, 0.0);
         self.written("LOCKED", trips, 0.0);
         // Earlier releases kept it only for automatic motors. Any other may be running without it.
         let is_held = command == Command::Stop && table.auto.is_some();
-        self.written("HELD", Scale::up_to(1), u8::from(is_held).into());
+        self.written("HELD", Scale::choices(FLAG), u8::from(is_held).into());
         if table.auto.is_some() {
-            self.written("ON", Scale::up_to(1), 0.0);
+            self.written("ON", Scale::choices(FLAG), 0.0);
         }
-        self.computed("STATE", Scale::up_to(Motor::LAST_STATE));
+        self.computed("STATE", Scale::choices(Motor::STATES));
     }
 
     fn alarm(mut self) {
-        let hours = Scale { unit: "h", min: 0.0, max: Alarm::LONGEST_SHELF_H };
-        self.written("ACTIVE", Scale::up_to(2), 0.0);
-        self.written("ACKED", Scale::up_to(1), 1.0);
+        let hours = Scale { unit: "h", min: 0.0, max: Alarm::LONGEST_SHELF_H, steps: Steps::Any };
+        self.written("ACTIVE", Scale::choices(&["clear", "active", "suppressed"]), 0.0);
+        self.written("ACKED", Scale::choices(FLAG), 1.0);
         self.written("SHELVE", hours, 0.0);
         self.written("SHELVED", hours, 0.0);
         self.written("TAKEN", Scale { min: Alarm::AWAITS_ACKNOWLEDGEMENT, ..hours }, 0.0);
@@ -184,7 +187,8 @@ impl<'a, 'b> Block<'a, 'b> {
 
     fn tuning(&mut self, suffix: &str, unit: &'a str, value: Option<Positive>) {
         if let Some(Positive(value)) = value {
-            let scale = Scale { unit, min: value / TUNING_RANGE, max: value * TUNING_RANGE };
+            let (min, max) = (value / TUNING_RANGE, value * TUNING_RANGE);
+            let scale = Scale { unit, min, max, steps: Steps::Any };
             self.written(suffix, scale, value);
         }
     }

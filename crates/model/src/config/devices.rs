@@ -186,7 +186,7 @@ fn channel(
     require!(fits, at, "`{at}` runs past address 65535", "count addresses from 0");
 
     let unscaled = if has_bits { [0.0, 1.0] } else { span };
-    let raw = table.raw.map_or(unscaled, |ends| ends.map(|end| end.0));
+    let raw = table.raw.map_or(unscaled, |ends| ends.0.map(|end| end.0));
     let (least, most) = if has_bits { (0.0, 1.0) } else { format.limits() };
     let [low, high] = raw;
     require!(

@@ -2,7 +2,7 @@
 
 use toml::Spanned;
 
-/// Why a line's file was refused.
+/// Why a line's file, or another that people edit, was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     /// It could not be read.

@@ -2,7 +2,8 @@
 
 use super::error::{Checked, Mistake, require};
 use super::file::{Name, Number};
-use crate::{Catalog, Line, Point, PointId, PointKind};
+use crate::strict::Pair;
+use crate::{Catalog, Line, Point, PointId, PointKind, Steps};
 
 const MAX_POINTS: u64 = 5_000_000;
 
@@ -23,25 +24,32 @@ impl Family<'_> {
     }
 }
 
-/// An engineering unit and a span.
+/// An engineering unit, a span and its steps.
 #[derive(Clone, Copy)]
 pub struct Scale<'a> {
     pub unit: &'a str,
     pub min: f64,
     pub max: f64,
+    pub steps: Steps,
 }
 
 impl<'a> Scale<'a> {
-    pub const PERCENT: Self = Self { unit: "%", min: 0.0, max: 100.0 };
+    pub const PERCENT: Self = Self { unit: "%", min: 0.0, max: 100.0, steps: Steps::Any };
 
-    pub fn new(at: &Name, unit: &'a str, [Number(min), Number(max)]: [Number; 2]) -> Checked<Self> {
+    pub fn new(at: &Name, unit: &'a str, ends: Pair<Number>) -> Checked<Self> {
+        let Pair([Number(min), Number(max)]) = ends;
         require!(min < max, at, "`{at}` runs from {min} to {max}", "write the low end first");
-        Ok(Self { unit, min, max })
+        Ok(Self { unit, min, max, steps: Steps::Any })
     }
 
-    /// For a point whose values stand for the variants of an enumeration.
+    /// For a point whose values have these names, from 0.
+    pub fn choices(names: &'static [&'static str]) -> Self {
+        Self { steps: Steps::Choices(names), ..Self::up_to(names.len() as u32 - 1) }
+    }
+
+    /// For a count or a code.
     pub fn up_to(last: impl Into<f64>) -> Self {
-        Self { unit: "", min: 0.0, max: last.into() }
+        Self { unit: "", min: 0.0, max: last.into(), steps: Steps::Whole }
     }
 }
 
@@ -67,8 +75,8 @@ pub fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
         );
     }
     let catalog = Catalog::of_families(families.iter().map(|family| {
-        let Family { kind, scale: Scale { unit, min, max }, initial, .. } = *family;
-        (Point { name: &family.first, kind, unit, min, max, initial }, family.count)
+        let Family { kind, scale: Scale { unit, min, max, steps }, initial, .. } = *family;
+        (Point { name: &family.first, kind, unit, min, max, steps, initial }, family.count)
     }));
     match catalog.duplicate() {
         Some(id) => Err(duplicate(&catalog, &families, id)),

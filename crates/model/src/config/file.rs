@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::{NonZeroU16, NonZeroU32};
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use toml::Spanned;
 
 use crate::modbus::{Format, Table, WordOrder};
+use crate::strict::{self, Pair};
 use crate::{ClientCertificates, Command, Mode, Priority, Restart, Takeover};
 
 pub type Name = Spanned<String>;
@@ -18,9 +19,21 @@ pub type Condition = Spanned<String>;
 macro_rules! tables {
     ($($(#[$meta:meta])* $name:ident { $($(#[$key_meta:meta])* $key:ident: $type:ty,)* })*) => {$(
         #[derive(Deserialize)]
-        #[serde(deny_unknown_fields)]
+        #[serde(remote = "Self", deny_unknown_fields)]
         $(#[$meta])*
         pub struct $name { $($(#[$key_meta])* pub $key: $type,)* }
+
+        impl<'de> strict::Table<'de> for $name {
+            fn from_keys<D: Deserializer<'de>>(keys: D) -> Result<Self, D::Error> {
+                Self::deserialize(keys)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                strict::table(deserializer)
+            }
+        }
     )*};
 }
 
@@ -99,7 +112,7 @@ tables! {
         table: Table,
         address: u16,
         format: Option<Format>,
-        raw: Option<[Number; 2]>,
+        raw: Option<Pair<Number>>,
     }
 
     Unit {
@@ -117,14 +130,14 @@ tables! {
     Point {
         name: Name,
         #[serde(default)] unit: String,
-        span: [Number; 2],
+        span: Pair<Number>,
         initial: Option<Number>,
     }
 
     Sensor {
         name: Name,
         #[serde(default)] unit: String,
-        span: [Number; 2],
+        span: Pair<Number>,
         simulate: Option<Response>,
     }
 
@@ -145,8 +158,8 @@ tables! {
         #[serde(default)] split: Vec<Leg>,
         cascade: Option<Name>,
         setpoint: Number,
-        setpoint_limits: Option<[Number; 2]>,
-        output_limits: Option<[Percent; 2]>,
+        setpoint_limits: Option<Pair<Number>>,
+        output_limits: Option<Pair<Percent>>,
         mode: Option<Mode>,
         #[serde(default)] direct: bool,
         gain: Positive,
@@ -168,7 +181,7 @@ tables! {
     Ratio {
         of: Name,
         initial: Number,
-        limits: [Number; 2],
+        limits: Pair<Number>,
     }
 
     Feedforward {

@@ -24,16 +24,13 @@ pub use devices::device_addresses;
 pub use error::ConfigError;
 use error::{Checked, Mistake};
 
-use crate::{Line, Simulation};
+use crate::{Line, Simulation, read_text};
 
 impl Line {
     /// Reads and checks the file at `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        let file = path.as_ref().display().to_string();
-        match std::fs::read_to_string(path) {
-            Ok(text) => Self::parse(&file, &text),
-            Err(error) => Err(ConfigError::Unreadable { file, error }),
-        }
+        let path = path.as_ref();
+        Self::parse(&path.display().to_string(), &read_text(path)?)
     }
 
     /// Checks the text of a line's file. Errors speak of it as `file_name`.

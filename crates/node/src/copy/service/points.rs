@@ -7,7 +7,7 @@ use baton_api::{
     ActionAnswer, ActionRequest, ActionState, ClientTiming, ReadRequest, Reading, Readings, State,
     Written,
 };
-use baton_model::{ActionId, ActuatorId, LocalTime, Now, Outcome, PointId};
+use baton_model::{ActionId, ActuatorId, LocalTime, Now, Outcome, PointId, PointKind};
 use baton_points::{self as points, Acted, Error, Heard, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
@@ -97,6 +97,8 @@ impl Service {
         held_back: Duration,
     ) -> Result<points::Written, Refusal> {
         let (began, line) = (Instant::now(), self.line());
+        let batch = batch.into_iter().map(|(point, value)| Ok((point, self.fit(point, value)?)));
+        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
@@ -121,6 +123,16 @@ impl Service {
         let result = wait_for(answer).await;
         self.lock().metrics.count_write(&result, began.elapsed());
         result.map_err(|error| self.refusal(error))
+    }
+
+    /// A client's value, if its point takes it.
+    fn fit(&self, point: PointId, value: f64) -> Result<f64, Refusal> {
+        let catalog = &self.line().catalog;
+        if catalog.kind(point) != PointKind::Written {
+            return Err(self.refusal(Error::NotWritable(point)));
+        }
+        let refusal = |misfit| Refusal::Invalid(format!("{} {misfit}", catalog.point(point).name));
+        catalog.domain(point).admit(value).map_err(refusal)
     }
 
     /// The clock by which writes are [dated](ClientTiming::sent).
