@@ -45,8 +45,9 @@ enum Phase {
 
 /// How a campaign stands after a step.
 pub(super) enum Progress {
-    Running(Campaign),
-    Won(Box<Term>),
+    Running,
+    /// It has its first lease.
+    Won,
     /// It was given up for want of votes.
     Abandoned,
     /// Or for another reason, after its election.
@@ -94,6 +95,13 @@ impl Campaign {
             Phase::Elected { term, .. } => Some(term),
             _ => None,
         }
+    }
+
+    /// The term that it has won, which from now on fences whatever still shows an older epoch.
+    pub fn into_term(self) -> Box<Term> {
+        let Phase::Elected { claim, mut term, .. } = self.phase else { panic!("won unelected") };
+        term.fence_with(&claim);
+        term
     }
 
     /// Loss on one link often starts a campaign. What that has seen may be from before the holder failed.
@@ -159,7 +167,7 @@ impl Campaign {
 
     /// `needed_for` is how long the line has needed a new holder.
     pub fn step(
-        mut self,
+        &mut self,
         clocks @ Now { local: now, .. }: Now,
         needed_for: Duration,
         detector: &Detector,
@@ -171,11 +179,7 @@ impl Campaign {
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
         match self.phase {
-            Phase::Elected { claim, mut term, .. } if term.is_leased(now, out) => {
-                term.fence_with(&claim);
-                out.wake_at(now);
-                return Progress::Won(term);
-            }
+            Phase::Elected { ref term, .. } if term.is_leased(now, out) => return Progress::Won,
             Phase::Elected { ref claim, ref term, .. } if self.is_hopeless(now, detector, out) => {
                 out.roster
                     .copy_ids()
@@ -204,7 +208,7 @@ impl Campaign {
             term.step(clocks, detector, rng, out);
         }
         self.ask_if_due(now, needed_for, detector, out);
-        Progress::Running(self)
+        Progress::Running
     }
 
     /// We were backed for the gateways that we reached. If we have since lost one, we might only trade

@@ -1,10 +1,12 @@
 //! Giving the line away: on an order, before stopping, or while our points are out of touch.
 
-use baton_model::{CopyId, Epoch, LocalTime, Now};
+use baton_model::{Copies, CopyId, Epoch, LocalTime, Now};
 
 use super::Elector;
+use super::succession::ring_from;
 use crate::Message;
 use crate::figures;
+use crate::outbox::Outbox;
 
 /// Why a handover was not begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,18 +36,26 @@ impl Handover {
     fn new(now: LocalTime, epoch: Epoch, to: Option<CopyId>) -> Self {
         Self { epoch, to, is_offer: false, ordered_at: now, next_invite: now }
     }
+
+    /// Unless one is named, each copy that votes is given a few cycles, and then the next.
+    fn successor(&self, now: LocalTime, present: Copies, out: &Outbox) -> Option<CopyId> {
+        let others = ring_from(self.epoch.owner(), out.roster).skip(1);
+        let turn = (now - self.ordered_at)
+            .div_duration_f32(out.timing.cycle * figures::CURRENT_CYCLES)
+            as usize;
+        self.to.or_else(|| others.filter(|&copy| present.contains(copy)).cycle().nth(turn))
+    }
 }
 
 impl Elector {
     /// Moves the line to another copy, or to any but its holder. Any voter can order this.
     pub fn hand_over(&mut self, now: Now, to: Option<CopyId>) -> Result<(), HandoverError> {
-        if self.role.voter().is_none() || !self.is_caught_up {
-            return Err(HandoverError::Starting);
-        }
         let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());
+        let member = self.role.member_mut().filter(|_| self.is_caught_up);
+        let member = member.ok_or(HandoverError::Starting)?;
         let epoch = epoch.ok_or(HandoverError::NoHolder)?;
         let is_there_already = to == Some(epoch.owner());
-        self.handover = (!is_there_already).then(|| Handover::new(now.local, epoch, to));
+        member.handover = (!is_there_already).then(|| Handover::new(now.local, epoch, to));
         self.out.wake_at(now.local);
         Ok(())
     }
@@ -60,9 +70,9 @@ impl Elector {
     /// successor may need its vote, so that is only once the successor drives.
     pub fn may_stop(&self, now: Now) -> bool {
         let is_moving = self.newest_epoch() > self.detector.newest_obeyed();
-        let has_heir = self.term.is_some() && self.present(now.local).len() > 1;
+        let has_heir = self.role.term().is_some() && self.present(now.local).len() > 1;
         !(has_heir
-            || self.campaign.is_some()
+            || self.role.campaign().is_some()
             || is_moving && !self.detector.reach(now.local).is_empty())
     }
 
@@ -70,32 +80,25 @@ impl Elector {
     pub(super) fn step_handover(&mut self, now: LocalTime) {
         let timing = self.out.timing;
         let is_offer = !self.is_leaving && self.is_out_of_touch(now);
-        self.handover.take_if(|handover| handover.is_offer && !is_offer);
-        if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving || is_offer) {
-            self.handover
+        let present = self.present(now);
+        let Some(member) = self.role.member_mut() else { return };
+        member.handover.take_if(|handover| handover.is_offer && !is_offer);
+        if let Some(term) = member.office.term().filter(|_| self.is_leaving || is_offer) {
+            member
+                .handover
                 .get_or_insert(Handover { is_offer, ..Handover::new(now, term.epoch, None) });
         }
         let stands = |handover: &Handover| {
             self.detector.newest_fence() <= handover.epoch
                 && now - handover.ordered_at < timing.lease
         };
-        let Some(mut handover) = self.handover.take().filter(stands) else { return };
+        member.handover.take_if(|handover| !stands(handover));
+        let Some(handover) = &mut member.handover else { return };
         if self.out.fires(now, &mut handover.next_invite, timing.retry)
-            && let Some(successor) = handover.to.or_else(|| self.any_successor(now, handover))
+            && let Some(successor) = handover.successor(now, present, &self.out)
         {
             let if_in_touch = is_offer && handover.to.is_none();
             self.out.send(successor, Message::Invite { epoch: handover.epoch, if_in_touch });
         }
-        self.handover = Some(handover);
-    }
-
-    /// Each copy that votes is given a few cycles, and then the next.
-    fn any_successor(&self, now: LocalTime, handover: Handover) -> Option<CopyId> {
-        let present = self.present(now);
-        let others = self.ring_from(handover.epoch.owner()).skip(1);
-        let turn = (now - handover.ordered_at)
-            .div_duration_f32(self.out.timing.cycle * figures::CURRENT_CYCLES)
-            as usize;
-        others.filter(|&copy| present.contains(copy)).cycle().nth(turn)
     }
 }

@@ -6,6 +6,7 @@ mod ceiling;
 mod detector;
 mod handover;
 mod links;
+mod office;
 mod quoting;
 mod reminders;
 mod request;
@@ -32,22 +33,20 @@ use self::aging::Aging;
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
 use self::detector::Detector;
-use self::handover::Handover;
 pub use self::handover::HandoverError;
 use self::reminders::Reminders;
 use self::rivals::Rivals;
-use self::role::Role;
+use self::role::{Member, Role};
 use self::spare_links::SpareLinks;
 use self::stand_in::StandIn;
 pub use self::status::{GatewayView, Readiness, Status};
 pub use self::succession::Cause;
+use self::succession::Elections;
 use self::survival::{Offer, Survival};
 use self::term::Term;
 use self::voter::{Renewal, Voter};
-use self::witnesses::Witnesses;
 use crate::message::{Memory, PreVote};
 use crate::outbox::Outbox;
-use crate::recall::Recall;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
 
 /// How lately its point plane must have been heard for a copy to relieve a holder, and for how long a
@@ -70,11 +69,6 @@ pub struct Elector {
     ceiling_found: Option<Epoch>,
     is_caught_up: bool,
     stand_in: StandIn,
-    witnesses: Witnesses,
-    /// Whether another copy has asked this life for a vote.
-    is_vote_wanted: bool,
-    /// The last request for a lease that came just before we could vote.
-    early_request: Option<(CopyId, Message)>,
     rivals: Rivals,
     /// The newest epoch that this life signed for before it started again. The others see no new [life](crate::lives) in that.
     signed_before: Epoch,
@@ -84,24 +78,7 @@ pub struct Elector {
     /// By gateway.
     aging: Vec<Aging>,
     spare_links: SpareLinks,
-
-    /// A majority's lease.
-    term: Option<Term>,
-    campaign: Option<Campaign>,
-    suspecting_since: Option<LocalTime>,
-    proven_since: Option<LocalTime>,
-    /// The newest epoch with which a voter has refused us.
-    outranked_by: Epoch,
-    /// The newest in which we were elected, and then won a lease or gave up.
-    elected_in: Epoch,
-    /// The gateways that have restarted since then.
-    restarted: Gateways,
-    newest_rival: Epoch,
-    last_driver: Epoch,
-
-    handover: Option<Handover>,
-    /// The epoch that we were last asked to replace, and when.
-    invitation: Option<(Epoch, LocalTime)>,
+    elections: Elections,
     is_leaving: bool,
     points_in_touch_at: LocalTime,
 
@@ -127,15 +104,12 @@ impl Elector {
             me,
             restart: line.restart,
             sanity_limit: SanityLimit::new(ceiling.saved().unwrap_or_default(), now.local),
-            witnesses: Witnesses::new(now.local, ceiling.saved(), &out),
+            role: Role::start(now, ceiling.saved(), false, &out),
             out,
             rng: fastrand::Rng::with_seed(boot.0),
-            role: Role::Starting(Recall::new(now, line.timing.lease)),
             ceiling_found: ceiling.saved(),
             is_caught_up: false,
             stand_in: StandIn::No,
-            is_vote_wanted: false,
-            early_request: None,
             rivals: Rivals::default(),
             signed_before: Epoch::NONE,
             ceiling,
@@ -143,17 +117,7 @@ impl Elector {
             detector: Detector::new(line, me),
             aging: vec![Aging::default(); line.gateways.len()],
             spare_links: SpareLinks::new(line.roster(), me, now.local),
-            term: None,
-            campaign: None,
-            suspecting_since: None,
-            proven_since: None,
-            outranked_by: Epoch::NONE,
-            elected_in: Epoch::NONE,
-            restarted: Gateways::default(),
-            newest_rival: Epoch::NONE,
-            last_driver: Epoch::NONE,
-            handover: None,
-            invitation: None,
+            elections: Elections::default(),
             is_leaving: false,
             points_in_touch_at: now.local,
             offer: None,
@@ -180,15 +144,15 @@ impl Elector {
                     let token = self.reminders.newest_token();
                     self.out.send(from, Message::Memory { asker, memory, token });
                 }
-                if let (NodeId::Copy(copy), Some(campaign)) = (from, &mut self.campaign) {
+                if let (NodeId::Copy(copy), Some(campaign)) = (from, self.role.campaign_mut()) {
                     campaign.handle_recall(now.local, copy, &self.out);
                 }
             }
             (_, Message::Vote { epoch, asked, signature, remainders, tenure }) => {
-                let elected = self.campaign.as_mut().and_then(Campaign::term_mut);
+                let elected =
+                    self.role.member_mut().into_iter().flat_map(|it| it.office.terms_mut());
                 let survival = self.survival.as_mut().map(|survival| &mut survival.term);
-                let mut terms = self.term.iter_mut().chain(elected).chain(survival);
-                if let Some(term) = terms.find(|term| term.epoch == epoch)
+                if let Some(term) = elected.chain(survival).find(|term| term.epoch == epoch)
                     && term.may_count(from, asked, tenure, &self.detector)
                 {
                     term.handle_vote(now, from, asked, signature, &remainders, &self.detector);
@@ -199,7 +163,7 @@ impl Elector {
                 if self.is_prompt(now.local, asked) {
                     self.detector.hear_echo(now.local, gateway, report.quote.stamp.boot());
                 }
-                if let Some(campaign) = self.campaign.as_mut().filter(|it| it.epoch().is_none()) {
+                if let Some(campaign) = self.role.campaign_mut().filter(|it| it.epoch().is_none()) {
                     campaign.links.hear_short_echo(now.local, gateway, asked, &mut self.out);
                 }
             }
@@ -207,13 +171,15 @@ impl Elector {
                 if report.quote.gateway == gateway =>
             {
                 self.handle_report(now, gateway, report);
-                self.witnesses.hear_word(now.local, asked, &report);
+                if let Some(starting) = self.role.starting_mut() {
+                    starting.witnesses.hear_word(now.local, asked, &report);
+                }
             }
             (NodeId::Gateway(gateway), Message::LongEcho(asked, life, _))
                 if self.is_prompt(now.local, asked) =>
             {
                 self.detector.hear_echo(now.local, gateway, life);
-                self.campaign.iter_mut().for_each(|it| it.links.proven.insert(gateway));
+                self.role.campaign_mut().into_iter().for_each(|it| it.links.proven.insert(gateway));
             }
             (
                 NodeId::Gateway(gateway),
@@ -243,20 +209,17 @@ impl Elector {
         {
             if has_restarted {
                 self.out.round_trips.forget_probes();
-                self.restarted.insert(from);
+                self.elections.restarted.insert(from);
             }
             self.aging[from.index()].hear(now.patient, report.quote.stamp, self.out.timing.lease);
-            self.witnesses.hear_report(&report, &self.out);
+            if let Some(starting) = self.role.starting_mut() {
+                starting.witnesses.hear_report(&report, &self.out);
+            }
             self.reminders.hear_report(now.local, &report);
-            let fence = report.quote.fence;
-            if fence.owner() != self.me || fence.is_token() {
-                self.newest_rival = self.newest_rival.max(fence);
-            }
-            if fence.is_token() || fence.owner() != self.me && report.idle.is_some() {
-                self.last_driver = self.last_driver.max(fence);
-            }
+            self.elections.hear_report(self.me, &report);
+            let held = self.role.member_mut().and_then(|member| member.office.term_mut());
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
-            for term in self.term.iter_mut().chain(survival) {
+            for term in held.into_iter().chain(survival) {
                 term.handle_report(now.local, &report, &self.detector);
             }
         }
@@ -347,12 +310,12 @@ impl Elector {
 
     /// Between this epoch and any in which we were elected, no other copy was, and we know of no token.
     pub fn newest_rival(&self) -> Epoch {
-        self.newest_rival
+        self.elections.newest_rival
     }
 
     /// Between this epoch and the last in which we were elected, none has had a lease, and we know of no token.
     pub fn last_driver(&self) -> Epoch {
-        self.last_driver
+        self.elections.last_driver
     }
 
     /// The epoch that another copy has claimed, while some gateway has obeyed nobody since it started.
@@ -380,7 +343,8 @@ impl Elector {
 
     /// Whether this life has been elected, and has seen no gateway obey a later epoch.
     pub fn was_last_holder(&self) -> bool {
-        self.elected_in != Epoch::NONE && self.elected_in >= self.detector.newest_obeyed()
+        let elected_in = self.elections.elected_in;
+        elected_in != Epoch::NONE && elected_in >= self.detector.newest_obeyed()
     }
 
     /// Every command needs this. We can stall after getting it, so the gateway checks too.
@@ -396,13 +360,11 @@ impl Elector {
         self.aging[gateway.index()].aged().filter(|_| is_closed)
     }
 
-    /// A term, a campaign and a token may all overlap: a holder that is outranked stands again, and a
-    /// survivor stands for the returning majority. These are the limits on that.
+    /// What the roles' types cannot say. A survivor may also stand, for the returning majority.
     fn assert_state_is_legal(&self) {
-        let (held, claimed) =
-            (self.term.as_ref(), self.campaign.as_ref().and_then(Campaign::epoch));
-        let may_stand = self.role.voter().is_some() && self.is_caught_up;
-        assert!(may_stand || held.is_none() && self.campaign.is_none(), "stood while starting");
+        let (held, campaign) = (self.role.term(), self.role.campaign());
+        let claimed = campaign.and_then(Campaign::epoch);
+        assert!(self.is_caught_up || held.is_none() && campaign.is_none(), "a stand-in stood");
         let held = held.map(|term| term.epoch);
         assert!(claimed.is_none() || claimed > held, "claimed {claimed:?} while holding {held:?}");
         let token = self.survival.as_ref().map(|survival| survival.term.epoch);
@@ -457,7 +419,7 @@ impl Elector {
         let has_tried = |since| now - since >= self.out.timing.cycle * 4;
         let may_do_better = self.is_caught_up
             && self.is_in_touch(now)
-            && !self.suspecting_since.is_some_and(has_tried);
+            && !self.role.member().and_then(|it| it.turn.suspecting_since).is_some_and(has_tried);
         self.rivals.outdo(now, from, &self.out.timing)
             || pre_vote.out_of_touch && may_do_better
             || pre_vote.suspect.is_token()
@@ -466,76 +428,105 @@ impl Elector {
     }
 
     fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
-        let is_in_touch = self.is_in_touch(now.local);
         let (may_vote, is_about_to_vote) = (self.may_vote(now.local), self.is_about_to_vote(now));
-        self.is_vote_wanted |= matches!(message, Message::PreVote(_) | Message::Renew { .. });
+        if let Some(starting) = self.role.starting_mut() {
+            starting.is_vote_wanted |=
+                matches!(message, Message::PreVote(_) | Message::Renew { .. });
+        }
         let may_back = is_about_to_vote || may_vote && self.role.voter().is_some();
         self.rivals.hear(now.local, from, &message, may_back);
-        if matches!(message, Message::PreVote(it) if self.passes_over(now.local, from, it)) {
-            return;
-        }
-        let (stands_in, ceiling, out) = (!self.is_caught_up, &mut self.ceiling, &mut self.out);
-        match (self.role.voter_mut().filter(|_| may_vote), &mut self.campaign, message) {
-            (_, _, Message::Memory { asker, memory, .. }) if asker == out.boot => {
+        let is_in_touch = self.is_in_touch(now.local);
+        match message {
+            Message::PreVote(pre_vote) if self.passes_over(now.local, from, pre_vote) => {}
+            Message::Memory { asker, memory, .. } if asker == self.out.boot => {
                 self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from.into(), memory));
             }
-            (None, _, Message::PreVote(PreVote { attempt, .. })) if is_about_to_vote => {
-                self.back_early(now.local, from, attempt);
+            Message::Claim(epoch) | Message::Withdraw(epoch) if epoch.owner() != from => {}
+            Message::PreVote(_)
+            | Message::Claim(_)
+            | Message::Withdraw(_)
+            | Message::Renew { .. } => {
+                if is_about_to_vote {
+                    self.answer_early(now.local, from, message);
+                } else if may_vote {
+                    self.answer_as_voter(now, from, message);
+                }
             }
-            (Some(voter), _, Message::PreVote(pre_vote)) => {
-                voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);
+            Message::Invite { epoch, if_in_touch } if is_in_touch || !if_in_touch => {
+                if let Some(member) = self.role.member_mut() {
+                    member.invitation = Some((epoch, now.local));
+                }
             }
-            (Some(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
-                voter.handle_claim(now, epoch, ceiling, out);
-            }
-            (Some(voter), _, Message::Withdraw(epoch)) if epoch.owner() == from => {
-                voter.handle_withdrawal(epoch);
-            }
-            (None, _, Message::Claim(epoch)) if epoch.owner() == from && is_about_to_vote => {
+            message => self.hear_as_candidate(now.local, from, message),
+        }
+    }
+
+    /// Backs a candidate and its claim, though we cannot vote yet, and keeps its request for when we can.
+    fn answer_early(&mut self, now: LocalTime, from: CopyId, message: Message) {
+        match message {
+            Message::PreVote(PreVote { attempt, .. }) => self.back_early(now, from, attempt),
+            Message::Claim(epoch) => {
+                let out = &mut self.out;
                 // If it has to rise, it is synced by the time of our vote.
-                ceiling.covers(epoch, out);
+                self.ceiling.covers(epoch, out);
                 self.reminders.note_backed(epoch);
                 let (signature, tenure) = (out.sign(&epoch), out.lives.ours);
                 let (rival, leased) = (epoch, epoch);
                 out.send(from, Message::Promise { epoch, signature, rival, leased, tenure });
             }
-            (None, _, request @ Message::Renew { .. }) if is_about_to_vote => {
-                self.early_request = Some((from, request));
+            Message::Renew { .. } => {
+                let starting = self.role.starting_mut().expect("it is about to vote");
+                starting.early_request = Some((from, message));
             }
+            _ => {}
+        }
+    }
+
+    fn answer_as_voter(&mut self, now: Now, from: CopyId, message: Message) {
+        let Some(Member { voter, .. }) = self.role.member_mut() else { return };
+        let (stands_in, ceiling, out) = (!self.is_caught_up, &mut self.ceiling, &mut self.out);
+        match message {
+            Message::PreVote(pre_vote) => {
+                voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);
+            }
+            Message::Claim(epoch) => voter.handle_claim(now, epoch, ceiling, out),
+            Message::Withdraw(epoch) => voter.handle_withdrawal(epoch),
             // A straggler. No gateway would obey it, and no fence could release our grant.
-            (_, _, Message::Renew { lease, .. })
+            Message::Renew { lease, .. }
                 if lease
                     .quotes
                     .iter()
                     .all(|quote| self.detector.has_outlived(now.local, quote)) => {}
-            (Some(voter), _, Message::Renew { lease, release, reach, serving, present })
+            Message::Renew { lease, release, reach, serving, present }
                 if lease.epoch.owner() == from =>
             {
                 let renewal =
                     Renewal { epoch: lease.epoch, at: now.local, reach, serving, present, release };
                 voter.handle_renew(now, &lease, renewal, &self.detector, ceiling, out);
             }
-            (
-                _,
-                Some(campaign),
-                Message::PreVoteReply { attempt, promised, bound, stands_in, .. },
-            ) => {
+            _ => {}
+        }
+    }
+
+    fn hear_as_candidate(&mut self, now: LocalTime, from: CopyId, message: Message) {
+        let elections = &mut self.elections;
+        match (self.role.campaign_mut(), message) {
+            (Some(campaign), Message::PreVoteReply { attempt, promised, bound, stands_in, .. }) => {
                 campaign.handle_pre_vote_reply(from, attempt, promised, bound, stands_in);
             }
-            (_, Some(campaign), Message::Promise { epoch, signature, rival, leased, .. }) => {
-                self.newest_rival = self.newest_rival.max(rival);
-                self.last_driver = self.last_driver.max(leased);
+            (Some(campaign), Message::Promise { epoch, signature, rival, leased, .. }) => {
+                elections.newest_rival = elections.newest_rival.max(rival);
+                elections.last_driver = elections.last_driver.max(leased);
                 campaign.handle_promise(from.into(), epoch, signature);
             }
-            (_, _, Message::Outranked(epoch)) => self.outranked_by = self.outranked_by.max(epoch),
-            // It can move above that once it drives, which costs no cycle.
-            (_, Some(campaign), Message::ClaimAbove(_)) if campaign.has_its_votes(out) => {}
-            (_, campaign, Message::ClaimAbove(epoch)) => {
-                self.outranked_by = self.outranked_by.max(epoch);
-                campaign.iter_mut().for_each(|campaign| campaign.claim_above(now.local, epoch));
+            (_, Message::Outranked(epoch)) => {
+                elections.outranked_by = elections.outranked_by.max(epoch)
             }
-            (_, _, Message::Invite { epoch, if_in_touch }) if is_in_touch || !if_in_touch => {
-                self.invitation = Some((epoch, now.local))
+            // It can move above that once it drives, which costs no cycle.
+            (Some(campaign), Message::ClaimAbove(_)) if campaign.has_its_votes(&self.out) => {}
+            (campaign, Message::ClaimAbove(epoch)) => {
+                elections.outranked_by = elections.outranked_by.max(epoch);
+                campaign.into_iter().for_each(|campaign| campaign.claim_above(now, epoch));
             }
             _ => {}
         }
@@ -555,6 +546,6 @@ impl Elector {
 
     /// The terms in which we may have a lease.
     fn terms(&self) -> impl Iterator<Item = &Term> {
-        self.term.iter().chain(self.survival.as_ref().map(|survival| &survival.term))
+        self.role.term().into_iter().chain(self.survival.as_ref().map(|survival| &survival.term))
     }
 }

@@ -81,7 +81,7 @@ impl Elector {
 
     /// The gateway has obeyed a command that we made at that time, in that epoch.
     pub fn handle_obeyed(&mut self, gateway: GatewayId, epoch: Epoch, made_at: LocalTime) {
-        let term = self.term.as_ref().filter(|term| term.epoch == epoch);
+        let term = self.role.term().filter(|term| term.epoch == epoch);
         if let Some(asked_at) = term.and_then(|term| term.asked_for_lease_held_at(made_at)) {
             self.reminders.leased_at.insert(gateway, asked_at);
         }

@@ -1,65 +1,141 @@
-//! How far a copy has come since its start.
+//! What a copy is to its line. Each role owns the data that has a meaning only in it.
 //!
 //! ```text
-//!              most disks             the rest confirm
-//!   Starting ------------> Provisional ----------------> Voting
-//!      |  ^                     |                          | ^
-//!      |  '---- its points no longer count as caught up ---' |
-//!      '--- enough voters, every gateway, or every disk -----'
+//!              most disks                       the rest confirm
+//!   Starting ------------> Voting, unconfirmed ------------------> Voting
+//!      |  ^                        |                               | ^
+//!      |  '------- its points no longer count as caught up --------' |
+//!      '------- enough voters, every gateway, or every disk ---------'
 //! ```
+//!
+//! Only a voter has an [`Office`]. A token stands apart from all of this: a survivor may be in any role.
 
-use baton_model::LocalTime;
+use baton_model::{CopyId, Epoch, LocalTime, Now};
 
+use super::campaign::Campaign;
+use super::handover::Handover;
+use super::office::Office;
+use super::succession::Turn;
+use super::term::Term;
 use super::voter::Voter;
+use super::witnesses::Witnesses;
+use crate::Message;
+use crate::outbox::Outbox;
 use crate::recall::Recall;
 
 #[derive(Debug)]
 pub(super) enum Role {
     /// It does not know the newest epoch, and votes for nothing.
-    Starting(Recall),
-    /// It votes on the word of a bare majority of disks, and goes on asking.
-    Provisional(Recall, Voter),
-    /// It knows the newest epoch for certain.
-    Voting(Voter),
+    Starting(Box<Starting>),
+    Voting(Box<Member>),
+}
+
+#[derive(Debug)]
+pub(super) struct Starting {
+    pub recall: Recall,
+    pub witnesses: Witnesses,
+    /// Whether another copy has asked this life for a vote.
+    pub is_vote_wanted: bool,
+    /// The last request for a lease that came just before we could vote.
+    pub early_request: Option<(CopyId, Message)>,
+}
+
+/// A copy that votes.
+#[derive(Debug)]
+pub(super) struct Member {
+    pub voter: Voter,
+    /// Present while it votes on the word of a bare majority of disks, and goes on asking.
+    pub unconfirmed: Option<Recall>,
+    pub office: Office,
+    pub turn: Turn,
+    pub handover: Option<Handover>,
+    /// The epoch that we were last asked to replace, and when.
+    pub invitation: Option<(Epoch, LocalTime)>,
 }
 
 impl Role {
+    /// Begins the silence, with the ceiling that is on the disk.
+    pub fn start(now: Now, ceiling: Option<Epoch>, is_vote_wanted: bool, out: &Outbox) -> Self {
+        Self::Starting(Box::new(Starting {
+            recall: Recall::new(now, out.timing.lease),
+            witnesses: Witnesses::new(now.local, ceiling, out),
+            is_vote_wanted,
+            early_request: None,
+        }))
+    }
+
+    /// Moves on to voting. An unconfirmed voter keeps the promises and grants that it has made.
+    pub fn advance(&mut self, now: LocalTime, is_certain: bool) -> &mut Voter {
+        let newcomer = Self::Voting(Box::new(Member::new(now)));
+        let (recall, mut member) = match std::mem::replace(self, newcomer) {
+            Self::Starting(starting) => (starting.recall, Box::new(Member::new(now))),
+            Self::Voting(mut member) => {
+                (member.unconfirmed.take().expect("it had something left to learn"), member)
+            }
+        };
+        member.unconfirmed = (!is_certain).then_some(recall);
+        *self = Self::Voting(member);
+        &mut self.member_mut().expect("it has just become a voter").voter
+    }
+
+    pub fn starting(&self) -> Option<&Starting> {
+        if let Self::Starting(starting) = self { Some(starting) } else { None }
+    }
+
+    pub fn starting_mut(&mut self) -> Option<&mut Starting> {
+        if let Self::Starting(starting) = self { Some(starting) } else { None }
+    }
+
+    pub fn member(&self) -> Option<&Member> {
+        if let Self::Voting(member) = self { Some(member) } else { None }
+    }
+
+    pub fn member_mut(&mut self) -> Option<&mut Member> {
+        if let Self::Voting(member) = self { Some(member) } else { None }
+    }
+
     pub fn voter(&self) -> Option<&Voter> {
-        match self {
-            Self::Starting(_) => None,
-            Self::Provisional(_, voter) | Self::Voting(voter) => Some(voter),
-        }
+        self.member().map(|member| &member.voter)
     }
 
-    pub fn voter_mut(&mut self) -> Option<&mut Voter> {
-        match self {
-            Self::Starting(_) => None,
-            Self::Provisional(_, voter) | Self::Voting(voter) => Some(voter),
-        }
+    /// A majority's lease.
+    pub fn term(&self) -> Option<&Term> {
+        self.member()?.office.term()
     }
 
+    pub fn campaign(&self) -> Option<&Campaign> {
+        self.member()?.office.campaign()
+    }
+
+    pub fn campaign_mut(&mut self) -> Option<&mut Campaign> {
+        self.member_mut()?.office.campaign_mut()
+    }
+
+    /// Our questions about the newest epoch, until we are certain of it.
     pub fn recall(&self) -> Option<&Recall> {
         match self {
-            Self::Starting(recall) | Self::Provisional(recall, _) => Some(recall),
-            Self::Voting(_) => None,
+            Self::Starting(starting) => Some(&starting.recall),
+            Self::Voting(member) => member.unconfirmed.as_ref(),
         }
     }
 
     pub fn recall_mut(&mut self) -> Option<&mut Recall> {
         match self {
-            Self::Starting(recall) | Self::Provisional(recall, _) => Some(recall),
-            Self::Voting(_) => None,
+            Self::Starting(starting) => Some(&mut starting.recall),
+            Self::Voting(member) => member.unconfirmed.as_mut(),
         }
     }
+}
 
-    /// Moves on to voting. A provisional voter keeps the promises and grants that it has made.
-    pub fn advance(&mut self, now: LocalTime, is_certain: bool) -> &mut Voter {
-        let (recall, voter) = match std::mem::replace(self, Self::Voting(Voter::new(now))) {
-            Self::Starting(recall) => (recall, Voter::new(now)),
-            Self::Provisional(recall, voter) => (recall, voter),
-            Self::Voting(_) => unreachable!("a copy that is certain has nothing left to learn"),
-        };
-        *self = if is_certain { Self::Voting(voter) } else { Self::Provisional(recall, voter) };
-        self.voter_mut().expect("it has just become a voter")
+impl Member {
+    fn new(now: LocalTime) -> Self {
+        Self {
+            voter: Voter::new(now),
+            unconfirmed: None,
+            office: Office::Standby,
+            turn: Turn::default(),
+            handover: None,
+            invitation: None,
+        }
     }
 }

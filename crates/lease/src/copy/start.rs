@@ -41,11 +41,10 @@ impl Elector {
         self.stand_in = StandIn::No;
         if let Some(voter) = self.role.voter() {
             self.signed_before = self.signed_before.max(voter.signed());
-            self.witnesses = Witnesses::new(now.local, self.ceiling.saved(), &self.out);
-            self.role = Role::Starting(Recall::new(now, self.out.timing.lease));
             self.ceiling_found = self.ceiling_found.and(self.ceiling.saved());
-            self.campaign = None;
             self.end_term(Closure::Expired);
+            // A line that we have voted in may well rest on our vote.
+            self.role = Role::start(now, self.ceiling.saved(), true, &self.out);
         }
     }
 
@@ -59,23 +58,24 @@ impl Elector {
         let Some(recall) = self.role.recall_mut() else { return };
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
         recall.ask(now, others.map(NodeId::Copy), &mut self.out);
-        if asks_gateways {
-            self.witnesses.probe(now.local, &self.detector, &mut self.out);
+        let is_silent = recall.is_silent(now);
+        if let Some(starting) = self.role.starting_mut().filter(|_| asks_gateways) {
+            starting.witnesses.probe(now.local, &self.detector, &mut self.out);
         }
         // The gateways' word shows what the silence is to make sure of, and usually a little sooner.
-        let is_silent = recall.is_silent(now);
-        if is_silent && !(self.witnesses.newest(true).is_some() && self.is_line_dark(now.local)) {
+        if is_silent && !(self.gateways_word(true).is_some() && self.is_line_dark(now.local)) {
             return;
         }
         let reseed = (!is_silent).then(|| self.reseed_for(self.me, self.out.boot)).flatten();
         let ours = reseed.unwrap_or(self.disk_memory());
         let Some((promised, is_certain)) = self.learned(now, ours) else { return };
+        let early_request = self.role.starting_mut().and_then(|it| it.early_request.take());
         let voter = self.role.advance(now.local, is_certain);
         voter.recall(now.local, promised.max(self.signed_before));
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));
-        if let Some((from, request)) = self.early_request.take() {
+        if let Some((from, request)) = early_request {
             self.handle_peer(now, from, request);
         }
         self.answer_starting_gateways(now);
@@ -98,7 +98,8 @@ impl Elector {
         self.role.recall().is_some_and(is_near)
             && (self.is_caught_up || self.would_stand_in(now.local))
             && self.asks_gateways()
-            && (self.witnesses.have_all_answered() || self.restart == Restart::Provisional)
+            && (self.witnesses().is_some_and(Witnesses::have_all_answered)
+                || self.restart == Restart::Provisional)
             && self.is_line_dark(now.local)
     }
 
@@ -114,7 +115,15 @@ impl Elector {
 
     /// A gateway that has obeyed nobody since it started may answer us, but has no word to give.
     fn expects_to_guess(&self) -> bool {
-        self.restart == Restart::Provisional && self.witnesses.newest(false).is_none()
+        self.restart == Restart::Provisional && self.gateways_word(false).is_none()
+    }
+
+    fn witnesses(&self) -> Option<&Witnesses> {
+        self.role.starting().map(|starting| &starting.witnesses)
+    }
+
+    fn gateways_word(&self, is_silent: bool) -> Option<Epoch> {
+        self.witnesses()?.newest(is_silent)
     }
 
     fn is_line_dark(&self, now: LocalTime) -> bool {
@@ -136,8 +145,9 @@ impl Elector {
         let guess = by_bare_majority(recall, ours, roster).filter(|_| has_waited);
         // Unless somebody waits for our vote, the gateways' word is only a last resort.
         let is_stuck = guess.is_some() && is_short && self.restart == Restart::Strict;
-        let needs_gateways = self.asks_gateways() && (self.is_vote_wanted || is_stuck);
-        let by_gateways = self.witnesses.newest(recall.is_silent(now)).filter(|_| needs_gateways);
+        let is_vote_wanted = self.role.starting().is_some_and(|it| it.is_vote_wanted);
+        let needs_gateways = self.asks_gateways() && (is_vote_wanted || is_stuck);
+        let by_gateways = self.gateways_word(recall.is_silent(now)).filter(|_| needs_gateways);
         if let Some(epoch) = by_gateways.or_else(|| certain(recall, ours, roster)) {
             return Some((epoch, true));
         }
@@ -149,7 +159,7 @@ impl Elector {
     /// live voter, and stands still for want of us, has only 2 s. Gateways that need our answer in
     /// order to start cannot complain yet.
     fn patience(&self, now: Now, recall: &Recall) -> Duration {
-        let is_wanted = self.early_request.is_some()
+        let is_wanted = self.role.starting().is_some_and(|it| it.early_request.is_some())
             || self.detector.suspicion(now.local).is_some()
             || self.detector.are_all_starting(now.local);
         let has_stopped =

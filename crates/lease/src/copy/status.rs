@@ -110,17 +110,20 @@ impl Elector {
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
         let unheard = |recall: &Recall| others.filter(|&copy| !recall.is_live(copy)).collect();
         match &self.role {
-            Role::Starting(recall) if recall.is_silent(now) => {
-                Readiness::Silent(recall.silence_left(now))
+            Role::Starting(it) if it.recall.is_silent(now) => {
+                Readiness::Silent(it.recall.silence_left(now))
             }
-            Role::Starting(recall) if self.is_caught_up => self.what_recall_lacks(recall),
+            Role::Starting(it) if self.is_caught_up => self.what_recall_lacks(&it.recall),
             Role::Starting(_) => Readiness::CatchingUp,
             _ if !self.is_caught_up => {
                 self.standing_in_for(now.local).map_or(Readiness::CatchingUp, Readiness::StandingIn)
             }
             _ if self.ceiling.is_unsaved() => Readiness::SavingCeiling,
-            Role::Provisional(recall, _) => Readiness::Provisional(unheard(recall)),
-            Role::Voting(_) => Readiness::Voting,
+            Role::Voting(member) => member
+                .unconfirmed
+                .as_ref()
+                .map(unheard)
+                .map_or(Readiness::Voting, Readiness::Provisional),
         }
     }
 

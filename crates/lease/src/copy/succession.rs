@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now};
+use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::Elector;
 use super::campaign::{Campaign, Progress};
 use super::detector::Suspicion;
+use super::role::Member;
 use super::voter::Renewal;
 use crate::figures;
-use crate::{Closure, Event};
+use crate::outbox::Outbox;
+use crate::{Closure, Event, Report};
 
 /// Why a copy took the line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -30,10 +32,60 @@ pub enum Cause {
     Outranked,
 }
 
+/// What one life of a copy has seen of elections. It outlasts every role.
+#[derive(Debug, Default)]
+pub(super) struct Elections {
+    /// The newest epoch with which a voter has refused us.
+    pub outranked_by: Epoch,
+    /// The newest in which we were elected, and then won a lease or gave up.
+    pub elected_in: Epoch,
+    /// The gateways that have restarted since then.
+    pub restarted: Gateways,
+    pub newest_rival: Epoch,
+    pub last_driver: Epoch,
+}
+
+impl Elections {
+    pub fn hear_report(&mut self, me: CopyId, report: &Report) {
+        let fence = report.quote.fence;
+        if fence.owner() != me || fence.is_token() {
+            self.newest_rival = self.newest_rival.max(fence);
+        }
+        if fence.is_token() || fence.owner() != me && report.idle.is_some() {
+            self.last_driver = self.last_driver.max(fence);
+        }
+    }
+}
+
+/// Since when a voter has had a reason to stand, and since when proof of it.
+#[derive(Debug, Default)]
+pub(super) struct Turn {
+    pub suspecting_since: Option<LocalTime>,
+    proven_since: Option<LocalTime>,
+}
+
+impl Turn {
+    /// A copy acts on proof only after those ahead of it have had their chance, which takes so long.
+    fn take(
+        &mut self,
+        now: LocalTime,
+        reason: Option<(Suspicion, Duration)>,
+        out: &mut Outbox,
+    ) -> Option<(Suspicion, Duration)> {
+        let proof = reason.filter(|(suspicion, _)| suspicion.is_proven);
+        self.proven_since = proof.and(self.proven_since.or(Some(now)));
+        let Some(((proof, wait), since)) = proof.zip(self.proven_since) else { return reason };
+        if now < since + wait {
+            out.wake_at(since + wait);
+        }
+        Some((Suspicion { is_proven: now >= since + wait, ..proof }, wait))
+    }
+}
+
 impl Elector {
     /// Keeps the lease that we have, or notices that it is gone.
     pub(super) fn step_term(&mut self, clocks @ Now { local: now, .. }: Now) {
-        let Some(term) = &mut self.term else { return };
+        let Some(term) = self.role.member_mut().and_then(|it| it.office.term_mut()) else { return };
         let epoch = term.epoch;
         let is_replaced = self.detector.newest_obeyed() > epoch;
         if is_replaced || !term.is_leased(now, &self.out) {
@@ -45,62 +97,75 @@ impl Elector {
     }
 
     pub(super) fn end_term(&mut self, why: Closure) {
-        if let Some(term) = self.term.take() {
+        if let Some(member) = self.role.member_mut()
+            && let Some(term) = member.office.term()
+        {
             self.out.tell(Event::Lost(term.epoch, why));
+            member.office.lose();
         }
     }
 
     pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
         let Some(voter) = self.role.voter().filter(|_| self.is_caught_up) else { return };
-        let newest = voter.promised().max(self.detector.newest_fence()).max(self.outranked_by);
+        let newest =
+            voter.promised().max(self.detector.newest_fence()).max(self.elections.outranked_by);
         let is_resting = self.is_resting(now);
         let rival =
             (self.me, if is_resting { Gateways::default() } else { self.detector.reach(now) });
         let is_taken = voter.knows_takeover_under_way(now, rival, &self.detector, &self.out);
         let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.is_leaving);
-        self.suspecting_since = suspicion.and(self.suspecting_since.or(Some(now)));
-        let rest = self.out.timing.cycle * figures::REST_CYCLES * u32::from(is_resting);
-        let since = self.suspecting_since.unwrap_or(now) + rest;
         // Its time to make do with fewer gateways still counts from their complaints.
         let resumption = self.resumption(now).filter(|_| !is_taken && !self.is_leaving);
-        let suspicion = self.in_turn(now, resumption.or(suspicion));
+        let reason = resumption.or(suspicion).map(|it| (it, self.wait_for_turn(now, it)));
+        let is_out_of_touch = self.is_out_of_touch(now);
 
-        let campaign = match (self.campaign.take(), suspicion) {
-            (Some(campaign), _) if campaign.epoch().is_some() => {
-                Some(campaign).filter(|campaign| campaign.epoch() >= Some(newest))
-            }
-            (Some(mut campaign), Some(suspicion)) => {
+        let Member { office, turn, .. } = self.role.member_mut().expect("it has a voter");
+        turn.suspecting_since = suspicion.and(turn.suspecting_since.or(Some(now)));
+        let rest = self.out.timing.cycle * figures::REST_CYCLES * u32::from(is_resting);
+        let since = turn.suspecting_since.unwrap_or(now) + rest;
+        match (office.campaign_mut(), turn.take(now, reason, &mut self.out)) {
+            (Some(campaign), _) if campaign.epoch() >= Some(newest) => {}
+            (Some(campaign), Some((suspicion, _))) if campaign.epoch().is_none() => {
                 campaign.update(now, suspicion, &self.detector);
-                Some(campaign)
             }
-            (None, Some(suspicion)) => {
-                let turn = since + self.wait_for_turn(now, suspicion);
-                if now < turn {
-                    return self.out.wake_at(turn);
-                }
-                Some(Campaign::new(now, self.me, suspicion, newest, &self.out))
+            (Some(_), _) => office.give_up(),
+            (None, Some((_, wait))) if now < since + wait => self.out.wake_at(since + wait),
+            (None, Some((suspicion, _))) => {
+                office.stand(Campaign::new(now, self.me, suspicion, newest, &self.out));
             }
-            (_, None) => None,
-        };
-        let Some(mut campaign) = campaign else { return };
-        campaign.is_out_of_touch = self.is_out_of_touch(now);
-
-        match campaign.step(clocks, now - since, &self.detector, &mut self.rng, &mut self.out) {
-            Progress::Running(campaign) => self.campaign = Some(campaign),
-            Progress::Abandoned => self.out.wake_at(now),
-            Progress::Withdrawn(epoch) => {
-                (self.elected_in, self.restarted) = (epoch, Gateways::default());
-                (self.suspecting_since, self.proven_since) = (None, None);
-                self.out.wake_at(now);
-            }
-            Progress::Won(term) => {
-                self.end_term(Closure::Fenced);
-                self.out.tell(Event::Leased(term.epoch));
-                (self.elected_in, self.restarted) = (term.epoch, Gateways::default());
-                self.term = Some(*term);
-                (self.suspecting_since, self.proven_since) = (None, None);
-            }
+            (None, None) => {}
         }
+        let Some(campaign) = office.campaign_mut() else { return };
+        campaign.is_out_of_touch = is_out_of_touch;
+        let progress =
+            campaign.step(clocks, now - since, &self.detector, &mut self.rng, &mut self.out);
+        self.act_on(now, progress);
+    }
+
+    fn act_on(&mut self, now: LocalTime, progress: Progress) {
+        let Member { office, turn, .. } = self.role.member_mut().expect("it stands");
+        let elected_in = match progress {
+            Progress::Running => return,
+            Progress::Abandoned => {
+                office.give_up();
+                return self.out.wake_at(now);
+            }
+            Progress::Withdrawn(epoch) => {
+                office.give_up();
+                epoch
+            }
+            Progress::Won => {
+                if let Some(ended) = office.win() {
+                    self.out.tell(Event::Lost(ended.epoch, Closure::Fenced));
+                }
+                let epoch = office.term().expect("it has just won").epoch;
+                self.out.tell(Event::Leased(epoch));
+                epoch
+            }
+        };
+        (self.elections.elected_in, self.elections.restarted) = (elected_in, Gateways::default());
+        *turn = Turn::default();
+        self.out.wake_at(now);
     }
 
     /// Whether no gateway has obeyed us, or anybody else, since we were last elected. Our links may carry
@@ -108,38 +173,27 @@ impl Elector {
     /// obeyed us, and died before they said so.
     fn is_resting(&self, now: LocalTime) -> bool {
         let reach = self.detector.reach(now);
-        let may_have_obeyed = !reach.is_empty() && reach.without(self.restarted).is_empty();
-        self.elected_in > self.detector.newest_obeyed() && !may_have_obeyed
+        let may_have_obeyed =
+            !reach.is_empty() && reach.without(self.elections.restarted).is_empty();
+        self.elections.elected_in > self.detector.newest_obeyed() && !may_have_obeyed
     }
 
     /// If we were the last to drive the gateways, and all have restarted since, only we have their
     /// states. We need no complaint to know that nobody drives, and that time is our lead on a lossy network.
     fn resumption(&self, now: LocalTime) -> Option<Suspicion> {
-        let (epoch, reach) = (self.elected_in, self.detector.reach(now));
+        let (epoch, reach) = (self.elections.elected_in, self.detector.reach(now));
         let was_last = epoch != Epoch::NONE
             && epoch == self.detector.newest_fence()
-            && self.term.is_none()
+            && self.role.term().is_none()
             && !self.is_resting(now);
         let are_back =
             reach.len() == self.out.roster.gateways.into() && self.detector.have_all_restarted(now);
         (was_last && are_back).then(|| Suspicion::proven(epoch, reach, Cause::Vacant))
     }
 
-    /// A copy acts on proof only after those ahead of it have had their chance.
-    fn in_turn(&mut self, now: LocalTime, suspicion: Option<Suspicion>) -> Option<Suspicion> {
-        let proof = suspicion.filter(|suspicion| suspicion.is_proven);
-        self.proven_since = proof.and(self.proven_since.or(Some(now)));
-        let Some((proof, since)) = proof.zip(self.proven_since) else { return suspicion };
-        let turn = since + self.wait_for_turn(now, proof);
-        if now < turn {
-            self.out.wake_at(turn);
-        }
-        Some(Suspicion { is_proven: now >= turn, ..proof })
-    }
-
     fn suspicion(&self, now: LocalTime, newest: Epoch) -> Option<Suspicion> {
         let for_all = |suspect, cause| Suspicion::proven(suspect, self.detector.reach(now), cause);
-        if let Some(term) = &self.term {
+        if let Some(term) = self.role.term() {
             let is_outranked = newest.max(self.detector.floor(now)) > term.epoch;
             return is_outranked.then(|| for_all(term.epoch, Cause::Outranked));
         }
@@ -147,7 +201,7 @@ impl Elector {
             epoch >= self.detector.newest_obeyed()
                 && now - at < self.out.timing.cycle * figures::CURRENT_CYCLES
         };
-        let invitation = self.invitation.filter(is_open);
+        let invitation = self.role.member()?.invitation.filter(is_open);
         invitation
             .map(|(epoch, _)| for_all(epoch, Cause::Handover))
             .or(self.detector.suspicion(now).map(|it| self.with_all_that_will_lapse(now, it)))
@@ -182,7 +236,7 @@ impl Elector {
         let last = if suspect.is_token() || newest.is_token() { suspect } else { newest };
         let holder_is_next = last == Epoch::NONE || last.is_token();
         let present = self.present(now);
-        let ahead = (self.ring_from(last.owner()).skip(usize::from(!holder_is_next)))
+        let ahead = (ring_from(last.owner(), self.out.roster).skip(usize::from(!holder_is_next)))
             .take_while(|&copy| copy != self.me)
             .filter(|&copy| present.len() < self.out.roster.majority() || present.contains(copy));
         let has_claimed = newest > suspect && newest.owner() == suspect.owner();
@@ -196,7 +250,7 @@ impl Elector {
 
     /// The copies that vote for the holder, as far as we know.
     pub(super) fn present(&self, now: LocalTime) -> Copies {
-        match (&self.term, self.role.voter()) {
+        match (self.role.term(), self.role.voter()) {
             (Some(term), _) => term.present(now, &self.out),
             (None, Some(voter)) => voter
                 .last_renewal(now, &self.out)
@@ -205,10 +259,9 @@ impl Elector {
             (None, None) => Copies::default(),
         }
     }
+}
 
-    /// Every copy once, beginning with `first`.
-    pub(super) fn ring_from(&self, first: CopyId) -> impl Iterator<Item = CopyId> + Clone + use<> {
-        let copies = self.out.roster.copies;
-        (0..copies).map(move |step| CopyId((first.0 + step) % copies))
-    }
+/// Every copy once, beginning with `first`.
+pub(super) fn ring_from(first: CopyId, roster: Roster) -> impl Iterator<Item = CopyId> + Clone {
+    (0..roster.copies).map(move |step| CopyId((first.0 + step) % roster.copies))
 }
