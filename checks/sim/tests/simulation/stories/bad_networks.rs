@@ -11,10 +11,13 @@ use super::*;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Network {
+    Healthy,
     Quiet,
     Busy,
     Lossy,
     Congested,
+    /// Congested, with a shared queue that the line's own traffic can fill.
+    Shared,
     /// Congested, with the shared queue full.
     Saturated,
     /// A second in a queue, which is too long for any lease.
@@ -25,10 +28,12 @@ use Network::*;
 impl Story {
     pub(super) fn turn(&mut self, network: Network) {
         self.inject(Fault::Network(match network {
+            Healthy => Conditions::HEALTHY,
             Quiet => QUIET,
             Busy => Conditions::BUSY,
             Lossy => Conditions::LOSSY,
             Congested => Conditions::CONGESTED_LINKS,
+            Shared => Conditions::congested(super::late_takeovers::HEALTHY_RATE),
             Saturated => Conditions::SATURATED,
             Swamped => Conditions { latency: ms(1_000), ..QUIET },
         }));

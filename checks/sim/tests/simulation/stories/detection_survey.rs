@@ -3,7 +3,7 @@
 //! `SAMPLES=2000 cargo test -p baton-sim survey_of_detection -- --ignored --nocapture`
 //!
 //! `FIRST_SEED` draws other samples, which shows how much of a difference is chance. `ONLY` keeps the rows
-//! whose names begin with it.
+//! whose names begin with one of its words, which commas part.
 
 use baton_lease::Closure;
 use baton_line::Record;
@@ -19,10 +19,13 @@ type Failure = fn(&mut Story, u64) -> &'static [NodeId];
 const ALL: &[NodeId] = &[G1, G2, G3, G4];
 
 const FAILURES: &[(&str, Network, Takeover, Failure)] = &[
+    ("kill", Healthy, Fence, kill),
     ("kill", Quiet, Fence, kill),
     ("kill", Busy, Fence, kill),
     ("kill", Lossy, Fence, kill),
     ("kill", Congested, Fence, kill),
+    ("kill", Shared, Fence, kill),
+    ("kill", Saturated, Fence, kill),
     ("kill-after-hiccup", Quiet, Fence, kill_after_a_hiccup),
     ("kill-waiting", Congested, Wait, kill),
     ("cut-from-peers", Congested, Fence, cut_from_peers),
@@ -85,8 +88,12 @@ fn lose_a_gateway_beside_a_deaf_one(story: &mut Story, seed: u64) -> &'static [N
 type Nuisance = fn(u64) -> Story;
 
 const NUISANCES: &[(&str, Nuisance)] = &[
+    ("healthy", |seed| line(Healthy, Fence, seed)),
+    ("busy", |seed| line(Busy, Fence, seed)),
     ("lossy", |seed| line(Lossy, Fence, seed)),
     ("congested", |seed| line(Congested, Fence, seed)),
+    ("shared", |seed| line(Shared, Fence, seed)),
+    ("saturated", |seed| line(Saturated, Fence, seed)),
     ("onset", |seed| onset(4, Fence, seed)),
     ("onset-waiting", |seed| onset(4, Wait, seed)),
     ("onset-two-gateways", |seed| onset(2, Fence, seed)),
@@ -120,35 +127,38 @@ fn survey_of_detection() {
     let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect(name));
     let (samples, first) = (setting("SAMPLES").unwrap_or(2000), setting("FIRST_SEED").unwrap_or(0));
     let only = std::env::var("ONLY").unwrap_or_default();
-    for &(name, network, takeover, fail) in FAILURES.iter().filter(|row| row.0.starts_with(&only)) {
+    for &(name, network, takeover, fail) in
+        FAILURES.iter().filter(|row| only.split(',').any(|it| row.0.starts_with(it)))
+    {
         let mut gaps = over_seeds(samples, |sample| {
             let mut story = line(network, takeover, first + sample);
             let owed = fail(&mut story, first + sample);
-            story.darkest_of(owed).as_millis() as u64
+            // The gap runs from the last command before the failure.
+            let accepted = |&it: &NodeId| story.world.last_accepted(gateway(it)).map(|last| last.t);
+            story.since = owed.iter().filter_map(accepted).min().unwrap_or(story.since);
+            story.wait(3_000);
+            owed.iter().map(|&it| story.longest_wait_at(it)).max().unwrap().as_millis() as u64
         });
         gaps.sort_unstable();
-        let mean = |gaps: &[u64]| gaps.iter().sum::<u64>() / gaps.len() as u64;
-        let (tail, late) = (&gaps[gaps.len() * 19 / 20..], gaps.iter().filter(|&&gap| gap > 2000));
-        println!(
-            "{name} {network:?}: mean {} ms, worst twentieth {} ms, late {}",
-            mean(&gaps),
-            mean(tail),
-            late.count()
-        );
+        let [median, p99] = [50, 99].map(|percent| gaps[gaps.len() * percent / 100]);
+        let late = gaps.iter().filter(|&&gap| gap > 2000).count();
+        println!("{name} {network:?}: median {median} ms, p99 {p99} ms, late {late}");
     }
-    for &(name, begin) in NUISANCES.iter().filter(|row| row.0.starts_with(&only)) {
+    for &(name, begin) in
+        NUISANCES.iter().filter(|row| only.split(',').any(|it| row.0.starts_with(it)))
+    {
         let runs = over_seeds(samples, |sample| {
             let mut story = begin(first + sample);
             story.world.take_traffic(Plane::Lease);
             story.wait(10_000);
             let lapsed =
                 |r: &Record| matches!(r, Record::WindowClosed { why: Closure::Expired, .. });
-            let messages = story.world.take_traffic(Plane::Lease).messages;
+            let messages = story.world.take_traffic(Plane::Lease).datagrams;
             [story.elections(), story.count(lapsed), messages]
         });
         let [needless, lapses, messages] =
             [0, 1, 2].map(|at| runs.iter().map(|run| run[at]).sum::<usize>());
         let rate = messages / runs.len() / 10;
-        println!("{name}: needless {needless}, lapses {lapses}, {rate} messages a second");
+        println!("{name}: needless {needless}, lapses {lapses}, {rate} datagrams a second");
     }
 }

@@ -6,7 +6,7 @@ use super::*;
 
 const G4_LIMIT: Duration = ms(2_000);
 /// What a line of full size sends when it is healthy, in bytes a second.
-const HEALTHY_RATE: f64 = 230_000.0;
+pub(super) const HEALTHY_RATE: f64 = 230_000.0;
 /// So many loops give a gateway a state of four pieces, as on the generated line.
 const LOOPS_OF_A_REAL_STATE: u32 = 115;
 
