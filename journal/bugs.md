@@ -153,6 +153,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 - [A saved stop is never obeyed, when its writer dies and a disk is bad](a-saved-stop-is-left-pending.md)
 - [A restarted gateway's first command has old settings](a-restarted-gateway-gets-old-settings-first.md)
 - [A survivor's first write is answered, and ignored](a-survivors-first-write-is-ignored.md)
+- [A reading that equals its limit trips nothing](an-equal-reading-trips-nothing.md)
 
 ## An epoch falls, or output is late
 

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
 
-use baton_model::{ActuatorId, GatewayId, Line, PointId, PointKind, Rank, Serial, Setting, Target};
+use baton_model::{
+    ActuatorId, GatewayId, Line, PointId, PointKind, Rank, Serial, Setting, Target, as_shown,
+};
 
 use crate::state::Cell;
 use crate::{State, scan};
@@ -53,8 +55,14 @@ pub struct Mirror {
 }
 
 impl Signal {
-    /// Its value, if that is good.
+    /// Its value to compare with, if that is good.
     pub fn read(self, state: &State, inputs: &[f32]) -> Option<f64> {
+        let value = self.raw(state, inputs)?;
+        Some(if matches!(self.source, Source::Setting(_)) { value } else { as_shown(value as f32) })
+    }
+
+    /// The same but for its rounding, which is quicker and does for arithmetic.
+    pub fn raw(self, state: &State, inputs: &[f32]) -> Option<f64> {
         let is_sound = self.is_sound.is_none_or(|cell| state.get(cell));
         scan::read(self.source, state, inputs).filter(|_| is_sound)
     }

@@ -5,7 +5,7 @@ use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
 
-use crate::layout::{Layout, Slot, Source};
+use crate::layout::{Layout, Signal, Slot};
 use crate::order::Halt;
 use crate::scan::{Millis, Room, Scan};
 use crate::state::Cell;
@@ -87,7 +87,7 @@ pub struct MotorBlock {
     point: PointId,
     actuator: Cell<f32>,
     stops_when_safe: bool,
-    auto: Option<(Source, OnOff)>,
+    auto: Option<(Signal, OnOff)>,
     permissives: Guards,
     interlocks: Guards,
     /// Whether any of those is on a block that runs in the same step.
@@ -121,7 +121,7 @@ impl MotorBlock {
             point: config.state,
             actuator: layout.output(config.actuator),
             stops_when_safe: layout.line.actuators[config.actuator.index()].safe.is_some(),
-            auto: config.auto.map(|auto| (layout.source(auto.pv), auto)),
+            auto: config.auto.map(|auto| (layout.signal(auto.pv), auto)),
             permissives: Guards::permissives(layout, &config.permissives),
             interlocks: Guards::interlocks(layout, &config.interlocks),
             reads_blocks: (config.permissives.iter().chain(&config.interlocks))
@@ -374,7 +374,7 @@ impl MotorBlock {
     /// How far its reading has gone from the threshold that stops it, 0, to the one that starts it, 1.
     fn toward_start(&self, scan: &Scan<'_>) -> Option<f64> {
         let (sensor, OnOff { start, stop, .. }) = self.auto?;
-        Some((scan.read(sensor)? - stop) / (start - stop))
+        Some((scan.value(sensor)? - stop) / (start - stop))
     }
 
     fn is_wanted(&self, scan: &mut Scan<'_>, was_on: bool) -> bool {

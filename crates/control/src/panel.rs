@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use baton_model::{
-    Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Remote, Target,
+    Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Remote, Target, as_shown,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -241,7 +241,7 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
     fn value(&self, id: PointId) -> Option<f64> {
         match self.line.catalog.kind(id) {
             PointKind::Written => Some(self.setting(id)),
-            _ => (self.read)(id).filter(|value| value.is_finite()),
+            _ => (self.read)(id).map(|value| as_shown(value as f32)).filter(|it| it.is_finite()),
         }
     }
 

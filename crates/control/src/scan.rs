@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_model::{GatewayId, Rank, Serial, Setting, Timing};
 
-use crate::layout::{Slot, Source};
+use crate::layout::{Signal, Slot, Source};
 use crate::state::{Cell, Word};
 use crate::{State, Step, Stepped};
 
@@ -109,6 +109,11 @@ impl Scan<'_> {
     /// The value of any point, if it has a good one.
     pub fn read(&self, source: Source) -> Option<f64> {
         read(source, &self.next.state, &self.step.sample.inputs)
+    }
+
+    /// The same for a condition: see [`Signal::read`].
+    pub fn value(&self, signal: Signal) -> Option<f64> {
+        signal.read(&self.next.state, &self.step.sample.inputs)
     }
 
     /// A written point's value: it always has one.

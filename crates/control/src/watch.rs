@@ -63,7 +63,7 @@ impl Watch {
 
     /// The value of its point, if that is good.
     pub fn value(&self, scan: &Scan<'_>) -> Option<f64> {
-        self.signal.read(&scan.next.state, &scan.step.sample.inputs)
+        scan.value(self.signal)
     }
 
     /// Whether it holds, if its point is good. Unlike a check, this changes nothing.

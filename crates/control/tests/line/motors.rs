@@ -234,3 +234,23 @@ fn a_pump_in_automatic_whose_trip_died_unsaved_does_not_start_again() {
         assert_eq!(shown(&rig, "R01-P404"), (100.0, Running, None));
     }
 }
+
+#[test]
+fn a_reading_that_is_shown_as_its_limit_is_equal_to_it_and_neither_above_nor_below() {
+    // In 32 bits the first is a little less than that decimal, and the second a little more.
+    for reading in [21.3, 21.7] {
+        for (sign, holds) in [("=", true), ("!=", false), (">", false), ("<", false)] {
+            let mut rig = Rig::unit(&format!(
+                "actuators = [{{ name = 'M', safe = 0 }}, {{ name = 'A', safe = 0 }}]
+                motors = [{{ actuator = 'M', interlocks = ['S1 {sign} {reading}'] }},
+                    {{ actuator = 'A', command = 'auto', auto = {{ pv = 'S1', start = {reading}, stop = 60 }} }}]"
+            ));
+            rig.force("T-S1", reading);
+            rig.set("T-M.CMD", 1.0);
+            rig.run(0.2);
+            let is_blocked = !rig.panel().motor(&rig.line.motors[0]).blocked_by.is_empty();
+            assert_eq!((rig.output("T-M") == 0.0, is_blocked), (holds, holds), "{sign} {reading}");
+            assert_eq!(rig.output("T-A"), 100.0, "{reading} is its threshold");
+        }
+    }
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{GRACE_S, MotorState, State};
-use baton_model::{ActuatorId, Command, GatewayId, Line, LocalTime, PointId};
+use baton_model::{ActuatorId, Command, GatewayId, Line, LocalTime, PointId, as_shown};
 
 use super::lineage::Named;
 use super::links::{Block, Blocks, Link, Links};
@@ -235,7 +235,7 @@ impl Chains {
         if ours == theirs {
             return verdict(read(ours, 0)) == verdict(read(ours, 1));
         }
-        let as_sent = read(theirs, 1).map(|it| it.map(|value| (value as f32).into()));
+        let as_sent = read(theirs, 1).map(|it| it.map(|value| as_shown(value as f32)));
         self.progress[ours].stepped_at - self.progress[theirs].stepped_at > self.gone_after
             || verdict(read(ours, 1)) == verdict(as_sent)
     }
