@@ -10,7 +10,7 @@ import { linePage } from "./views/line.js";
 import { loopsPage } from "./views/loops.js";
 import { plantPage } from "./views/plant.js";
 import { pointsPage } from "./views/points.js";
-import { link } from "./views/widgets.js";
+import { disarm, link } from "./views/widgets.js";
 
 /** A page takes its line and a signal that ends its work, and returns the function that draws it. */
 const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage };
@@ -20,6 +20,8 @@ const REDRAW_EVERY_MS = 500;
 let view = () => notice("Connecting…");
 let visit = { place: null, end: new AbortController() };
 let isDrawPending = false;
+/** For each line, the tag at which each of its pages was left. */
+const lastTags = new Map();
 
 function redraw() {
   if (isDrawPending) return;
@@ -32,12 +34,23 @@ function redraw() {
 
 /** The address is `#/LINE/PAGE/TAG`. A change of tag alone keeps the page, and so its trends. */
 function route() {
-  const [, name, page, tag] = location.hash.split("/").map(decodeURIComponent);
+  const [, name, page, tag] = location.hash.split("/").map(decoded);
   return { name, page: Object.hasOwn(PAGES, page) ? page : "redundancy", tag };
 }
 
+function decoded(part) {
+  try {
+    return decodeURIComponent(part);
+  } catch {
+    return part;
+  }
+}
+
 function show(plant) {
-  const { name, page } = route();
+  const { name, page, tag } = route();
+  const tags = lastTags.get(name) ?? Object.fromEntries(Object.keys(PAGES).map((page) => [page, undefined]));
+  lastTags.set(name, Object.assign(tags, { [page]: tag }));
+  disarm();
   const line = plant.lines.find((line) => line.name === name);
   const place = line ? `${name} ${page}` : "plant";
   if (place !== visit.place) {
@@ -47,7 +60,8 @@ function show(plant) {
     plant.lines.forEach((other) => other !== line && other.forgetCatalog());
     line?.follow(signal);
     const body = line ? PAGES[page](line, signal) : plantPage(plant.lines, signal);
-    view = () => frame({ plant, line, page, pages: Object.keys(PAGES) }, body(route().tag));
+    const unknown = () => !line && route().name && notice(`There is no such line: ${route().name}`);
+    view = () => frame({ plant, line, page, tags }, [unknown(), body(route().tag)]);
     document.title = `${line?.name ?? "Plant"} · Baton`;
   }
   announce();
@@ -67,7 +81,7 @@ async function connect() {
       return await openPlant();
     } catch (error) {
       if (error.status === 401) {
-        refusal = error.message.includes("expired") ? error.message : "that token is not accepted";
+        refusal = /expired|layout/.test(error.message) ? error.message : "that token is not accepted";
         break;
       }
       view = () => notice(`No copy answers: ${error.message}. Still trying…`);
@@ -85,6 +99,8 @@ async function keepFiles() {
 }
 
 news.addEventListener("change", redraw);
+// A key that is held down would click again and again, and so confirm its own order.
+addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && event.preventDefault());
 setInterval(redraw, REDRAW_EVERY_MS);
 // Some browsers allow no worker, and then only a reload needs the copy that served the page.
 keepFiles().catch(() => {});

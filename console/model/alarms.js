@@ -3,10 +3,34 @@
 // A system alarm stands just when nothing may be saveable, so it is acknowledged in this browser
 // and not on the line. The acknowledgement lapses when the alarm clears or changes priority.
 
-import { announce } from "./tasks.js";
+import { announce, repeat } from "./tasks.js";
 
 export const PRIORITIES = ["high", "medium", "low"];
 const STATES = ["unacknowledged", "returned", "acknowledged", "shelved", "suppressed"];
+
+const FOLLOW_EVERY_MS = 400;
+const FRESH_MS = 1000;
+
+export const isStanding = ({ state }) => STATES.indexOf(state) < STATES.indexOf("shelved");
+
+/** The latest `answer` of `/v1/alarms`, and its `quality` now. */
+export function followAlarms(line, signal) {
+  let answer, answeredAt;
+  repeat(signal, FOLLOW_EVERY_MS, async () => {
+    const next = await line.get("/v1/alarms");
+    if (next) [answer, answeredAt] = [next, performance.now()];
+    announce();
+  });
+  return {
+    get answer() {
+      return answer;
+    },
+    get quality() {
+      if (!answer) return "pending";
+      return performance.now() - answeredAt < FRESH_MS ? answer.quality : "stale";
+    },
+  };
+}
 
 /** For each line, when each standing system alarm was first seen, and whether it is acknowledged. */
 const notes = JSON.parse(localStorage.getItem("system alarms")) ?? {};
@@ -45,9 +69,9 @@ export function allAlarms(line, process) {
   );
 }
 
-/** How many alarms of each priority stand on these lines, and how many are unacknowledged. */
+/** How many alarms of each priority stand on these lines, and how many are unacknowledged or shelved. */
 export function tally(lines) {
-  const total = { high: 0, medium: 0, low: 0, unacknowledged: 0 };
+  const total = { high: 0, medium: 0, low: 0, unacknowledged: 0, shelved: 0 };
   for (const line of lines) {
     for (const [kind, count] of Object.entries(line.overview?.process_alarms ?? {})) total[kind] += count;
     for (const { priority, state } of systemAlarms(line)) {

@@ -6,9 +6,16 @@ import { bind } from "./binding.js";
 export const PROMPTLY_MS = 1500;
 /** A code cannot be tried twice, so its answer is worth waiting for. */
 const SIGN_IN_MS = 20000;
-/** A stream speaks every second. */
-const LONGEST_SILENCE_MS = 2500;
+/** A stream speaks every 400 ms, once it is open. */
+const [OPENING_MS, LONGEST_SILENCE_MS] = [2500, 850];
 
+/** A stream that has fallen this far behind is given up, since its values are old. */
+const LONGEST_LAG_MS = 1000;
+/** How much quicker than a copy's clock ours may run. */
+const DRIFT = 1.25;
+
+/** By root: the addresses of a copy that is on two networks, the one to try first. */
+const ways = new Map();
 /** By root: the `line` and `copy` that should answer there, its `realm`, and the token as `bound` to those. */
 const audiences = new Map();
 
@@ -25,6 +32,11 @@ export function signIn(token) {
   sessionStorage.setItem("token", token.trim());
 }
 
+export function signOut() {
+  sessionStorage.removeItem("token");
+  location.assign("/");
+}
+
 /** Only the copy that served the page knows the code. The token that it gives is good at every copy. */
 export async function signInWithCode(code) {
   signIn((await call(location.origin, "/sign-in", { body: { code }, patience: SIGN_IN_MS })).token);
@@ -37,24 +49,44 @@ export function introduce(root, line, copy) {
   audiences.set(root, { line, copy });
 }
 
+/** `seconds` gives each root's address on the second network. */
+export function learnSecondRoots(seconds = {}) {
+  for (const pair of Object.entries(seconds)) ways.set(pair[0], pair[1] === location.origin ? pair.toReversed() : pair);
+}
+
+/** A failure is not repeated, but sends the next call by the other network. */
+async function fetchFrom(root, path, options) {
+  const way = ways.get(root)?.[0] ?? root;
+  return fetch(way + path, options).catch((error) => {
+    if (ways.get(root)?.[0] === way && options.signal.reason?.name !== "AbortError") ways.get(root).reverse();
+    throw error;
+  });
+}
+
 export async function call(root, path, { body, patience = PROMPTLY_MS } = {}) {
   return (await send(root, path, body, AbortSignal.timeout(patience))).json();
 }
 
-/** Yields the data of each server-sent event. It throws if the copy falls silent. */
+/** Yields the data of each server-sent event. It throws if the copy falls silent, or its events come late. */
 export async function* stream(root, path, body, signal) {
   const ended = new AbortController();
-  const watchdog = () => setTimeout(() => ended.abort(), LONGEST_SILENCE_MS);
-  let [timer, unread] = [watchdog(), ""];
+  const watchdog = (ms) => setTimeout(() => ended.abort(new DOMException("it is silent", "TimeoutError")), ms);
+  let [timer, unread, last, lag] = [watchdog(OPENING_MS), "", null, 0];
   try {
     const response = await send(root, path, body, AbortSignal.any([signal, ended.signal]));
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let piece; !(piece = await reader.read()).done;) {
       clearTimeout(timer);
-      timer = watchdog();
+      timer = watchdog(LONGEST_SILENCE_MS);
       const lines = (unread + piece.value).split("\n");
       unread = lines.pop();
-      for (const line of lines) if (line.startsWith("data:")) yield JSON.parse(line.slice(5));
+      for (const line of lines.filter((line) => line.startsWith("data:"))) {
+        const [event, at] = [JSON.parse(line.slice(5)), performance.now()];
+        if (last) lag = Math.max(0, lag + at - last.at - DRIFT * (event.sent_ms - last.sent_ms));
+        if (lag > LONGEST_LAG_MS) throw new Error("its events come late");
+        last = { at, sent_ms: event.sent_ms };
+        yield event;
+      }
     }
   } finally {
     clearTimeout(timer);
@@ -65,7 +97,7 @@ export async function* stream(root, path, body, signal) {
 async function send(root, path, body, signal) {
   const headers = { Authorization: `Bearer ${await tokenFor(root, signal)}` };
   const post = body && { method: "POST", body: JSON.stringify(body) };
-  const response = await fetch(root + path, { headers, signal, ...post });
+  const response = await fetchFrom(root, path, { headers, signal, ...post });
   noteRealm(root, response);
   if (!response.ok) throw new Refusal(response.status, (await response.json()).detail);
   return response;
@@ -74,8 +106,10 @@ async function send(root, path, body, signal) {
 /** The copy that served the page could read the token in any case. No other is shown it whole. */
 async function tokenFor(root, signal) {
   const [token, audience] = [sessionStorage.getItem("token"), audiences.get(root)];
+  // No header could carry it, and the browser's complaint would pass for a dead copy.
+  if (/[^ -~]/.test(token ?? "")) throw new Refusal(401, "a token has only Latin letters and digits; check the keyboard's layout");
   if (!audience && root === location.origin) return token;
-  if (audience.realm === undefined) noteRealm(root, await fetch(`${root}/icon.svg`, { signal }));
+  if (audience.realm === undefined) noteRealm(root, await fetchFrom(root, "/icon.svg", { signal }));
   return (audience.bound ??= bind(token ?? "", audience)).catch(() => {
     throw new Refusal(501, "this browser cannot sign with Ed25519; use a newer one");
   });

@@ -5,6 +5,8 @@ import { PROMPTLY_MS, call } from "./api.js";
 import { announce, repeat } from "./tasks.js";
 
 const FOLLOW_EVERY_MS = 500;
+/** A copy that is being followed has answered within this long, unless it is frozen or cut off. */
+const LIVE_MS = 1000;
 /** How well a copy is placed to speak for its line, from worst to best. */
 const [NO_VALUES, CUT_OFF, IMPAIRED, PARTLY_STALE, SOUND] = [0, 1, 2, 3, 4];
 
@@ -17,6 +19,9 @@ export class Line {
   #glances = 0;
   /** Why a copy last turned the console away, such as a revoked token. */
   refusal = null;
+  isTokenRefused = false;
+  /** Whether the page shows values of which no copy is speaking. */
+  isStalled = false;
   hasBeenAsked = false;
   /** The holders that the gateways remember, newest first, with times on this browser's clock. */
   holders = [];
@@ -49,6 +54,17 @@ export class Line {
     const merit = (copy) => standing(this.saidBy(copy));
     this.#source = this.copies.reduce((best, next) => (merit(next) > merit(best) ? next : best), this.#source);
     return merit(this.#source) > NO_VALUES ? this.#source : null;
+  }
+
+  /** Whether the values on the page are the present ones. */
+  get isLive() {
+    const answer = this.#answers.get(this.source);
+    return answer && !this.isStalled && standing(answer.overview) > CUT_OFF && performance.now() - answer.at < LIVE_MS;
+  }
+
+  /** Another copy is preferred, until this one answers again. */
+  doubt(copy) {
+    this.#answers.delete(copy);
   }
 
   /** One call for a line in good order, to each copy in turn. Bad news is believed only once every copy has been asked. */
@@ -96,11 +112,11 @@ export class Line {
     try {
       const overview = await call(this.roots[copy], "/v1/overview");
       this.#answers.set(copy, { overview, at: performance.now() });
-      this.refusal = null;
+      [this.refusal, this.isTokenRefused] = [null, false];
       return overview;
     } catch (error) {
       this.#answers.delete(copy);
-      if (error.status) this.refusal = error.message;
+      if (error.status) [this.refusal, this.isTokenRefused] = [error.message, error.status === 401];
     }
   }
 

@@ -24,7 +24,10 @@ export class Live {
 
   constructor(line, signal) {
     this.#line = line;
-    signal.addEventListener("abort", () => this.#interruption.abort());
+    signal.addEventListener("abort", () => {
+      this.#interruption.abort();
+      line.isStalled = false;
+    });
     repeat(signal, 50, () => this.#listen());
   }
 
@@ -65,20 +68,21 @@ export class Live {
       this.#stall();
     } catch {
       if (signal.aborted) return;
+      if (this.#isFlowing) this.#line.doubt(copy);
       this.#stall();
     }
     await sleep(RETRY_MS);
   }
 
   #take(readings) {
-    this.#isFlowing = true;
+    [this.#isFlowing, this.#line.isStalled] = [true, false];
     for (const [name, point] of this.#points) point.latest = withLatest(readings[name]) ?? point.latest;
     this.#record();
   }
 
   #stall() {
     if (!this.#isFlowing) return;
-    this.#isFlowing = false;
+    [this.#isFlowing, this.#line.isStalled] = [false, this.#names.length > 0];
     this.#record();
   }
 

@@ -2,54 +2,84 @@
 // answered. It is never repeated, because the operator may have changed their mind by then.
 
 import { call } from "./api.js";
+import { outcomes } from "./outcomes.js";
 import { announce } from "./tasks.js";
 
 /** Longer than a copy waits for a majority, or for a handover. */
 const PATIENCE_MS = 5000;
-/** Good news goes away after this long. Bad news stays until the next order. */
+/** Good news goes away after this long. Bad news stays until the next order, and doubt until it is dismissed. */
 const GOOD_NEWS_MS = 10_000;
+const IN_DOUBT = ["sending", "unsaved", "unknown"];
+/** How a copy says that a 503 has left everything as it was. */
+const UNCHANGED = /nothing (was|has) changed|catching up/;
 
+/** The last order on each subject, oldest first. */
 const receipts = new Map();
 
-/** `{ state, detail }` of the last order given under this subject, if it is still of interest. */
-export function receiptFor(line, subject) {
-  const receipt = receipts.get(`${line.name}/${subject}`);
-  const isOld = ["saved", "done"].includes(receipt?.state) && Date.now() - receipt.at > GOOD_NEWS_MS;
-  return isOld ? undefined : receipt;
+/** Newest first. */
+export function shownReceipts() {
+  const isOld = ({ state, at }) => ["saved", "done"].includes(state) && Date.now() - at > GOOD_NEWS_MS;
+  return [...receipts.values()].filter((receipt) => !receipt.isHidden && !isOld(receipt)).reverse();
 }
 
-export function write(line, subject, points) {
-  return order(line, subject, "/v1/write", { points }, (answer) =>
-    answer.saved === true
-      ? { state: "saved", detail: "A majority of the copies has it on disk." }
-      : { state: "unsaved", detail: "It is in effect at the survivor, and is lost if that fails." },
-  );
+export function dismiss(key) {
+  receipts.delete(key);
+  announce();
+}
+
+/** `what` names the change in its receipt. The promise says whether a copy took it. */
+export function write(line, what, points) {
+  const follow = (copy, answer) => outcomes(line, { copy, points, ...answer });
+  return order(line, String(Object.keys(points)), what, { path: "/v1/write", body: { points } }, follow);
 }
 
 export function handOver(line, to) {
-  return order(line, "handover", "/v1/handover", { to }, (status) => ({
-    state: "done",
-    detail: `Copy ${status.holder} drives the line.`,
-  }));
+  const follow = (_, status) => [{ state: "done", detail: `Copy ${status.holder} drives the line.` }];
+  return order(line, "handover", `Handover to copy ${to}`, { path: "/v1/handover", body: { to } }, follow);
 }
 
-async function order(line, subject, path, body, judge) {
-  const key = `${line.name}/${subject}`;
-  const receipt = { state: "sending" };
-  receipts.set(key, receipt);
-  announce();
-  Object.assign(receipt, await deliver(line, path, body, judge), { at: Date.now() });
-  announce();
+/** For a change that is not sent at all. */
+export function refuse(line, point, what, why) {
+  tell(open(line, point, what), { state: "refused", detail: `${why}. Nothing was changed.` });
 }
 
-async function deliver(line, path, body, judge) {
-  const copy = line.source;
-  if (!copy) return { state: "refused", detail: "No copy can take it, so it was not sent." };
+async function order(line, subject, what, { path, body }, follow) {
+  const last = receipts.get(`${line.name} ${subject}`);
+  if (last?.isUnanswered && last.what === what) return false;
+  const [receipt, copy] = [open(line, subject, what), line.source];
+  if (!copy) return tell(receipt, { state: "refused", detail: "No copy can take it, so it was not sent." });
   try {
-    return judge(await call(line.roots[copy], path, { body, patience: PATIENCE_MS }));
+    receipt.isUnanswered = true;
+    report(receipt, follow(copy, await call(line.roots[copy], path, { body, patience: PATIENCE_MS })));
+    return true;
   } catch (error) {
-    if (error.status < 500) return { state: "refused", detail: error.message };
+    const isRefused = error.status < 500 || (error.status && UNCHANGED.test(error.message));
     const detail = error.status ? error.message : `copy ${copy} did not answer; it may or may not take effect`;
-    return { state: "unknown", detail };
+    tell(receipt, { state: isRefused ? "refused" : "unknown", detail });
+  } finally {
+    receipt.isUnanswered = false;
   }
+}
+
+/** An earlier order's verdict must not pass for this one's. It comes back if it changes. */
+function open(line, subject, what) {
+  const key = `${line.name} ${subject}`;
+  receipts.forEach((earlier) => (earlier.isHidden ||= !IN_DOUBT.includes(earlier.state)));
+  receipts.delete(key);
+  receipts.set(key, { key, line: line.name, what, state: "sending" });
+  announce();
+  return receipts.get(key);
+}
+
+async function report(receipt, allNews) {
+  for await (const news of allNews) {
+    if (receipts.get(receipt.key) !== receipt) return;
+    tell(receipt, news);
+  }
+}
+
+function tell(receipt, news) {
+  if (news.state !== receipt.state) Object.assign(receipt, { at: Date.now(), isHidden: false });
+  Object.assign(receipt, news);
+  announce();
 }

@@ -1,8 +1,9 @@
 // Which lines there are, and who is looking at them.
 
 import { byName } from "../format.js";
-import { call, introduce } from "./api.js";
+import { call, introduce, learnSecondRoots } from "./api.js";
 import { Line } from "./line.js";
+import { actAs } from "./roles.js";
 import { repeat, sleep } from "./tasks.js";
 
 const GLANCES_A_SECOND = 200;
@@ -20,7 +21,9 @@ export async function openPlant() {
   const copies = Object.entries(directory.lines).flatMap(copiesOf);
   const others = copies.slice(0, MOST_TRIED).map(([root]) => root);
   copies.forEach((copy) => introduce(...copy));
+  learnSecondRoots(directory.second_roots);
   const me = await askWhoWeAre(isCurrent ? [location.origin] : others.filter((root) => root !== location.origin));
+  actAs(me.role);
   const names = Object.keys(directory.lines).sort(byName);
   return { me, lines: names.map((name) => new Line(name, directory.lines[name])) };
 }

@@ -2,10 +2,11 @@
 
 import { h } from "../dom.js";
 import { number, plural, sentence, span, timeOfDay, unit, words } from "../format.js";
-import { acknowledgeHere, allAlarms } from "../model/alarms.js";
+import { acknowledgeHere, allAlarms, followAlarms } from "../model/alarms.js";
 import { write } from "../model/orders.js";
-import { announce, repeat } from "../model/tasks.js";
-import { flag, link, panel, receipt, symbol, table } from "./widgets.js";
+import { lacks, onlyFor } from "../model/roles.js";
+import { Places } from "./places.js";
+import { flag, link, panel, symbol, table } from "./widgets.js";
 
 const SHELVES_H = [0.25, 1, 8, 24];
 const HOUR_MS = 3_600_000;
@@ -13,18 +14,13 @@ const HOUR_MS = 3_600_000;
 const needsAcknowledging = ({ state }) => ["unacknowledged", "returned"].includes(state);
 
 export function alarmsPage(line, signal) {
-  let [process, quality] = [undefined, "pending"];
-  repeat(signal, 500, async () => {
-    const answer = await line.get("/v1/alarms");
-    process = answer ?? process;
-    if (answer) quality = answer.quality ?? "unconfirmed";
-    else if (process) quality = "stale";
-    announce();
-  });
+  const [process, places] = [followAlarms(line, signal), new Places()];
+  const cleared = (alarm) => ({ ...alarm, state: "normal", note: undefined });
 
   return () => {
-    const alarms = allAlarms(line, process);
-    const waiting = alarms.filter(needsAcknowledging);
+    const { answer, quality } = process;
+    const alarms = places.arrange(allAlarms(line, answer), cleared);
+    const waiting = alarms.filter((alarm) => needsAcknowledging(alarm) && (alarm.note || !lacks("operator")));
     const all = h(
       "button",
       { disabled: !waiting.length, onclick: () => acknowledge(line, waiting) },
@@ -33,8 +29,8 @@ export function alarmsPage(line, signal) {
     const nothing = quality === "good" ? "No alarms." : "The process alarms are not known.";
     return h(
       ".alarms",
-      panel("Alarms", [flag(quality), receipt(line, "alarms"), all], h(".scroll", alarmList(line, alarms, nothing))),
-      journal(process?.journal ?? []),
+      panel("Alarms", [flag(quality), all], h(".scroll", places.listeners, alarmList(line, alarms, nothing))),
+      journal(answer?.journal ?? []),
     );
   };
 }
@@ -50,14 +46,19 @@ function alarmList(line, alarms, whenEmpty) {
 
 function acknowledge(line, alarms) {
   alarms.filter(({ note }) => note).forEach(acknowledgeHere);
-  const points = alarms.filter(({ acknowledge }) => acknowledge).map(({ acknowledge }) => [acknowledge.point, 1]);
-  if (points.length) write(line, "alarms", Object.fromEntries(points));
+  const saved = alarms.filter(({ acknowledge }) => acknowledge);
+  const what = `Acknowledge ${saved.length === 1 ? saved[0].name : plural(saved.length, "alarm")}`;
+  if (saved.length) write(line, what, Object.fromEntries(saved.map(({ acknowledge }) => [acknowledge.point, 1])));
 }
+
+/** Each control has a place of its own, so that a second click never finds another there. */
+const slot = (isOffered, control) => h("span", { style: isOffered ? null : "visibility:hidden" }, control);
 
 function row(line, alarm) {
   const { name, watched, state } = alarm;
   const left = state === "shelved" && `, ${span(alarm.shelf_left_h * HOUR_MS)} left`;
-  const button = h("button", { onclick: () => acknowledge(line, [alarm]) }, "Acknowledge");
+  const allowed = alarm.acknowledge && onlyFor("operator");
+  const button = h("button", { ...allowed, onclick: () => acknowledge(line, [alarm]) }, "Acknowledge");
   return h(
     "tr",
     { key: name, class: state, "data-alarm": name },
@@ -67,24 +68,31 @@ function row(line, alarm) {
     h("td.text", alarm.text, h("small", alarm.condition ?? sentence(alarm.remedy))),
     h("td.number", watched && `${number(watched.value, watched)} ${unit(watched)}`),
     h("td", words(state), left, alarm.note?.isAcknowledged && " here"),
-    h("td", h(".actions", needsAcknowledging(alarm) && button, alarm.shelve && shelf(line, alarm))),
+    h("td", h(".actions", slot(needsAcknowledging(alarm), button), alarm.shelve && shelf(line, alarm))),
   );
 }
 
 function shelf(line, alarm) {
-  const shelve = (hours) => write(line, "alarms", { [alarm.shelve.point]: hours });
-  if (alarm.state === "shelved") return h("button", { onclick: () => shelve(0) }, "Unshelve");
-  const onchange = ({ target }) => {
-    shelve(Number(target.value));
-    target.selectedIndex = 0;
+  const allowed = onlyFor("operator");
+  const length = (hours) => (hours < 1 ? `${60 * hours} min` : `${hours} h`);
+  const shelve = (what, hours) => write(line, what, { [alarm.shelve.point]: hours });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const hours = Number(event.target.elements[0].value);
+    shelve(`Shelve ${alarm.name} for ${length(hours)}`, hours);
+    event.target.reset();
   };
-  const option = (hours) => h("option", { value: hours }, hours < 1 ? `${60 * hours} min` : `${hours} h`);
-  return h(
+  const lengths = h(
     "select",
-    { onchange, "aria-label": `Shelve ${alarm.name}` },
-    h("option", "Shelve for…"),
-    SHELVES_H.map(option),
+    { ...allowed, required: true, "aria-label": `Shelve ${alarm.name}` },
+    h("option", { value: "" }, "Shelve for…"),
+    SHELVES_H.map((hours) => h("option", { value: hours }, length(hours))),
   );
+  const unshelve = h("button", { ...allowed, onclick: () => shelve(`Unshelve ${alarm.name}`, 0) }, "Unshelve");
+  return [
+    slot(!["shelved", "normal"].includes(alarm.state), h("form.entry", { onsubmit }, lengths, h("button", allowed, "Shelve"))),
+    slot(alarm.state === "shelved", unshelve),
+  ];
 }
 
 function journal(entries) {

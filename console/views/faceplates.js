@@ -3,13 +3,14 @@
 import { h } from "../dom.js";
 import { percent } from "../format.js";
 import { write } from "../model/orders.js";
+import { MOTOR_STATES as STATES } from "../model/outcomes.js";
+import { onlyFor } from "../model/roles.js";
 import { sparkline, trend } from "./trend.js";
-import { choice, entry, flag, guarded, meter, panel, receipt, symbol, value } from "./widgets.js";
+import { choice, disarm, entry, flag, guarded, meter, panel, symbol, value } from "./widgets.js";
 
 const MODES = ["MAN", "AUTO", "CAS", "INIT", "TRACK"];
 const [MANUAL, AUTOMATIC] = [0, 1];
 const COMMANDS = ["Stop", "Run", "Auto"];
-const STATES = ["Stopped", "Running", "Starting", "Stopping", "Blocked", "Tripped"];
 const TUNING = { GAIN: "Gain", TI: "Integral", TD: "Derivative", RAMP: "Ramp", RATIO: "Ratio" };
 
 const pens = (loop) => [
@@ -20,8 +21,8 @@ const pens = (loop) => [
 export const LOOP = {
   points: ({ name, pv, setpoint, working_setpoint, output, mode, tuning }) =>
     [pv, setpoint, working_setpoint, output, mode, ...tuning].map(({ point }) => point).concat(`${name}.ACTUAL`),
-  tile: (live, loop) => [
-    h("header", h("b", loop.name), mode(live, loop)),
+  tile: (live, loop, marks) => [
+    h("header", h("b", loop.name), marks, mode(live, loop)),
     h(".reading", value(live, loop.pv), sparkline(live, pens(loop))),
     h(
       "footer",
@@ -29,21 +30,24 @@ export const LOOP = {
       h("span", "OUT ", value(live, loop.output)),
     ),
   ],
-  detail: (line, live, loop) => [
-    loopPlate(line, live, loop),
+  detail: (line, live, loop, alarms) => [
+    loopPlate(line, live, loop, alarms),
     trend(line, live, "Trend", [pens(loop), [{ label: "OUT", field: loop.output, style: "out" }]]),
   ],
 };
 
 export const MOTOR = {
   points: (motor) => [`${motor.name}.STATE`, motor.command.point],
-  tile: (live, motor) => [
-    h("header", h("b", motor.name), h("span.mode", COMMANDS[whole(live, motor.command.point)]?.toUpperCase())),
+  tile: (live, motor, marks) => [
+    h("header", h("b", motor.name), marks, h("span.mode", COMMANDS[whole(live, motor.command.point)]?.toUpperCase())),
     h(".reading", motorState(live, motor)),
   ],
-  detail: (line, live, motor) => {
+  detail: (line, live, motor, alarms) => {
     const field = { point: `${motor.name}.STATE`, unit: "", min: 0, max: STATES.length - 1, states: STATES };
-    return [motorPlate(line, live, motor), trend(line, live, "Trend", [[{ label: "State", field, style: "out" }]])];
+    return [
+      motorPlate(line, live, motor, alarms),
+      trend(line, live, "Trend", [[{ label: "State", field, style: "out" }]]),
+    ];
   },
 };
 
@@ -61,12 +65,15 @@ function mode(live, loop) {
   return h("span.mode", { class: kind }, MODES[actual] ?? "–", isShed && ` ≠ ${MODES[target]}`);
 }
 
-function loopPlate(line, live, loop) {
+function loopPlate(line, live, loop, alarms) {
   const [target, actual] = [whole(live, loop.mode.point), whole(live, `${loop.name}.ACTUAL`)];
-  const subject = loop.name;
+  const setMode = (wanted) => write(line, `${loop.mode.point} = ${MODES[wanted]}`, { [loop.mode.point]: wanted });
   const modes = MODES.slice(0, loop.mode.max + 1).map((label, at) => [at, label]);
   const row = (label, field, box) => h(".row", h("label", label), value(live, field), box);
-  const tuning = (field) => row(TUNING[field.point.split(".").at(-1)], field, entry(line, field, { subject }));
+  const tuning = (field) => {
+    const term = field.point.split(".").at(-1);
+    return row(TUNING[term] ?? term, field, entry(line, { ...field, role: term === "RATIO" ? "operator" : "engineer" }));
+  };
   return panel(
     loop.name,
     [h("span.muted", `moves ${loop.drives.join(", ")}`), mode(live, loop)],
@@ -76,19 +83,15 @@ function loopPlate(line, live, loop) {
       h(
         ".rows",
         h(".row.main", h("label", "PV"), value(live, loop.pv)),
-        row(target === AUTOMATIC ? "SP" : "Auto SP", loop.setpoint, entry(line, loop.setpoint, { subject })),
+        row(target === AUTOMATIC ? "SP" : "Auto SP", loop.setpoint, entry(line, loop.setpoint)),
         row("Working SP", loop.working_setpoint),
-        row("OUT", loop.output, entry(line, loop.manual, { subject, disabled: actual !== MANUAL })),
+        row("OUT", loop.output, entry(line, loop.manual, { disabled: actual !== MANUAL })),
         meter(live.reading(loop.output.point).value / 100),
-        h(
-          ".row.modes",
-          h("label", "Mode"),
-          choice(modes, target, (wanted) => write(line, subject, { [loop.mode.point]: wanted })),
-        ),
-        receipt(line, subject),
+        h(".row.modes", h("label", "Mode"), choice(modes, target, setMode, onlyFor("operator"))),
         h(".tuning", loop.tuning.map(tuning)),
       ),
     ),
+    alarms,
   );
 }
 
@@ -113,17 +116,21 @@ function motorState(live, motor) {
   return h("span.value.motor", { class: quality, "data-point": point }, lamp, h("b", state ?? "–"), flag(quality));
 }
 
-function motorPlate(line, live, motor) {
-  const give = (point, value) => () => write(line, motor.name, { [point]: value });
+function motorPlate(line, live, motor, alarms) {
+  const allowed = onlyFor("operator");
+  const give = (label, { point }, value) => () => {
+    disarm();
+    write(line, `${label} ${motor.name}`, { [point]: value });
+  };
   const button = (label, at) => {
-    const attributes = { "aria-pressed": String(at === whole(live, motor.command.point)) };
-    const act = give(motor.command.point, at);
+    const attributes = { ...allowed, "aria-pressed": String(at === whole(live, motor.command.point)) };
+    const act = give(label, motor.command, at);
     // Stopping must never wait for a second click.
     return at === 0
       ? h("button", { ...attributes, onclick: act }, label)
-      : guarded(`${motor.name} ${label}`, label, act, attributes);
+      : guarded(line, `${motor.name} ${label}`, label, act, attributes);
   };
-  const reset = motor.first_out && h("button", { onclick: give(motor.trip.point, 0) }, "Reset");
+  const reset = motor.first_out && h("button", { ...allowed, onclick: give("Reset", motor.trip, 0) }, "Reset");
   return panel(
     motor.name,
     null,
@@ -135,6 +142,6 @@ function motorPlate(line, live, motor) {
       h(".row", h("label", "Blocked by"), h("span", motor.blocked_by.join(", ") || "–")),
       h("p.muted", "After a trip it needs a reset, and then a new command."),
     ),
-    receipt(line, motor.name),
+    alarms,
   );
 }

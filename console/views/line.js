@@ -5,8 +5,9 @@ import { gap, plural, sentence, span, words } from "../format.js";
 import { isStopped, systemAlarms } from "../model/alarms.js";
 import { longestGap } from "../model/line.js";
 import { handOver } from "../model/orders.js";
+import { onlyFor } from "../model/roles.js";
 import { CAUSES, holders } from "./holders.js";
-import { figure, guarded, link, meter, panel, receipt, symbol } from "./widgets.js";
+import { figure, guarded, link, meter, panel, symbol } from "./widgets.js";
 
 export function linePage(line) {
   return () => {
@@ -15,7 +16,7 @@ export function linePage(line) {
       overview && figures(line, overview),
       h(
         ".line",
-        overview && panel("Copies, links and gateways", receipt(line, "handover"), topology(line, overview)),
+        overview && panel("Copies, links and gateways", null, topology(line, overview)),
         h(".stack", holders(line), overview && troubles(line)),
       ),
     ];
@@ -124,7 +125,7 @@ function copyCard(line, overview, copy) {
     h(
       "footer",
       h("small", own && hears(own.status.peers), h("div", new URL(line.roots[copy]).host)),
-      canTake && guarded(`hand ${copy}`, "Hand over", () => handOver(line, copy)),
+      canTake && guarded(line, `hand ${copy}`, "Hand over", () => handOver(line, copy), onlyFor("engineer")),
     ),
   );
 }

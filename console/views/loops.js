@@ -1,15 +1,34 @@
 // One unit's loops and motors, with the faceplate and the trend of the one that is chosen.
 
 import { h } from "../dom.js";
+import { words } from "../format.js";
+import { PRIORITIES, followAlarms, isStanding } from "../model/alarms.js";
 import { Live } from "../model/live.js";
 import { announce, persist, repeat } from "../model/tasks.js";
 import { LOOP, MOTOR } from "./faceplates.js";
-import { notice } from "./frame.js";
-import { link } from "./widgets.js";
+import { noSuchTag, notice } from "./frame.js";
+import { link, symbol } from "./widgets.js";
 
 const unitOf = ({ name }) => (name.includes("-") ? name.split("-")[0] : "Line");
 
+/** An alarm belongs to a block if it watches that block's measurement, or a point of its own. */
+const isOn = (block, { watched }) => watched.point === block.pv?.point || watched.point.startsWith(`${block.name}.`);
+
+/** The most urgent of these alarms. It blinks if any of them is unacknowledged. */
+function mark(alarms) {
+  const priority = PRIORITIES.find((priority) => alarms.some((alarm) => alarm.priority === priority));
+  const state = ["unacknowledged", "acknowledged", "returned"].find((state) => alarms.some((it) => it.state === state));
+  return priority && symbol(priority, state);
+}
+
+function alarmLinks(line, alarms) {
+  const one = ({ name, text, priority, state }) =>
+    h("a.standing", { href: link(line.name, "alarms") }, symbol(priority, state), `${name}: ${text}`, h("small", words(state)));
+  return alarms.map(one);
+}
+
 export function loopsPage(line, signal) {
+  const process = followAlarms(line, signal);
   const live = new Live(line, signal);
   let blocks, chosen;
   persist(signal, () => line.get("/v1/faceplates", { patience: 10_000 })).then((plates) => {
@@ -31,10 +50,13 @@ export function loopsPage(line, signal) {
   return (tag) => {
     if (!blocks?.length)
       return notice(blocks ? "This line has no loops or motors." : "Waiting for a copy that has caught up…");
-    chosen = blocks.find(({ name }) => name === tag) ?? blocks[0];
-    const units = Map.groupBy(blocks, unitOf);
-    const shown = units.get(unitOf(chosen));
+    chosen = tag ? blocks.find(({ name }) => name === tag) : blocks[0];
+    const [units, unit] = [Map.groupBy(blocks, unitOf), chosen && unitOf(chosen)];
+    const shown = units.get(unit) ?? [];
     live.want(shown.flatMap((block) => block.kind.points(block)));
+    const alarms = (process.answer?.alarms ?? []).filter(isStanding);
+    const on = (block) => alarms.filter((alarm) => isOn(block, alarm));
+    const byUnit = Map.groupBy(alarms, unitOf);
     const to = (block, isCurrent) => ({
       href: link(line.name, "loops", block.name),
       "aria-current": isCurrent && "true",
@@ -43,13 +65,15 @@ export function loopsPage(line, signal) {
       h(
         "nav.units",
         h("h2", "Unit"),
-        [...units].map(([name, [first]]) => h("a", to(first, name === unitOf(chosen)), name)),
+        [...units].map(([name, [first]]) => h("a", to(first, name === unit), name, mark(byUnit.get(name) ?? []))),
       ),
       h(
         ".blocks",
-        shown.map((block) => h("a.block", to(block, block === chosen), block.kind.tile(live, block))),
+        shown.map((block) => h("a.block", to(block, block === chosen), block.kind.tile(live, block, mark(on(block))))),
       ),
-      h(".detail", { key: chosen.name }, chosen.kind.detail(line, live, chosen)),
+      chosen
+        ? h(".detail", { key: chosen.name }, chosen.kind.detail(line, live, chosen, alarmLinks(line, on(chosen))))
+        : noSuchTag(line, tag),
     ];
   };
 }

@@ -3,11 +3,12 @@
 import { h } from "../dom.js";
 import { sentence, span, timeOfDay } from "../format.js";
 import { isStopped } from "../model/alarms.js";
+import { signOut } from "../model/api.js";
 import { symbol } from "./widgets.js";
 
 export function outage(line) {
   const { overview } = line;
-  if (!overview) return line.hasBeenAsked && unreachable(line);
+  if (!overview) return line.hasBeenAsked && (line.isTokenRefused ? unwelcome(line) : unreachable(line));
   const alarm = overview.system_alarms.find(({ name }) => ["SYS-STOPPED", "SYS-SURVIVOR"].includes(name));
   if (!alarm) return null;
   return h(
@@ -56,6 +57,16 @@ function remedy(text) {
       after && `${sentence(after.replace(/^, /, ""))}. `,
       "Run it where the arbiter's key is. Add the plant's directory unless that is ./plant.",
     ),
+  );
+}
+
+export function unwelcome(line) {
+  return h(
+    "section.banner.doubt",
+    { role: "alert" },
+    h("h1", `${line.name} does not accept your token`),
+    h("p", `${sentence(line.refusal)}. All that is shown here is old.`),
+    h("p", h("button", { onclick: signOut }, "Sign in again")),
   );
 }
 

@@ -4,9 +4,9 @@ import { h } from "../dom.js";
 import { count, plural, words } from "../format.js";
 import { Live } from "../model/live.js";
 import { announce, persist } from "../model/tasks.js";
-import { notice } from "./frame.js";
+import { noSuchTag, notice } from "./frame.js";
 import { sparkline, trend } from "./trend.js";
-import { choice, entry, link, panel, receipt, searchBox, table, value } from "./widgets.js";
+import { choice, entry, link, panel, searchBox, table, value } from "./widgets.js";
 
 const MOST_ROWS = 100;
 const KINDS = [["", "All"], ...["measured", "written", "computed"].map((kind) => [kind, words(kind)])];
@@ -30,7 +30,7 @@ export function pointsPage(line, signal) {
   return (tag) => {
     if (!points) return notice("Fetching the catalog…");
     const shown = found.slice(0, MOST_ROWS);
-    const chosen = points.get(tag) ?? shown[0];
+    const chosen = tag && !points.has(tag) ? undefined : (found.find(({ name }) => name === tag) ?? shown[0]);
     live.want(
       [...shown, chosen]
         .filter(Boolean)
@@ -52,7 +52,7 @@ export function pointsPage(line, signal) {
     return h(
       ".points",
       panel(`${count(found.length)} of ${plural(points.size, "point")}`, tools, list),
-      chosen && detail(line, live, chosen),
+      chosen ? detail(line, live, chosen) : tag && !points.has(tag) && noSuchTag(line, tag),
     );
   };
 }
@@ -87,7 +87,7 @@ function detail(line, live, point) {
   return h(
     ".stack",
     { key: point.name },
+    point.kind === "written" && panel(`Write ${point.name}`, null, entry(line, point)),
     trend(line, live, point.name, [[{ field: point, style: "pv" }]]),
-    point.kind === "written" && panel("Write", null, entry(line, point), receipt(line, point.name)),
   );
 }

@@ -1,20 +1,15 @@
 // The pieces that every page shares. Each says what it means by shape or words, as well as colour.
 
 import { h } from "../dom.js";
-import { clamp, number, sentence, unit } from "../format.js";
+import { clamp, number, unit } from "../format.js";
 import { PRIORITIES } from "../model/alarms.js";
-import { receiptFor, write } from "../model/orders.js";
+import { refuse, write } from "../model/orders.js";
+import { motorCommandedBy } from "../model/outcomes.js";
+import { onlyFor } from "../model/roles.js";
 import { announce } from "../model/tasks.js";
+import { Mistake, readValue, valuesOf } from "../model/typing.js";
 
 const SHAPES = { high: "M1 1h16v16H1z", medium: "M9 0.5 17.5 17H0.5z", low: "M9 0 18 9 9 18 0 9z" };
-const RECEIPTS = {
-  sending: "Sending…",
-  saved: "✓ Saved",
-  done: "✓ Done",
-  unsaved: "Not saved",
-  refused: "Refused",
-  unknown: "Outcome unknown",
-};
 /** A second click must come within this, but a double click is too soon to count. */
 const CONFIRM_MS = { from: 300, until: 5000 };
 
@@ -53,51 +48,67 @@ export function value(live, field, { showsUnit = true } = {}) {
 
 export const flag = (quality) => !["good", "pending"].includes(quality) && h("span.flag", quality);
 
-export function receipt(line, subject) {
-  const { state, detail } = receiptFor(line, subject) ?? {};
+/** A box for a new value. It never shows the present one, and keeps what was typed until a copy has taken that. */
+export function entry(line, field, { disabled = false } = {}) {
+  const { point } = field;
+  const key = `${line.name} ${point}`;
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    const box = event.target.elements[0];
+    const typed = box.value;
+    try {
+      const value = readValue(typed, field);
+      if (motorCommandedBy(point) && value !== 0 && !isConfirmed(key)) return;
+      const what = `${point} = ${field.choices?.[value] ?? `${value} ${unit(field)}`}`.trim();
+      if ((await write(line, what, { [point]: value })) && box.value === typed) box.value = "";
+    } catch (error) {
+      if (!(error instanceof Mistake)) throw error;
+      refuse(line, point, `“${typed}” for ${point}`, error.message);
+    }
+    // The next digit then begins a new value, and does not lengthen this one.
+    if (box.value === typed) box.select();
+  };
+  const allowed = { disabled, ...onlyFor(field.role ?? "operator") };
+  // A box of the type `number` drops a comma before we can see it.
+  const box = { type: "text", inputmode: !field.choices && "decimal", autocomplete: "off", required: true };
   return h(
-    ".receipt",
-    { class: state, role: "status" },
-    state && [h("b", RECEIPTS[state]), " ", detail && sentence(detail)],
+    "form.entry",
+    { key, onsubmit, oninput: disarm },
+    h("input", { ...box, ...allowed, placeholder: valuesOf(field), "aria-label": point }),
+    h("button", { ...allowed, class: isArmed(key) && "armed" }, isArmed(key) ? "Confirm" : "Set"),
   );
 }
 
-/** A box for a new value. It never shows the present one, so what is typed cannot pass for it. */
-export function entry(line, field, { subject = field.point, disabled = false } = {}) {
-  const onsubmit = (event) => {
-    event.preventDefault();
-    write(line, subject, { [field.point]: event.target.elements[0].valueAsNumber });
-    event.target.reset();
-  };
-  const { point, min, max } = field;
-  const placeholder = `${+min.toPrecision(4)} to ${+max.toPrecision(4)}`;
-  const box = { type: "number", step: "any", required: true, min, max, placeholder, disabled, "aria-label": point };
-  return h("form.entry", { key: point, onsubmit }, h("input", box), h("button", { disabled }, "Set"));
+/** A button for something that moves the plant at once, and so asks for a second click. */
+export function guarded(line, subject, label, act, attributes = {}) {
+  const key = `${line.name} ${subject}`;
+  const onclick = () => isConfirmed(key) && act();
+  return h("button", { ...attributes, class: isArmed(key) && "armed", onclick }, isArmed(key) ? "Confirm" : label);
 }
 
-/** A button for something that moves the plant at once, and so asks for a second click. */
-export function guarded(key, label, act, attributes = {}) {
-  const armedFor = () => (armed.key === key ? Date.now() - armed.at : Infinity);
-  const onclick = () => {
-    if (armedFor() > CONFIRM_MS.until) armed = { key, at: Date.now() };
-    else if (armedFor() >= CONFIRM_MS.from) {
-      armed = {};
-      act();
-    }
-    announce();
-  };
-  const isArmed = armedFor() <= CONFIRM_MS.until;
-  return h("button", { ...attributes, class: isArmed && "armed", onclick }, isArmed ? "Confirm" : label);
+const isArmed = (key) => armed.key === key && Date.now() - armed.at <= CONFIRM_MS.until;
+
+/** Counts a click, and says whether it is the second. */
+function isConfirmed(key) {
+  announce();
+  if (!isArmed(key)) armed = { key, at: Date.now() };
+  if (Date.now() - armed.at < CONFIRM_MS.from) return false;
+  disarm();
+  return true;
+}
+
+export function disarm() {
+  armed = {};
 }
 
 /** One of a few, as a row of buttons. `options` pairs each value with its label. */
-export function choice(options, chosen, choose) {
+export function choice(options, chosen, choose, attributes = {}) {
   const button = ([value, label]) => {
     const onclick = () => {
       choose(value);
       announce();
     };
-    return h("button", { "aria-pressed": String(value === chosen), onclick }, label);
+    return h("button", { ...attributes, "aria-pressed": String(value === chosen), onclick }, label);
   };
   return h(".choice", options.map(button));
 }

@@ -81,7 +81,7 @@ pub struct SystemAlarm {
     pub remedy: String,
 }
 
-/// The process alarms that are active or unacknowledged, and not set aside.
+/// The process alarms that are active or unacknowledged and not set aside, and those that are shelved.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct AlarmCount {
     /// Of high priority.
@@ -92,6 +92,8 @@ pub struct AlarmCount {
     pub low: usize,
     /// How many of them nobody has acknowledged.
     pub unacknowledged: usize,
+    /// How many others are shelved.
+    pub shelved: usize,
 }
 
 /// The process alarms.

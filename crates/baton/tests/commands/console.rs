@@ -3,24 +3,33 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
-use std::sync::Mutex;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use baton_admin::client::{Error, Overview, WatchRequest};
 use socket2::{Domain, SockFilter, SockRef, Socket, Type};
+use tokio::sync::Semaphore;
 
 use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, id, peer, text};
 
-const STORIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console/stories.py");
+const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console");
 
-fn in_chromium(story: &str) {
+/// Plays a story of one of the scripts, on a plant that is made with these flags.
+pub fn in_a_browser(script: &str, story: &str, flags: &str) {
     // A browser takes as much of a small machine as several plants do.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let (_turn, site) = (ONE_AT_A_TIME.lock(), Site::new());
-    site.ok(&format!("init plant {SMALL} {}", site.base()));
-    let output = peer("python").args(["-B", STORIES, story]).arg(site.path("plant")).output();
+    static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
+        Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(12))
+    });
+    let (_turn, site) = (block_on(TURNS.acquire()), Site::new());
+    site.ok(&format!("init plant {SMALL} {flags} {}", site.base()));
+    let script = format!("{SCRIPTS}/{script}");
+    let output = peer("python").args(["-B", &script, story]).arg(site.path("plant")).output();
     let output = output.expect("scripts/install-peers provides Python");
     assert!(output.status.success(), "{}", text(output.stderr));
+}
+
+fn in_chromium(story: &str) {
+    in_a_browser("stories.py", story, "");
 }
 
 #[test]

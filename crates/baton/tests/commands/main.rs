@@ -10,6 +10,7 @@ mod bare_majority;
 mod certificates;
 mod change_records;
 mod console;
+mod console_operating;
 mod control;
 mod costly_connections;
 mod deployment;

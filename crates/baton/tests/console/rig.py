@@ -32,12 +32,12 @@ def eventually(attempt, wanted):
 
 
 class Plant:
-    """The plant that `baton init` made in a directory. Names mean nodes of its first line."""
+    """The plant that `baton init` made in a directory. Names mean nodes of one line."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, line="line-01"):
         self.directory = Path(directory).resolve()
         self.manifest = json.loads((self.directory / "processes.json").read_text())
-        self.nodes = {p["id"]: p for p in self.manifest["processes"] if p["line"] == "line-01"}
+        self.nodes = {p["id"]: p for p in self.manifest["processes"] if p["line"] == line}
         self.copies = [name for name, node in self.nodes.items() if node["kind"] == "copy"]
         self.running = {}
 
@@ -131,8 +131,21 @@ def go(page, place):
     page.evaluate("place => location.hash = place", f"#/{place}")
 
 
+def shown(page, point):
+    """A point's value, wherever the faceplate or its trend shows it."""
+    return page.locator(f'.detail [data-point="{point}"]').first
+
+
+def wait_until_near(page, point, wanted):
+    def is_near():
+        text = shown(page, point).locator("b").inner_text()
+        return text != "–" and abs(float(text) - wanted) < 0.2
+
+    eventually(is_near, f"{point} to show {wanted}")
+
+
 def enter(page, point, value):
-    box = page.get_by_role("spinbutton", name=point, exact=True)
+    box = page.get_by_role("textbox", name=point, exact=True)
     box.fill(str(value))
     box.press("Enter")
 

@@ -8,20 +8,7 @@ import sys
 
 from crowd import Crowd
 from playwright.sync_api import expect
-from rig import Plant, browser, confirm, enter, eventually, go
-
-
-def shown(page, point):
-    """A point's value, wherever the faceplate or its trend shows it."""
-    return page.locator(f'.detail [data-point="{point}"]').first
-
-
-def wait_until_near(page, point, wanted):
-    def is_near():
-        text = shown(page, point).locator("b").inner_text()
-        return text != "–" and abs(float(text) - wanted) < 0.2
-
-    eventually(is_near, f"{point} to show {wanted}")
+from rig import Plant, browser, confirm, enter, eventually, go, shown, wait_until_near
 
 
 def heights(page, point):
@@ -71,6 +58,7 @@ def alarms(plant, page):
         "Acknowledged"
     )
     valve.get_by_role("combobox").select_option("8")
+    valve.get_by_role("button", name="Shelve", exact=True).click()
     expect(valve).to_contain_text("Shelved, 8.0 h left")
 
     plant.kill("g2")
@@ -248,6 +236,10 @@ def stranger(plant, page):
     expect(page.get_by_text("guest (viewer)")).to_be_visible()
     go(page, "line-01/loops/R01-FIC305")
     wait_until_near(page, "R01-FT305", 25)
+    for control in page.locator(".faceplate :is(input, button)").all():
+        expect(control).to_be_disabled()
+    # The copy refuses it too, if the page is made to send it.
+    page.evaluate("import('./model/roles.js').then(({ actAs }) => actAs('operator'))")
     enter(page, "R01-FIC305.SP", 35)
     expect(page.get_by_role("status")).to_contain_text("Refused")
     assert plant.value("R01-FIC305.SP") == 25

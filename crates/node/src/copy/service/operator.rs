@@ -131,7 +131,11 @@ fn count_alarms<'a>(line: &'a Line, panel: &Panel<'a, Reader>) -> AlarmCount {
         match panel.state(alarm) {
             AlarmState::Unacknowledged | AlarmState::Returned => count.unacknowledged += 1,
             AlarmState::Acknowledged => {}
-            AlarmState::Shelved | AlarmState::Suppressed | AlarmState::Normal => continue,
+            AlarmState::Shelved => {
+                count.shelved += 1;
+                continue;
+            }
+            AlarmState::Suppressed | AlarmState::Normal => continue,
         }
         match alarm.priority {
             Priority::High => count.high += 1,
