@@ -22,7 +22,7 @@ const BEAT_MS: u64 = 100;
 const USUAL_EVERY_MS: u64 = 200;
 const LONGEST_EVERY_MS: u64 = 10_000;
 /// A watcher with no news is told so after this many beats, so that it can tell quiet from death.
-const LONGEST_SILENCE: u64 = 10;
+const LONGEST_SILENCE: u64 = 4;
 /// No state can be told during a [last look](crate::copy::last_look). One that takes longer than this ends the
 /// watch, which would otherwise fall silent.
 const LONGEST_WAIT_FOR_LOOK: Duration = Duration::from_millis(600);
