@@ -354,3 +354,17 @@ tests:
             exp_annotations:
               summary: "The opcua adapter of l cannot do its work"
               remedy: "`baton status` says why. Usually the broker does not answer."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_network_silent_links{line="l",copy="a",network="1"}', values: 0x50}
+      - {series: 'baton_network_silent_links{line="l",copy="a",network="2"}', values: 0x20 3x30}
+    alert_rule_test:
+      - {alertname: BatonNetworkSilent, eval_time: 5m}
+      - alertname: BatonNetworkSilent
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, network: "2"}
+            exp_annotations:
+              summary: "Network 2 of l is silent in places"
+              remedy: "`baton status` says where. Leave the other network alone until it is mended."

@@ -118,6 +118,14 @@ groups:
           summary: "{{ $labels.copy }} of {{ $labels.line }} serves, but finds something amiss"
           remedy: "`baton status` says what: stale values, a hung disk or a blocked port, for instance."
 
+      - alert: BatonNetworkSilent
+        expr: max by (line, network) (baton_network_silent_links) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Network {{ $labels.network }} of {{ $labels.line }} is silent in places"
+          remedy: "`baton status` says where. Leave the other network alone until it is mended."
+
       - alert: BatonDiskFailing
         expr: max by (line, copy) (baton_disk_failing) == 1
         for: 15s

@@ -81,7 +81,9 @@ pub fn run(bytes: &[u8]) {
                 };
                 edits.iter().for_each(|edit| edit.apply(&mut datagram.bytes));
                 let end = usize::from((datagram.to == NODES[1].0) != reflected);
-                if let Ok(Some(received)) = ends[end].receive(now, &mut datagram.bytes) {
+                if let Ok(Some(received)) =
+                    ends[end].receive(now, baton_model::Network::First, &mut datagram.bytes)
+                {
                     let sent = undelivered.iter().position(|sent| *sent == received);
                     undelivered.remove(sent.expect("delivered twice, or never sent"));
                 }

@@ -115,5 +115,5 @@ fn start_line() -> (SocketAddr, TempDir) {
             NodeId::Gateway(_) => baton_daemon::run_gateway(options.unwrap()).unwrap(),
         });
     }
-    (line.copies[0].http, root)
+    (line.copies[0].http.first(), root)
 }

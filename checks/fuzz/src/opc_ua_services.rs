@@ -108,9 +108,15 @@ async fn open_adapter() -> Client {
     });
     tokio::spawn(axum::serve(copy, routes.fallback(StatusCode::SERVICE_UNAVAILABLE)).into_future());
 
-    let credentials =
-        AdapterCredentials { http, authority: None, address: socket.ip(), token: "adapter".into() };
-    let opcua = Some(OpcUa { socket, client_certificates: ClientCertificates::Any });
+    let credentials = AdapterCredentials {
+        http,
+        authority: None,
+        address: socket.ip(),
+        second: None,
+        token: "adapter".into(),
+    };
+    let opcua =
+        Some(OpcUa { socket, second_address: None, client_certificates: ClientCertificates::Any });
     let (line, copy) = ("line".into(), "a".to_owned());
     let settings = AdapterSettings { line, copies: vec![copy.clone()], copy, opcua, mqtt: None };
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_audit::{FaultKind, Name};
-use baton_model::{CopyId, GatewayId, Line, NodeId};
+use baton_model::{CopyId, GatewayId, Line, Network, NodeId};
 
 use crate::{Conditions, Device};
 
@@ -63,6 +63,8 @@ pub enum Fault {
     Narrow(Links, usize),
     /// All links lose, delay and repeat datagrams.
     Network(Conditions),
+    /// A fault of links that strikes only this one of two networks. It excuses nothing.
+    OnOneNetwork(Network, Box<Fault>),
     /// The node's syncs hang.
     DiskStall(NodeId),
     /// The node's writes fail.
@@ -104,6 +106,7 @@ impl Fault {
             | Self::Clog(_)
             | Self::Delay(..)
             | Self::Narrow(..)
+            | Self::OnOneNetwork(..)
             | Self::Network(_) => None,
         }
     }

@@ -37,6 +37,8 @@ pub struct Setup {
     pub copies: u8,
     /// How many gateways.
     pub gateways: u8,
+    /// Whether every node is on a second network too.
+    pub has_two_networks: bool,
     /// How a successor ends the old lease.
     pub takeover: Takeover,
     /// Whether a bare majority may resume after a blackout.
@@ -76,6 +78,7 @@ impl Default for Setup {
         Self {
             copies: 3,
             gateways: 2,
+            has_two_networks: false,
             takeover: Takeover::Fence,
             restart: Restart::default(),
             catch_up_rate: None,

@@ -167,6 +167,7 @@ fn endpoint(credentials: &AdapterCredentials) -> Endpoint {
         authority: credentials.authority.clone().unwrap_or_default(),
         certified_since: None,
         from: Some(credentials.address),
+        second: credentials.second.clone().map(|(root, from)| (root, Some(from))),
         // Its copy's host sees its tokens in any case.
         audience: None,
     }

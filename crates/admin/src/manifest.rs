@@ -1,7 +1,7 @@
 //! `processes.json`: all that a supervisor needs to run a plant, and a client to reach it.
 
 use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -44,6 +44,9 @@ pub struct Process {
     pub id: String,
     /// The address that it listens on and sends from.
     pub address: IpAddr,
+    /// That one and its address on the second network, if it is on that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<IpAddr>,
     /// Its command line, which is the same at every start.
     pub argv: Vec<String>,
     /// The directory that holds its state.
@@ -183,7 +186,9 @@ impl Manifest {
     pub fn directory(&self) -> Directory {
         let root = |copy: &Process| Some((copy.id.clone(), copy.http.clone()?));
         let copies = |line: &str| (line.to_owned(), self.copies(line).filter_map(root).collect());
-        Directory { lines: self.lines().into_iter().map(copies).collect() }
+        let both_roots = |copy: &Process| copy.http.clone().zip(copy.second_http());
+        let second_roots = self.processes.iter().filter_map(both_roots).collect();
+        Directory { lines: self.lines().into_iter().map(copies).collect(), second_roots }
     }
 
     /// The process with this id.
@@ -202,10 +207,13 @@ impl Process {
                 line: line.name.clone(),
                 kind,
                 id: id.clone(),
-                address: socket.ip(),
+                address: socket.first().ip(),
+                addresses: socket
+                    .second_address()
+                    .map_or(Vec::new(), |second| vec![socket.first().ip(), second]),
                 argv: Vec::new(),
                 data: PathBuf::new(),
-                http: copy.map(|copy| format!("http://{}", copy.http)),
+                http: copy.map(|copy| format!("http://{}", copy.http.first())),
                 opcua: copy.and_then(|copy| Some(copy.opcua?.url())),
                 authority: None,
                 certified_since: None,
@@ -216,6 +224,23 @@ impl Process {
             process
         });
         processes.collect()
+    }
+
+    /// Its address on the second network, if it is on that.
+    pub fn second_address(&self) -> Option<IpAddr> {
+        self.addresses.get(1).copied()
+    }
+
+    /// Its address on each network that it is on.
+    pub fn all_addresses(&self) -> impl Iterator<Item = IpAddr> + use<> {
+        [self.address].into_iter().chain(self.second_address())
+    }
+
+    /// The root of a copy's HTTP API on the second network, if it is on that.
+    pub fn second_http(&self) -> Option<String> {
+        let (scheme, socket) = self.http.as_ref()?.split_once("://")?;
+        let port = socket.parse::<SocketAddr>().ok()?.port();
+        Some(format!("{scheme}://{}", SocketAddr::new(self.second_address()?, port)))
     }
 
     /// Whether it is a copy or a gateway.
@@ -284,6 +309,7 @@ impl From<&Process> for Endpoint {
             authority: copy.authority.clone().unwrap_or_default(),
             certified_since: copy.certified_since,
             from: None,
+            second: copy.second_http().map(|root| (root, None)),
             audience: Some(Audience { line: copy.line.clone(), copy: copy.id.clone(), realm }),
         }
     }

@@ -13,6 +13,7 @@ fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
         kind: Kind::Copy,
         id: "a".into(),
         address: [127, 0, 0, 1].into(),
+        addresses: Vec::new(),
         argv: ["sh", "-c", script].map(String::from).into(),
         data: dir.into(),
         http: None,

@@ -83,6 +83,9 @@ pub struct AdapterCredentials {
     pub authority: Option<String>,
     /// The address to send from.
     pub address: IpAddr,
+    /// The root and the address on a second network.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second: Option<(String, IpAddr)>,
     /// A viewer's token, which is the adapter's own.
     pub token: String,
 }

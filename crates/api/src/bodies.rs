@@ -65,6 +65,9 @@ pub struct Status {
     /// The programs that speak OPC UA and Sparkplug for it, if its line has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub adapters: Vec<AdapterStatus>,
+    /// Each network of a line that has two.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub networks: Vec<crate::NetworkStatus>,
     /// Whether its disk was found empty, corrupt or old, and has yet to be refilled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost_disk: bool,

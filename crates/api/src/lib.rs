@@ -6,12 +6,14 @@ pub mod tls;
 
 mod adapters;
 mod bodies;
+mod networks;
 mod operator;
 mod problem;
 mod role;
 
 pub use self::adapters::*;
 pub use self::bodies::*;
+pub use self::networks::*;
 pub use self::operator::*;
 pub use self::problem::PROBLEM_JSON;
 pub use self::role::Role;

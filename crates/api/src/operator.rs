@@ -14,6 +14,9 @@ use super::{Quality, State, Status};
 pub struct Directory {
     /// For each line, the root of each copy's API, by name.
     pub lines: BTreeMap<String, BTreeMap<String, String>>,
+    /// For each of those roots whose copy is on a second network, its root there.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub second_roots: BTreeMap<String, String>,
 }
 
 /// What to watch.

@@ -25,6 +25,7 @@ async fn silence_is_noticed_by_a_caller_who_keeps_giving_up_the_wait() {
         authority: String::new(),
         certified_since: None,
         from: None,
+        second: None,
         audience: None,
     };
     let request = WatchRequest { points: Vec::new(), every_ms: None };

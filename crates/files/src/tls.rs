@@ -83,12 +83,17 @@ impl Authority {
         Ok(params.self_signed(self.issuer.key())?.pem())
     }
 
-    /// The PEM of a new secret key and its certificate, for the copy of that name and address. It ends
+    /// The PEM of a new secret key and its certificate, for the copy of that name and addresses. It ends
     /// with the authority's own, so that a plant has one date to watch.
-    pub fn issue(&self, name: &str, address: IpAddr, own_certificate: &str) -> Result<String> {
+    pub fn issue(
+        &self,
+        name: &str,
+        addresses: impl IntoIterator<Item = IpAddr>,
+        own_certificate: &str,
+    ) -> Result<String> {
         let mut params = params(name);
         params.not_after = params.not_after.min(expiry(own_certificate)?.into());
-        params.subject_alt_names = vec![rcgen::SanType::IpAddress(address)];
+        params.subject_alt_names = addresses.into_iter().map(rcgen::SanType::IpAddress).collect();
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;

@@ -20,11 +20,19 @@ pub enum ClientCertificates {
 pub struct OpcUa {
     /// Its address.
     pub socket: SocketAddr,
+    /// Its copy's address on a second network, where it listens too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_address: Option<IpAddr>,
     /// The applications that it talks to.
     pub client_certificates: ClientCertificates,
 }
 
 impl OpcUa {
+    /// Everywhere that it listens.
+    pub fn sockets(&self) -> crate::Sockets {
+        crate::Sockets::new(self.socket, self.second_address)
+    }
+
     /// What a client connects to.
     pub fn url(&self) -> String {
         format!("opc.tcp://{}", self.socket)

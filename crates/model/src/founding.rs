@@ -29,6 +29,9 @@ pub struct Member {
     pub kind: String,
     /// Its host.
     pub address: IpAddr,
+    /// Its host's address on a second network.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_address: Option<IpAddr>,
     /// Its ports, by their keys in the line's file.
     pub ports: BTreeMap<String, u16>,
 }
@@ -55,8 +58,9 @@ impl Line {
         Member {
             name: self.name_of(node).into(),
             kind: kind.into(),
-            address: lease.ip(),
-            ports: sockets.map(|(key, socket)| (key.into(), socket.port())).collect(),
+            address: lease.first().ip(),
+            second_address: lease.second_address(),
+            ports: sockets.map(|(key, socket)| (key.into(), socket.first().port())).collect(),
         }
     }
 }

@@ -1,7 +1,6 @@
 //! A line's configuration, checked and with every name resolved.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::modbus::Device;
 use crate::{
     ActuatorId, Alarm, Catalog, Condition, GatewayId, Identity, Journal, Loop, Motor, Mqtt, NodeId,
-    OpcUa, PointId, Roster, Simulation, Timing,
+    OpcUa, PointId, Roster, Simulation, Sockets, Timing,
 };
 
 /// Everything that the nodes of one line agree on.
@@ -82,13 +81,13 @@ pub struct CopyConfig {
     /// Its name on the line.
     pub name: String,
     /// The lease plane's address.
-    pub lease: SocketAddr,
+    pub lease: Sockets,
     /// The point plane's address.
-    pub points: SocketAddr,
+    pub points: Sockets,
     /// The point plane's address for what is not worth waking the node.
-    pub quiet: SocketAddr,
+    pub quiet: Sockets,
     /// The HTTP API's address.
-    pub http: SocketAddr,
+    pub http: Sockets,
     /// Its OPC UA server, if the line has them.
     pub opcua: Option<OpcUa>,
 }
@@ -99,11 +98,11 @@ pub struct GatewayConfig {
     /// Its name on the line.
     pub name: String,
     /// The lease plane's address.
-    pub lease: SocketAddr,
+    pub lease: Sockets,
     /// The point plane's address.
-    pub points: SocketAddr,
+    pub points: Sockets,
     /// The point plane's address for what is not worth waking the node.
-    pub quiet: SocketAddr,
+    pub quiet: Sockets,
     /// The ids of its sensors.
     pub sensors: Range<u32>,
     /// The sensors that control reads, by id, which is the order in which a scan carries them.

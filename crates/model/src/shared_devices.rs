@@ -59,7 +59,7 @@ impl Line {
         gateway: GatewayId,
         device: &Device,
     ) -> Option<&Device> {
-        let ours = Reached { device, from: self.gateways[gateway.index()].lease.ip() };
+        let ours = Reached { device, from: self.gateways[gateway.index()].lease.first().ip() };
         let others = self.roster().gateway_ids().filter(|&other| other != gateway);
         let mut theirs = others.flat_map(|other| self.reached_from(other));
         theirs.find(|&theirs| ours.clashes_with(theirs)).map(|theirs| theirs.device)
@@ -67,7 +67,7 @@ impl Line {
 
     fn reached_from(&self, gateway: GatewayId) -> impl Iterator<Item = Reached<'_>> {
         let gateway = &self.gateways[gateway.index()];
-        gateway.devices.iter().map(|device| Reached { device, from: gateway.lease.ip() })
+        gateway.devices.iter().map(|device| Reached { device, from: gateway.lease.first().ip() })
     }
 }
 

@@ -93,7 +93,8 @@ fn certificates_in(dir: &Path) -> impl Iterator<Item = (PathBuf, X509)> + use<> 
 }
 
 fn make_own(dir: &Path, adapter: &AdapterSettings, config: OpcUa) -> Result<()> {
-    let (uri, address) = (application_uri(adapter, &adapter.copy), config.socket.ip().to_string());
+    let uri = application_uri(adapter, &adapter.copy);
+    let addresses = config.sockets().all().map(|socket| socket.ip().to_string()).collect();
     let (certificate, key) = X509::cert_and_pkey(&X509Data {
         key_size: KEY_BITS,
         common_name: application_name(adapter),
@@ -101,7 +102,7 @@ fn make_own(dir: &Path, adapter: &AdapterSettings, config: OpcUa) -> Result<()> 
         organizational_unit: adapter.line.clone(),
         country: String::new(),
         state: String::new(),
-        alt_host_names: X509Data::alt_host_names(&uri, Some(vec![address]), false, false, false),
+        alt_host_names: X509Data::alt_host_names(&uri, Some(addresses), false, false, false),
         certificate_duration_days: DAYS,
     })
     .map_err(|error| anyhow!(error))?;

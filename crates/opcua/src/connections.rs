@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use baton_adapter::lock;
-use tokio::net::{TcpListener, TcpStream};
+use baton_os::ports::Listeners;
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
@@ -60,7 +61,7 @@ struct Entry {
     must_give_way: Arc<Notify>,
 }
 
-pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub async fn accept(listener: &Listeners) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,
@@ -79,7 +80,7 @@ impl Connections {
     pub async fn serve(
         self: &Arc<Self>,
         first: (TcpStream, SocketAddr),
-        listener: &TcpListener,
+        listener: &Listeners,
         services: Arc<Services>,
     ) {
         self.admit(first, services.clone());

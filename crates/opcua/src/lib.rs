@@ -34,17 +34,14 @@ mod values;
 mod weights;
 mod writes;
 
-use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use baton_adapter::{Adapter, lock, ticks};
 use baton_model::OpcUa;
+use baton_os::ports::Listeners;
 use opcua::server::node_manager::ServerContext;
-use tokio::net::TcpListener;
-use tokio::time::sleep;
 
 use self::certificates::Certificates;
 use self::connection::Services;
@@ -59,14 +56,12 @@ use self::users::Users;
 pub const MEMORY_MIB: u64 = 800;
 /// How often subscribers are given what has changed, and the service level is set.
 const TICK: Duration = Duration::from_millis(100);
-/// A killed process keeps its port until the kernel has torn it down.
-const RELEASE_TRIES: usize = 10;
 
 /// Serves until the adapter is stopped.
 pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
     let config = adapter.settings.opcua.context("the line's file has no [opcua]")?;
     let open = async {
-        let (listener, theirs) = (listen(config.socket).await?, adapter.clone());
+        let (listener, theirs) = (listen(config)?, adapter.clone());
         // Making a key can take seconds.
         let certificates = tokio::task::spawn_blocking(move || Certificates::open(&theirs, config));
         let certificates = certificates.await??;
@@ -79,16 +74,9 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
     }
 }
 
-async fn listen(socket: SocketAddr) -> Result<TcpListener> {
-    for _ in 1..RELEASE_TRIES {
-        match TcpListener::bind(socket).await {
-            Err(error) if error.kind() == ErrorKind::AddrInUse => sleep(TICK).await,
-            Err(_) => break,
-            Ok(listener) => return Ok(listener),
-        }
-    }
-    TcpListener::bind(socket).await.with_context(|| {
-        format!("cannot listen on {socket}; free it, or give the copy another opcua_port")
+fn listen(config: OpcUa) -> Result<Listeners> {
+    Listeners::open(config.sockets()).with_context(|| {
+        format!("cannot listen on {}; free it, or give the copy another opcua_port", config.socket)
     })
 }
 
@@ -96,7 +84,7 @@ async fn serve_clients(
     adapter: &Arc<Adapter>,
     config: OpcUa,
     certificates: Certificates,
-    listener: &TcpListener,
+    listener: &Listeners,
 ) -> Result<()> {
     // The standard nodes take megabytes, and most adapters never see a client.
     let first = connections::accept(listener).await;

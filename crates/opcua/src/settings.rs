@@ -72,7 +72,7 @@ pub fn application(adapter: &AdapterSettings, config: OpcUa) -> ApplicationDescr
 }
 
 pub fn has_plain_endpoint(config: OpcUa) -> bool {
-    config.socket.ip().is_loopback()
+    config.sockets().are_loopback()
 }
 
 /// Those that clients are offered, the strongest first.
@@ -133,7 +133,11 @@ mod tests {
         };
         let lax_at = |address: [u8; 4]| {
             let socket = (address, 4840).into();
-            let config = OpcUa { socket, client_certificates: ClientCertificates::Any };
+            let config = OpcUa {
+                socket,
+                second_address: None,
+                client_certificates: ClientCertificates::Any,
+            };
             endpoints(config, &Default::default()).filter(is_lax).count()
         };
         assert_eq!(lax_at([10, 0, 0, 1]), 0);

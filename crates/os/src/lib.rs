@@ -3,6 +3,7 @@
 pub mod clock;
 pub mod memory;
 pub mod output;
+pub mod ports;
 pub mod random;
 pub mod retry;
 pub mod sockets;

@@ -1,6 +1,7 @@
 //! Writes the file of a full-size line: 20 reactor trains, with 300 loops and 400 actuators.
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 use baton_model::{Line, Restart, Takeover, Timing};
@@ -31,6 +32,8 @@ pub struct Options {
     pub copies: Vec<SocketAddr>,
     /// The same for each gateway, which leaves its first port unused. They are `g1`, `g2` and so on.
     pub gateways: Vec<SocketAddr>,
+    /// For each of the nodes' addresses whose machine is on a second network, its address there.
+    pub second_addresses: BTreeMap<IpAddr, IpAddr>,
     /// How many sensor readings change each second. The loops' own come to about 1,000 regardless.
     pub sensor_rate: u32,
     /// The most points a second that a starting copy may fetch.
@@ -56,6 +59,7 @@ impl Default for Options {
             name: "line-01".into(),
             copies: (1..=3).map(address).collect(),
             gateways: (4..=7).map(address).collect(),
+            second_addresses: BTreeMap::new(),
             sensor_rate: 5_000,
             catch_up_rate: None,
             takeover: Takeover::default(),
@@ -84,8 +88,8 @@ fn render(options: &Options, extra: u32) -> String {
         .replace("$MONITORS", &numbers(1 + extra / (TRAINS * FAMILIES)))
         .replace("$METERS", &numbers(1 + extra % (TRAINS * FAMILIES)));
     let ports = if options.opcua { 0..5 } else { 0..4 };
-    let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies, ports);
-    let gateways = nodes("gateway", gateway_names(), &options.gateways, 1..4);
+    let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies, ports, options);
+    let gateways = nodes("gateway", gateway_names(), &options.gateways, 1..4, options);
     [heading(options), timing(&options.timing), adapters(options), copies, gateways, units].concat()
 }
 
@@ -98,11 +102,15 @@ fn nodes(
     names: impl Iterator<Item = String>,
     addresses: &[SocketAddr],
     ports: Range<usize>,
+    options: &Options,
 ) -> String {
     let node = |(name, address): (String, &SocketAddr)| {
         let ports = ports.clone().map(|at| (PORTS[at], usize::from(address.port()) + at));
         let ports: String = ports.map(|(plane, port)| format!("{plane}_port = {port}\n")).collect();
-        format!("[[{table}]]\nname = \"{name}\"\naddress = \"{}\"\n{ports}\n", address.ip())
+        let (first, second) = (address.ip(), options.second_addresses.get(&address.ip()));
+        let address =
+            second.map_or(format!("\"{first}\""), |it| format!("[\"{first}\", \"{it}\"]"));
+        format!("[[{table}]]\nname = \"{name}\"\naddress = {address}\n{ports}\n")
     };
     names.zip(addresses).map(node).collect()
 }

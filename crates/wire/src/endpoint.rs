@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_model::{BootId, LocalTime, NodeId};
+use baton_model::{BootId, LocalTime, Network, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -19,7 +19,7 @@ pub enum Plane {
     Points,
 }
 
-/// Bytes for the socket.
+/// Bytes to send on every network that both ends are on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
     /// Where they go.
@@ -90,15 +90,18 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Takes any bytes from the socket, and returns the message that they complete and its sender.
+    /// Takes any bytes from a network, and returns the message that they complete and its sender.
     pub fn receive<M: DeserializeOwned>(
         &mut self,
         now: LocalTime,
+        network: Network,
         datagram: &mut [u8],
     ) -> Result<Option<(NodeId, M)>, Dropped> {
         let from = claimed_sender(datagram)?;
         let link = self.links.get_mut(&from).ok_or(Dropped::UnknownSender)?;
-        let Some(encoded) = link.receive(now, datagram, &mut self.outbox)? else { return Ok(None) };
+        let Some(encoded) = link.receive(now, network, datagram, &mut self.outbox)? else {
+            return Ok(None);
+        };
         match postcard::take_from_bytes(&encoded) {
             Ok((message, [])) => Ok(Some((from, message))),
             _ => Err(Dropped::Undecodable),
@@ -118,6 +121,11 @@ impl Endpoint {
     /// The next datagram to send.
     pub fn poll_datagram(&mut self) -> Option<Datagram> {
         self.outbox.pop_front()
+    }
+
+    /// Each node that we hear on one network alone, and the other network. It may not be on that one.
+    pub fn silences(&self, now: LocalTime) -> impl Iterator<Item = (NodeId, Network)> {
+        self.links.iter().filter_map(move |(&node, link)| Some((node, link.silent_network(now)?)))
     }
 
     /// The state of the link with each other node.

@@ -20,6 +20,7 @@ mod queue_watch;
 mod reliable;
 mod replay;
 mod session;
+mod silence;
 
 pub use dropped::Dropped;
 pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};

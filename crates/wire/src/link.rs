@@ -12,13 +12,14 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, LocalTime, NodeId};
+use baton_model::{BootId, LocalTime, Network, NodeId};
 use ring::hmac;
 
 use crate::greeting::{Challenge, Greeting, Step, Terms, is_greeting};
 use crate::keyring::SharedSecrets;
 use crate::keys::derive;
-use crate::session::{Session, SessionKey};
+use crate::session::{Opened, Session, SessionKey};
+use crate::silence::Silence;
 use crate::{Datagram, Dropped, Origin, Plane};
 
 /// How often we greet a peer that is not known to share our session.
@@ -72,6 +73,7 @@ pub(crate) struct Link {
     /// The hellos that have just been answered. Each is limited by itself, so that replays of old
     /// ones cannot use up the answer that a restarted peer needs.
     answered: Vec<(LocalTime, Step)>,
+    silence: Silence,
 }
 
 type Outbox = VecDeque<Datagram>;
@@ -91,6 +93,7 @@ impl Link {
             state: LinkState::Greeting,
             last_hello: None,
             answered: Vec::new(),
+            silence: Silence::default(),
         };
         link.handle_keys(shared);
         link
@@ -113,6 +116,10 @@ impl Link {
 
     pub fn first_met(&self) -> Option<Origin> {
         self.first_met
+    }
+
+    pub fn silent_network(&self, now: LocalTime) -> Option<Network> {
+        self.silence.network(now)
     }
 
     pub fn state(&self) -> LinkState {
@@ -142,6 +149,7 @@ impl Link {
     pub fn receive<'a>(
         &mut self,
         now: LocalTime,
+        network: Network,
         datagram: &'a mut [u8],
         outbox: &mut Outbox,
     ) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
@@ -152,14 +160,29 @@ impl Link {
             }
             return self.handle_greeting(greeting, outbox).map(|()| None);
         }
+        let opened = self.open(now, network, datagram, outbox)?;
+        self.silence.hear(now, network, !matches!(opened, Opened::Twin));
+        Ok(match opened {
+            Opened::Message(message) => Some(message),
+            Opened::Twin | Opened::Fragment => None,
+        })
+    }
+
+    fn open<'a>(
+        &mut self,
+        now: LocalTime,
+        network: Network,
+        datagram: &'a mut [u8],
+        outbox: &mut Outbox,
+    ) -> Result<Opened<'a>, Dropped> {
         let is_named = |(_, session): &(Terms, Session)| session.is_named_in(datagram);
         if !self.session.as_ref().is_some_and(is_named)
             && let Some((_, replaced)) = self.replaced.as_mut().filter(|old| is_named(old))
         {
-            return replaced.open(datagram);
+            return replaced.open(network, datagram);
         }
         let session = self.session.as_mut().ok_or(Dropped::OtherSession);
-        let opened = session.and_then(|(_, session)| session.open(datagram));
+        let opened = session.and_then(|(_, session)| session.open(network, datagram));
         match opened {
             Ok(_) => self.state = LinkState::Open,
             // Two sessions can have the same short name, and then the cipher tells them apart.

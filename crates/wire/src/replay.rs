@@ -13,19 +13,23 @@ pub(crate) struct ReplayWindow {
 }
 
 impl ReplayWindow {
+    /// Whether this counter has certainly not been recorded.
+    pub fn is_new(&self, counter: u64) -> bool {
+        let is_marked = self.seen[(counter / 64) as usize % WORDS] & 1 << (counter % 64) != 0;
+        counter > self.newest || (counter + REACH > self.newest && !is_marked)
+    }
+
     /// Records the counter of an authentic datagram, and says whether it is certainly new.
     pub fn admit(&mut self, counter: u64) -> bool {
-        if counter + REACH <= self.newest {
+        if !self.is_new(counter) {
             return false;
         }
         for word in (self.newest / 64 + 1..=counter / 64).take(WORDS) {
             self.seen[word as usize % WORDS] = 0;
         }
         self.newest = self.newest.max(counter);
-        let (word, bit) = (&mut self.seen[(counter / 64) as usize % WORDS], 1 << (counter % 64));
-        let new = *word & bit == 0;
-        *word |= bit;
-        new
+        self.seen[(counter / 64) as usize % WORDS] |= 1 << (counter % 64);
+        true
     }
 }
 

@@ -9,7 +9,7 @@
 
 use std::borrow::Cow;
 
-use baton_model::{CopyId, GatewayId, NodeId};
+use baton_model::{CopyId, GatewayId, Network, NodeId};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 use crate::fragments::Reassembly;
@@ -42,6 +42,16 @@ pub(crate) fn claimed_sender(datagram: &[u8]) -> Result<NodeId, Dropped> {
         [PROTOCOL_VERSION, sender, ..] => Ok(GatewayId(sender & !GATEWAY_BIT).into()),
         _ => Err(Dropped::OtherVersion),
     }
+}
+
+/// An authentic datagram that its network had not brought before.
+pub(crate) enum Opened<'a> {
+    /// The other network was quicker.
+    Twin,
+    /// It completes no message.
+    Fragment,
+    /// It completes this one.
+    Message(Cow<'a, [u8]>),
 }
 
 /// The place of a datagram in its message.
@@ -84,14 +94,15 @@ pub(crate) struct Session {
     sending: SessionKey,
     next_counter: u64,
     receiving: SessionKey,
-    window: ReplayWindow,
+    /// One for each network, so that a twin is not taken for a replay.
+    windows: [ReplayWindow; 2],
     reassembly: Reassembly,
 }
 
 impl Session {
     pub fn new(sending: SessionKey, receiving: SessionKey) -> Self {
-        let (window, reassembly) = Default::default();
-        Self { sending, next_counter: 0, receiving, window, reassembly }
+        let (windows, reassembly) = Default::default();
+        Self { sending, next_counter: 0, receiving, windows, reassembly }
     }
 
     /// The datagrams that carry `message`.
@@ -125,8 +136,12 @@ impl Session {
         datagram[4..6] == self.receiving.name
     }
 
-    /// Opens a datagram in place, and returns the message that it completes.
-    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
+    /// Opens a datagram in place.
+    pub fn open<'a>(
+        &mut self,
+        network: Network,
+        datagram: &'a mut [u8],
+    ) -> Result<Opened<'a>, Dropped> {
         let (header, body) = datagram.split_at_mut(HEADER);
         let fragment = Fragment::parse(header, body.len() - TAG).ok_or(Dropped::Malformed)?;
         if !self.is_named_in(header) {
@@ -135,13 +150,17 @@ impl Session {
         let counter = counter(header);
         let opened = self.receiving.key.open_in_place(nonce(counter), Aad::from(header), body);
         let bytes = opened.map_err(|_| Dropped::Unauthentic)?;
-        if !self.window.admit(counter) {
+        if !self.windows[network.index()].admit(counter) {
             return Err(Dropped::Replayed);
         }
-        Ok(match fragment.count {
+        if !self.windows[network.other().index()].is_new(counter) {
+            return Ok(Opened::Twin);
+        }
+        let message = match fragment.count {
             1 => Some(Cow::Borrowed(bytes)),
             _ => self.reassembly.add(fragment, bytes).map(Cow::Owned),
-        })
+        };
+        Ok(message.map_or(Opened::Fragment, Opened::Message))
     }
 }
 

@@ -28,7 +28,7 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "stuck-drive" "rolling-restart" "restarting-standby" "new-holder"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
-    "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "reseed" "restarted-survivor"
+    "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "two-networks" "two-congested-networks" "reseed" "restarted-survivor"
     "actions" "clocks" "control-state"
 };
 
@@ -161,6 +161,8 @@ pub struct Expectation {
     pub rejection: bool,
     /// These copies say that they are catching up, for as long as we watch.
     pub catching_up: Option<Who>,
+    /// At the end, these are all the alarms about networks that each copy raises.
+    pub network_alarms: Option<Vec<String>>,
 }
 
 impl Scenario {

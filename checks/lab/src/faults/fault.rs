@@ -60,6 +60,14 @@ pub enum NodeFault {
         #[serde(default)]
         direction: Direction,
     },
+    /// It silently loses one of its two networks, for clients too. That excuses nothing.
+    Unplug {
+        /// 1 or 2.
+        network: u8,
+        /// Which way is lost.
+        #[serde(default)]
+        direction: Direction,
+    },
 }
 
 /// The far ends of a node's links, on its own line.
@@ -93,7 +101,7 @@ pub enum Direction {
 impl NodeFault {
     /// Whether it takes a network of our own.
     pub fn needs_sandbox(&self) -> bool {
-        matches!(self, Self::PowerCut | Self::Cut { .. })
+        matches!(self, Self::PowerCut | Self::Cut { .. } | Self::Unplug { .. })
     }
 }
 
@@ -128,6 +136,9 @@ impl fmt::Display for NodeFault {
             Self::ClockStep(ms) => return write!(f, "clock step {ms:+} ms"),
             Self::WallClockStep(ms) => return write!(f, "wall clock step {ms:+} ms"),
             Self::Cut { from, direction } => return write!(f, "{direction} {from}"),
+            Self::Unplug { network, direction } => {
+                return write!(f, "{direction} network {network}");
+            }
         })
     }
 }

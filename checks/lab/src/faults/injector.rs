@@ -15,7 +15,7 @@ use fastrand::Rng;
 use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME};
 
 use super::log::{Entry, FaultLog};
-use super::network::{Block, Network};
+use super::network::{Block, Network, Weather};
 use super::preload::{self, Dial, Panel};
 use super::{Conditions, Direction, Far, Fault, NodeFault, Sandbox, Traffic, disk};
 use crate::clock;
@@ -158,7 +158,7 @@ impl Injector {
             return Ok(known);
         }
         let network = self.network()?;
-        network.impair(Conditions::default(), Traffic::default(), 0)?;
+        network.impair(Weather::new(Conditions::default(), Traffic::default(), 0))?;
         thread::sleep(TRAFFIC_SAMPLE);
         network.restore()?;
         Ok(*self.state().healthy.insert(network.traffic()))
@@ -177,7 +177,10 @@ impl Injector {
     fn impair(&self, conditions: Conditions) -> Result<Injected> {
         let healthy = conditions.capacity.map(|_| self.healthy_traffic()).transpose()?;
         let (from, seed) = (clock::now(), self.state().rng.u64(..));
-        self.network()?.impair(conditions, healthy.unwrap_or_default(), seed)?;
+        let second = self.supervisor.manifest().nodes().filter_map(Process::second_address);
+        let weather = Weather::new(conditions, healthy.unwrap_or_default(), seed);
+        self.network()?
+            .impair(weather.with_second_network(second.map(ipv4).collect::<Result<_>>()?))?;
         let what = FaultKind::Network { severe: conditions.is_severe() };
         let lines = self.supervisor.manifest().lines().into_iter();
         let entry = self.log.open(from, lines.map(|line| (line.into(), what.clone())).collect());
@@ -194,8 +197,10 @@ impl Injector {
                 Ok((vec![self.terminate(id)?], vec![Handover(node.clone()), Down(node)]))
             }
             NodeFault::PowerCut => {
-                let unplugged = self.block(Block::Unplugged(address(process)?))?;
-                Ok((vec![unplugged, self.kill(id)?], vec![Down(node)]))
+                let unplug = |address| self.block(Block::Unplugged(ipv4(address)?));
+                let mut undo = process.all_addresses().map(unplug).collect::<Result<Vec<_>>>()?;
+                undo.push(self.kill(id)?);
+                Ok((undo, vec![Down(node)]))
             }
             NodeFault::Stall => Ok((vec![self.pause(id)?], vec![Stalled(node)])),
             NodeFault::Suspend => {
@@ -206,7 +211,7 @@ impl Injector {
             NodeFault::StallDrive => self.hold_datagram(id, None),
             NodeFault::StallCommand => {
                 let gateway = self.supervisor.manifest().gateways(&id.line).next();
-                self.hold_datagram(id, gateway.map(address).transpose()?)
+                self.hold_datagram(id, gateway.map(|it| ipv4(it.address)).transpose()?)
             }
             NodeFault::DiskStall => turn(Dial::DiskStall, DiskStalled(node)),
             NodeFault::DiskFull => turn(Dial::DiskFull, DiskFull(node)),
@@ -233,6 +238,10 @@ impl Injector {
                 Ok((vec![], vec![Other(format!("{fault} at {node}").into())]))
             }
             NodeFault::Cut { ref from, direction } => self.cut(process, from, direction),
+            NodeFault::Unplug { network, direction } => {
+                let undo = self.unplug(process, network, direction)?;
+                Ok((undo, vec![Other(format!("{node} {fault}").into())]))
+            }
         }
     }
 
@@ -320,12 +329,25 @@ impl Injector {
         let (mut undo, mut kinds) = Done::default();
         for (senders, receivers, _) in ways.into_iter().filter(|way| way.2 != direction) {
             for (from, to) in senders.iter().flat_map(|s| receivers.iter().map(move |r| (s, r))) {
-                undo.push(self.block(Block::Link { from: address(from)?, to: address(to)? })?);
+                for (from, to) in from.all_addresses().zip(to.all_addresses()) {
+                    undo.push(self.block(Block::Link { from: ipv4(from)?, to: ipv4(to)? })?);
+                }
             }
             let names = |nodes: &[&Process]| nodes.iter().map(|p| p.id.as_str().into()).collect();
             kinds.push(FaultKind::Cut { from: names(senders), to: names(receivers) });
         }
         Ok((undo, kinds))
+    }
+
+    fn unplug(&self, node: &Process, network: u8, direction: Direction) -> Result<Vec<Undo>> {
+        let address = node.addresses.get(usize::from(network).wrapping_sub(1));
+        let address = ipv4(*address.context("it takes `--networks 2`, and network 1 or 2")?)?;
+        let ways = [
+            (Block::Unplugged(address), Direction::In),
+            (Block::Unreachable(address), Direction::Out),
+        ];
+        let lost = ways.into_iter().filter(|way| way.1 != direction);
+        lost.map(|(block, _)| self.block(block)).collect()
     }
 
     fn process(&self, id: &ProcessId) -> Result<&Process> {
@@ -353,8 +375,8 @@ fn name(id: &ProcessId) -> Name {
     id.id.as_str().into()
 }
 
-fn address(process: &Process) -> Result<Ipv4Addr> {
-    match process.address {
+fn ipv4(address: IpAddr) -> Result<Ipv4Addr> {
+    match address {
         IpAddr::V4(address) => Ok(address),
         IpAddr::V6(address) => bail!("network faults need IPv4 addresses, not {address}"),
     }

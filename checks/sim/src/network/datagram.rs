@@ -25,18 +25,20 @@ pub fn datagram_sizes(bytes: usize) -> impl ExactSizeIterator<Item = usize> {
 #[allow(clippy::large_enum_variant, reason = "nearly every datagram is whole")]
 pub(crate) enum Datagram {
     Whole(Input),
-    Fragment(Rc<Fragmented>),
+    Fragment(Rc<Fragmented>, usize),
 }
 
-/// A message of several datagrams, which all point to it.
+/// A message of several datagrams, or of one on each network, which all point to it.
 pub(crate) struct Fragmented {
     message: Cell<Option<Input>>,
     count: usize,
+    /// A bit for each fragment that either network has brought.
+    arrived: Cell<u128>,
 }
 
 impl Fragmented {
     pub fn new(message: Input, count: usize) -> Rc<Self> {
-        Rc::new(Self { message: Cell::new(Some(message)), count })
+        Rc::new(Self { message: Cell::new(Some(message)), count, arrived: Cell::new(0) })
     }
 }
 
@@ -49,7 +51,12 @@ impl Reassembly {
     pub fn add(&mut self, datagram: Datagram) -> Option<Input> {
         let of = match datagram {
             Datagram::Whole(message) => return Some(message),
-            Datagram::Fragment(of) => of,
+            Datagram::Fragment(of, index) if of.arrived.get() & 1 << index != 0 => return None,
+            Datagram::Fragment(of, _) if of.count == 1 => return of.message.take(),
+            Datagram::Fragment(of, index) => {
+                of.arrived.update(|bits| bits | 1 << index);
+                of
+            }
         };
         let found = self.0.iter().position(|(waiting, _)| Rc::ptr_eq(waiting, &of));
         let at = found.unwrap_or_else(|| {

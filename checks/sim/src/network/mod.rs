@@ -25,6 +25,7 @@ pub(crate) const LONGEST_STRAGGLE: Duration = ms(6_000);
 /// One direction between two nodes, which are named by their positions.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Link {
+    pub network: usize,
     pub plane: Plane,
     pub from: usize,
     pub to: usize,
@@ -63,20 +64,20 @@ impl Network {
         (self.extra_delays, self.longest_datagrams) = Default::default();
     }
 
-    pub fn obstruct(&mut self, Link { plane, from, to }: Link, how: Passage) {
+    pub fn obstruct(&mut self, Link { plane, from, to, .. }: Link, how: Passage) {
         let passage = &mut self.passages[plane as usize][from][to];
         *passage = how.max(*passage);
     }
 
-    pub fn slow(&mut self, Link { plane, from, to }: Link, by: Duration) {
+    pub fn slow(&mut self, Link { plane, from, to, .. }: Link, by: Duration) {
         self.extra_delays[plane as usize][from][to] += by;
     }
 
-    pub fn narrow(&mut self, Link { plane, from, to }: Link, bytes: usize) {
+    pub fn narrow(&mut self, Link { plane, from, to, .. }: Link, bytes: usize) {
         self.longest_datagrams[plane as usize][from][to] = Some(bytes);
     }
 
-    pub fn passage(&self, Link { plane, from, to }: Link) -> Passage {
+    pub fn passage(&self, Link { plane, from, to, .. }: Link) -> Passage {
         self.passages[plane as usize][from][to]
     }
 

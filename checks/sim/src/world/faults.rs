@@ -7,7 +7,7 @@ use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 
 use super::host::HostFaults;
 use super::{World, trace};
-use crate::network::{Link, Passage};
+use crate::network::{Link, Network, Passage};
 use crate::thread::Input;
 use crate::{Damage, Fault, FaultId, Links, Path, Plane};
 
@@ -147,21 +147,13 @@ impl World {
 
     /// Works out afresh what the faults in force come to, so that they may overlap in any way.
     pub(super) fn apply_faults(&mut self) {
-        self.network.clear();
+        self.networks.iter_mut().for_each(Network::clear);
         let mut faults = vec![HostFaults::default(); self.hosts.len()];
         for (_, fault) in self.faults() {
             match (&fault, fault.victim()) {
-                (Fault::Network(conditions), _) => self.network.conditions = *conditions,
-                (Fault::Cut(links), _) => self.obstruct(links, Passage::Cut),
-                (Fault::Clog(links), _) => self.obstruct(links, Passage::Clogged),
-                (Fault::Delay(links, by), _) => {
-                    self.each_of(links).into_iter().for_each(|link| self.network.slow(link, *by));
-                }
-                (Fault::Narrow(links, to), _) => {
-                    self.each_of(links).into_iter().for_each(|link| self.network.narrow(link, *to));
-                }
+                (Fault::OnOneNetwork(network, fault), _) => self.spoil(network.index(), fault),
+                (_, None) => (0..self.networks.len()).for_each(|it| self.spoil(it, &fault)),
                 (_, Some(node)) => add_fault(&mut faults[self.position(node)], &fault),
-                (_, None) => unreachable!("{fault:?} strikes nothing"),
             }
         }
         for (at, faults) in faults.into_iter().enumerate() {
@@ -250,16 +242,29 @@ impl World {
         }
     }
 
-    fn obstruct(&mut self, links: &Links, how: Passage) {
-        self.each_of(links).into_iter().for_each(|link| self.network.obstruct(link, how));
+    fn spoil(&mut self, network: usize, fault: &Fault) {
+        let mut each = |links, spoil: &dyn Fn(&mut Network, Link)| {
+            let links = self.each_of(network, links);
+            links.into_iter().for_each(|link| spoil(&mut self.networks[network], link));
+        };
+        match fault {
+            Fault::Cut(links) => each(links, &|it, link| it.obstruct(link, Passage::Cut)),
+            Fault::Clog(links) => each(links, &|it, link| it.obstruct(link, Passage::Clogged)),
+            Fault::Delay(links, by) => each(links, &|it, link| it.slow(link, *by)),
+            Fault::Narrow(links, to) => each(links, &|it, link| it.narrow(link, *to)),
+            Fault::Network(conditions) => self.networks[network].conditions = *conditions,
+            _ => unreachable!("{fault:?} strikes no network"),
+        }
     }
 
-    fn each_of(&self, links: &Links) -> Vec<Link> {
+    fn each_of(&self, network: usize, links: &Links) -> Vec<Link> {
         let planes = Plane::BOTH.into_iter().filter(|plane| plane.is_within(links.only));
         let pairs = links.from.iter().flat_map(|a| links.to.iter().map(move |b| (*a, *b)));
         let pairs = pairs.map(|(from, to)| (self.position(from), self.position(to)));
         planes
-            .flat_map(|plane| pairs.clone().map(move |(from, to)| Link { plane, from, to }))
+            .flat_map(|plane| {
+                pairs.clone().map(move |(from, to)| Link { network, plane, from, to })
+            })
             .collect()
     }
 }
@@ -284,6 +289,7 @@ fn add_fault(faults: &mut HostFaults, fault: &Fault) {
         | Fault::Clog(_)
         | Fault::Delay(..)
         | Fault::Narrow(..)
+        | Fault::OnOneNetwork(..)
         | Fault::Network(_) => {}
     }
 }

@@ -44,7 +44,7 @@ pub struct World {
     rng: Rng,
     agenda: Agenda<Event>,
     hosts: Vec<Host>,
-    network: Network,
+    networks: Vec<Network>,
     clogged: Vec<(Link, Datagram)>,
     /// Puts large scans together as they are sent, for the judge.
     sent_pieces: Gatherer,
@@ -101,7 +101,7 @@ impl World {
             now: Time(0),
             rng: Rng::with_seed(seed),
             agenda: Agenda::new(),
-            network: Network::default(),
+            networks: (0..=u8::from(setup.has_two_networks)).map(|_| Network::default()).collect(),
             clogged: Vec::new(),
             sent_pieces: Gatherer::default(),
             forger: None,

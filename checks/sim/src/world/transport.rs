@@ -18,14 +18,14 @@ use crate::{Plane, Traffic};
 const CLOG_BUFFER: usize = 4_096;
 
 impl World {
-    /// What has been sent on a plane since this was last asked.
+    /// What has been sent on a plane, on the first network, since this was last asked.
     pub fn take_traffic(&mut self, plane: Plane) -> Traffic {
-        std::mem::take(&mut self.network.traffic[plane as usize])
+        std::mem::take(&mut self.networks[0].traffic[plane as usize])
     }
 
-    /// How long a datagram that is sent now would wait in the network's queue.
+    /// How long a datagram that is sent now would wait in the first network's queue.
     pub fn queueing(&self) -> Duration {
-        self.network.queueing(self.now)
+        self.networks[0].queueing(self.now)
     }
 
     /// What clogged links hold now arrives after `span`, whatever becomes of those links meanwhile.
@@ -51,30 +51,32 @@ impl World {
         message: M,
         wrap: fn(NodeId, M) -> Input,
     ) {
-        let (sender, link) = (self.hosts[from].node, Link { plane, from, to: self.position(to) });
+        let (sender, link) =
+            (self.hosts[from].node, Link { network: 0, plane, from, to: self.position(to) });
         assert_ne!(sender, to, "a machine sent a message to itself");
         let bytes = postcard::serialize_with_flavor(&message, Size::default());
         // A real node puts a byte before a message of the point plane, to tell it from its own.
         let bytes = bytes.expect("a message can be encoded") + usize::from(plane == Plane::Points);
         let Some(message) = self.encode_and_decode(plane, message) else { return };
         let sizes = datagram_sizes(bytes);
-        self.network.count_message(plane, sizes.len());
-        if sizes.len() > 1 {
+        self.networks[0].count_message(plane, sizes.len());
+        if sizes.len() > 1 || self.networks.len() > 1 {
             return self.send_fragments(link, wrap(sender, message), sizes);
         }
-        let Some(left) = self.network.departure(self.now, link, sizes.sum(), &mut self.rng) else {
+        let Some(left) = self.networks[0].departure(self.now, link, sizes.sum(), &mut self.rng)
+        else {
             return;
         };
-        let copies = 1 + usize::from(self.network.duplicates(&mut self.rng));
+        let copies = 1 + usize::from(self.networks[0].duplicates(&mut self.rng));
         for message in std::iter::repeat_n(message, copies) {
             let input = wrap(sender, message);
-            let time = left + self.network.delay(&mut self.rng);
+            let time = left + self.networks[0].delay(&mut self.rng);
             self.carry(time, link, Datagram::Whole(input));
         }
     }
 
     pub(super) fn arrive(&mut self, link: Link, datagram: Datagram) {
-        match self.network.passage(link) {
+        match self.networks[link.network].passage(link) {
             Passage::Open => self.receive(link, datagram),
             Passage::Clogged if self.clogged.len() < CLOG_BUFFER => {
                 self.clogged.push((link, datagram));
@@ -92,9 +94,11 @@ impl World {
 
     /// Lets go of what links that are no longer clogged had kept.
     pub(super) fn unclog(&mut self) {
-        let is_free = |(link, _): &mut (Link, _)| self.network.passage(*link) != Passage::Clogged;
+        let is_free = |(link, _): &mut (Link, _)| {
+            self.networks[link.network].passage(*link) != Passage::Clogged
+        };
         for (link, datagram) in self.clogged.extract_if(.., is_free).collect::<Vec<_>>() {
-            let time = self.now + self.network.delay(&mut self.rng);
+            let time = self.now + self.networks[link.network].delay(&mut self.rng);
             self.carry(time, link, datagram);
         }
     }
@@ -106,10 +110,13 @@ impl World {
         sizes: impl ExactSizeIterator<Item = usize>,
     ) {
         let message = Fragmented::new(input, sizes.len());
-        for size in sizes {
-            if let Some(left) = self.network.departure(self.now, link, size, &mut self.rng) {
-                let time = left + self.network.delay(&mut self.rng);
-                self.carry(time, link, Datagram::Fragment(Rc::clone(&message)));
+        for (index, size) in sizes.enumerate() {
+            for network in 0..self.networks.len() {
+                let (link, network) = (Link { network, ..link }, &mut self.networks[network]);
+                if let Some(left) = network.departure(self.now, link, size, &mut self.rng) {
+                    let time = left + network.delay(&mut self.rng);
+                    self.carry(time, link, Datagram::Fragment(Rc::clone(&message), index));
+                }
             }
         }
     }

@@ -19,7 +19,11 @@ fn connected_endpoint() -> Endpoint {
     for turn in 0..10 {
         ends[turn % 2].handle_timeout(LocalTime::default());
         while let Some(mut datagram) = ends[turn % 2].poll_datagram() {
-            let _ = ends[1 - turn % 2].receive::<()>(LocalTime::default(), &mut datagram.bytes);
+            let _ = ends[1 - turn % 2].receive::<()>(
+                LocalTime::default(),
+                baton_model::Network::First,
+                &mut datagram.bytes,
+            );
         }
     }
     let [first, _] = ends;

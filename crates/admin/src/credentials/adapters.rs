@@ -148,7 +148,8 @@ impl Credentials {
                 (token.clone(), Grant::new(&token, Role::Viewer, ADAPTER_RATE))
             });
         let (http, authority) = (copy.http.clone().unwrap_or_default(), copy.authority.clone());
-        let credentials = AdapterCredentials { http, authority, address: adapter.address, token };
+        let (address, second) = (adapter.address, copy.second_http().zip(copy.second_address()));
+        let credentials = AdapterCredentials { http, authority, address, second, token };
         if old.as_ref() != Some(&credentials) {
             files::write_json(&dir.join(CREDENTIALS_FILE), &credentials)?;
         }

@@ -135,7 +135,7 @@ pub(crate) fn certify(
     }
     let (authority, pem) = (provision::authority(&plant)?, fs::read_to_string(plant.authority())?);
     for copy in processes.iter_mut().filter(|copy| is_due(copy)) {
-        let issued = authority.issue(&copy.process_id().to_string(), copy.address, &pem)?;
+        let issued = authority.issue(&copy.process_id().to_string(), copy.all_addresses(), &pem)?;
         files::write_private(&copy.node_dir(dir).certificate(), issued.as_bytes())?;
         // Our clock may have been set back since the last.
         copy.certified_since = copy.certified_since.min(tls::start(&issued));
@@ -147,7 +147,8 @@ pub(crate) fn certify(
 
 /// Writes the authority's own certificate, for the addresses that the plant has now, and returns it.
 fn certify_authority(dir: &Path, processes: &[Process]) -> Result<String> {
-    let (plant, addresses) = (PlantDir::new(dir), processes.iter().map(|process| process.address));
+    let (plant, addresses) =
+        (PlantDir::new(dir), processes.iter().flat_map(Process::all_addresses));
     let pem = provision::authority(&plant)?.certificate(addresses)?;
     files::write_public(&plant.authority(), pem.as_bytes())?;
     Ok(pem)

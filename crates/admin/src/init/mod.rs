@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_api::AdapterKind;
 use baton_files::layout::PlantDir;
 use baton_files::provision;
-use baton_model::{ConfigError, Line};
+use baton_model::{ConfigError, Line, Sockets};
 use rayon::prelude::*;
 
 pub use baton_model::{Restart, Takeover};
@@ -49,7 +49,7 @@ pub fn init_on_hosts(
     binary: &Path,
 ) -> Result<Manifest> {
     let places = placement::place(options, hosts)?;
-    let lines = places.into_par_iter().map(|place| generate(options, place));
+    let lines = places.into_par_iter().map(|place| generate(options, hosts, place));
     let lines = lines.collect::<Result<Vec<_>>>()?;
     let manifest = init_secured(dir, &lines, binary, options.tls || !hosts.copies.is_empty())?;
     files::write_json(&dir.join(OPTIONS_FILE), options)?;
@@ -86,10 +86,10 @@ pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> 
             "two lines are called {name}: rename one"
         );
         let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
-        let of_copies = of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.socket)));
-        for socket in
-            of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]))
-        {
+        let of_copies =
+            of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.sockets())));
+        let of_gateways = line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]);
+        for socket in of_copies.chain(of_gateways).flat_map(Sockets::all) {
             if let Some(other) = sockets.insert(socket, name) {
                 bail!("{other} and {name} both use {socket}: give one another address or port");
             }
@@ -110,8 +110,9 @@ impl LineFile {
     }
 }
 
-fn generate(options: &PlantOptions, place: placement::Place) -> Result<LineFile> {
+fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> Result<LineFile> {
     let text = baton_plant::generate(&baton_plant::Options {
+        second_addresses: placement::second_addresses(options, hosts, &place)?,
         name: place.name,
         copies: place.copies,
         gateways: place.gateways,
@@ -164,8 +165,9 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
 
     let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
     let mut processes: Vec<_> = processes.collect();
-    let needs_tls =
-        |copy: &Process| copy.http.is_some() && (all_tls || !copy.address.is_loopback());
+    let needs_tls = |copy: &Process| {
+        copy.http.is_some() && (all_tls || copy.all_addresses().any(|it| !it.is_loopback()))
+    };
     credentials::certify(dir, &mut processes, needs_tls)?;
     let mut manifest = Manifest { token, console: String::new(), processes };
     manifest.note_realms(dir)?;

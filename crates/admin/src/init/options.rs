@@ -22,6 +22,10 @@ pub struct PlantOptions {
     /// Gateways on each line
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u8).range(1..))]
     pub gateways: u8,
+    /// Networks that join the nodes. With 2, each node has an address on both, and either may fail
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..=2))]
+    #[serde(default = "one")]
+    pub networks: u8,
     /// Points on each line
     #[arg(long, value_name = "N", default_value_t = 50_000)]
     #[arg(value_parser = value_parser!(u32).range(i64::from(baton_plant::FEWEST_POINTS)..))]
@@ -126,6 +130,10 @@ where
 
 fn word(choice: impl Serialize) -> String {
     serde_json::json!(choice).as_str().expect("a choice is written as one word").into()
+}
+
+fn one() -> u8 {
+    1
 }
 
 fn millis(span: Duration) -> u64 {

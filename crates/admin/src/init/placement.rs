@@ -1,6 +1,6 @@
 //! Where each process of a generated plant runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,9 @@ const PORTS_PER_PROCESS: u16 = 4;
 /// From here up, some systems lend ports to outgoing connections, and one could take a node's.
 const PORT_LIMIT: u16 = 16_384;
 
+/// On one machine, a second address is the first with this bit flipped: 127.20.0.1 has 127.148.0.1.
+const SECOND_NETWORK_BIT: u32 = 1 << 23;
+
 /// The machines of a plant.
 #[derive(Debug, Default)]
 pub struct Hosts {
@@ -19,6 +22,8 @@ pub struct Hosts {
     pub copies: Vec<IpAddr>,
     /// Those for gateways alone. With none, gateways run beside the copies.
     pub gateways: Vec<IpAddr>,
+    /// The address of each of those on a second network, in the same order.
+    pub second_addresses: Vec<IpAddr>,
 }
 
 /// One line's processes, each with the first of its ports.
@@ -32,6 +37,37 @@ pub struct Place {
 /// Spreads the plant over `hosts`. With none, each process gets an address of its own.
 pub fn place(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
     if hosts.copies.is_empty() { count_up(options) } else { spread(options, hosts) }
+}
+
+/// The second address that goes with each first one of a line. With one network there are none.
+pub fn second_addresses(
+    options: &PlantOptions,
+    hosts: &Hosts,
+    place: &Place,
+) -> Result<BTreeMap<IpAddr, IpAddr>> {
+    let (firsts, seconds) = ([&*hosts.copies, &*hosts.gateways].concat(), &hosts.second_addresses);
+    if options.networks == 1 {
+        ensure!(
+            seconds.is_empty(),
+            "--second-addresses are for a second network: add --networks 2"
+        );
+        return Ok(BTreeMap::new());
+    }
+    ensure!(
+        firsts.len() == seconds.len(),
+        "{} hosts on two networks need as many --second-addresses, in the same order",
+        firsts.len()
+    );
+    if !firsts.is_empty() {
+        return Ok(firsts.into_iter().zip(seconds.iter().copied()).collect());
+    }
+    let both = |socket: &SocketAddr| match socket.ip() {
+        IpAddr::V4(ip) => {
+            (ip.into(), Ipv4Addr::from_bits(ip.to_bits() ^ SECOND_NETWORK_BIT).into())
+        }
+        IpAddr::V6(_) => unreachable!("addresses are counted up from an IPv4 base"),
+    };
+    Ok(place.copies.iter().chain(&place.gateways).map(both).collect())
 }
 
 fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
@@ -98,7 +134,7 @@ mod tests {
 
     fn hosts(count: u8) -> Hosts {
         let copies = (1..=count).map(|host| [10, 0, 0, host].into()).collect();
-        Hosts { copies, gateways: Vec::new() }
+        Hosts { copies, ..Hosts::default() }
     }
 
     fn sockets(places: &[Place]) -> Vec<SocketAddr> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_lease::{Pass, Petition, Token};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +14,7 @@ use serde_json::json;
 
 use super::Watch;
 use super::bearer::Bearer;
+use super::routes::{Repeat, Route, Routes};
 use crate::binding::Audience;
 use crate::{
     ActionAnswer, ActionRequest, Catalog, ClientTiming, PATIENCE_HEADER, Problem, RELAYED_HEADER,
@@ -21,10 +23,6 @@ use crate::{
 
 /// Longer than any copy takes to give up on a majority.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Long enough for TCP to repeat a lost SYN once.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The many connections that an outage leaves behind must not pile up as open files.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy refuses a change that has waited for longer, so it must not be made to look new.
 const REPEAT_WITHIN: Duration = Duration::from_secs(1);
@@ -101,6 +99,8 @@ pub struct Endpoint {
     pub certified_since: Option<u64>,
     /// The address to send from, if it matters.
     pub from: Option<IpAddr>,
+    /// Its root on a second network, and the address to send from there.
+    pub second: Option<(String, Option<IpAddr>)>,
     /// Whom to [bind](crate::binding) tokens to. Without it they are shown whole.
     pub audience: Option<Audience>,
 }
@@ -108,9 +108,8 @@ pub struct Endpoint {
 /// A client of one copy. Clones share their connections, which are kept alive.
 #[derive(Clone, Debug)]
 pub struct CopyClient {
-    http: reqwest::Client,
+    routes: Routes,
     id: String,
-    root: String,
     bearer: Arc<Bearer>,
     timeout: Duration,
     relayed: Option<String>,
@@ -120,20 +119,12 @@ pub struct CopyClient {
 impl CopyClient {
     /// A client of `copy`, which shows it `token`.
     pub fn new(copy: impl Into<Endpoint>, token: &str) -> Self {
-        let Endpoint { id, root, authority, certified_since, from, audience } = copy.into();
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls::client_since(&authority, certified_since))
-            .local_address(from)
-            .no_proxy()
-            .retry(reqwest::retry::never())
-            // Or the kernel would go on sending a change that we have given up, even after we exit.
-            .tcp_linger(Duration::ZERO)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build()
-            .expect("it loads nothing from the system");
+        let Endpoint { id, root, authority, certified_since, from, second, audience } = copy.into();
+        let route =
+            |root, from| Route::new(root, tls::client_since(&authority, certified_since), from);
+        let routes = Routes::new(route(root, from), second.map(|(root, from)| route(root, from)));
         let (bearer, timeout) = (Bearer::new(token, audience).into(), DEFAULT_TIMEOUT);
-        Self { http, id, root, bearer, timeout, relayed: None, timing: ClientTiming::default() }
+        Self { routes, id, bearer, timeout, relayed: None, timing: ClientTiming::default() }
     }
 
     /// The same client, giving up on each request after `timeout`.
@@ -182,7 +173,7 @@ impl CopyClient {
 
     /// Begins to watch points. The timeout covers only that beginning.
     pub async fn watch(&self, request: &WatchRequest) -> Result<Watch, Error> {
-        let begin = self.answer(self.untimed(Method::POST, "/v1/watch").json(request));
+        let begin = self.answer(Method::POST, "/v1/watch", |it| it.json(request));
         let begun = tokio::time::timeout(self.timeout, begin).await;
         begun.map_err(|elapsed| Error::NoAnswer(elapsed.to_string()))?.map(Watch::new)
     }
@@ -220,13 +211,13 @@ impl CopyClient {
 
     /// The copy's metrics, as Prometheus text.
     pub async fn metrics(&self) -> Result<String, Error> {
-        let body = self.send(self.request(Method::GET, "/metrics")).await?;
+        let body = self.send(Method::GET, "/metrics", None).await?;
         Ok(String::from_utf8_lossy(&body).into_owned())
     }
 
     /// Any `GET` that answers in JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        parse(&self.send(self.request(Method::GET, path)).await?)
+        parse(&self.send(Method::GET, path, None).await?)
     }
 
     /// Any call that takes and answers JSON.
@@ -236,15 +227,11 @@ impl CopyClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, Error> {
-        parse(&self.send(self.request(method, path).json(body)).await?)
+        let body = serde_json::to_vec(body).map_err(|error| Error::NotSent(error.to_string()))?;
+        parse(&self.send(method, path, Some(body)).await?)
     }
 
-    fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.untimed(method, path).timeout(self.timeout)
-    }
-
-    fn untimed(&self, method: Method, path: &str) -> RequestBuilder {
-        let mut request = self.http.request(method, format!("{}{path}", self.root));
+    fn with_headers(&self, mut request: RequestBuilder) -> RequestBuilder {
         if let Some(patience) = self.timing.patience {
             request = request.header(PATIENCE_HEADER, patience.as_millis().to_string());
         }
@@ -254,13 +241,32 @@ impl CopyClient {
         self.relayed.iter().fold(request, |request, value| request.header(RELAYED_HEADER, value))
     }
 
-    async fn send(&self, request: RequestBuilder) -> Result<Vec<u8>, Error> {
-        Ok(self.answer(request).await?.bytes().await?.into())
+    async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        json: Option<Vec<u8>>,
+    ) -> Result<Vec<u8>, Error> {
+        let finish = |request: RequestBuilder| match &json {
+            Some(json) => request.header(CONTENT_TYPE, "application/json").body(json.clone()),
+            None => request,
+        };
+        let response = self.answer(method, path, |it| finish(it.timeout(self.timeout))).await?;
+        Ok(response.bytes().await?.into())
     }
 
     /// A response that reports success, with its body still unread.
-    async fn answer(&self, request: RequestBuilder) -> Result<Response, Error> {
-        let response = self.authorized(request).await?;
+    async fn answer(
+        &self,
+        method: Method,
+        path: &str,
+        finish: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response, Error> {
+        let is_harmless = method.is_idempotent() || ["/v1/read", "/v1/watch"].contains(&path);
+        let repeat = if is_harmless { Repeat::Harmless } else { Repeat::Never };
+        let request =
+            |route: &Route| finish(self.with_headers(route.request(method.clone(), path)));
+        let response = self.authorized(repeat, request).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -272,16 +278,21 @@ impl CopyClient {
     }
 
     /// Asks a second time if the copy has refused the token for a realm that it has left.
-    async fn authorized(&self, request: RequestBuilder) -> Result<Response, Error> {
-        let (again, shown, began) = (request.try_clone(), self.bearer.shown(), Instant::now());
-        let response = request.bearer_auth(&shown).send().await?;
+    async fn authorized(
+        &self,
+        repeat: Repeat,
+        request: impl Fn(&Route) -> RequestBuilder,
+    ) -> Result<Response, Error> {
+        let (shown, began) = (self.bearer.shown(), Instant::now());
+        let response = self.routes.send(repeat, |it| request(it).bearer_auth(&shown)).await?;
         self.bearer.hear(&response);
         if response.status() != StatusCode::UNAUTHORIZED || self.bearer.shown() == shown {
             return Ok(response);
         }
-        let again = again.filter(|_| began.elapsed() < REPEAT_WITHIN);
-        let again = again.ok_or_else(|| Error::NotSent("the copy has a new key".into()))?;
-        Ok(again.bearer_auth(self.bearer.shown()).send().await?)
+        if began.elapsed() >= REPEAT_WITHIN {
+            return Err(Error::NotSent("the copy has a new key".into()));
+        }
+        self.routes.send(repeat, |it| request(it).bearer_auth(self.bearer.shown())).await
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bearer;
 mod copy;
+mod routes;
 mod watch;
 
 pub use copy::{CopyClient, Endpoint, Error};

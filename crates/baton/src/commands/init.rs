@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
     #[arg(requires = "hosts")]
     gateway_hosts: Vec<IpAddr>,
+    /// With --networks 2: the other address of each of --hosts and --gateway-hosts, in that order
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
+    #[arg(requires = "hosts")]
+    second_addresses: Vec<IpAddr>,
     /// Give each address a directory with only its own keys and files
     #[arg(long)]
     shares: bool,
@@ -38,8 +42,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { dir, from, hosts, gateway_hosts, shares, format, options } = args;
-    let hosts = Hosts { copies: hosts, gateways: gateway_hosts };
+    let Args { dir, from, hosts, gateway_hosts, second_addresses, shares, format, options } = args;
+    let hosts = Hosts { copies: hosts, gateways: gateway_hosts, second_addresses };
     let binary = env::current_exe()?;
     let mut manifest = if from.is_empty() {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?

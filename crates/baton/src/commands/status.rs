@@ -1,12 +1,12 @@
 //! `baton status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use baton_admin::client::{AdapterKind, AdapterStatus, State};
+use baton_admin::client::{AdapterKind, AdapterStatus, NetworkStatus, State};
 use baton_admin::manifest::Manifest;
 use baton_admin::survey::{CopySurvey, GatewaySurvey, Health, LineSurvey, survey};
 use serde_json::json;
@@ -104,12 +104,36 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
         });
     let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
     format!(
-        "{}: {}{}\n\n{}",
+        "{}: {}{}{}\n\n{}",
         styled(BOLD, &line.line),
         health(line.health),
         driven.unwrap_or_default(),
+        networks(line),
         print::table("NODE\tROLE\tSTATE\tPID\tADDRESS", copies.chain(gateways).chain(adapters))
     )
+}
+
+/// What the loss of a network would do. Nothing for a line with one.
+fn networks(line: &LineSurvey) -> String {
+    let absent = BTreeSet::from_iter(networks_of(line).flat_map(|it| &it.absent).map(|it| &**it));
+    match Vec::from_iter(silent_networks(line))[..] {
+        _ if networks_of(line).next().is_none() => String::new(),
+        [] if absent.is_empty() => "; either network may fail".into(),
+        [] => format!(
+            "; network 1 must not fail, for the sake of {}",
+            Vec::from_iter(absent).join(", ")
+        ),
+        [silent] => format!("; network {silent} is silent in places, so the other must not fail"),
+        _ => "; both networks are silent in places, so neither may fail".into(),
+    }
+}
+
+fn networks_of(line: &LineSurvey) -> impl Iterator<Item = &NetworkStatus> {
+    line.copies.iter().flat_map(|copy| &copy.status).flat_map(|status| &status.networks)
+}
+
+fn silent_networks(line: &LineSurvey) -> BTreeSet<u8> {
+    networks_of(line).filter(|it| !it.silent.is_empty()).map(|it| it.network).collect()
 }
 
 fn many_lines(lines: &[LineSurvey]) -> String {
@@ -126,6 +150,7 @@ fn many_lines(lines: &[LineSurvey]) -> String {
             .map(|gateway| format!("{} {}", gateway.id, gateway_state(gateway)));
         let notes: Vec<_> = ill
             .chain(idle)
+            .chain(silent_networks(line).into_iter().map(|it| format!("network {it} silent")))
             .chain(simulated(line))
             .filter(|_| line.health != Health::Unreachable)
             .collect();

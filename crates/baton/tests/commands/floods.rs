@@ -50,7 +50,13 @@ fn forged_datagrams_at_a_holder_and_a_gateway() {
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
     let (holder, gateway) = (holder(&plant), &line.gateways[0]);
     let holder = line.copies.iter().find(|copy| copy.name == holder).unwrap();
-    let ports = [holder.lease, holder.points, holder.quiet, gateway.lease, gateway.points];
+    let ports = [
+        holder.lease.first(),
+        holder.points.first(),
+        holder.quiet.first(),
+        gateway.lease.first(),
+        gateway.points.first(),
+    ];
     flood(&plant, ports.repeat(3).into_iter().map(forgeries).collect());
 }
 

@@ -124,9 +124,9 @@ fn an_idle_line_is_degraded_while_a_gateways_disk_hangs() {
 fn an_idle_line_names_a_points_port_that_takes_nothing() {
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
-    let socket = socket_of(&plant, "c", line.copies[2].points);
+    let socket = socket_of(&plant, "c", line.copies[2].points.first());
     // A socket that is connected to itself takes nothing from anyone else.
-    socket.connect(line.copies[2].points).unwrap();
+    socket.connect(line.copies[2].points.first()).unwrap();
     wait_for_reason(&plant, "quiet port of c");
 }
 
@@ -135,7 +135,7 @@ fn a_line_is_degraded_while_a_gateway_gets_only_short_datagrams() {
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
     let g1 = &line.gateways[0];
-    let sockets = [g1.points, g1.quiet].map(|address| socket_of(&plant, "g1", address));
+    let sockets = [g1.points, g1.quiet].map(|address| socket_of(&plant, "g1", address.first()));
     sockets.iter().for_each(|socket| drop_if(socket, (LOAD_LENGTH, 0), (IS_ABOVE, 1_100)));
     wait_for_reason(&plant, "long datagrams are lost between it and g1");
     sockets.iter().for_each(|socket| SockRef::from(socket).detach_filter().unwrap());
@@ -146,7 +146,7 @@ fn a_line_is_degraded_while_a_gateway_gets_only_short_datagrams() {
 fn a_line_is_degraded_while_a_gateways_lease_port_gets_only_short_datagrams() {
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
-    let socket = socket_of(&plant, "g2", line.gateways[1].lease);
+    let socket = socket_of(&plant, "g2", line.gateways[1].lease.first());
     drop_if(&socket, (LOAD_LENGTH, 0), (IS_ABOVE, 1_100));
     wait_for_reason(&plant, "long datagrams are lost between it and g2");
     wait_for_reason(&plant, "gateway g1 gets no answer from the lease port of g2");
@@ -160,8 +160,10 @@ fn a_line_is_degraded_while_one_gateway_does_not_reach_another() {
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
     for (from, to) in [(0, 1), (1, 0)] {
         let (from, to) = (&line.gateways[from], &line.gateways[to]);
-        let IpAddr::V4(source) = from.lease.ip() else { panic!("plants are made with IPv4") };
-        let socket = socket_of(&plant, &to.name, to.lease);
+        let IpAddr::V4(source) = from.lease.first().ip() else {
+            panic!("plants are made with IPv4")
+        };
+        let socket = socket_of(&plant, &to.name, to.lease.first());
         drop_if(&socket, (LOAD_WORD, SOURCE_ADDRESS), (IS_EQUAL, source.into()));
         wait_for_reason(&plant, "gateway g1 gets no answer from the lease port of g2");
         SockRef::from(&socket).detach_filter().unwrap();

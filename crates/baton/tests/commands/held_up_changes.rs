@@ -178,7 +178,15 @@ fn our_own_client_takes_back_what_has_not_left_when_it_gives_up() {
     socket2::SockRef::from(&deaf).set_recv_buffer_size(1).unwrap();
     let (id, root) = ("a".into(), format!("http://{}", deaf.local_addr().unwrap()));
     let authority = String::new();
-    let copy = Endpoint { id, root, authority, certified_since: None, from: None, audience: None };
+    let copy = Endpoint {
+        id,
+        root,
+        authority,
+        certified_since: None,
+        from: None,
+        second: None,
+        audience: None,
+    };
     let client = CopyClient::new(copy, "token").with_timeout(GIVES_UP_AFTER);
     assert!(block_on(client.write(&[("P".repeat(8000), 1.0)])).is_err());
     // A program that another test is starting has the client's socket too, for a moment. To read then would let the rest leave.

@@ -27,6 +27,7 @@ mod late_writes;
 mod linking;
 mod modbus;
 mod monitoring;
+mod networks;
 mod nodes;
 mod old_plants;
 mod opc_ua;

@@ -16,7 +16,8 @@ const REPLAYS: u64 = 1000;
 /// A greeting for copy a's lease plane, taken at that address while a is away.
 fn record_greeting(plant: &Plant, line: &Line) -> Vec<u8> {
     plant.kill(&["a"]);
-    let tap = eventually(|| UdpSocket::bind(line.copies[0].lease).map_err(|it| it.to_string()));
+    let tap =
+        eventually(|| UdpSocket::bind(line.copies[0].lease.first()).map_err(|it| it.to_string()));
     tap.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     plant.restart(&["b"]);
     let mut bytes = [0; baton_wire::MAX_DATAGRAM];
@@ -46,7 +47,7 @@ fn a_stranger_who_repeats_a_recorded_greeting_is_filtered_out() {
     eventually(|| {
         let before = count_received(&plant);
         for _ in 0..REPLAYS {
-            stranger.send_to(&greeting, line.copies[0].lease).unwrap();
+            stranger.send_to(&greeting, line.copies[0].lease.first()).unwrap();
             // Slowly enough that no full buffer does the filter's work.
             sleep(Duration::from_micros(100));
         }
@@ -72,7 +73,7 @@ fn record_messages(plant: &Plant, node: &str, port: SocketAddr) -> Vec<Vec<u8>> 
 fn recorded_messages_show_nothing_and_are_not_believed_again() {
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
-    let port = line.copies[2].lease;
+    let port = line.copies[2].lease.first();
     let recorded = record_messages(&plant, "c", port);
     // They say much the same each time, which in the clear would show.
     let mut words = recorded.iter().flat_map(|it| it[it.len() / 2..].windows(8));
@@ -84,7 +85,7 @@ fn recorded_messages_show_nothing_and_are_not_believed_again() {
     let status = || block_on(plant.client("c").status()).map_err(|error| error.to_string());
     eventually(status);
     let pose_as = |at: usize| {
-        eventually(|| UdpSocket::bind(line.copies[at].lease).map_err(|it| it.to_string()))
+        eventually(|| UdpSocket::bind(line.copies[at].lease.first()).map_err(|it| it.to_string()))
     };
     let posing = [0, 1].map(pose_as);
     // For longer than a starting copy is silent.

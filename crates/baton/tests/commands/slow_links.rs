@@ -30,8 +30,8 @@ fn the_lease_plane_is_marked_for_expedited_forwarding_and_the_point_plane_is_not
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
     plant.kill(&["c"]);
-    assert_eq!(next_mark(line.copies[2].lease), 46);
-    assert_eq!(next_mark(line.copies[2].quiet), 0);
+    assert_eq!(next_mark(line.copies[2].lease.first()), 46);
+    assert_eq!(next_mark(line.copies[2].quiet.first()), 0);
 }
 
 #[test]

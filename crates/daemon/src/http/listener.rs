@@ -1,7 +1,6 @@
 //! The listener: it takes connections up to a limit, and insists on TLS off loopback.
 
 use std::io;
-use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -16,16 +15,17 @@ use baton_api::Problem;
 use baton_api::binding::REALM_HEADER;
 use baton_files::disk::read_secret;
 use baton_files::tls;
+use baton_model::Sockets;
 use baton_node::copy::{Service, TurnedAway};
 use baton_node::{Live, Node};
-use baton_os::retry;
+use baton_os::ports::Listeners;
 use baton_os::threads::Timer;
 use futures_util::{StreamExt, TryFutureExt};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
@@ -46,27 +46,26 @@ const CROWDED_PAUSE: Duration = Duration::from_millis(125);
 const HANDSHAKE: u8 = 22;
 
 pub struct Listener {
-    socket: TcpListener,
+    socket: Listeners,
     tls: Option<Live<ServerConfig>>,
     most_connections: usize,
 }
 
 impl Listener {
     /// Listens with TLS if the copy has a certificate, which off loopback it must.
-    pub fn open(node: &Node, address: SocketAddr) -> Result<Self> {
+    pub fn open(node: &Node, addresses: Sockets) -> Result<Self> {
         let path = node.dir.certificate();
         let watch = |path: PathBuf| {
             node.housekeeping.watch(vec![path.clone()], move || read_secret(&path, tls::server))
         };
-        let has_tls = path.exists() || !address.ip().is_loopback();
+        let has_tls = path.exists() || !addresses.are_loopback();
         let tls = has_tls.then(|| watch(path)).transpose()?;
-        let socket = retry::bind(address, std::net::TcpListener::bind)?;
-        socket.set_nonblocking(true)?;
+        let socket = Listeners::open(addresses)?;
         let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
         let most_connections =
             MAX_CONNECTIONS.min((files / SHARE_OF_FILES.1 * SHARE_OF_FILES.0) as usize);
-        Ok(Self { socket: socket.try_into()?, tls, most_connections })
+        Ok(Self { socket, tls, most_connections })
     }
 
     /// Answers requests until the node stops.

@@ -71,10 +71,14 @@ fn check_members(made: &[Member], members: &[Member]) -> Result<()> {
 }
 
 fn check_sockets(old: &Member, new: &Member) -> Result<()> {
-    let Member { name, address, ports, .. } = old;
+    let Member { name, address, second_address, ports, .. } = old;
+    let written = match second_address {
+        Some(second) => format!(r#"["{address}", "{second}"]"#),
+        None => format!(r#""{address}""#),
+    };
     ensure!(
-        new.address == *address,
-        "an edit cannot move a node; set the `address` of {name} back to \"{address}\""
+        (new.address, new.second_address) == (*address, *second_address),
+        "an edit cannot move a node; set the `address` of {name} back to {written}"
     );
     for (key, port) in ports {
         ensure!(
@@ -103,7 +107,7 @@ fn members_in_manifest(dir: &LineDir, line: &Line) -> Vec<Member> {
     let member = |Process { kind, id: name, address, http, .. }| {
         let port = http.and_then(|url| url.rsplit(':').next()?.parse().ok());
         let ports = port.map(|port| ("http_port".into(), port)).into_iter().collect();
-        Member { name, kind, address, ports }
+        Member { name, kind, address, second_address: None, ports }
     };
     let manifest = read_text(&dir.plant().manifest(), |text| serde_json::from_str(text));
     let processes = manifest.map_or(Vec::new(), |Manifest { processes }| processes);

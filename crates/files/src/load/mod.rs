@@ -28,10 +28,12 @@ pub fn check_node(dir: &LineDir, line: &Line, node: NodeId) -> Result<()> {
     keys(dir, line, node)?;
     let NodeId::Copy(copy) = node else { return Ok(()) };
     read_text(&dir.api_tokens(), ApiTokens::from_text)?;
-    let (path, address) =
+    let (path, sockets) =
         (dir.node(line.name_of(node)).certificate(), line.copies[copy.index()].http);
+    let exposed = sockets.all().find(|socket| !socket.ip().is_loopback());
+    let address = exposed.unwrap_or(sockets.first());
     ensure!(
-        path.exists() || address.ip().is_loopback(),
+        path.exists() || exposed.is_none(),
         "{address} is not on loopback, so it must speak TLS: put the copy's private key and \
          certificate chain in {}, as `baton init` does",
         path.display()

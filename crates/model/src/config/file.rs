@@ -84,7 +84,7 @@ tables! {
 
     Node {
         name: Name,
-        address: Spanned<IpAddr>,
+        address: Spanned<super::nodes::Addresses>,
         lease_port: Option<NonZeroU16>,
         points_port: Option<NonZeroU16>,
         quiet_port: Option<NonZeroU16>,

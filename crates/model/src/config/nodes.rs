@@ -1,13 +1,15 @@
 //! The copies and gateways, and their addresses.
 
-use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
+
+use serde::Deserialize;
 
 use super::error::{Checked, require};
 use super::file::{self, File, Node};
 use super::names;
-use crate::{ClientCertificates, CopyConfig, GatewayConfig, OpcUa};
+use crate::{ClientCertificates, CopyConfig, GatewayConfig, Network, OpcUa, Sockets};
 
 const HTTP_PORT: u16 = 7400;
 const LEASE_PORT: u16 = 7401;
@@ -15,6 +17,33 @@ const POINTS_PORT: u16 = 7402;
 const QUIET_PORT: u16 = 7403;
 const OPCUA_PORT: u16 = 4840;
 const MAX_GATEWAYS: usize = 16;
+
+/// A node's address, or its address on each of two networks.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub struct Addresses {
+    first: IpAddr,
+    second: Option<IpAddr>,
+}
+
+impl TryFrom<toml::Value> for Addresses {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        let parse = |value: &toml::Value| {
+            let address = value.as_str().and_then(|text| text.parse().ok());
+            address.ok_or("invalid IP address syntax")
+        };
+        match value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice) {
+            [first] => Ok(Self { first: parse(first)?, second: None }),
+            [first, second] => Ok(Self { first: parse(first)?, second: Some(parse(second)?) }),
+            all => Err(format!(
+                "{} addresses, expected one, or one on each of two networks",
+                all.len()
+            )),
+        }
+    }
+}
 
 pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
     let (copies, gateways) = (file.copy.len(), file.gateway.len());
@@ -39,10 +68,17 @@ pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
 
 /// A node sends from its own address, so it cannot reach one of the other family.
 fn check_one_family(file: &File) -> Checked<()> {
-    let family = |node: &Node| if node.address.get_ref().is_ipv4() { "IPv4" } else { "IPv6" };
-    let (first, ours) = (&file.copy[0].name, family(&file.copy[0]));
+    let family = |address: IpAddr| if address.is_ipv4() { "IPv4" } else { "IPv6" };
+    let (first, ours) = (&file.copy[0].name, family(file.copy[0].address.get_ref().first));
     for node in file.copy.iter().chain(&file.gateway) {
-        let (name, theirs) = (&node.name, family(node));
+        let Addresses { first: address, second } = *node.address.get_ref();
+        let (name, theirs) = (&node.name, family(address));
+        require!(
+            second.is_none_or(|second| family(second) == theirs),
+            &node.address,
+            "{name} has one IPv4 and one IPv6 address",
+            "give it two {ours} addresses"
+        );
         require!(
             theirs == ours,
             &node.address,
@@ -58,6 +94,7 @@ fn check_one_family(file: &File) -> Checked<()> {
 struct Taken {
     names: BTreeSet<String>,
     sockets: BTreeSet<SocketAddr>,
+    networks: BTreeMap<IpAddr, Network>,
 }
 
 impl Taken {
@@ -79,13 +116,17 @@ impl Taken {
     }
 
     fn opcua(&mut self, node: &Node, opcua: &file::OpcUa) -> Checked<OpcUa> {
-        let socket = self.socket(node, node.opcua_port, OPCUA_PORT)?;
+        let sockets = self.socket(node, node.opcua_port, OPCUA_PORT)?;
         // On loopback a client could do without a certificate altogether.
-        let usual = match socket.ip().is_loopback() {
+        let usual = match sockets.are_loopback() {
             true => ClientCertificates::Any,
             false => ClientCertificates::Trusted,
         };
-        Ok(OpcUa { socket, client_certificates: opcua.client_certificates.unwrap_or(usual) })
+        Ok(OpcUa {
+            socket: sockets.first(),
+            second_address: sockets.second_address(),
+            client_certificates: opcua.client_certificates.unwrap_or(usual),
+        })
     }
 
     fn gateway(&mut self, node: &Node) -> Checked<GatewayConfig> {
@@ -118,21 +159,30 @@ impl Taken {
         Ok(name.into())
     }
 
-    fn socket(&mut self, node: &Node, port: Option<NonZeroU16>, usual: u16) -> Checked<SocketAddr> {
-        let address = *node.address.get_ref();
-        require!(
-            !address.is_unspecified() && !address.is_multicast(),
-            &node.address,
-            "other nodes cannot reach this one at {address}",
-            "write the address of its own host"
-        );
-        let socket = SocketAddr::new(address, port.map_or(usual, u16::from));
-        require!(
-            self.sockets.insert(socket),
-            &node.address,
-            "{socket} is used twice",
-            "give each node an address of its own, or other ports"
-        );
-        Ok(socket)
+    fn socket(&mut self, node: &Node, port: Option<NonZeroU16>, usual: u16) -> Checked<Sockets> {
+        let Addresses { first, second } = *node.address.get_ref();
+        let sockets = Sockets::new(SocketAddr::new(first, port.map_or(usual, u16::from)), second);
+        for (network, socket) in Network::BOTH.into_iter().zip(sockets.all()) {
+            let address = socket.ip();
+            require!(
+                !address.is_unspecified() && !address.is_multicast(),
+                &node.address,
+                "other nodes cannot reach this one at {address}",
+                "write the address of its own host"
+            );
+            require!(
+                self.sockets.insert(socket),
+                &node.address,
+                "{socket} is used twice",
+                "give each node an address of its own, or other ports"
+            );
+            require!(
+                *self.networks.entry(address).or_insert(network) == network,
+                &node.address,
+                "{address} is one node's first address and another's second",
+                "give every node's addresses in the same order"
+            );
+        }
+        Ok(sockets)
     }
 }

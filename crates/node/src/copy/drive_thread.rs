@@ -12,7 +12,7 @@ use baton_os::threads::Waker;
 use baton_points::{Notice, Request};
 
 use crate::queue::{self, Merge};
-use crate::transport::{LongPings, Transport};
+use crate::transport::{LongPings, Silences, Transport};
 
 /// An operator's order, to be run on the drive thread.
 pub type Order = Box<dyn FnOnce(&mut Elector, Now) -> Reply + Send>;
@@ -39,12 +39,18 @@ pub struct View {
     pub may_stop: bool,
     /// The nodes whose lease ports answer no long pings.
     pub narrow: Vec<NodeId>,
+    pub silences: Silences,
 }
 
 impl View {
     pub fn of(driver: &Driver, long_pings: &LongPings<NodeId>, now: Now) -> Self {
         let (elector, narrow) = (driver.elector(), long_pings.narrow().collect());
-        Self { lease: elector.status(now), may_stop: elector.may_stop(now), narrow }
+        Self {
+            lease: elector.status(now),
+            may_stop: elector.may_stop(now),
+            narrow,
+            silences: Vec::new(),
+        }
     }
 }
 
@@ -109,7 +115,9 @@ impl DriveThread {
             self.perform_effects(now);
 
             // Whoever gets a reply finds a view that already shows the order's effect.
-            self.outbox.post(FromDrive::View(View::of(&self.driver, &self.long_pings, now)));
+            let view = View::of(&self.driver, &self.long_pings, now);
+            let silences = self.transport.silences(now.local);
+            self.outbox.post(FromDrive::View(View { silences, ..view }));
             replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
             self.outbox.flush();
             self.heartbeat.beat();

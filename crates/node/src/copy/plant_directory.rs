@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use baton_api::Directory;
 use baton_files::disk::read_text;
+use baton_model::Network;
 
 use crate::node::Node;
 
@@ -23,8 +24,13 @@ impl DirectoryFile {
             .line
             .copies
             .iter()
-            .map(|copy| (copy.name.clone(), format!("{scheme}://{}", copy.http)));
-        let own_line = Directory { lines: [(node.line.name.clone(), copies.collect())].into() };
+            .map(|copy| (copy.name.clone(), format!("{scheme}://{}", copy.http.first())));
+        let root = |socket| format!("{scheme}://{socket}");
+        let second_roots = node.line.copies.iter().filter_map(|copy| {
+            Some((root(copy.http.first()), root(copy.http.on(Network::Second)?)))
+        });
+        let lines = [(node.line.name.clone(), copies.collect())].into();
+        let own_line = Directory { lines, second_roots: second_roots.collect() };
         Self { path: node.line_dir.plant().directory(), own_line }
     }
 

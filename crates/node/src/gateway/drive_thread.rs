@@ -183,6 +183,7 @@ impl DriveThread {
             self.telemetry.post(Box::new(Telemetry {
                 is_simulated,
                 faulty_devices: self.io.faults(),
+                silences: self.transport.silences(now),
                 ..telemetry
             }));
             self.telemetry.flush();

@@ -73,7 +73,9 @@ impl PointThread {
         let outdated = self.told.take_if(|told| told.is_disk_failing != is_disk_failing);
         let Some(mut telemetry) = self.telemetry.drain().last().or(outdated) else { return };
         telemetry.is_disk_failing = is_disk_failing;
-        let payload = Payload::Telemetry(telemetry.clone());
+        let mut with_ours = telemetry.clone();
+        with_ours.silences.extend(self.transport.silences(now));
+        let payload = Payload::Telemetry(with_ours);
         self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &payload));
         self.told = Some(telemetry);
     }

@@ -2,6 +2,7 @@
 
 use std::array;
 
+use baton_model::Network;
 use baton_wire::{Dropped, Plane};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -21,6 +22,7 @@ pub struct TrafficMetrics {
     unsent: Counters,
     oversized: Counters,
     dropped: Counters,
+    by_network: Counters,
 }
 
 impl TrafficMetrics {
@@ -31,6 +33,7 @@ impl TrafficMetrics {
         add("unsent_datagrams", "Datagrams that the kernel refused to send", &self.unsent);
         add("oversized_messages", "Messages that were too large to send", &self.oversized);
         add("dropped_datagrams", "Datagrams that were received and dropped", &self.dropped);
+        add("network_datagrams", "Datagrams that each network has brought", &self.by_network);
     }
 
     /// Looks up one plane's counters once, because a look-up takes a lock.
@@ -50,6 +53,7 @@ impl TrafficMetrics {
             oversized: counter(&self.oversized, &[]),
             received: counter(&self.datagrams, &[("direction", "received")]),
             received_bytes: counter(&self.bytes, &[("direction", "received")]),
+            by_network: ["1", "2"].map(|number| counter(&self.by_network, &[("network", number)])),
             dropped: array::from_fn(|i| {
                 counter(&self.dropped, &[("why", Dropped::VARIANTS[i].into())])
             }),
@@ -66,6 +70,7 @@ pub struct Traffic {
     oversized: Counter,
     received: Counter,
     received_bytes: Counter,
+    by_network: [Counter; 2],
     dropped: [Counter; Dropped::COUNT],
 }
 
@@ -83,7 +88,8 @@ impl Traffic {
         self.oversized.inc();
     }
 
-    pub fn count_received(&self, bytes: usize) {
+    pub fn count_received(&self, network: Network, bytes: usize) {
+        self.by_network[network.index()].inc();
         self.received.inc();
         self.received_bytes.inc_by(bytes as u64);
     }

@@ -1,23 +1,24 @@
-//! One plane's socket, and for the point plane a second, quiet one that wakes nobody.
+//! One plane's port, and for the point plane a second, quiet one that wakes nobody. Each is on every network of the node.
 
 mod adoption;
 mod counters;
 mod flood_filter;
 mod long_pings;
+mod outlets;
 mod payload;
 mod precedence;
 mod senders;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::net::UdpSocket;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::{BootId, Line, LocalTime, NodeId};
-use baton_os::{random, retry};
+use baton_model::{BootId, Line, LocalTime, Network, NodeId, Sockets};
+use baton_os::{ports, random};
 use baton_wire::{
     Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Origins, Plane, is_greeting,
 };
@@ -29,8 +30,8 @@ pub use self::adoption::Adoption;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
 pub use self::long_pings::LongPings;
+use self::outlets::{Outlets, Route};
 pub use self::payload::{Buckets, Payload, Port, Telemetry};
-use self::senders::Senders;
 use crate::node::{Live, Node};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
@@ -42,12 +43,17 @@ const SOCKET_BUFFER: usize = 2 << 20;
 /// The kernel doubles the buffer, and charges over 256 bytes for the shortest datagram.
 const MOST_IN_SOCKET: usize = 2 * SOCKET_BUFFER / 256;
 
-/// A non-blocking socket on the node's own address, with the sessions of one plane.
+/// Each node that is heard on one network alone, and the other network.
+pub type Silences = Vec<(NodeId, Network)>;
+
+/// Non-blocking sockets on the node's own addresses, with the sessions of one plane.
 pub struct Transport {
-    socket: Arc<UdpSocket>,
+    /// By network. Each has buffers of its own, so one that is flooded takes no room from the other.
+    sockets: Arc<[UdpSocket]>,
+    any_readable: OwnedFd,
     /// Read whenever the thread is awake anyway.
-    quiet: Option<Arc<UdpSocket>>,
-    senders: Senders,
+    quiet: Arc<[UdpSocket]>,
+    outlets: Outlets,
     endpoint: Endpoint,
     keys: Live<Keyring>,
     keys_in_use: Arc<Keyring>,
@@ -66,27 +72,25 @@ impl Transport {
         origins: &Origins,
         traffic: &TrafficMetrics,
     ) -> Result<Self> {
-        let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
-        let peers = node.line.roster().node_ids().filter(|&peer| peer != node.id);
-        let senders = senders::open(&socket, peers)?;
-        if plane == Plane::Lease
-            && let Err(error) = senders.values().try_for_each(|it| precedence::claim(it, node.dscp))
-        {
-            tracing::warn!("commands will queue behind other traffic, being unmarked: {error}");
-        }
-        let quiet = (plane == Plane::Points)
-            .then(|| bind(quiet_address(&node.line, node.id)))
-            .transpose()?;
+        let sockets = bind(address(&node.line, plane, node.id))?;
+        let peers = node.line.roster().node_ids().filter(|&peer| peer != node.id).collect();
+        let outlets = Outlets::open(&sockets, peers, (plane == Plane::Lease).then_some(node.dscp))?;
+        let quiet = match plane {
+            Plane::Lease => Vec::new(),
+            Plane::Points => bind(quiet_address(&node.line, node.id))?,
+        };
         node.housekeeping.add(traffic.of(plane).drop_reporter());
         let (boot, keys) = (BootId(random::number()), node.keys.load_full());
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
-        let flood_filter = FloodFilter::new(quiet.iter().chain([&*socket]), nodes)?;
+        let flood_filter =
+            FloodFilter::new(quiet.iter().chain(&sockets), nodes.flat_map(Sockets::all))?;
         let mut endpoint = Endpoint::new(&keys, plane, node.line.fingerprint(), boot);
         endpoint.handle_origins(origins);
         Ok(Self {
-            socket,
-            quiet: quiet.map(Arc::new),
-            senders,
+            any_readable: ports::any_readable(&sockets)?,
+            sockets: sockets.into(),
+            quiet: quiet.into(),
+            outlets,
             endpoint,
             keys: node.keys.clone(),
             keys_in_use: keys,
@@ -135,7 +139,7 @@ impl Transport {
             .for_each(|(to, message)| self.seal(now, to, &Payload::Points(message)));
         let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
         let addressed = |Datagram { to, bytes }| {
-            (self.senders[&to].clone(), address(&self.line, self.plane, to), bytes)
+            (self.outlets.route(to, address(&self.line, self.plane, to)), bytes)
         };
         Prepared { datagrams: datagrams.map(addressed).collect(), traffic: self.traffic.clone() }
     }
@@ -156,9 +160,12 @@ impl Transport {
         let mut messages = Vec::new();
         self.is_drained = true;
         // The quiet socket goes first, since what lies in it is the older.
-        for socket in [self.quiet.clone(), Some(self.socket.clone())].iter().flatten() {
-            self.is_drained &= self.read_until_empty(now, socket, &mut messages);
+        for port in [self.quiet.clone(), self.sockets.clone()] {
+            for (network, socket) in Network::BOTH.into_iter().zip(&*port) {
+                self.is_drained &= self.read_until_empty(now, network, socket, &mut messages);
+            }
         }
+        self.outlets.handle_timeout(now, &self.sockets);
         self.endpoint.handle_timeout(now);
         self.flood_filter.handle_timeout(now);
         self.flush();
@@ -167,7 +174,7 @@ impl Transport {
 
     /// Throws away whatever lies in the sockets.
     pub fn discard_waiting(&self) {
-        for socket in self.quiet.iter().chain([&self.socket]) {
+        for socket in self.quiet.iter().chain(&*self.sockets) {
             _ = (0..MOST_IN_SOCKET).try_for_each(|_| socket.recv(&mut [0]).map(drop));
         }
     }
@@ -176,6 +183,7 @@ impl Transport {
     fn read_until_empty<M: DeserializeOwned>(
         &mut self,
         now: LocalTime,
+        network: Network,
         socket: &UdpSocket,
         messages: &mut Vec<(NodeId, M)>,
     ) -> bool {
@@ -183,7 +191,7 @@ impl Transport {
         let mut buffer = [0; MAX_DATAGRAM + 1];
         for _ in 0..MAX_DRAIN {
             match socket.recv(&mut buffer) {
-                Ok(length) => messages.extend(self.open(now, &mut buffer[..length])),
+                Ok(length) => messages.extend(self.open(now, network, &mut buffer[..length])),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return true,
                 Err(_) => {}
             }
@@ -194,10 +202,11 @@ impl Transport {
     fn open<M: DeserializeOwned>(
         &mut self,
         now: LocalTime,
+        network: Network,
         bytes: &mut [u8],
     ) -> Option<(NodeId, M)> {
-        self.traffic.count_received(bytes.len());
-        let opened = self.endpoint.receive(now, bytes);
+        self.traffic.count_received(network, bytes.len());
+        let opened = self.endpoint.receive(now, network, bytes);
         if let Err(why) = opened {
             self.traffic.count_dropped(why);
         }
@@ -215,9 +224,9 @@ impl Transport {
         self.flush_to(|line, to| address(line, plane, to));
     }
 
-    fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> SocketAddr) {
+    fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> Sockets) {
         while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
-            transmit(&self.senders[&to], &self.traffic, address(&self.line, to), &bytes);
+            self.outlets.route(to, address(&self.line, to)).transmit(&bytes, &self.traffic);
         }
     }
 
@@ -227,6 +236,12 @@ impl Transport {
             return Duration::ZERO;
         }
         self.endpoint.deadline().map_or(deadline, |ours| ours.min(deadline)) - now
+    }
+
+    /// Where a network that both ends are on has fallen silent.
+    pub fn silences(&self, now: LocalTime) -> Silences {
+        let is_on_both = |node| self.sockets.len() == 2 && self.line.is_on(node, Network::Second);
+        self.endpoint.silences(now).filter(|&(node, _)| is_on_both(node)).collect()
     }
 
     pub fn editions(&self) -> Editions {
@@ -241,47 +256,36 @@ impl Transport {
 
 impl AsFd for Transport {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.any_readable.as_fd()
     }
 }
 
 /// Sealed datagrams, and the means to send them.
 pub struct Prepared {
-    datagrams: Vec<(Arc<UdpSocket>, SocketAddr, Vec<u8>)>,
+    datagrams: Vec<(Route, Vec<u8>)>,
     traffic: Arc<Traffic>,
 }
 
 impl Prepared {
     pub fn send(self) {
-        for (socket, to, bytes) in &self.datagrams {
-            transmit(socket, &self.traffic, *to, bytes);
-        }
+        self.datagrams.iter().for_each(|(route, bytes)| route.transmit(bytes, &self.traffic));
     }
 }
 
-/// A firewall's refusal or a full buffer is a loss like any other.
-fn transmit(socket: &UdpSocket, traffic: &Traffic, to: SocketAddr, bytes: &[u8]) {
-    match socket.send_to(bytes, to) {
-        Ok(length) => traffic.count_sent(length),
-        Err(_) => traffic.count_unsent(),
-    }
+fn bind(addresses: Sockets) -> Result<Vec<UdpSocket>> {
+    let sockets = ports::bind_udp(addresses)?;
+    sockets.iter().try_for_each(|socket| setsockopt(socket, sockopt::RcvBuf, &SOCKET_BUFFER))?;
+    Ok(sockets)
 }
 
-fn bind(address: SocketAddr) -> Result<UdpSocket> {
-    let socket = retry::bind(address, UdpSocket::bind)?;
-    socket.set_nonblocking(true)?;
-    setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
-    Ok(socket)
-}
-
-fn quiet_address(line: &Line, node: NodeId) -> SocketAddr {
+fn quiet_address(line: &Line, node: NodeId) -> Sockets {
     match node {
         NodeId::Copy(copy) => line.copies[copy.index()].quiet,
         NodeId::Gateway(gateway) => line.gateways[gateway.index()].quiet,
     }
 }
 
-fn address(line: &Line, plane: Plane, node: NodeId) -> SocketAddr {
+fn address(line: &Line, plane: Plane, node: NodeId) -> Sockets {
     match (node, plane) {
         (NodeId::Copy(copy), Plane::Lease) => line.copies[copy.index()].lease,
         (NodeId::Copy(copy), Plane::Points) => line.copies[copy.index()].points,

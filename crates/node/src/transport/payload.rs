@@ -47,6 +47,8 @@ pub struct Telemetry {
     pub is_disk_failing: bool,
     /// The other gateways whose lease ports do not answer it.
     pub blocked: Gateways,
+    /// Where it finds a network silent, on either plane.
+    pub silences: super::Silences,
 }
 
 /// A histogram.

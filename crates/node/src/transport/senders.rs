@@ -20,12 +20,12 @@ pub fn open(receiver: &UdpSocket, peers: impl Iterator<Item = NodeId>) -> io::Re
     let address = receiver.local_addr()?;
     SockRef::from(receiver).set_reuse_address(true)?;
     let senders = peers.map(|peer| Ok((peer, Arc::new(open_one(address)?))));
-    let senders: Senders = senders.collect::<io::Result<_>>()?;
+    let senders = senders.collect::<io::Result<Senders>>();
     // From now on the port is this process's alone again.
-    for socket in senders.values().map(Arc::as_ref).chain([receiver]) {
+    for socket in senders.iter().flat_map(Senders::values).map(Arc::as_ref).chain([receiver]) {
         SockRef::from(socket).set_reuse_address(false)?;
     }
-    Ok(senders)
+    senders
 }
 
 fn open_one(address: SocketAddr) -> io::Result<UdpSocket> {

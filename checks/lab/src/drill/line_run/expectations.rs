@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use baton_admin::client::Overview;
 use baton_admin::client::State;
 use baton_audit::Time;
 
@@ -31,6 +32,7 @@ impl LineRun<'_> {
             self.watch_catching_up(&self.roles.names(who)?, until);
         }
         thread::sleep(until - clock::now());
+        expectation.network_alarms.iter().for_each(|wanted| self.check_network_alarms(wanted));
 
         let names = |who: &Option<Who>| who.as_ref().map(|who| self.roles.names(who)).transpose();
         let (began, applied) = self.last_fault;
@@ -46,6 +48,19 @@ impl LineRun<'_> {
             self.plant.claim(self.line, Claim { gateways, from, until, that });
         }
         Ok(())
+    }
+
+    fn check_network_alarms(&self, wanted: &[String]) {
+        for copy in self.client.copies() {
+            let overview = self.runtime.block_on(copy.get::<Overview>("/v1/overview"));
+            let found = overview.map(|overview| {
+                let names = overview.system_alarms.into_iter().map(|alarm| alarm.name);
+                Vec::from_iter(names.filter(|name| name.starts_with("SYS-NETWORK")))
+            });
+            let expected = format!("{} to raise {wanted:?}", copy.id());
+            let is_so = found.as_ref().is_ok_and(|found| found == wanted);
+            self.plant.check(self.line, expected, is_so, format!("{found:?}"));
+        }
     }
 
     fn watch_catching_up(&self, names: &[String], until: Time) {

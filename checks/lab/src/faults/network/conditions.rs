@@ -1,6 +1,6 @@
 //! Bad networks, and what each does to a datagram. No I/O: time is an argument.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -118,8 +118,10 @@ pub type Link = (Ipv4Addr, Ipv4Addr);
 pub struct Weather {
     conditions: Conditions,
     bytes_per_ms: Option<f64>,
-    queue_empties_at: f64,
-    blackout_phase: f64,
+    /// The addresses that are on a second network. The next two are for each network.
+    second: HashSet<Ipv4Addr>,
+    queue_empties_at: [f64; 2],
+    blackout_phase: [f64; 2],
     /// When each link last carried a datagram, and whether it lost it.
     links: HashMap<Link, (f64, bool)>,
     traffic: Traffic,
@@ -135,12 +137,22 @@ impl Weather {
         Self {
             conditions,
             bytes_per_ms: conditions.capacity.map(|times| times * healthy_bytes_per_ms),
-            queue_empties_at: 0.0,
-            blackout_phase: rng.f64() * MINUTE_MS,
+            second: HashSet::new(),
+            queue_empties_at: [0.0; 2],
+            blackout_phase: [rng.f64() * MINUTE_MS; 2],
             links: HashMap::new(),
             traffic: Traffic::default(),
             rng,
         }
+    }
+
+    /// Gives these addresses a network of their own, which is as bad and has half the healthy traffic.
+    pub fn with_second_network(mut self, addresses: HashSet<Ipv4Addr>) -> Self {
+        if !addresses.is_empty() {
+            self.bytes_per_ms = self.bytes_per_ms.map(|of_both| of_both / 2.0);
+            (self.second, self.blackout_phase[1]) = (addresses, self.rng.f64() * MINUTE_MS);
+        }
+        self
     }
 
     /// After how long a datagram arrives: never, once or twice.
@@ -148,11 +160,12 @@ impl Weather {
         let now = now.as_secs_f64() * 1e3;
         self.traffic.datagrams += 1;
         self.traffic.bytes += bytes as u64;
-        let Some(queued) = self.enqueue(now, bytes) else {
+        let network = usize::from(self.second.contains(&link.0));
+        let Some(queued) = self.enqueue(now, network, bytes) else {
             self.traffic.overflowed += 1;
             return [None; 2];
         };
-        let dark = (now + self.blackout_phase) % MINUTE_MS < self.conditions.blackout_ms;
+        let dark = (now + self.blackout_phase[network]) % MINUTE_MS < self.conditions.blackout_ms;
         if self.loses(now, link) || dark {
             self.traffic.lost += 1;
             return [None; 2];
@@ -167,12 +180,13 @@ impl Weather {
     }
 
     /// How long the datagram spends in the shared queue, or `None` if that is full.
-    fn enqueue(&mut self, now: f64, bytes: usize) -> Option<f64> {
+    fn enqueue(&mut self, now: f64, network: usize, bytes: usize) -> Option<f64> {
         let Some(bytes_per_ms) = self.bytes_per_ms else { return Some(0.0) };
-        let wait = (self.queue_empties_at - now).max(0.0);
+        let empties_at = &mut self.queue_empties_at[network];
+        let wait = (*empties_at - now).max(0.0);
         (wait <= self.conditions.queue_ms).then(|| {
-            self.queue_empties_at = now + wait + bytes as f64 / bytes_per_ms;
-            self.queue_empties_at - now
+            *empties_at = now + wait + bytes as f64 / bytes_per_ms;
+            *empties_at - now
         })
     }
 

@@ -18,6 +18,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Mutex;
 use std::thread::available_parallelism;
 
+pub(super) use conditions::Weather;
 pub use conditions::{Conditions, NamedNetwork, Traffic};
 use netlink::{Netlink, Rule};
 use relay::Relay;
@@ -34,6 +35,7 @@ const MOST_WORKERS: usize = 16;
 // The kernel deletes the first rule that has all the fields given, so each shape of rule gets a
 // priority of its own.
 const UNPLUGGED: u32 = 10;
+const UNREACHABLE: u32 = 15;
 const CUT: u32 = 20;
 const RELAYED: u32 = 30;
 const DELIVERED: u32 = 40;
@@ -50,6 +52,8 @@ pub(super) struct Network {
 pub(super) enum Block {
     /// All that an address sends, to clients too.
     Unplugged(Ipv4Addr),
+    /// All that is sent to an address.
+    Unreachable(Ipv4Addr),
     /// One direction of one link.
     Link { from: Ipv4Addr, to: Ipv4Addr },
 }
@@ -84,9 +88,9 @@ impl Network {
         self.netlink().delete_rule(block.rule())
     }
 
-    /// Subjects every datagram to `conditions`, until [`Self::restore`].
-    pub fn impair(&self, conditions: Conditions, healthy: Traffic, seed: u64) -> io::Result<()> {
-        self.relay.set(conditions, healthy, seed);
+    /// Subjects every datagram to `weather`, until [`Self::restore`].
+    pub fn impair(&self, weather: Weather) -> io::Result<()> {
+        self.relay.set(weather);
         self.netlink().add_rule(relayed())
     }
 
@@ -112,10 +116,11 @@ fn relayed() -> Rule {
 impl Block {
     fn rule(self) -> Rule {
         let (priority, from, to) = match self {
-            Self::Unplugged(from) => (UNPLUGGED, from, None),
-            Self::Link { from, to } => (CUT, from, Some(to)),
+            Self::Unplugged(from) => (UNPLUGGED, Some(from), None),
+            Self::Unreachable(to) => (UNREACHABLE, None, Some(to)),
+            Self::Link { from, to } => (CUT, Some(from), Some(to)),
         };
-        Rule { priority, table: VOID.table, from: Some(from), to, fresh_datagrams: false }
+        Rule { priority, table: VOID.table, from, to, fresh_datagrams: false }
     }
 }
 

@@ -56,8 +56,7 @@ impl Relay {
         Ok(Self(spell))
     }
 
-    pub fn set(&self, conditions: Conditions, healthy: Traffic, seed: u64) {
-        let weather = Weather::new(conditions, healthy, seed);
+    pub fn set(&self, weather: Weather) {
         *lock(&self.0) = Spell::of(weather);
     }
 

@@ -62,7 +62,7 @@ fn plugging_a_node_back_in_leaves_its_cut_links_cut() {
 fn the_relay_delays_and_duplicates_and_then_leaves_the_path() {
     in_own_network(|network, [a, b, _]| {
         let bad = Conditions { delay_ms: 100.0, duplicate_percent: 100.0, ..Conditions::default() };
-        network.impair(bad, Traffic::default(), 1).unwrap();
+        network.impair(super::Weather::new(bad, Traffic::default(), 1)).unwrap();
         let sent = Instant::now();
         assert!(reaches(&a, &b) && arrives(&a, &b));
         assert!(sent.elapsed() >= Duration::from_millis(100));

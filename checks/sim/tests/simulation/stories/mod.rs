@@ -62,6 +62,7 @@ mod takeovers;
 mod timings;
 mod tokens;
 mod two_bad_disks;
+mod two_networks;
 mod undelivered_orders;
 mod unsaved;
 mod unused_parts;

@@ -8,6 +8,7 @@ mod devices;
 mod history;
 mod impairment;
 mod metrics;
+mod networks;
 mod status;
 mod waits;
 

@@ -66,6 +66,7 @@ impl PointThread {
             lost_disk: points.loss.is_some()
                 || points.waiting == Some(baton_points::Waiting::Disputed),
             peers: Vec::new(),
+            networks: Vec::new(),
             gateways: Vec::new(),
             driven: driven.map(|gateway| line.name_of(gateway).to_owned()).collect(),
         };
@@ -82,6 +83,9 @@ impl PointThread {
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status.waiting.extend(self.unanswered_pings(&status));
+        status.networks = self.networks(&status, now.local);
+        let silent = Vec::from_iter(super::networks::troubles(&status).map(|(_, wait)| wait));
+        status.waiting.extend(silent);
         let is_record_failing = self.record_health.is_failing(Instant::now());
         status.waiting.extend(is_record_failing.then(waits::for_record_of_changes));
         status

@@ -41,6 +41,10 @@ pub fn all(
         let text = format!("The {}", trouble.reason);
         alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
     }));
+    alarms.extend(super::networks::troubles(&seen.status).map(|(number, trouble)| {
+        let text = format!("Redundancy is lost: {}", trouble.reason);
+        alarm(&format!("NETWORK-{number}"), Priority::Medium, text, &trouble.remedy)
+    }));
     alarms.extend(adapters(seen));
     alarms.extend(history.faulted_loops(line).map(faulted));
     alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));

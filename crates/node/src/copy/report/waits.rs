@@ -472,6 +472,7 @@ mod tests {
             gateways: Vec::new(),
             driven: Vec::new(),
             adapters: Vec::new(),
+            networks: Vec::new(),
             lost_disk: false,
         };
         let mut points = points::Status {

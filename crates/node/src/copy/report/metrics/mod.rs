@@ -78,6 +78,7 @@ pub struct Metrics {
     waits: Gauge,
     heard: By<Gauge>,
     driven: By<Gauge>,
+    silent_links: By<Gauge>,
     adapter_down: By<Gauge>,
     adapter_troubled: By<Gauge>,
     adapter_starts: By<Counter>,
@@ -124,6 +125,11 @@ impl Metrics {
             waits: add(r, "waits", "How many things this copy's status says it waits for"),
             heard: add(r, "node_heard", "1 while this copy hears the node"),
             driven: add(r, "gateway_driven", "1 while the gateway takes the holder's commands"),
+            silent_links: add(
+                r,
+                "network_silent_links",
+                "Links on which only the other network is heard",
+            ),
             adapter_down: add(
                 r,
                 "adapter_down",
@@ -191,6 +197,12 @@ impl Metrics {
         }
         for gateway in &status.gateways {
             set(&self.driven, "gateway", &gateway.name, status.driven.contains(&gateway.name));
+        }
+        // Every line has a first network.
+        set(&self.silent_links, "network", "1", false);
+        for network in &status.networks {
+            let labels = [("network", network.network.to_string())];
+            self.silent_links.get_or_create(&labels).set(network.silent.len() as i64);
         }
         for kind in AdapterKind::VARIANTS {
             let (adapter, name) =

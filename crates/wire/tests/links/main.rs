@@ -1,9 +1,11 @@
 //! Two nodes, and an adversary who owns the network between them.
 
+mod networks;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, GatewayId, LocalTime, NodeId};
+use baton_model::{BootId, CopyId, GatewayId, LocalTime, Network, NodeId};
 use baton_wire::{
     ArbiterKey, Datagram, Dropped, Endpoint, KeyError, Keyring, LinkState, MAX_DATAGRAM,
     MAX_MESSAGE, NodeKey, Origin, Origins, Plane, PublicKeys, TooLarge,
@@ -80,8 +82,12 @@ impl Pair {
     }
 
     fn deliver(&mut self, datagram: &Datagram) -> Received {
+        self.deliver_on(Network::First, datagram)
+    }
+
+    fn deliver_on(&mut self, network: Network, datagram: &Datagram) -> Received {
         let now = self.now;
-        self.end(datagram.to).receive(now, &mut datagram.bytes.clone())
+        self.end(datagram.to).receive(now, network, &mut datagram.bytes.clone())
     }
 
     fn wait(&mut self, span: Duration) {

@@ -1,0 +1,82 @@
+//! The ways out of a plane's port: to each peer, on each network.
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_model::{LocalTime, NodeId, Sockets};
+
+use super::senders::{self, Senders};
+use super::{Traffic, precedence};
+
+/// How often we look whether the host has got an address that it lacked.
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Outlets {
+    /// By network. There are none on one whose address the host has not had yet.
+    senders: Vec<Option<Senders>>,
+    peers: Vec<NodeId>,
+    dscp: Option<u8>,
+    next_try: LocalTime,
+}
+
+impl Outlets {
+    /// They send from the addresses of `receivers`, and mark all with `dscp`.
+    pub fn open(receivers: &[UdpSocket], peers: Vec<NodeId>, dscp: Option<u8>) -> Result<Self> {
+        let mut outlets = Self { senders: Vec::new(), peers, dscp, next_try: LocalTime::default() };
+        for receiver in receivers {
+            let is_here = UdpSocket::bind((receiver.local_addr()?.ip(), 0)).is_ok();
+            let senders = is_here.then(|| outlets.senders_from(receiver)).transpose()?;
+            if let Some(Err(error)) = senders.as_ref().map(|senders| outlets.mark(senders)) {
+                tracing::warn!("commands will queue behind other traffic, being unmarked: {error}");
+            }
+            outlets.senders.push(senders);
+        }
+        Ok(outlets)
+    }
+
+    /// Takes up a network whose address has appeared.
+    pub fn handle_timeout(&mut self, now: LocalTime, receivers: &[UdpSocket]) {
+        let Some(lacking) = self.senders.iter().position(Option::is_none) else { return };
+        if now >= self.next_try {
+            self.next_try = now + TRY_AGAIN_AFTER;
+            let senders = self.senders_from(&receivers[lacking]).ok();
+            // A host that refuses the mark has said so for the other network.
+            self.senders[lacking] = senders.inspect(|senders| drop(self.mark(senders)));
+        }
+    }
+
+    /// The way to one of a peer's ports.
+    pub fn route(&self, peer: NodeId, to: Sockets) -> Route {
+        let on = |network: usize| Some(self.senders.get(network)?.as_ref()?[&peer].clone());
+        Route { from: [on(0), on(1)], to }
+    }
+
+    fn senders_from(&self, receiver: &UdpSocket) -> std::io::Result<Senders> {
+        senders::open(receiver, self.peers.iter().copied())
+    }
+
+    fn mark(&self, senders: &Senders) -> std::io::Result<()> {
+        let Some(dscp) = self.dscp else { return Ok(()) };
+        senders.values().try_for_each(|sender| precedence::claim(sender, dscp))
+    }
+}
+
+pub struct Route {
+    from: [Option<Arc<UdpSocket>>; 2],
+    to: Sockets,
+}
+
+impl Route {
+    /// Sends on every network that both ends are on. A firewall's refusal or a full buffer is a loss like any other.
+    pub fn transmit(&self, bytes: &[u8], traffic: &Traffic) {
+        for (from, to) in self.from.iter().zip(self.to.all()) {
+            match from.as_ref().map(|socket| socket.send_to(bytes, to)) {
+                Some(Ok(length)) => traffic.count_sent(length),
+                Some(Err(_)) => traffic.count_unsent(),
+                None => {}
+            }
+        }
+    }
+}
