@@ -26,7 +26,8 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
 - [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.
 - [Weighing failure detection](weighing-failure-detection.md): forty rules removed in turn; three went, and a late takeover was found.
-- [Admitting a gateway](admitting-a-gateway.md): an epoch fell; whom a gateway that has forgotten must wait for, and how the arbiter ends the wait.
+- [Every gateway takes a floor](floors.md): it starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won.
+- [Admitting a gateway](admitting-a-gateway.md) (replaced by floors): whom a gateway that had forgotten waited for, and how the arbiter ended the wait.
 - [Old images after a blackout](old-images-after-a-blackout.md): the gateways' disks as witnesses, and the half second that they miss.
 - [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.
 - [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
+use baton_modelcheck::eras::Eras;
 use baton_modelcheck::lease::Leases;
 use baton_modelcheck::order::Order;
 use baton_modelcheck::points::Points;
@@ -38,30 +39,15 @@ fn main() -> ExitCode {
         check("lease-wild-five-copies", Leases { copies: 5, copy_restarts: AtMost(3), ..wild }),
         check("token-three-tokens", Tokens { tokens: 3, requests: 1, ..TOKENS }),
         check("token-three-gateways", Tokens { gateways: 3, requests: 1, ..TOKENS }),
-        check(
-            "token-old-disk",
-            Tokens {
-                gateways: 4,
-                left_out: 1,
-                disks: Disks::Old,
-                restarts: AtMost(2),
-                tokens: 1,
-                requests: 1,
-                ..TOKENS
-            },
-        ),
-        check(
-            "token-old-survivor",
-            Tokens {
-                gateways: 3,
-                left_out: 1,
-                survivors_disk: Disks::Old,
-                tokens: 1,
-                requests: 1,
-                ..TOKENS
-            },
-        ),
         check("token-four-gateways", Tokens { gateways: 4, tokens: 1, requests: 1, ..TOKENS }),
+        check(
+            "eras-two-gateways",
+            Eras { gateways: 2, tokens: 1, restarts: AtMost(1), ..Eras::BASE },
+        ),
+        check(
+            "eras-reseeds",
+            Eras { eras: 1, restarts: AtMost(1), outages: AtMost(2), reseeds: true, ..Eras::BASE },
+        ),
         check("points-old-disks", Points { disks: Disks::Old, restart: Restart::Strict, ..POINTS }),
         check("points-two-writes", Points { writes: 2, ..no_blackout }),
         check("points-blackout", Points { writes: 2, restarts: AtMost(1), ..POINTS }),

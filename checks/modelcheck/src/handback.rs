@@ -5,7 +5,7 @@
 //! the new holder's as fast.
 
 use crate::specification::require;
-use crate::{Disks, Guarantee, Observer, Specification};
+use crate::{Guarantee, Observer, Specification};
 
 const TICK: u32 = 100;
 const MARGIN: u32 = 10;
@@ -14,8 +14,6 @@ const LEASE: u32 = 15 * TICK;
 /// The bounds.
 #[derive(Clone, Copy, Debug)]
 pub struct Handback {
-    /// What may befall the near gateway's disk, in any number of restarts.
-    pub disks: Disks,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -27,12 +25,8 @@ pub enum Rule {
     WaitOnCopysClock,
     /// That stamp is from after its last signature.
     StampFollowsSignature,
-    /// Its disk keeps the token's epoch until the wait is over.
-    DiskKeepsToken,
-    /// It waits too if it learns of a generation that its disk does not know.
-    WaitAfterForgottenToken,
-    /// It does not know who that generation's survivor was, so only a later round shuts one out.
-    FenceInLaterRound,
+    /// It waits after every start, since its disk may have forgotten the token.
+    WaitAfterStart,
 }
 
 /// What can happen.
@@ -54,8 +48,8 @@ pub enum Step {
     Succeed,
     /// A command under that lease reaches the near gateway.
     Command,
-    /// That gateway restarts with this disk, and is told the majority's epoch.
-    Restart(Disks),
+    /// That gateway restarts, and remembers nothing.
+    Restart,
 }
 
 /// The two gateways, and what the holder has.
@@ -65,25 +59,10 @@ pub struct State {
     survivors_lease: u32,
     is_far_fenced: bool,
     is_near_fenced: bool,
-    saved: Saved,
-    wait: Option<Wait>,
+    waits: bool,
     heard: Option<Heard>,
     lease: Option<Lease>,
     has_obeyed_majority: bool,
-}
-
-/// The newest epoch on the near gateway's disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Saved {
-    #[default]
-    BeforeToken,
-    Token,
-    Majority,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Wait {
-    knows_survivor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -108,9 +87,8 @@ impl Handback {
         self.without != Some(rule)
     }
 
-    fn is_over(&self, wait: Wait, lease: Lease, heard: Option<Heard>, seen: &mut Observer) -> bool {
-        let is_misread = !wait.knows_survivor && !self.keeps(Rule::FenceInLaterRound);
-        if lease.shows_far_fenced || is_misread {
+    fn is_over(&self, lease: Lease, heard: Option<Heard>, seen: &mut Observer) -> bool {
+        if lease.shows_far_fenced {
             seen.reach(FENCED, true);
             return true;
         }
@@ -123,24 +101,13 @@ impl Handback {
     fn command(&self, state: &mut State, seen: &mut Observer) -> Option<()> {
         let lease = state.lease?;
         state.is_near_fenced = true;
-        state.wait.take_if(|wait| self.is_over(*wait, lease, state.heard, seen));
-        state.has_obeyed_majority |= state.wait.is_none();
-        let is_kept = state.wait.is_some() && self.keeps(Rule::DiskKeepsToken);
-        state.saved = if is_kept { Saved::Token } else { Saved::Majority };
+        state.waits = state.waits && !self.is_over(lease, state.heard, seen);
+        state.has_obeyed_majority |= !state.waits;
         Some(())
     }
 
-    fn restart(&self, state: &mut State, disk: Disks) {
-        if disk != Disks::Kept {
-            state.saved = Saved::BeforeToken;
-        }
-        let waits = match state.saved {
-            Saved::BeforeToken => self.keeps(Rule::WaitAfterForgottenToken),
-            Saved::Token => true,
-            Saved::Majority => false,
-        };
-        let knows_survivor = state.saved == Saved::Token;
-        state.wait = waits.then_some(Wait { knows_survivor });
+    fn restart(&self, state: &mut State) {
+        state.waits = self.keeps(Rule::WaitAfterStart);
         (state.is_near_fenced, state.lease) = (true, None);
         state.heard.iter_mut().for_each(|heard| heard.follows_signature = false);
     }
@@ -156,9 +123,7 @@ impl Specification for Handback {
 
     fn steps(&self) -> Vec<Step> {
         use Step::*;
-        let restarts = self.disks.cases().map(Restart);
-        let others = [Tick, Cosign, ObeySurvivor, FenceFar, Hear, Ask, Succeed, Command];
-        others.into_iter().chain(restarts).collect()
+        vec![Tick, Cosign, ObeySurvivor, FenceFar, Hear, Ask, Succeed, Command, Restart]
     }
 
     fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
@@ -170,8 +135,7 @@ impl Specification for Handback {
             Step::Cosign => {
                 require(!state.is_near_fenced)?;
                 state.survivors_lease = LEASE * (TICK - MARGIN) / (TICK + MARGIN);
-                state.saved = Saved::Token;
-                state.wait = Some(Wait { knows_survivor: true });
+                state.waits = true;
                 state.heard.iter_mut().for_each(|heard| heard.follows_signature = false);
             }
             Step::ObeySurvivor => {
@@ -184,7 +148,7 @@ impl Specification for Handback {
             Step::Ask => state.lease = Some(Lease { shows_far_fenced: state.is_far_fenced }),
             Step::Succeed => (state.heard, state.lease) = (None, None),
             Step::Command => self.command(state, seen)?,
-            Step::Restart(disk) => self.restart(state, disk),
+            Step::Restart => self.restart(state),
         }
         Some(())
     }

@@ -65,7 +65,7 @@ pub enum Step {
     TakeToken,
     /// It restarts from its image.
     Restore,
-    /// Its silence is over, and the holder vouches for it.
+    /// It asks, and the holder vouches for it.
     HolderVouches,
     /// So does the voter.
     VoterVouches,
@@ -119,7 +119,7 @@ impl Vouching {
 
     fn length_of_word(&self) -> u32 {
         let margin = if self.keeps(Rule::Margin) { MARGIN } else { 0 };
-        (HOLD_OFF + LEASE) * (TICK - margin) / (TICK + margin)
+        HOLD_OFF * (TICK - margin) / (TICK + margin)
     }
 
     fn tick(&self, state: &mut State) {
@@ -195,12 +195,12 @@ impl Specification for Vouching {
             Step::Restore => self.restore(state),
             Step::HolderVouches => {
                 let has_word = state.lease == Lease::KnownObeyed && state.holders_word > 0;
-                require(state.silence == 0 && (has_word || !self.keeps(Rule::HoldersWord)))?;
+                require(state.restoring == 0 && (has_word || !self.keeps(Rule::HoldersWord)))?;
                 state.vouched.as_mut()?.0 = true;
             }
             Step::VoterVouches => {
                 let has_word = state.voters_word > 0;
-                require(state.silence == 0 && (has_word || !self.keeps(Rule::VotersWord)))?;
+                require(state.restoring == 0 && (has_word || !self.keeps(Rule::VotersWord)))?;
                 state.vouched.as_mut()?.1 = true;
             }
             Step::Start => {

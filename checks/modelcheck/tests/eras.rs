@@ -2,43 +2,76 @@
 
 mod common;
 
-use baton_modelcheck::Guarantee;
-use baton_modelcheck::eras::{Eras, Rule, Undriven};
+use baton_modelcheck::Budget::AtMost;
+use baton_modelcheck::eras::{Eras, Limit, Rule};
+use baton_modelcheck::{Disks, Guarantee};
 
 const LONE: Eras = Eras::BASE;
-const TWO: Eras = Eras { gateways: 2, eras: 2, tokens: 1, ..LONE };
+const SOUND: Eras = Eras { disks: Disks::Kept, ..LONE };
+const TWO: Eras = Eras { gateways: 2, eras: 1, tokens: 1, restarts: AtMost(1), ..LONE };
+const OUTAGES: Eras = Eras { tokens: 1, restarts: AtMost(2), outages: AtMost(1), ..LONE };
+const RESEEDS: Eras =
+    Eras { eras: 1, tokens: 2, restarts: AtMost(1), outages: AtMost(2), reseeds: true, ..OUTAGES };
+const ONE_RESEED: Eras = Eras { eras: 3, tokens: 1, outages: AtMost(1), ..RESEEDS };
 
 #[test]
-fn a_lone_gateway_is_driven_by_any_majority_and_its_epoch_never_falls() {
+fn a_lone_gateway_on_any_disk_is_driven_by_any_majority_and_no_majoritys_epoch_falls() {
     common::holds(LONE);
 }
 
 #[test]
-fn so_are_two_that_both_ask_the_voters_after_coming_back_from_images() {
+fn no_epoch_falls_at_either_of_two_gateways_though_a_token_leaves_one_out() {
     common::holds(TWO);
 }
 
 #[test]
-fn a_token_that_leaves_a_gateway_out_is_above_all_that_this_one_obeyed() {
-    common::holds(Eras { undriven: Undriven::NoImageUntilHeard, eras: 1, ..TWO });
+fn floors_hold_though_copies_restart_and_stand_in() {
+    common::holds(OUTAGES);
 }
 
 #[test]
-fn a_token_for_a_gateway_that_has_just_started_is_above_all_that_it_forgot() {
-    common::holds(Eras { undriven: Undriven::NoImageUntilHeard, eras: 2, ..LONE });
+fn floors_hold_through_reseeds() {
+    common::holds(ONE_RESEED);
+}
+
+fn falls_beyond(limit: Limit, model: Eras) {
+    common::breaks(Guarantee::EpochsNeverFall, Eras { beyond: Some(limit), ..model });
 }
 
 #[test]
-fn limit_an_image_can_hide_such_a_token_until_a_majority_has_heard_of_it() {
-    common::breaks(Guarantee::EpochsNeverFall, Eras { undriven: Undriven::AnyImage, ..LONE });
+fn limit_a_tokens_epoch_falls_if_nobody_remembers_the_gateways_last_era() {
+    falls_beyond(Limit::ForgottenEra, LONE);
+}
+
+#[test]
+fn limit_a_second_lost_disk_hides_a_token_that_opened_a_generation() {
+    falls_beyond(Limit::HiddenGeneration, LONE);
+}
+
+#[test]
+fn limit_an_epoch_falls_if_the_arbiter_loses_its_records_as_a_gateway_does_its_disk() {
+    falls_beyond(Limit::LostRecords, LONE);
+}
+
+#[test]
+fn limit_any_epoch_falls_if_a_running_gateways_memory_goes_back() {
+    falls_beyond(Limit::MemorySnapshot, LONE);
 }
 
 common::each_rule_is_needed! {
-    without_a_new_era: NewEra keeps EpochsNeverFall in LONE;
+    without_a_floor: Floor keeps EpochsNeverFall in LONE;
     without_a_majority_of_voters: MajorityOfVoters keeps EpochsNeverFall in LONE;
-    without_a_generation_for_the_undriven: DrivenGatewaysOnly keeps EpochsNeverFall in LONE;
-    without_a_generation_for_the_left_out: EveryGateway keeps EpochsNeverFall in TWO;
-    without_keeping_to_the_gateways_era: GatewaysEra keeps EpochsNeverFall in LONE;
-    without_a_backer_naming_its_claim: BackerNamesClaim keeps EpochsNeverFall in LONE;
+    without_answers_naming_the_life: AnswerNamesLife keeps EpochsNeverFall in LONE;
+    without_keeping_floors_out_of_fences: FloorIsNoFence keeps EpochsNeverFall in LONE;
+    without_tokens_naming_the_life: TokenNamesLife keeps EpochsNeverFall in LONE;
+    without_keeping_to_an_era_that_was_won: WonEra keeps EpochsNeverFall in LONE;
+    without_keeping_tokens_in_their_era: TokenStaysInEra keeps EpochsNeverFall in LONE;
+    without_the_arbiters_records: ArbiterRemembers keeps EpochsNeverFall in LONE;
+    without_saving_each_era: EraIsSaved keeps EpochsNeverFall in SOUND;
+    without_a_sync_before_cosigning: SyncBeforeCosigning keeps EpochsNeverFall in LONE;
+    without_barring_a_forgotten_claims_fence: WordBarsFence keeps EpochsNeverFall in OUTAGES;
+    without_a_majoritys_command_before_the_word: WordOfTheDriven keeps EpochsNeverFall in OUTAGES;
+    without_a_generation_at_a_reseed: ReseedOpensGeneration keeps EpochsNeverFall in ONE_RESEED;
+    without_a_fence_that_expires: FenceExpires keeps EpochsNeverFall in Eras { disks: Disks::Lost, ..RESEEDS };
     without_a_claim_that_meets_the_floor: ClaimMeetsFloor keeps OutputReturns in LONE;
 }

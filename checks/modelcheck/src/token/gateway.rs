@@ -1,6 +1,6 @@
 //! What gateways do about tokens.
 
-use super::{Gateway, LAST_TOKEN, RETURN, Rule, SURVIVOR, State, Tokens, VOID};
+use super::{FORGOTTEN, Gateway, LAST_TOKEN, RETURN, Rule, SURVIVOR, State, Tokens, VOID};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Clocks, Guarantee, Observer};
@@ -9,29 +9,35 @@ impl Gateway {
     pub(super) fn request_sets(&mut self) -> [&mut Set; 3] {
         [&mut self.quoted_by, &mut self.promised, &mut self.forgotten]
     }
-
-    pub(super) fn sync(&mut self) -> Option<()> {
-        require(!self.is_starting)?;
-        (self.saved_fence, self.has_bad_disk, self.is_restored) = (Some(self.fence), false, false);
-        Some(())
-    }
 }
 
 impl Tokens {
-    /// A token that names this boot outranks all that earlier boots obeyed, so it ends the start.
+    pub(super) fn restart(&self, state: &mut State, index: usize) -> Option<()> {
+        state.restarts.spend()?;
+        let last = state.gateways[index];
+        let granted = (2..=usize::from(state.newest_token)).step_by(2);
+        state.gateways[index] = Gateway {
+            floor: state.newest_token + 1,
+            honours: granted.filter(|_| !self.keeps(Rule::TokenNamesBoots)).collect(),
+            forgotten: last.forgotten.iter().chain(last.promised.iter()).collect(),
+            obeyed: last.obeyed,
+            ..Gateway::default()
+        };
+        Some(())
+    }
+
+    /// A token that names this boot needs no floor.
     pub(super) fn present(&self, gateway: &mut Gateway, token: u8) -> Option<()> {
         require(self.may_speak(gateway))?;
         require(gateway.honours.contains(token) && token >= gateway.fence)?;
-        (gateway.fence, gateway.is_starting) = (token, false);
+        gateway.fence = token;
         Some(())
     }
 
     /// It need not wait for an earlier token's promises: each signature of the later one is a fence.
     pub(super) fn cosign(&self, state: &mut State, index: usize, request: usize) -> Option<()> {
-        let token = state.requests[request].filter(|&token| token > state.orphaned)?;
+        let token = state.requests[request]?;
         self.present(&mut state.gateways[index], token)?;
-        let is_saved = state.gateways[index].saved_fence >= Some(token);
-        require(is_saved || !self.keeps(Rule::SyncBeforeCosigning))?;
         state.gateways[index].promised.insert(request);
         Some(())
     }
@@ -62,7 +68,7 @@ impl Tokens {
 
     pub(super) fn fence(&self, state: &mut State, index: usize, epoch: u8) -> Option<()> {
         let gateway = &mut state.gateways[index];
-        require(!gateway.is_starting && self.may_speak(gateway))?;
+        require(self.may_speak(gateway))?;
         require(gateway.fence <= epoch && epoch <= state.newest_token + 1)?;
         gateway.fence = epoch;
         Some(())
@@ -75,15 +81,17 @@ impl Tokens {
         epoch: u8,
         seen: &mut Observer,
     ) -> Option<()> {
-        require(epoch >= state.newest_majority)?;
+        let Gateway { fence, floor, obeyed, .. } = state.gateways[index];
+        require(epoch >= state.newest_majority.max(floor))?;
         self.fence(state, index, epoch)?;
         require(self.is_free(state, index, epoch, seen) || !self.keeps(Rule::WaitAfterToken))?;
         if self.keeps(Rule::NoMajoritySinceStamp) {
             state.gateways[index].honours = Set::default();
         }
 
+        seen.reach(FORGOTTEN, fence < obeyed && obeyed % 2 == 0);
         seen.reach(RETURN, state.newest > state.newest_majority);
-        state.newest_majority = epoch;
+        (state.newest_majority, state.gateways[index].floor) = (epoch, 0);
         if index < self.named() {
             state.first_outage = Set::default();
         }

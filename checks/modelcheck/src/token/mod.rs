@@ -4,17 +4,14 @@
 //! gateway at any time, in an epoch no older than the last in which it was obeyed. It need never
 //! hear of a token. Time is an order, as it is there.
 //!
-//! Majorities have the odd epochs and tokens the even ones. A new era is what the [`eras`](crate::eras)
-//! model shows it to be: above every token, unless one has opened a generation that no majority has entered.
-//!
-//! One copy stands for the survivors of all tokens, so a lost disk takes all that they knew.
+//! Majorities have the odd epochs and tokens the even ones. A gateway that restarts remembers nothing. Its floor is what the
+//! [`eras`](crate::eras) model shows it to be: above every token from before that start.
 
 mod gateway;
-mod restart;
 
 use crate::set::{Set, order_by, pairs};
 use crate::specification::require;
-use crate::{Budget, Clocks, Disks, Observer, Specification};
+use crate::{Budget, Clocks, Observer, Specification};
 
 const GATEWAYS: usize = 4;
 const REQUESTS: usize = 3;
@@ -32,16 +29,6 @@ pub struct Tokens {
     pub requests: usize,
     /// Restarts of gateways.
     pub restarts: Budget,
-    /// What may befall a gateway's disk, and with it its log.
-    pub disks: Disks,
-    /// How many gateways' disks may be bad at once.
-    pub bad_disks: usize,
-    /// Whether every token opens a generation, as one for a gateway that has just started does. If not, none does.
-    pub opens_generations: bool,
-    /// Whether a gateway can tell that its disk was restored, though not what it has forgotten.
-    pub notices_images: bool,
-    /// What may befall the survivor's disk, any number of times.
-    pub survivors_disk: Disks,
     /// How wrong clocks may be.
     pub clocks: Clocks,
     /// The rule to leave out.
@@ -61,32 +48,8 @@ pub enum Rule {
     NoMajoritySinceStamp,
     /// A token names one boot of each gateway.
     TokenNamesBoots,
-    /// A gateway syncs its fence before it co-signs.
-    SyncBeforeCosigning,
     /// A gateway that starts is silent until any co-signature that it forgot has ended.
     SilentStart,
-    /// It learns the newest epoch only after that silence.
-    SilenceBeforeLearning,
-    /// With a blank disk it waits for every copy, unless the arbiter admits it.
-    BlankDiskWaitsForCopies,
-    /// It waits for every sibling too.
-    BlankDiskWaitsForSiblings,
-    /// With a disk that looks sound it waits for most gateways, or obeys only a new era.
-    NewEra,
-    /// With one that was restored it waits for most gateways, or for every copy.
-    MostGateways,
-    /// A line's only gateway is not "most": its own disk alone proves nothing.
-    NotOnItsOwnDisk,
-    /// Nor do gateways that all doubt their disks confirm each other, while a copy is away.
-    NotOnOtherImages,
-    /// A copy that has lost its disk vouches for nothing to a gateway that has not reminded it.
-    ForgetfulCopySaysSo,
-    /// A blank gateway does not take the word of a copy that has restarted since it last heard it.
-    RestartedCopySaysSo,
-    /// The arbiter's pass names one boot of its gateway, so it counts every token before that.
-    PassNamesBoot,
-    /// A survivor's ceiling covers the token before the survivor uses it.
-    SurvivorCeiling,
 }
 
 /// What can happen.
@@ -97,8 +60,6 @@ pub enum Step {
     Grant,
     /// A gateway takes a token, and raises its fence to it.
     Present { gateway: usize, token: u8 },
-    /// A gateway's fence reaches its disk.
-    Sync { gateway: usize },
     /// A survivor asks for a lease, quoting these gateways.
     Ask { token: u8, gateways: Set },
     /// A gateway co-signs a request.
@@ -112,15 +73,7 @@ pub enum Step {
     /// A gateway accepts a majority's command.
     ObeyMajority { gateway: usize, epoch: u8 },
     /// A gateway restarts.
-    Restart { gateway: usize, disk: Disks },
-    /// A starting gateway takes the highest of its own disk and these answers.
-    Recall { gateway: usize, siblings: Set, every_copy: bool },
-    /// The arbiter admits a starting gateway, which has heard nobody.
-    Admit { gateway: usize },
-    /// The survivor restarts with a bad disk.
-    SurvivorForgets { disk: Disks },
-    /// A gateway that has started tells that copy its fence.
-    Remind { gateway: usize },
+    Restart { gateway: usize },
 }
 
 /// The whole line.
@@ -135,26 +88,14 @@ pub struct State {
     newest_majority: u8,
     /// The tokens since whose grant no gateway has obeyed a majority.
     first_outage: Set,
-    /// The highest token that the survivor has used or been reminded of, since it last forgot.
-    survivor_knows: u8,
-    /// The tokens up to this one name a life of the survivor that has ended.
-    orphaned: u8,
     restarts: Budget,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Gateway {
     fence: u8,
-    is_starting: bool,
-    saved_fence: Option<u8>,
-    /// Whether the disk was lost or rolled back since it was last synced.
-    has_bad_disk: bool,
-    /// Whether it knows that its disk was restored.
-    is_restored: bool,
-    /// Whether the survivor knows that it has lost its disk since this gateway last reminded it.
-    owes_reminder: bool,
-    /// Whether the survivor has restarted since then.
-    is_unheard: bool,
+    /// It obeys no majority below this.
+    floor: u8,
     /// The tokens that name this boot, and since whose stamp it has obeyed no majority.
     honours: Set,
     /// The requests that quote this boot.
@@ -170,9 +111,7 @@ const SURVIVOR: &str = "a survivor drives";
 const LAST_TOKEN: &str = "the last token's survivor drives";
 const RETURN: &str = "a majority takes the line back from a survivor";
 const VOID: &str = "fences make a co-signature void";
-const BLANK: &str = "a gateway with a blank disk learns of a token";
-const ADMITTED: &str = "the arbiter admits a gateway after a token";
-const REMINDED: &str = "a gateway reminds the survivor of its token";
+const FORGOTTEN: &str = "a majority drives a gateway that has forgotten a token";
 
 impl Tokens {
     /// The bounds from which the others are derived.
@@ -183,11 +122,6 @@ impl Tokens {
         tokens: 2,
         requests: 2,
         restarts: Budget::Unlimited,
-        disks: Disks::Lost,
-        bad_disks: 1,
-        opens_generations: true,
-        notices_images: true,
-        survivors_disk: Disks::Kept,
         clocks: Clocks::Bounded,
         without: None,
     };
@@ -211,10 +145,7 @@ impl Tokens {
     }
 
     fn ask(&self, state: &mut State, token: u8, gateways: Set) -> Option<()> {
-        require(state.orphaned < token && token <= state.newest_token)?;
-        if self.keeps(Rule::SurvivorCeiling) {
-            state.survivor_knows = state.survivor_knows.max(token);
-        }
+        require(token <= state.newest_token)?;
         let request = state.requests[..self.requests].iter().position(Option::is_none)?;
         state.requests[request] = Some(token);
         gateways.iter().for_each(|gateway| state.gateways[gateway].quoted_by.insert(request));
@@ -238,7 +169,7 @@ impl Specification for Tokens {
     fn start(&self) -> State {
         assert!(self.gateways <= GATEWAYS && self.requests <= REQUESTS && self.tokens <= 3);
         let mut gateways = [Gateway::default(); GATEWAYS];
-        let driven = Gateway { fence: 1, saved_fence: Some(1), obeyed: 1, ..Gateway::default() };
+        let driven = Gateway { fence: 1, obeyed: 1, ..Gateway::default() };
         gateways[..self.gateways].fill(driven);
         State {
             gateways,
@@ -247,31 +178,20 @@ impl Specification for Tokens {
             newest: 1,
             newest_majority: 1,
             first_outage: Set::default(),
-            survivor_knows: 0,
-            orphaned: 0,
             restarts: self.restarts,
         }
     }
 
     fn steps(&self) -> Vec<Step> {
-        let tokens = (1..=self.tokens).map(|generation| 2 * generation);
+        let tokens = (1..=self.tokens).map(|number| 2 * number);
         let mut steps = vec![Step::Grant];
-        let bad = self.survivors_disk.cases().filter(|&disk| disk != Disks::Kept);
-        steps.extend(bad.map(|disk| Step::SurvivorForgets { disk }));
         for gateway in 0..self.gateways {
             steps.extend(tokens.clone().map(|token| Step::Present { gateway, token }));
-            for epoch in (0..=self.tokens).map(|generation| 2 * generation + 1) {
+            for epoch in (0..=self.tokens).map(|number| 2 * number + 1) {
                 steps.push(Step::Fence { gateway, epoch });
                 steps.push(Step::ObeyMajority { gateway, epoch });
             }
-            steps.push(Step::Sync { gateway });
-            steps.extend(self.disks.cases().map(|disk| Step::Restart { gateway, disk }));
-            steps.extend([Step::Admit { gateway }, Step::Remind { gateway }]);
-            let sets = Set::all_below(self.gateways).filter(|set| !set.contains(gateway));
-            for siblings in sets.chain([Set::default()]) {
-                let recall = |every_copy| Step::Recall { gateway, siblings, every_copy };
-                steps.extend([false, true].map(recall));
-            }
+            steps.push(Step::Restart { gateway });
         }
         for token in tokens {
             steps
@@ -289,7 +209,6 @@ impl Specification for Tokens {
         match step {
             Step::Grant => self.grant(state),
             Step::Present { gateway, token } => self.present(&mut state.gateways[gateway], token),
-            Step::Sync { gateway } => state.gateways[gateway].sync(),
             Step::Ask { token, gateways } => self.ask(state, token, gateways),
             Step::Cosign { gateway, request } => self.cosign(state, gateway, request),
             Step::ObeySurvivor { gateway, request } => {
@@ -300,23 +219,14 @@ impl Specification for Tokens {
             Step::ObeyMajority { gateway, epoch } => {
                 self.obey_majority(state, gateway, epoch, seen)
             }
-            Step::Restart { gateway, disk } => self.restart(state, gateway, disk),
-            Step::Recall { gateway, siblings, every_copy } => {
-                self.recall(state, gateway, siblings, every_copy, seen)
-            }
-            Step::Admit { gateway } => self.admit(state, gateway, seen),
-            Step::SurvivorForgets { disk } => self.survivor_forgets(state, disk),
-            Step::Remind { gateway } => state.remind(gateway, seen),
+            Step::Restart { gateway } => self.restart(state, gateway),
         }
     }
 
     fn milestones(&self) -> Vec<&'static str> {
         let mut milestones = vec![SURVIVOR, LAST_TOKEN, RETURN];
         milestones.extend((self.clocks == Clocks::Bounded).then_some(VOID));
-        milestones
-            .extend((self.restarts.allows_any() && self.disks >= Disks::Lost).then_some(BLANK));
-        milestones.extend(self.restarts.allows_any().then_some(ADMITTED));
-        milestones.extend((self.survivors_disk >= Disks::Lost).then_some(REMINDED));
+        milestones.extend(self.restarts.allows_any().then_some(FORGOTTEN));
         milestones
     }
 

@@ -1,0 +1,54 @@
+# Every gateway takes a floor
+
+**Choice.** A starting gateway asks a majority of copies what they have promised, and obeys a majority only from the next era on, whatever its disk holds.
+Tokens stay at the top of an era that a majority has won. This replaces [the arbiter's pass](admitting-a-gateway.md), and [the seal, the fence's second copy and most generations](an-image-can-hide-a-generation.md).
+
+## The problem
+
+A gateway that rebooted beside a dead copy stayed dark until a person ran `baton arbiter admit`. So did a lone one with a new disk, if any copy had restarted. These were the largest output gaps left.
+The cause was one decision: a token for a gateway that had just started, or that left one out, opened a *generation*, above every era. No majority can get above that without hearing of it.
+So a gateway had to prove that its disk was no image, or wait for everybody who might remember. That took four ways to start, two files and eight kinds of answer, and an epoch could still fall in two known ways.
+
+No design has both. A gateway that starts from one image and hears either a majority or a survivor cannot tell which came first, so one order must fall or wait.
+The old rule kept a token from ever falling, and made majorities wait. The new one keeps majorities from falling or waiting, and lets a token fall in the rare case below.
+
+## The rules
+
+1. **The floor.** From its start a gateway asks every copy. An answer is signed, names this life, and gives what that voter had promised at some time in it. The floor is the start of the era after the highest answer of a majority, and after the gateway's own fence.
+   If that majority has promised nothing, the line is new and there is no floor. A copy that hears the gateway passes the question on to those that do not, and their answers back.
+2. **A floor is no fence,** and nor is a bare promise. It binds majorities only. A fence rises only on a majority's certificate or a token.
+3. **A token takes the highest era** in its gateways' fences, those that its survivor has heard, and the arbiter's last token. It names its gateways' lives, and needs no floor. A gateway saves it before it co-signs, and saves each new era without making a command wait.
+4. **Only if no era is known, or the era's 256 tokens are used, does a token open a generation.** The arbiter warns of both.
+5. **A reseed** leaves its token in the era. Reseeded copies take the start of a new generation as promised.
+6. **A fence that opens an era is dated,** by a stamp of the gateway's from before a majority last spoke for it. It expires as a lease does, and the gateway's word to a starting copy bars it as it bars a lease.
+7. **A gateway gives that word only once it has obeyed a majority** in this life. A copy that has taken it answers gateways like any other.
+8. **Every start waits for a survivor** that the last life may have signed for: until a lease shows every sibling fenced, or its holder has known a stamp of this life for a lease. The question of rule 1 carries a stamp, so this wait runs during the silence. It is waived if every copy answers and knows of no token.
+9. **The holder stands again** for a floor only when every grant that stands can be released by a fence. A voter answers only when its ceiling has room for that era and a whole one after it.
+10. What siblings and copies remember decides only whether the holder's last state is exact.
+
+## The model
+
+`eras` has tokens, reseeds, lost and old disks, copies that restart and stand in, and no clock. 15 rules are removed in turn, and [each breaks it](../docs/model-check.md#what-each-rule-prevents).
+`token` lost its starting rules, twelve of eighteen, and went from 3.5 million states to 0.4. Rule 9 and the relay bear only on speed, and have stories in the simulator instead.
+
+**The price,** each shown by the model:
+
+| What must all happen | What falls |
+|---|---|
+| A gateway's disk lacks its last era, and a token is granted in which nobody who takes part knows that era | that token's epoch |
+| A token opens a generation, by rule 4; a gateway then loses its disk again before a majority hears of it | the majority's |
+| The arbiter loses its records, and a gateway its disk | a token's, or a reseeded majority's |
+| A running gateway's memory goes back | any |
+
+A token also no longer orders a gateway that it leaves out: that one may have obeyed a later era, alone. It is isolated, so no actuator sees both.
+
+## What was weighed, and what was wrong
+
+- **"No token ever opens a generation"** was the plan. But a token for gateways that are all known to be blank then falls *for certain*, after one lost disk, where the last release did not. With rule 4 it takes a second loss.
+- **"A stand-in answers no gateway"** was the plan, in place of rules 6 and 7. But a copy that has caught up also learns from the gateways, and may be half of the only majority for weeks. And its answers to restarting copies pass its ignorance on.
+  To have it name its ceiling makes the next gateway wait for two disks, which an earlier round built and took out. To open an era only on a lease's certificate costs every blackout a round trip.
+  Without rule 6 the model falls in 9 steps: a claim wins an era, a backer restarts and takes the gateways' word, and the claim's fence arrives afterwards.
+- **The model found a case that nobody had planned for,** in 19 steps. Most disks are lost twice under one reseed token, and a fence from between the losses arrives last. That is why a dated fence also expires. This one case rests on clocks.
+- **Asking after the silence,** as before, makes gateways that start together chase each other: each election gives the next a higher floor. The silence is needed only for what the last life signed, not for what it obeyed.
+  Asked at once, all that start within 1.5 s share an era, and eras open at most once a silence with no limiter.
+- The first form of the model kept a set of backed eras for each gateway, and ran out of memory. One era in flight is enough.
