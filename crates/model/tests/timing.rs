@@ -53,6 +53,16 @@ fn remedy(verdict: Result<Line, ConfigError>) -> Option<String> {
 }
 
 #[test]
+fn a_cycle_that_is_out_of_range_is_refused_with_the_harm_that_it_would_do() {
+    for (cycle, harm) in
+        [(5, "would pass for a holder's failure"), (500, "may not resume within 2 s")]
+    {
+        let refusal = parse(&[("cycle_ms".into(), cycle)].into(), APART, "").unwrap_err();
+        assert!(refusal.to_string().contains(harm), "{refusal}");
+    }
+}
+
+#[test]
 fn timing_under_which_a_sound_line_would_falter_is_refused() {
     for (key, refused, accepted, remedy) in [
         ("cycle_ms", 201, 200, "set cycle_ms from 10 to 200"),

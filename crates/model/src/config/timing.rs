@@ -68,7 +68,11 @@ fn check_ranges(timing: &Timing, keys: &file::Timing) -> Checked<()> {
     }
     let cycle = timing.cycle.as_millis();
     if !(SHORTEST_CYCLE_MS..=LONGEST_CYCLE_MS).contains(&cycle) {
-        let problem = format!("with a cycle of {cycle} ms, output may not resume within 2 s");
+        let harm = match cycle < SHORTEST_CYCLE_MS {
+            true => "ordinary delays of the network would pass for a holder's failure",
+            false => "output may not resume within 2 s",
+        };
+        let problem = format!("with a cycle of {cycle} ms, {harm}");
         let remedy = format!("set cycle_ms from {SHORTEST_CYCLE_MS} to {LONGEST_CYCLE_MS}");
         return Err(blame(keys, &[&keys.cycle_ms], problem, remedy));
     }
