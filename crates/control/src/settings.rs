@@ -60,9 +60,8 @@ impl Settings {
         match update {
             Update::Value(_, setting) => {
                 self.note_repeat(index, setting);
-                let (min, max) = catalog.span(point);
                 self.each[index as usize] =
-                    Setting { value: setting.value.max(min).min(max), ..setting };
+                    Setting { value: catalog.as_used(point, setting.value), ..setting };
             }
             Update::Issued(_, rank, issued) => _ = self.issued.insert(index, (rank, issued)),
         }
@@ -97,8 +96,8 @@ impl Settings {
     /// Replaces the settings that only [`Self::survivors_offers`] gives.
     pub fn inherit(&mut self, section: &Section, catalog: &Catalog, all: &[(PointId, Setting)]) {
         let ours = all.iter().filter_map(|&(point, setting)| {
-            let (index, (min, max)) = (section.index_of(point)?, catalog.span(point));
-            Some((index, Setting { value: setting.value.max(min).min(max), ..setting }))
+            let value = catalog.as_used(point, setting.value);
+            Some((section.index_of(point)?, Setting { value, ..setting }))
         });
         self.inherited = ours.collect();
     }

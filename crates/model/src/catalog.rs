@@ -147,6 +147,19 @@ impl Catalog {
         Domain::new(traits.span, traits.steps)
     }
 
+    /// What a saved value comes to now, for control and readers alike. It may have been saved under a wider
+    /// span, or by a release that took fractions of a choice.
+    pub fn as_used(&self, id: PointId, value: f64) -> f64 {
+        let (min, max) = self.span(id);
+        let value = value.max(min).min(max);
+        match self.traits_of(self.family_of(id)).steps {
+            Steps::Any => value,
+            // Anything but zero has always been a lock-out.
+            Steps::Whole if 0.0 < value && value < 1.0 => 1.0,
+            Steps::Whole | Steps::Choices(_) => value.round(),
+        }
+    }
+
     /// This point's value until it is first written.
     pub fn initial(&self, id: PointId) -> f64 {
         self.traits_of(self.family_of(id)).initial
@@ -171,6 +184,12 @@ impl Catalog {
     pub(crate) fn fingerprint_of(&self, ids: Range<u32>) -> u64 {
         let families = self.families.iter().filter(|family| ids.contains(&family.ids.start));
         fingerprint(&families.map(|f| (self.first_name(f), f.ids.end)).collect::<Vec<_>>())
+    }
+
+    /// Each family's unit, span and first value.
+    pub(crate) fn scales(&self) -> impl serde::Serialize {
+        let traits = self.families.iter().map(|family| self.traits_of(family));
+        Vec::from_iter(traits.map(|it| (&it.unit, it.span, it.initial)))
     }
 
     /// The first point that has the name of an earlier one, if there is any.

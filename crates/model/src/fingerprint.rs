@@ -29,7 +29,7 @@ impl Line {
             predates_identities: _,
             // It follows from the catalog.
             journal: _,
-            // These decide how soon a copy drives, but not what it commands.
+            // These decide how soon a copy drives, but not what it commands. They are in the digests.
             takeover: _,
             restart: _,
             catch_up_rate: _,
@@ -54,6 +54,25 @@ impl Line {
             used.iter().map(|&id| (catalog.span(id), catalog.initial(id))).collect();
         fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, layout, scales))
     }
+
+    /// Digests of what changes a node's behaviour and is left out of the fingerprint, so that nodes can
+    /// take it up one at a time. Until they all have, the line is not healthy.
+    pub fn digests(&self) -> Digests {
+        let Self { takeover, restart, display_rate, catch_up_rate, mqtt, .. } = self;
+        let of_gateway = fingerprint(&(takeover, restart, display_rate, self.catalog.scales()));
+        let alarms = Vec::from_iter(self.alarms.iter().map(|it| (it, &it.text, it.priority)));
+        Digests { of_gateway, of_copy: fingerprint(&(of_gateway, catch_up_rate, mqtt, alarms)) }
+    }
+}
+
+/// What each kind of node should have in common with a copy. Addresses may differ, and only a gateway's
+/// own file says what its devices are.
+#[derive(Clone, Copy, Debug)]
+pub struct Digests {
+    /// Of what gateways use too.
+    pub of_gateway: u64,
+    /// Of that, and what only copies use.
+    pub of_copy: u64,
 }
 
 /// Addresses may differ between hosts.

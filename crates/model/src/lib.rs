@@ -39,7 +39,7 @@ pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, device_addresses, example};
 pub use domain::{Domain, Misfit, Steps};
 pub use epoch::Epoch;
-pub use fingerprint::fingerprint_of_bytes;
+pub use fingerprint::{Digests, fingerprint_of_bytes};
 pub use founding::{Founding, Member};
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
 pub use io::{DeviceFault, Finding, Found, Io, Move, ROUNDING, stands_safe};

@@ -77,3 +77,36 @@ fn what_moves_nothing_can_be_changed_one_node_at_a_time() {
         assert!(is_same(edit), "{edit:?}");
     }
 }
+
+#[test]
+fn what_can_be_changed_one_node_at_a_time_shows_in_the_digest_of_each_node_that_uses_it() {
+    let of = |text: &str| Line::parse("line.toml", text).unwrap().digests();
+    for (from, to, reaches_copies, reaches_gateways) in [
+        ("LT > 150", "LT > 160", true, false),
+        ("High pressure", "Pressure is high", true, false),
+        ("\"High level\"", "\"High level\", priority = \"high\"", true, false),
+        ("\"fence\"", "\"wait\"", true, true),
+        ("unit = \"m\"", "unit = \"metres\"", true, true),
+        ("[0, 11]", "[0, 20]", true, true),
+        ("initial = 7", "initial = 9", true, true),
+        ("127.0.0.2", "10.0.0.2", false, false),
+        ("LT > 150", "LT  >  150.0", false, false),
+    ] {
+        let (old, new) = (of(FILE), of(&FILE.replacen(from, to, 1)));
+        let differs = (old.of_copy != new.of_copy, old.of_gateway != new.of_gateway);
+        assert_eq!(differs, (reaches_copies, reaches_gateways), "{to}");
+    }
+}
+
+#[test]
+fn a_value_that_was_saved_under_other_rules_comes_to_one_that_the_point_takes() {
+    let catalog = Line::parse("line.toml", FILE).unwrap().catalog;
+    for (name, saved, used) in [
+        ("T1-NOTE", 15.0, 11.0),
+        ("T1-NOTE", 0.4, 0.4),
+        ("T1-M.CMD", 0.4, 0.0),
+        ("T1-M.TRIP", 0.4, 1.0),
+    ] {
+        assert_eq!(catalog.as_used(catalog.find(name).unwrap(), saved), used, "{name}");
+    }
+}
