@@ -20,7 +20,16 @@ until it has been silent for 0.4 s while another answered. Meanwhile it is asked
 **Cost.** Two messages and a stamp in protocol 8, sent only during doses. `done` comes a round trip to the slowest copy later, and up to half a second later if a copy is lost near the dose's end.
 A freeze of under about 0.15 s and a round trip goes unseen.
 
-**Still open,** as `a-frozen-gateway-overdoses-unawares`, when no copy's clock can speak. If the whole line is frozen, as on one host, every node sees just what it would have seen with no freeze, and the device keeps no time:
-only never to say `done` would be safe.
-If the one copy whose clock ran on stays out of reach, the gateway sees what it would see of a sound dose beside a dead copy (`nor_is_the_dose_done_if_that_clock_stays_out_of_reach_as_a_dead_copys_would`).
-The same holds for a freeze that drift could explain, which is up to a fifth of the time for which no copy was heard, and when the clocks on either side have begun again. The only other answer there is `unknown`, for every sound dose that ends in such a fault. That was judged the worse harm.
+**Later: `done` needs a clock that vouches.** All that still said `done` whenever no clock *contradicted* the gateway's: after its restart, after the copies' restart, and when a freeze was under the fifth of a long silence that drift could explain.
+`unknown` for a sound dose that ends in such a fault had been judged the worse harm. But `unknown` sends an operator to look, and a false `done` does not.
+
+Now each copy's answers make a stretch over which it has kept pace with the gateway to within 0.2 s, at face value. The stretches must cover the dose from its acceptance to its closing, and may come from different copies, so that a takeover costs nothing.
+Bounding the length by the allowed drift instead would have made `unknown` of every dose that ends in a silence of over a second. At face value that happens only if the clocks really differ.
+A copy's request quotes the action's stamp, however late it is sent, so only the one that starts the dose counts. The early record in the log is now `action_unconfirmed`, and a restart makes `unknown` of it.
+
+The simulator's judge took a late `action_done` for the next dose's. It now judges a dose at its `action_unconfirmed`, which is when it used to.
+
+**Tests.** `a_dose_is_unknown_if_its_gateway_restarts_before_any_copy_has_vouched_for_it`, `a_dose_is_unknown_if_drift_during_a_long_silence_could_hide_its_gateways_freeze`, `a_dose_is_unknown_if_every_copy_restarts_while_its_gateway_is_frozen`.
+
+**What is left** is the limit `a-frozen-gateway-overdoses-unawares`. If the whole line is frozen, as on one host, every node sees just what it would have seen with no freeze, and the device keeps no time.
+If the one copy whose clock ran on stays out of reach, the gateway sees what it would see of a sound dose beside a dead copy.

@@ -186,6 +186,8 @@ pub struct Report {
     pub start: Start,
     /// Whether it is sure to know of every action that it has decided, for as long as an id is kept.
     pub knows_its_actions: bool,
+    /// Whether it has accepted computed outputs within the last lease. A command that only holds does not count.
+    pub is_controlled: bool,
     /// What it waits for, until it is ready.
     pub awaited: Option<Awaited>,
     /// The time since the last command, if the window of the fence's epoch is open.

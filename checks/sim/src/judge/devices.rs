@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_line::Record;
-use baton_model::GatewayId;
+use baton_model::{ActionId, GatewayId};
 
 use super::Judge;
 use crate::field::{Devices, Mover};
@@ -56,12 +56,16 @@ impl Judge {
                 let (asked_for, opened_at) = (action.duration, was_open.then_some(t));
                 let pulse = Pulse { asked_for, opened_at, closed_at: None, was_open };
                 self.pulses.insert(gateway, pulse);
+                self.unconfirmed_doses.remove(&action.id);
             }
-            Record::ActionEnded { cut: None, id, .. } if !self.was_on_time(gateway) => {
-                self.accuse(
-                    t,
-                    format!("G8: {} is done, but its pump did not run for its time", id.0),
-                );
+            // Another dose may have begun by the time that a copy confirms one, so it is judged when it ends.
+            Record::ActionEnded { cut: None, id, .. } if self.unconfirmed_doses.contains(id) => {
+                self.unconfirmed_doses.remove(id);
+            }
+            Record::ActionEnded { cut: None, id, .. } => self.check_on_time(t, gateway, id),
+            Record::ActionUnconfirmed { id, .. } => {
+                self.unconfirmed_doses.insert(id.clone());
+                self.check_on_time(t, gateway, id);
             }
             _ => {}
         }
@@ -84,6 +88,12 @@ impl Judge {
                 self.accuse(t, format!("G8: {name}'s pump opened again, or with no dose"));
             }
             _ => {}
+        }
+    }
+
+    fn check_on_time(&mut self, t: Time, gateway: GatewayId, id: &ActionId) {
+        if !self.was_on_time(gateway) {
+            self.accuse(t, format!("G8: {} is done, but its pump did not run for its time", id.0));
         }
     }
 

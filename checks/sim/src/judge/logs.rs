@@ -59,6 +59,7 @@ impl Judge {
             },
             Record::Rejected { count, .. } => LogEvent::Rejected { count },
             Record::ActionRefused { .. }
+            | Record::ActionUnconfirmed { .. }
             | Record::ActionExpired { .. }
             | Record::LogGap
             | Record::LogRefilled { .. }

@@ -65,6 +65,8 @@ pub(crate) struct Judge {
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
     pulses: BTreeMap<GatewayId, devices::Pulse>,
+    /// Those that were on time by their gateway's clock, and have been judged so.
+    unconfirmed_doses: BTreeSet<baton_model::ActionId>,
     /// By gateway.
     machinery: Vec<machinery::Machinery>,
     /// Each token's epoch, with each gateway that it leaves out.
@@ -103,6 +105,7 @@ impl Judge {
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
             pulses: BTreeMap::new(),
+            unconfirmed_doses: BTreeSet::new(),
             machinery: tanks.iter().map(|_| machinery::Machinery::default()).collect(),
             left_out: BTreeSet::new(),
             damaged: BTreeMap::new(),

@@ -87,6 +87,7 @@ impl Path {
             Record::Cycle { .. }
             | Record::Hold { .. }
             | Record::ActionEnded { .. }
+            | Record::ActionUnconfirmed { .. }
             | Record::ActionRefused { .. }
             | Record::ActionExpired { .. }
             | Record::LogGap

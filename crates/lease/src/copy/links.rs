@@ -103,6 +103,7 @@ mod tests {
             ready: true,
             start: Start::Driven,
             knows_its_actions: true,
+            is_controlled: true,
             awaited: None,
             idle: Some(Duration::from_millis(900)),
             reminded: None,

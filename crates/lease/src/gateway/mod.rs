@@ -287,8 +287,9 @@ impl Gate {
             },
             ready: self.recall.is_none(),
             start: self.start,
-            // The gate keeps no actions. Whoever does may know better.
+            // The gate keeps no actions and no outputs. Whoever does may know better.
             knows_its_actions: false,
+            is_controlled: false,
             awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             reminded: self

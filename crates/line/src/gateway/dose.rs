@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
-use baton_model::{Action, Cut, LocalTime, Move, Stamp};
+use baton_model::{Action, Cut, LocalTime, Move, Outcome, Stamp};
 
 use super::timekeepers::Timekeepers;
+use super::verdicts::ending;
 
 /// How much longer or shorter than asked a dose may have run and be `done`. Two requests to a
 /// slow device take as long, and it bounds the error whatever the line's cycle.
-const ON_TIME: Duration = Duration::from_millis(200);
+pub(super) const ON_TIME: Duration = Duration::from_millis(200);
 /// An opening that has not reached the device after this long is given up, as is one that is late
 /// by the dose's whole time. It is room for one takeover, or one lost request ahead of it.
 const OPEN_WITHIN: Duration = Duration::from_secs(1);
@@ -30,7 +31,7 @@ pub(super) struct Dose {
     has_stray: bool,
     pub timekeepers: Timekeepers,
     /// What the log says of its end so far. It then waits for nothing but the copies' word.
-    logged: Option<(Duration, Option<Cut>)>,
+    logged: Option<(Duration, Option<Cut>, bool)>,
 }
 
 /// The gateway has ordered the actuator back.
@@ -46,8 +47,16 @@ pub(super) struct Ended {
     pub action: Action,
     pub ran: Duration,
     pub cut: Option<Cut>,
+    /// Whether only our own clock says that it ran for its time.
+    pub is_unconfirmed: bool,
     /// Whether the log already says so.
     pub is_logged: bool,
+}
+
+impl Ended {
+    pub fn outcome(&self) -> Outcome {
+        if self.is_unconfirmed { Outcome::Unknown } else { ending(self.ran, self.cut) }
+    }
 }
 
 impl Dose {
@@ -135,8 +144,9 @@ impl Dose {
     /// What to log while no copy answers, so that a restart does not take the dose for one that it has cut.
     pub fn take_interim_verdict(&mut self, now: LocalTime) -> Option<Ended> {
         let ended = self.outcome(now).filter(|_| self.timekeepers.are_overdue(now))?;
-        let is_news = self.logged.is_none_or(|(_, cut)| cut != ended.cut);
-        is_news.then_some(ended).inspect(|ended| self.logged = Some((ended.ran, ended.cut)))
+        let Ended { ran, cut, is_unconfirmed, .. } = ended;
+        let is_news = self.logged.is_none_or(|it| (it.1, it.2) != (cut, is_unconfirmed));
+        is_news.then_some(ended).inspect(|_| self.logged = Some((ran, cut, is_unconfirmed)))
     }
 
     /// How it seems to have ended, once the device has closed or there is no hope of seeing that.
@@ -148,8 +158,9 @@ impl Dose {
             (Some(opened), None) if self.is_lost => (now - opened.earliest, Some(Cut::DeviceLost)),
             (Some(_), None) => return None,
         };
-        let is_logged = self.logged == Some((ran, cut));
-        Some(Ended { action: self.action.clone(), ran, cut, is_logged })
+        let is_unconfirmed = cut.is_none() && !self.timekeepers.have_vouched();
+        let is_logged = self.logged == Some((ran, cut, is_unconfirmed));
+        Some(Ended { action: self.action.clone(), ran, cut, is_unconfirmed, is_logged })
     }
 
     fn judge(

@@ -67,7 +67,7 @@ impl HistoryKeeper {
     }
 
     pub fn obeyed(&mut self, now: LocalTime, epoch: Epoch, cause: Option<Cause>) {
-        let gap = self.tenures.back().map(|tenure| now - tenure.last);
+        let gap = self.last_cycle().map(|last| now - last);
         if let Some(tenure) = self.tenures.back_mut().filter(|tenure| tenure.epoch == epoch) {
             tenure.last = now;
             // This is not told early: cycles are late when the network has no room to spare.
@@ -88,6 +88,10 @@ impl HistoryKeeper {
         if self.faulted != faulted {
             (self.faulted, self.told_at) = (faulted, None);
         }
+    }
+
+    pub fn last_cycle(&self) -> Option<LocalTime> {
+        self.tenures.back().map(|tenure| tenure.last)
     }
 
     pub fn tell_soon(&mut self) {

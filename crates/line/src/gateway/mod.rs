@@ -262,11 +262,11 @@ impl Gateway {
             (NodeId::Copy(copy), Message::Pursue(action, epoch, theirs)) => {
                 let ours = action.stamp;
                 self.handle_action(now.local, copy, action, epoch);
-                self.hear_the_time(now.local, Testimony { copy, theirs, ours });
+                self.hear_the_time(now.local, Testimony { copy, theirs, ours, is_answer: false });
             }
             (NodeId::Copy(copy), Message::Refill(it)) => self.handle_refill(now.local, copy, it),
             (NodeId::Copy(copy), Message::Time { asked: ours, at: theirs }) => {
-                self.hear_the_time(now.local, Testimony { copy, theirs, ours });
+                self.hear_the_time(now.local, Testimony { copy, theirs, ours, is_answer: true });
             }
             _ => {}
         }
@@ -501,7 +501,7 @@ impl Gateway {
     /// Logs and tells the verdicts that have been reached, and asks for what the rest need.
     fn report_ended_actions(&mut self, now: LocalTime) {
         for ended in self.actuators.take_ended(now) {
-            let outcome = ending(ended.ran, ended.cut);
+            let outcome = ended.outcome();
             self.log_end(&ended);
             self.verdicts.end(now, &ended.action, outcome);
             self.tell_outcome(&ended.action.id, outcome);
@@ -513,11 +513,13 @@ impl Gateway {
         }
     }
 
-    fn log_end(&mut self, &Ended { ref action, ran, cut, is_logged }: &Ended) {
-        if !is_logged {
-            let id = action.id.clone();
-            self.effects.push_back(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
-        }
+    fn log_end(&mut self, &Ended { ref action, ran, cut, is_unconfirmed, is_logged }: &Ended) {
+        let id = action.id.clone();
+        let record = match is_unconfirmed {
+            true => Record::ActionUnconfirmed { id, ran },
+            false => Record::ActionEnded { id, ran, cut },
+        };
+        self.effects.extend((!is_logged).then_some(GatewayEffect::Log(record)));
     }
 
     /// Does what the passing of time calls for, so that it comes before whatever happens now.
@@ -594,10 +596,12 @@ impl Gateway {
         self.with_actions(self.gate.report(now), now)
     }
 
-    /// Completes a report of the gate's, which knows nothing of actions.
+    /// Completes a report of the gate's, which knows nothing of actions or outputs.
     fn with_actions(&self, report: Report, now: LocalTime) -> Report {
         let knows_its_actions = self.verdicts.are_complete(now) && (report.ready || !self.is_blank);
-        Report { knows_its_actions, ..report }
+        let last_cycle = self.history_keeper.last_cycle();
+        let is_controlled = last_cycle.is_some_and(|at| now - at < self.line.timing.lease);
+        Report { knows_its_actions, is_controlled, ..report }
     }
 
     /// A blank disk in a line that has long been running may be an image from before its first life.

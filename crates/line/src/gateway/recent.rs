@@ -64,6 +64,7 @@ impl RecentActions {
         match *record {
             Record::Action { ref action, .. } => self.note(t, &action.id, Outcome::Running),
             Record::ActionEnded { ref id, ran, cut } => self.note(t, id, ending(ran, cut)),
+            Record::ActionUnconfirmed { ref id, .. } => self.note(t, id, Outcome::Unknown),
             Record::ActionRefused { ref id } => self.note(t, id, Outcome::Refused),
             Record::ActionExpired { ref id } => self.note(t, id, Outcome::Expired),
             Record::LogGap => self.note_gap(t),

@@ -27,6 +27,8 @@ pub enum Record {
     Action { epoch: Epoch, action: Action },
     /// The end of an action, on time or not.
     ActionEnded { id: ActionId, ran: Duration, cut: Option<Cut> },
+    /// An action has ended on time by our own clock, for which no copy has vouched. A later end overrules this.
+    ActionUnconfirmed { id: ActionId, ran: Duration },
     /// An action that will never run, since its actuator was not free.
     ActionRefused { id: ActionId },
     /// An action that will never run, since it came too late.

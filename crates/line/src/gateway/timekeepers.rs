@@ -2,12 +2,14 @@
 //!
 //! A gateway that is frozen together with its clock, as a virtual machine can be, notices nothing.
 //! But a copy's clock has then run on by more than drift and any delay could explain.
+//! So a dose is `done` only if, over each part of it, some copy's clock has kept pace with ours.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{BootId, CopyId, LocalTime, Stamp, Timing};
 
+use super::dose::ON_TIME;
 use crate::clock_bound::ClockBound;
 
 /// What drift could explain grows with the time since the last answer, and this keeps it near 100 ms.
@@ -25,6 +27,8 @@ pub(super) struct Testimony {
     pub copy: CopyId,
     pub theirs: Stamp,
     pub ours: Stamp,
+    /// Whether it answers a question, and so was given at once. A copy's request may quote a much older stamp.
+    pub is_answer: bool,
 }
 
 #[derive(Debug)]
@@ -36,11 +40,37 @@ struct Witness {
     answered: Stamp,
     /// Since when it has been silent on a question that another has answered.
     behind_since: Option<LocalTime>,
+    pace: Option<Pace>,
+}
+
+/// The stretch between two of our questions, over which one life of a copy has kept pace with our clock.
+#[derive(Clone, Copy, Debug)]
+struct Pace {
+    from: Stamp,
+    until: Stamp,
+    /// Its answer to the last.
+    theirs: Stamp,
+}
+
+impl Pace {
+    /// Takes an answer that has arrived at `now`. Drift is no excuse here: it could as well be a freeze.
+    fn after(last: Option<Self>, now: Stamp, question: Stamp, theirs: Stamp) -> Self {
+        let has_kept_pace = |last: &Self| {
+            let spans = theirs.since(last.theirs).zip(now.since(last.until));
+            spans.is_some_and(|(by_theirs, by_ours)| by_theirs <= by_ours + ON_TIME)
+        };
+        match last {
+            Some(last) if question.precedes(last.until) => last,
+            Some(last) if has_kept_pace(&last) => Self { until: question, theirs, ..last },
+            _ => Self { from: question, until: question, theirs },
+        }
+    }
 }
 
 impl Witness {
     fn new(answered: Stamp) -> Self {
-        Self { bound: ClockBound::default(), lost: Duration::ZERO, answered, behind_since: None }
+        let (bound, lost, behind_since, pace) = Default::default();
+        Self { bound, lost, answered, behind_since, pace }
     }
 
     fn is_awaited(&self, now: LocalTime) -> bool {
@@ -59,6 +89,8 @@ pub(super) struct Timekeepers {
     is_answered: bool,
     /// When one of them first contradicted our clock.
     disputed_at: Option<LocalTime>,
+    /// The question up to which the copies have vouched for our clock, without a break since the first.
+    vouched_until: Option<Stamp>,
 }
 
 impl Timekeepers {
@@ -71,6 +103,7 @@ impl Timekeepers {
             last_question: None,
             is_answered: false,
             disputed_at: None,
+            vouched_until: None,
         }
     }
 
@@ -106,7 +139,34 @@ impl Timekeepers {
                 witness.behind_since.get_or_insert(now);
             }
         }
+        self.note_pace(Stamp::new(boot, now), said);
         self.plan_next_question(now);
+    }
+
+    /// The request that starts a dose counts as an answer to the first question, which follows at once.
+    fn note_pace(&mut self, now: Stamp, said: Testimony) {
+        let question = match self.first_question {
+            None => now,
+            Some(first) if !said.is_answer || said.ours.precedes(first) => return,
+            Some(_) => said.ours,
+        };
+        self.witnesses.entry(said.copy).and_modify(|witness| {
+            witness.pace = Some(Pace::after(witness.pace, now, question, said.theirs));
+        });
+        let mut until = self.vouched_until.or(self.first_question).unwrap_or(now);
+        let paces = || self.witnesses.values().filter_map(|witness| witness.pace);
+        while let Some(next) =
+            paces().find(|it| !until.precedes(it.from) && until.precedes(it.until))
+        {
+            until = next.until;
+        }
+        self.vouched_until = Some(until);
+    }
+
+    /// Whether they have vouched for all the time from the dose's acceptance to its closing.
+    pub fn have_vouched(&self) -> bool {
+        let stamps = self.vouched_until.zip(self.last_question);
+        self.is_answered && stamps.is_some_and(|(until, (last, _))| !until.precedes(last))
     }
 
     /// No copy is given up for one lost question.

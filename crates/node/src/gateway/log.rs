@@ -249,6 +249,10 @@ enum Entry<'a> {
         id: &'a str,
         ran_ms: u64,
     },
+    ActionUnconfirmed {
+        id: &'a str,
+        ran_ms: u64,
+    },
     ActionCut {
         id: &'a str,
         ran_ms: u64,
@@ -345,6 +349,9 @@ impl<'a> Entry<'a> {
                     ran_ms,
                     why,
                 })
+            }
+            Record::ActionUnconfirmed { ref id, ran } => {
+                Self::ActionUnconfirmed { id: &id.0, ran_ms: ran.as_millis() as u64 }
             }
             Record::ActionRefused { ref id } => Self::ActionRefused { id: &id.0 },
             Record::ActionExpired { ref id } => Self::ActionExpired { id: &id.0 },

@@ -102,6 +102,7 @@ impl Logged {
         Some(match &*self.kind {
             "action" => Outcome::Running,
             "action_done" => Outcome::Done,
+            "action_unconfirmed" => Outcome::Unknown,
             "action_refused" => Outcome::Refused,
             "action_expired" => Outcome::Expired,
             "action_cut" => Outcome::Cut {

@@ -42,6 +42,7 @@ impl Meter {
             Record::SafeState => self.telemetry.safe_states += 1,
             Record::Hold { .. }
             | Record::ActionEnded { .. }
+            | Record::ActionUnconfirmed { .. }
             | Record::Action { .. }
             | Record::ActionRefused { .. }
             | Record::ActionExpired { .. }

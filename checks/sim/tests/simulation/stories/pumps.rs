@@ -1,6 +1,5 @@
 //! A dose runs once at most.
 
-use baton_known::still_fails;
 use baton_line::Message;
 use baton_model::Takeover::Fence;
 use baton_model::{Cut, Outcome};
@@ -538,7 +537,7 @@ fn a_dose_that_ends_out_of_every_copys_reach_is_done_only_once_a_copys_clock_agr
 }
 
 #[test]
-fn such_a_dose_is_done_though_its_gateway_restarts_before_any_copy_is_back() {
+fn a_dose_is_unknown_if_its_gateway_restarts_before_any_copy_has_vouched_for_it() {
     let mut story = Story::of(3, Fence);
     story.begin_dose();
     story.part(&[G1], &[A, B, C, G2]);
@@ -546,8 +545,49 @@ fn such_a_dose_is_done_though_its_gateway_restarts_before_any_copy_is_back() {
     story.restart(&[G1]);
     story.reconnect();
     story.wait(5_000);
-    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Unknown)));
     story.end();
+}
+
+#[test]
+fn a_dose_is_unknown_if_drift_during_a_long_silence_could_hide_its_gateways_freeze() {
+    for (frozen_for, outcome) in [(0, Outcome::Done), (1_000, Outcome::Unknown)] {
+        let mut story = Story::of(3, Fence);
+        story.begin_dose();
+        story.wait(200);
+        story.part(&[G1], &[A, B, C, G2]);
+        story.freeze_with_clocks(&[G1], frozen_for);
+        story.wait(10_000);
+        story.reconnect();
+        story.wait(2_000);
+        assert_eq!(story.doses_and_outcome(1), (1, Some(outcome)));
+    }
+}
+
+#[test]
+fn a_dose_is_unknown_if_every_copy_restarts_while_its_gateway_is_frozen() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(200);
+    let copies_are_down = story.kill(&[A, B, C]);
+    story.freeze_with_clocks(&[G1], 2_000);
+    story.heal(copies_are_down);
+    story.wait(8_000);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Unknown)));
+}
+
+#[test]
+fn a_dose_is_done_if_different_copies_vouch_for_its_beginning_and_its_end() {
+    let mut story = Story::of(3, Fence);
+    assert_eq!(story.holder(), Some(A));
+    story.part(&[G1], &[B, C]);
+    story.begin_dose();
+    story.wait(300);
+    story.reconnect();
+    story.wait(400);
+    story.kill(&[A]);
+    story.wait(2_000);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
 }
 
 #[test]
@@ -624,12 +664,10 @@ fn that_clock_is_waited_for_though_it_misses_a_few_questions_or_all_were_out_of_
     }
 }
 
+// Limit: a-frozen-gateway-overdoses-unawares
 #[test]
-fn nor_is_the_dose_done_if_that_clock_stays_out_of_reach_as_a_dead_copys_would() {
-    let outcome = outcome_with_the_sound_clock_away(900, 3_000, false);
-    still_fails("a-frozen-gateway-overdoses-unawares", "is called done", || {
-        assert_ne!(outcome, Some(Outcome::Done), "three times the dose is called done");
-    });
+fn an_overdose_is_done_if_the_only_clock_that_ran_on_stays_out_of_reach_as_a_dead_copys_would() {
+    assert_eq!(outcome_with_the_sound_clock_away(900, 3_000, false), Some(Outcome::Done));
 }
 
 #[test]
@@ -653,12 +691,10 @@ fn a_dose_is_shortened_by_as_much_as_most_copies_show_its_gateway_to_have_lost()
     assert_eq!(story.pump(), 0.0);
 }
 
+// Limit: a-frozen-gateway-overdoses-unawares
 #[test]
-fn a_dose_that_runs_on_while_every_clock_of_its_line_stands_still_is_not_done() {
-    let outcome = outcome_of_a_frozen_dose(&[A, B, C], 500);
-    still_fails("a-frozen-gateway-overdoses-unawares", "is called done", || {
-        assert_ne!(outcome, Some(Outcome::Done), "three times the dose is called done");
-    });
+fn an_overdose_is_done_if_every_clock_of_its_line_stood_still() {
+    assert_eq!(outcome_of_a_frozen_dose(&[A, B, C], 500), Some(Outcome::Done));
 }
 
 #[test]
