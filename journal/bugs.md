@@ -157,6 +157,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 
 ## An epoch falls, or output is late
 
+- [A large copy starts too late](a-large-copy-starts-too-late.md)
 - [Fast clocks let a majority forget an epoch that a gateway has obeyed](fast-clocks-let-a-majority-forget-an-epoch.md)
 - [Sixty lines once collapsed together on a bad network](sixty-lines-collapsed-on-a-bad-network.md)
 - [A gateway that has missed a renewal is taken for lost, and the line moves](a-lost-renewal-moves-the-line.md)
@@ -232,6 +233,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 
 ## An answer is wrong
 
+- [A token is signed unseen](a-token-is-signed-unseen.md)
 - [A watcher that changes copies keeps an old value as good](a-watcher-keeps-an-old-value.md)
 - [`baton act` calls a used id done, as if it had run now](act-hides-a-repeat.md)
 - [What a restore under a token should have undone comes back](a-restore-at-a-survivor-is-undone.md)
@@ -298,6 +300,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 
 ## Security, crashes and hangs
 
+- [A flood of doses keeps every copy from starting](a-flood-of-doses-keeps-copies-from-starting.md)
 - [A stolen key lifts counters and log positions for good](a-stolen-key-lifts-counters-and-positions-for-good.md)
 - [A used link to the console worked again on a replaced host](used-link-after-replacement.md)
 - [One line's host learned a token that opened every line](one-host-opens-every-line.md)

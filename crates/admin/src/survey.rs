@@ -24,6 +24,9 @@ pub struct LineSurvey {
     pub copies: Vec<CopySurvey>,
     /// Its gateways.
     pub gateways: Vec<GatewaySurvey>,
+    /// Whether it is healthy, or would be if every node had been restarted on the same file.
+    #[serde(skip)]
+    pub is_whole: bool,
 }
 
 /// Whether a line is under control.
@@ -36,7 +39,7 @@ pub enum Health {
     Degraded,
     /// One copy drives it under the arbiter's token.
     Survivor,
-    /// No copy that answers knows of a holder.
+    /// No gateway takes commands, or no copy that answers knows of a holder.
     NoOutput,
     /// No copy answers, so nothing is known.
     Unreachable,
@@ -125,15 +128,20 @@ impl LineSurvey {
 
         let content = statuses().filter(|s| s.state == State::Serving && s.holder == holder);
         let content = content.filter(|s| !finds_the_line_amiss(s));
-        let whole = content.count() == copies.len() && gateways.iter().all(GatewaySurvey::is_well);
+        let is_whole =
+            content.count() == copies.len() && gateways.iter().all(GatewaySurvey::is_well);
+        let files_agree = statuses().all(|status| status.with_other_files().is_empty());
+        let is_dark =
+            gateways.iter().all(|it| !it.driven) && witnesses().any(Status::sees_no_output);
         let health = match (&holder, holders_own.map(|status| status.state)) {
             _ if statuses().next().is_none() => Health::Unreachable,
             (None, _) => Health::NoOutput,
+            _ if is_dark => Health::NoOutput,
             (_, Some(State::Survivor)) => Health::Survivor,
-            _ if whole => Health::Healthy,
+            _ if is_whole && files_agree => Health::Healthy,
             _ => Health::Degraded,
         };
-        Self { line: line.into(), health, holder, epoch, copies, gateways }
+        Self { line: line.into(), health, holder, epoch, copies, gateways, is_whole }
     }
 
     /// What the copies are waiting for, each thing once, with the copies that say it.
@@ -172,10 +180,10 @@ impl GatewaySurvey {
 }
 
 /// An adapter that runs and reports trouble, such as a broker that is away, has a wait of its own. That is
-/// no fault of the line's.
+/// no fault of the line's. Files that differ have one too, and are judged apart.
 fn finds_the_line_amiss(status: &Status) -> bool {
     let troubled = status.adapters.iter().filter(|it| it.up && it.trouble.is_some());
-    status.waiting.len() > troubled.count()
+    status.waiting.len() > troubled.count() + usize::from(!status.with_other_files().is_empty())
 }
 
 /// This machine's processes, by their command lines as the kernel gives them.
@@ -206,6 +214,18 @@ mod tests {
         };
         LineSurvey::new("l", ["a", "b", "c"].map(copy).into(), [("g1".into(), None)].into_iter())
             .health
+    }
+
+    #[test]
+    fn a_line_whose_holder_drives_no_gateway_has_no_output() {
+        let status = json!({
+            "line": "l", "copy": "a", "state": "serving", "epoch": 8, "holder": "a", "keys": {"used": 0},
+            "peers": [], "gateways": [{"name": "g1", "link": "up"}], "driven": [], "waiting": [],
+        });
+        let status = Some(serde_json::from_value(status).unwrap());
+        let copies = vec![CopySurvey { id: "a".into(), pid: None, status, error: None }];
+        let line = LineSurvey::new("l", copies, [("g1".into(), None)].into_iter());
+        assert_eq!(line.health, Health::NoOutput);
     }
 
     #[test]

@@ -60,7 +60,7 @@ pub struct Status {
     pub peers: Vec<Neighbour>,
     /// The gateways, as it sees them.
     pub gateways: Vec<Neighbour>,
-    /// The gateways that are taking the holder's commands, by their own last word.
+    /// The gateways that are taking computed outputs from the holder, by their own last word.
     pub driven: Vec<String>,
     /// The programs that speak OPC UA and Sparkplug for it, if its line has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -78,6 +78,18 @@ impl Status {
     pub fn runs_other_logic(&self) -> bool {
         let any_is = |link| self.gateways.iter().any(|gateway| gateway.link == link);
         any_is(Link::OtherConfiguration) && !any_is(Link::Up)
+    }
+
+    /// Whether no gateway takes commands. A copy that hears none has only the holder's word for it.
+    pub fn sees_no_output(&self) -> bool {
+        let hears_any = self.gateways.iter().any(|gateway| gateway.link == Link::Up);
+        self.holder.is_none() || hears_any && self.driven.is_empty()
+    }
+
+    /// The nodes that it talks to although their files differ from its own.
+    pub fn with_other_files(&self) -> Vec<&str> {
+        let differing = self.peers.iter().chain(&self.gateways).filter(|node| node.other_file);
+        differing.map(|node| node.name.as_str()).collect()
     }
 
     /// All this in one line.
@@ -113,6 +125,9 @@ pub struct Neighbour {
     /// Whether it is a gateway that last said it simulates its devices.
     #[serde(default)]
     pub simulated: bool,
+    /// Whether its file differs from this copy's, though not so far that the two do not talk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub other_file: bool,
     /// Whether it is a gateway whose disk hangs, or takes no writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disk_fails: bool,

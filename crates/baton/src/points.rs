@@ -11,7 +11,7 @@ use wildmatch::WildMatch;
 use crate::print::{self, DOUBTFUL, styled};
 
 /// Keeps each request small, so that a look at every point does not hold up other clients.
-const POINTS_PER_READ: usize = 2_000;
+pub const POINTS_PER_READ: usize = 2_000;
 
 /// The points that match any of `patterns`, each once. Every pattern must match something.
 pub fn select<'a>(catalog: &'a Catalog, patterns: &[String]) -> Result<Vec<&'a CatalogPoint>> {

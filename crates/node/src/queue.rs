@@ -1,15 +1,21 @@
-//! A bounded one-way queue between two threads. Neither end ever waits for the other.
+//! A one-way queue between two threads. Neither end ever waits for the other.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
 
 use baton_model::PointId;
 use baton_os::threads::Waker;
 
 const RING: usize = 256;
 
-/// What piles up quickly is merged, so this many items mean that the receiver has been stuck for
-/// minutes. Dropping one would break a promise, so the node stops instead.
-const MAX_BACKLOG: usize = 1 << 16;
+/// A burst may be as large as its sender's state, and waits until it is taken. But a receiver that takes
+/// nothing while the backlog grows in so many of the sender's turns is stuck. Dropping an item would
+/// break a promise, so the node stops instead.
+const MOST_TURNS_STUCK: usize = 1 << 16;
+
+/// The receiver does not say when it has made room, so a sender that is behind looks this often.
+const LOOK_FOR_ROOM: Duration = Duration::from_millis(1);
 
 /// Something that can wait for a slow receiver.
 pub trait Merge: Sized {
@@ -41,6 +47,9 @@ pub struct Sender<T> {
     backlog: VecDeque<T>,
     waker: Waker,
     is_urgent: bool,
+    /// How long the backlog was after the last flush.
+    left_over: usize,
+    turns_stuck: usize,
 }
 
 /// The end that takes things out.
@@ -57,7 +66,8 @@ impl<T> Receiver<T> {
 pub fn to<T>(waker: &Waker) -> (Sender<T>, Receiver<T>) {
     let (ring, receiver) = rtrb::RingBuffer::new(RING);
     let waker = waker.clone();
-    (Sender { ring, backlog: VecDeque::new(), waker, is_urgent: false }, Receiver(receiver))
+    let (backlog, left_over, turns_stuck) = Default::default();
+    (Sender { ring, backlog, waker, is_urgent: false, left_over, turns_stuck }, Receiver(receiver))
 }
 
 impl<T: Merge> Sender<T> {
@@ -74,7 +84,6 @@ impl<T: Merge> Sender<T> {
             None => Some(item),
         };
         self.backlog.extend(unmerged);
-        assert!(self.backlog.len() < MAX_BACKLOG, "another thread of this node is stuck");
     }
 
     /// Hands over what is queued, as far as there is room. Call it before every sleep.
@@ -83,10 +92,18 @@ impl<T: Merge> Sender<T> {
         for item in self.backlog.drain(..room) {
             assert!(self.ring.push(item).is_ok(), "nobody else takes the ring's slots");
         }
+        let has_grown = self.backlog.len() > mem::replace(&mut self.left_over, self.backlog.len());
+        self.turns_stuck = if room > 0 { 0 } else { self.turns_stuck + usize::from(has_grown) };
+        assert!(self.turns_stuck < MOST_TURNS_STUCK, "another thread of this node is stuck");
         let is_behind = !self.backlog.is_empty();
-        if std::mem::replace(&mut self.is_urgent, is_behind) || is_behind {
+        if mem::replace(&mut self.is_urgent, is_behind) || is_behind {
             self.waker.wake();
         }
+    }
+
+    /// How long the sender may sleep after a flush, if it would otherwise sleep for `patience`.
+    pub fn limit(&self, patience: Duration) -> Duration {
+        if self.backlog.is_empty() { patience } else { patience.min(LOOK_FOR_ROOM) }
     }
 }
 
@@ -108,5 +125,35 @@ mod tests {
         sender.flush();
         values.extend(receiver.drain().flatten());
         assert!(values.into_values().eq(99_990..100_000));
+    }
+
+    struct Apart(usize);
+
+    impl Merge for Apart {
+        fn merge(&mut self, next: Self) -> Option<Self> {
+            Some(next)
+        }
+    }
+
+    #[test]
+    fn a_burst_of_any_size_arrives_whole_and_in_order() {
+        let (mut sender, mut receiver) = to(&Waker::new().unwrap());
+        (0..4 * MOST_TURNS_STUCK).for_each(|number| sender.send(Apart(number)));
+        let mut arrived = Vec::new();
+        while sender.limit(Duration::MAX) < Duration::MAX {
+            sender.flush();
+            arrived.extend(receiver.drain().map(|Apart(number)| number));
+        }
+        assert!(arrived.into_iter().eq(0..4 * MOST_TURNS_STUCK));
+    }
+
+    #[test]
+    #[should_panic = "is stuck"]
+    fn a_receiver_that_takes_nothing_for_good_ends_the_node() {
+        let (mut sender, _receiver) = to(&Waker::new().unwrap());
+        for number in 0..=RING + MOST_TURNS_STUCK {
+            sender.send(Apart(number));
+            sender.flush();
+        }
     }
 }

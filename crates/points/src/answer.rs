@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use baton_model::{Outcome, PointId, Stamp};
+use baton_model::{Catalog, Outcome, PointId, Stamp};
 
-use crate::Version;
+use crate::{ACTION_RETENTION, MAX_IDS, Version};
 
 /// The most points in one write. It is 50 kB, which a congested network can still carry to a majority in time.
 pub const MAX_BATCH: usize = 5_000;
@@ -70,6 +70,13 @@ impl Reading {
         last_known: None,
     };
 
+    /// As control takes a written point, which may have been saved under a wider span.
+    pub(crate) fn as_used(self, catalog: &Catalog, point: PointId) -> Self {
+        let [value, unsaved, last_known] = [self.value, self.unsaved, self.last_known]
+            .map(|value| value.map(|value| catalog.as_used(point, value)));
+        Self { value, unsaved, last_known, ..self }
+    }
+
     /// The newest that this copy has. For a written point, it is what control uses here.
     pub fn latest(&self) -> Option<f64> {
         self.unsaved.or(self.value).or(self.last_known)
@@ -97,9 +104,27 @@ pub enum Error {
     /// This copy may lack saved writes.
     #[error("this copy is catching up; ask another, or try again shortly")]
     CatchingUp,
-    /// Too much is in flight, or the ledger of actions is full.
+    /// Too much is in flight.
     #[error("too many requests are in flight; nothing was changed, try again shortly")]
     Busy,
+    /// The action is new, and there is no room for its id.
+    #[error(
+        "the line remembers {MAX_IDS} actions, which is its limit, and forgets each after {} minutes; \
+         the action was not started",
+        ACTION_RETENTION.as_secs() / 60
+    )]
+    LedgerFull,
+    /// The action is new to a survivor, which alone cannot keep its id from running twice.
+    #[error(
+        "a survivor takes no new actions, since only a majority can record their ids; this request \
+         has started nothing. Bring a majority back, and ask again"
+    )]
+    ActionAtSurvivor,
+    /// The action is new to a copy that hears no majority.
+    #[error(
+        "this copy hears no majority to record the id; the action was not started by this request"
+    )]
+    ActionWhileCutOff,
     /// The network has a long queue, which must drain first.
     #[error("the network is swamped; nothing was changed, try again shortly")]
     Swamped,

@@ -21,7 +21,7 @@ use crate::{MAX_ACTION_ID, Version};
 pub const ACTION_RETENTION: Duration = Duration::from_secs(75 * 60);
 
 /// New ids are refused while this many are remembered.
-pub(crate) const MAX_IDS: usize = 65_536;
+pub const MAX_IDS: usize = 65_536;
 
 const GAP: ActionId = ActionId(String::new());
 

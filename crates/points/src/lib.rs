@@ -42,7 +42,7 @@ pub use answer::{
 pub use effect::{Basis, Effect, Event};
 pub use exchange::{Notice, Request, Standing};
 pub use landmarks::Landmarks;
-pub use ledger::ACTION_RETENTION;
+pub use ledger::{ACTION_RETENTION, MAX_IDS};
 pub use log::SaveNumber;
 pub use message::Message;
 pub use positions::KnownPositions;

@@ -171,6 +171,12 @@ impl CopyClient {
         self.call(Method::POST, "/v1/read", &Read { points: names.into(), confirm: true }).await
     }
 
+    /// What the copy would drive on as a survivor. It answers in every state.
+    pub async fn last_known(&self, names: &[&str]) -> Result<Readings, Error> {
+        self.call(Method::POST, "/v1/last-known", &Read { points: names.into(), confirm: false })
+            .await
+    }
+
     /// Begins to watch points. The timeout covers only that beginning.
     pub async fn watch(&self, request: &WatchRequest) -> Result<Watch, Error> {
         let begin = self.answer(Method::POST, "/v1/watch", |it| it.json(request));

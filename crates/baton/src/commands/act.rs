@@ -17,6 +17,8 @@ use crate::target::Target;
 
 /// Well past an action's deadline, by which its gateway has settled it one way or the other.
 const PATIENCE: Duration = Duration::from_secs(12);
+/// An action that every copy refuses for certain is tried through a takeover or a gateway's start, and no longer.
+const PATIENCE_WITH_REFUSALS: Duration = Duration::from_millis(2500);
 /// The bounds of the pause before asking again.
 const SOONEST: Duration = Duration::from_millis(100);
 const LATEST: Duration = Duration::from_secs(2);
@@ -132,10 +134,18 @@ async fn pursue(
             ActionAnswer { repeat: *was_given.get_or_insert(answer.repeat && !was_lost.get()), ..answer }
         });
         let out_of_time = started.elapsed() > patience;
+        let is_in_doubt = was_lost.get() || was_given.is_some();
+        let is_final =
+            answer.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(Error::is_final));
         match answer {
             Ok(answer) if !is_open(&answer) || out_of_time => return Ok(answer),
-            Err(error) if error.downcast_ref().is_some_and(Error::is_final) => return Err(error),
-            Err(error) if out_of_time => return Err(anyhow!("{id} may or may not run: {error:#}")),
+            Err(error) if is_in_doubt && (is_final || out_of_time) => {
+                return Err(anyhow!("{id} may or may not run: {error:#}"));
+            }
+            Err(error) if is_final => return Err(error),
+            Err(error) if !is_in_doubt && started.elapsed() > PATIENCE_WITH_REFUSALS => {
+                return Err(anyhow!("this command has started nothing: {error:#}"));
+            }
             // Each request is a line in the copy's record of changes, so a long wait asks less often.
             _ => tokio::time::sleep((started.elapsed() / 10).clamp(SOONEST, LATEST)).await,
         }

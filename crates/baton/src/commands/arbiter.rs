@@ -193,6 +193,9 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
 
 fn request(dir: &Path, survivor: &Survivor, terms: &Terms) -> Result<Petition> {
     let line = client(dir, survivor.line.as_deref())?;
+    if !terms.yes {
+        block_on(crate::last_known::show_setpoints(&line))?;
+    }
     let accepts_lost_disk = survivor.accept_lost_disk || terms.reseed;
     block_on(arbiter::request(&line, &survivor.copy, &terms.isolated, accepts_lost_disk))
 }

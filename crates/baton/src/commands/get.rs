@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use baton_admin::client::{Catalog, LineClient, Quality, Reading, Readings};
 
+use crate::last_known::{self, LastKnown};
 use crate::print::{self, Format};
 use crate::target::Target;
 use crate::{block_on, points};
@@ -15,6 +16,9 @@ pub struct Args {
     /// Names, or quoted patterns with * and ? [default: every loop's measurement and setpoint]
     #[arg(value_name = "POINT")]
     points: Vec<String>,
+    /// Show what each copy would drive on as a survivor, even while it is catching up. It may be old
+    #[arg(long)]
+    last_known: bool,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -25,6 +29,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     block_on(async {
         let line = args.target.connect().await?;
         let catalog = line.catalog().await?;
+        if args.last_known {
+            let points = last_known::select(&catalog, &args.points)?;
+            let known = LastKnown::read(&line, &points).await?;
+            args.format.report(&known, known.table(&points))?;
+            return Ok(ExitCode::SUCCESS);
+        }
         let (readings, table) = match args.points.as_slice() {
             [] => read_loops(&line, &catalog).await?,
             patterns => read_points(&line, &catalog, patterns).await?,
@@ -42,7 +52,9 @@ async fn read(line: &LineClient, names: &[&str]) -> Result<Readings> {
     {
         return Ok(readings);
     }
-    let mut readings = line.any(async |copy| points::read(copy, names).await).await?;
+    let readings = line.any(async |copy| points::read(copy, names).await).await;
+    let mut readings = readings
+        .map_err(|error| anyhow!("{error:#}\nTo see what their disks hold, add --last-known"))?;
     print::warning("no majority has confirmed these values, so they may be old");
     let is_trusted = |it: &&mut Reading| matches!(it.quality, Quality::Good | Quality::Unconfirmed);
     readings.points.values_mut().filter(is_trusted).for_each(|it| it.quality = Quality::Stale);

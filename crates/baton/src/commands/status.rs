@@ -25,7 +25,7 @@ const POLL: Duration = Duration::from_millis(200);
 pub struct Args {
     /// The same as --plant
     dir: Option<PathBuf>,
-    /// Wait up to this long for every line to be healthy, and fail if one is not
+    /// Wait up to this long for every line to be healthy, and fail if one is not. Files that differ are no failure, so that nodes can be restarted in turn
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
     #[command(flatten)]
@@ -70,7 +70,7 @@ async fn survey_until_steady(
     let (began, mut healthy_since) = (Instant::now(), None);
     loop {
         let lines = survey(manifest, names).await;
-        let is_healthy = lines.iter().all(|line| line.health == Health::Healthy);
+        let is_healthy = lines.iter().all(|line| line.is_whole);
         healthy_since = is_healthy.then(|| healthy_since.unwrap_or_else(Instant::now));
         let is_steady = healthy_since.is_some_and(|since| since.elapsed() >= STEADY);
         if is_steady || patience.is_none_or(|patience| !is_healthy && began.elapsed() >= patience) {
@@ -102,7 +102,8 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
                 format!("{name}\tadapter\t{state}\t-\t{}", url.unwrap_or_default())
             })
         });
-    let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
+    let verb = if line.health == Health::NoOutput { "held" } else { "driven" };
+    let driven = line.holder.as_ref().map(|id| format!(", {verb} by {id} in epoch {}", line.epoch));
     format!(
         "{}: {}{}{}\n\n{}",
         styled(BOLD, &line.line),

@@ -273,7 +273,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
     let token: Value = read_json(&plant.site.path("token.json"), "a token").unwrap();
     for (path, calls) in document["paths"].as_object().unwrap() {
         let body = match path.as_str() {
-            "/v1/read" | "/v1/watch" => continue,
+            "/v1/read" | "/v1/last-known" | "/v1/watch" => continue,
             "/v1/write" => json!({ "points": { RECIPE: 1.0 } }),
             "/v1/actions/{id}" => json!(dose(100)),
             "/v1/handover" => json!({ "to": "b" }),

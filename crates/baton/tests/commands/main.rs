@@ -50,6 +50,7 @@ mod stolen_hosts;
 mod stopping;
 mod stories;
 mod syncs;
+mod true_answers;
 mod up;
 mod watching;
 mod whole_logs;

@@ -41,6 +41,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(tokens))
         .routes(routes!(catalog))
         .routes(routes!(read))
+        .routes(routes!(last_known))
         .routes(routes!(write))
         .routes(routes!(act))
         .routes(routes!(handover))
@@ -104,6 +105,18 @@ async fn read(
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> Answer<Readings> {
     Ok(Json(service.read(request).await?))
+}
+
+/// What this copy would drive on as a survivor, in `last_known`. It may be old. It answers in every state.
+#[utoipa::path(
+    post, path = "/v1/last-known", request_body = ReadRequest,
+    responses((status = OK, body = Readings, description = "The values.")),
+)]
+async fn last_known(
+    State(service): State<Service>,
+    JsonBody(request): JsonBody<ReadRequest>,
+) -> Answer<Readings> {
+    Ok(Json(service.last_known(request)?))
 }
 
 /// Writes points, all or none. After a 503 the write may or may not take effect.

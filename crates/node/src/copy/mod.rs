@@ -26,7 +26,7 @@ use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
 pub use self::report::TurnedAway;
-use self::report::{Adapters, Metrics};
+use self::report::{Adapters, Files, Metrics};
 pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
@@ -53,8 +53,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let adoption = Adoption::start(node, &data);
     let lease_transport = Transport::bind(node, Plane::Lease, &adoption.origins(), &traffic)?;
     let transport = Transport::bind(node, Plane::Points, &adoption.origins(), &traffic)?;
-    let (store, recovered) = Store::open(data.point_log(&node.line, me), &node.line, me)
-        .with_context(|| format!("cannot use {}", data.path.display()))?;
+    let (disk, path) = (data.point_log(&node.line, me), data.path.clone());
     let ceiling = data.epoch_file.load();
     tracing::info!(ceiling = ceiling.map(|ceiling| ceiling.0), "copy {} starts", node.name());
 
@@ -77,12 +76,19 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         inbox,
         outbox,
     };
-    let log = PointLog::start(store, drive_thread.ceiling_saver.forgotten(), waker.clone())?;
+    let old_ceiling = drive_thread.ceiling_saver.forgotten();
+    // It goes first, so that its silence passes while the points are loaded. It cannot vote without them.
     threads::spawn_urgent("drive", node.priority, move || {
         // This thread lasts as long as the process, and so must the lock.
         let _locked = data;
         drive_thread.run();
     })?;
+    let viewed_at = now.local;
+
+    let (store, recovered) = Store::open(disk, &node.line, me)
+        .with_context(|| format!("cannot use {}", path.display()))?;
+    let log = PointLog::start(store, old_ceiling, waker.clone())?;
+    let now = clock.now();
     let ports = transport.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)]);
     let ports = Vec::from_iter(ports);
     Ok(PointThread {
@@ -100,11 +106,12 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         to_drive,
         from_drive,
         view,
-        viewed_at: now.local,
+        viewed_at,
         counted_at: now.local,
         start: start::Start::Lease,
         last_look: last_look::LastLook::NotDue(baton_api::State::CatchingUp),
         history: Default::default(),
+        files: Files::new(&node.line),
         impairment: Default::default(),
         record_health: Default::default(),
         adapters: Adapters::new(&node.line),

@@ -16,7 +16,7 @@ use super::change_log::RecordHealth;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::point_log::PointLog;
-use super::report::{Adapters, History, Impairment, Metrics, events};
+use super::report::{Adapters, Files, History, Impairment, Metrics, events};
 use super::start::Start;
 use crate::queue;
 use crate::transport::{Adoption, LongPings, Payload, Port, Transport};
@@ -50,6 +50,7 @@ pub struct PointThread {
     pub start: Start,
     pub last_look: LastLook,
     pub history: History,
+    pub files: Files,
     pub impairment: Impairment,
     /// Kept by the thread that records changes.
     pub record_health: RecordHealth,
@@ -71,7 +72,11 @@ impl PointThread {
         for (from, payload) in payloads {
             match payload {
                 Payload::Points(message) => self.replica.handle_message(now, from, message),
-                Payload::Telemetry(telemetry) => self.metrics.gateways.hear(from, *telemetry),
+                Payload::Telemetry(telemetry) => {
+                    self.files.hear(from, telemetry.file_digest);
+                    self.metrics.gateways.hear(from, *telemetry);
+                }
+                Payload::FileDigest(digest) => self.files.hear(from, digest),
                 Payload::Ping(port, padding) => {
                     self.transport.send_to(now.local, from, port, &Payload::Pong(port, padding))
                 }
@@ -79,6 +84,7 @@ impl PointThread {
             }
         }
         self.send_pings(now.local);
+        self.send_file_digest(now.local);
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);
         }
@@ -95,7 +101,8 @@ impl PointThread {
         if self.log.set_awaited(self.replica.awaits_save()) {
             return Duration::ZERO;
         }
-        self.transport.patience(self.clock.now().local, self.replica.deadline())
+        self.to_drive
+            .limit(self.transport.patience(self.clock.now().local, self.replica.deadline()))
     }
 
     fn send_pings(&mut self, now: LocalTime) {
@@ -103,6 +110,13 @@ impl PointThread {
             if pings.poll(now) {
                 self.transport.send_to(now, node, port, &Payload::Ping(port, None));
             }
+        }
+    }
+
+    fn send_file_digest(&mut self, now: LocalTime) {
+        let Some(digest) = self.files.poll(now) else { return };
+        for copy in self.line.roster().copy_ids().filter(|&copy| copy != self.me) {
+            self.transport.post(now, copy.into(), &Payload::FileDigest(digest));
         }
     }
 

@@ -75,7 +75,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
         scans: scans_in,
-        meter: Meter::new(&traffic),
+        meter: Meter::new(&traffic, &node.line),
         telemetry: telemetry_in,
         data,
         log_dir,

@@ -47,7 +47,7 @@ impl PointThread {
                         let pong = Payload::Pong(port, padding);
                         self.transport.send_to(clock.now().local, from, port, &pong);
                     }
-                    Payload::Telemetry(_) | Payload::Pong(..) => {}
+                    Payload::Telemetry(_) | Payload::FileDigest(_) | Payload::Pong(..) => {}
                 }
             }
             self.adoption.follow(&self.transport)?;

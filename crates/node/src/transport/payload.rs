@@ -16,6 +16,8 @@ pub enum Payload {
     Ping(Port, Option<Padding>),
     /// The answer, of the same length, to the same port of that copy.
     Pong(Port, Option<Padding>),
+    /// From a copy to the others: [what its file says](baton_model::Digests) beyond the fingerprint.
+    FileDigest(u64),
 }
 
 /// One of a node's two ports on this plane.
@@ -31,6 +33,7 @@ pub enum Port {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Telemetry {
     pub keys: Editions,
+    pub file_digest: u64,
     /// From one accepted command to the next.
     pub gaps: Buckets,
     /// From a scan to the acceptance of its command.

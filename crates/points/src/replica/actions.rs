@@ -115,13 +115,19 @@ impl Actions {
             return Err(Error::BadAction);
         }
         if !self.ledger.has_room_for(&id) {
-            return Err(Error::Busy);
+            return Err(Error::LedgerFull);
+        }
+        let is_known = self.ledger.get(&id).and_then(Entry::action).is_some();
+        if !is_known && cx.is_surviving() {
+            return Err(Error::ActionAtSurvivor);
+        }
+        if !is_known && cx.peers.is_cut_off(cx.now.local) {
+            return Err(Error::ActionWhileCutOff);
         }
         if !self.ledger.get(&id).is_some_and(Entry::is_saved) {
             cx.link.check_for_queue()?;
         }
         let ticket = cx.tickets.issue(cx.now.local, Asker::Actor)?;
-        let is_known = self.ledger.get(&id).and_then(Entry::action).is_some();
         let client = Client { ticket, since: cx.now.local, command, heard, is_known };
         self.clients.entry(id.clone()).or_default().push(client);
         if self.ledger.get(&id).is_some_and(Entry::is_saved) {

@@ -150,7 +150,10 @@ impl Replica {
         values.raise_counter(label.counter_ceiling);
         let mut validator = Validator::new(roster, &label, now.local);
         let records = records.into_iter().map(|r| validator.with_room_above(&values, r));
-        let records: Vec<_> = records.collect();
+        // An action's last record goes first, or control would be told to pursue each one that has ended.
+        let (actions, mut records): (Vec<_>, Vec<_>) =
+            records.partition(|record| matches!(record, Record::Action(..)));
+        records.extend(actions.into_iter().rev());
         label.remembered.resize(roster.copies.into(), 0);
         let mut replica = Self {
             cx: Context::new(line, me, boot, Log::new(label, values.registers().len()), now),
@@ -512,6 +515,11 @@ impl Replica {
         self.opening.check_answering(cx)?;
         let written_age = state.written_age(cx, now.local);
         Ok(Reader { cx, values: &state.values, streams, written_age }.read(now, points))
+    }
+
+    /// What this copy would drive on as a survivor. It answers in every state, and vouches for nothing.
+    pub fn last_known(&self, points: &[PointId]) -> Vec<Reading> {
+        reads::last_known(&self.cx, &self.state, points)
     }
 
     /// How far the points can be trusted, and what this copy waits for.

@@ -5,15 +5,17 @@
 //! A survivor may meet neither condition. What it has goes in other fields, and is no older than what
 //! it has shown if its disk is sound, because a value also [waits for our own disk](super::unsynced).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Now, PointId};
+use baton_model::{Now, PointId, Setting};
 
 use super::context::Context;
+use super::state::State;
 use super::streams::Streams;
 use super::unsynced::Before;
 use super::values::Values;
-use crate::registers::Register;
+use crate::registers::{Batch, Register};
 use crate::stream::Sample;
 use crate::{Quality, Reading, Standing};
 
@@ -32,6 +34,26 @@ pub(super) struct Reader<'a> {
     pub written_age: Duration,
 }
 
+/// What control would be given if this copy became the survivor now. Only written points have a value.
+pub(super) fn last_known(cx: &Context, state: &State, points: &[PointId]) -> Vec<Reading> {
+    let mut in_doubt = BTreeMap::<_, Vec<_>>::new();
+    for Batch { version, values } in state.pending.batches().chain(state.withdrawals.batches()) {
+        for &(register, value) in values {
+            in_doubt.entry(register).or_default().push(version.setting(value));
+        }
+    }
+    let read = |&point: &PointId| {
+        let register = state.values.registers().of_point(point)?;
+        let (version, value) = state.values.latest(register);
+        let held = in_doubt.get(&register).into_iter().flatten().copied();
+        let all = held.chain(state.values.inherited.held(register)).chain([version.setting(value)]);
+        let last_known = all.max_by_key(Setting::place).map(|setting| setting.value);
+        let reading = Reading { last_known, quality: Quality::Stale, ..Reading::NONE };
+        Some(reading.as_used(&cx.line.catalog, point))
+    };
+    points.iter().map(|point| read(point).unwrap_or(Reading::NONE)).collect()
+}
+
 impl Reader<'_> {
     pub fn read(&self, now: Now, points: &[PointId]) -> Vec<Reading> {
         // A survivor is cut off by definition, and hears its gateways as well as ever.
@@ -40,7 +62,10 @@ impl Reader<'_> {
             false => self.best_at(self.cx.peers.level_age(now.local)),
         };
         let read = |&point: &PointId| match self.values.registers().of_point(point) {
-            Some(register) => self.with_in_use(register, self.read_written(now, register)),
+            Some(register) => {
+                let reading = self.with_in_use(register, self.read_written(now, register));
+                reading.as_used(&self.cx.line.catalog, point)
+            }
             None => self.read_streamed(now, point, best_streamed),
         };
         points.iter().map(read).collect()

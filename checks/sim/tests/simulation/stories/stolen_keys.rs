@@ -67,7 +67,8 @@ fn a_saved_value_that_is_no_number_or_far_out_of_range_stops_no_holder() {
             }
         });
         story.wait(2_000);
-        assert_eq!(story.shown_at(A).map(f64::to_bits), Some(lie.to_bits()));
+        let (min, max) = story.world.line().catalog.span(points[0]);
+        assert_eq!(story.shown_at(A), Some(if lie > max { max } else { min }));
         assert_eq!(story.holder_at(G1), Some(A));
     }
 }

@@ -5,6 +5,7 @@ pub mod system_alarms;
 
 mod adapters;
 mod devices;
+mod files;
 mod history;
 mod impairment;
 mod metrics;
@@ -13,6 +14,7 @@ mod status;
 mod waits;
 
 pub use self::adapters::Adapters;
+pub use self::files::Files;
 pub use self::history::History;
 pub use self::impairment::Impairment;
 pub use self::metrics::{Metrics, TurnedAway};

@@ -122,7 +122,8 @@ impl PointThread {
     fn is_driven(&self, gateway: GatewayId, now: Now) -> bool {
         self.gateway(gateway, now).is_some_and(|GatewayView { report, age }| {
             let is_recent = |idle| idle + age < self.line.timing.lease;
-            report.quote.fence == self.view.lease.epoch && report.idle.is_some_and(is_recent)
+            let obeys = report.quote.fence == self.view.lease.epoch;
+            obeys && report.is_controlled && report.idle.is_some_and(is_recent)
         })
     }
 
@@ -140,6 +141,7 @@ impl PointThread {
             silent_ms,
             keys: telemetry.as_ref().map(|telemetry| telemetry.keys),
             simulated: telemetry.as_ref().is_some_and(|telemetry| telemetry.is_simulated),
+            other_file: link == Link::Up && self.files.differs(node),
             disk_fails: link == Link::Up && telemetry.as_ref().is_some_and(|it| it.is_disk_failing),
             faulty_devices: telemetry
                 .filter(|_| link == Link::Up)

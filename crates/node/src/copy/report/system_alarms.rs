@@ -9,8 +9,8 @@ use baton_api::{Link, Overview, State, SystemAlarm, Wait};
 use baton_model::{Line, LocalTime, Loop, Priority};
 
 use super::adapters::troubles;
-use super::devices;
 use super::history::{History, Lateness};
+use super::{devices, waits};
 
 /// A takeover is promised within this, and is no alarm.
 const STOPPED_AFTER_MS: u64 = 2_000;
@@ -25,6 +25,7 @@ pub fn all(
     seen: &Overview,
     history: &History,
     impairment: Option<&Wait>,
+    points: &baton_points::Status,
     now: LocalTime,
 ) -> Vec<SystemAlarm> {
     let late = history.lateness(now).filter(|late| late.ago < LATE_FOR).max_by_key(|late| late.gap);
@@ -33,6 +34,8 @@ pub fn all(
         standing(seen),
         redundancy(line, seen),
         impairment.map(|wait| impaired(&seen.status.copy, wait)),
+        waits::for_other_files(&seen.status).map(|wait| of_copy("FILES", &seen.status.copy, &wait)),
+        waits::for_full_ledger(points).map(|wait| of_copy("ACTIONS", &seen.status.copy, &wait)),
         approximate(line, history, now),
         late.map(|late| late_cycle(line, &late)),
     ];
@@ -53,12 +56,16 @@ pub fn all(
 
 fn stopped(Overview { status, latest, .. }: &Overview) -> Option<SystemAlarm> {
     let idle_ms = latest.as_ref().and_then(|tenure| tenure.ended_ms_ago);
-    if status.holder.is_some() || idle_ms.is_some_and(|ms| ms < STOPPED_AFTER_MS) {
+    if !status.sees_no_output() || idle_ms.is_some_and(|ms| ms < STOPPED_AFTER_MS) {
         return None;
     }
-    let text = match status.gateways.iter().any(|gateway| gateway.link == Link::Up) {
-        true => "Output has stopped: nobody drives the line".to_owned(),
-        false => format!("Output may have stopped: copy {} hears no gateway", status.copy),
+    let hears_any = status.gateways.iter().any(|gateway| gateway.link == Link::Up);
+    let text = match &status.holder {
+        Some(holder) => {
+            format!("Output has stopped: {holder} holds the line, and computes nothing")
+        }
+        None if hears_any => "Output has stopped: nobody drives the line".to_owned(),
+        None => format!("Output may have stopped: copy {} hears no gateway", status.copy),
     };
     Some(alarm("STOPPED", Priority::High, text, "see what each copy waits for"))
 }
@@ -91,8 +98,12 @@ fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<
     Some(alarm("REDUNDANCY", priority, format!("{loss}: {trouble}"), remedy))
 }
 
-fn impaired(copy: &str, Wait { reason, remedy }: &Wait) -> SystemAlarm {
-    alarm(&format!("COPY-{copy}"), Priority::Medium, format!("Copy {copy}: {reason}"), remedy)
+fn impaired(copy: &str, wait: &Wait) -> SystemAlarm {
+    of_copy(&format!("COPY-{copy}"), copy, wait)
+}
+
+fn of_copy(name: &str, copy: &str, Wait { reason, remedy }: &Wait) -> SystemAlarm {
+    alarm(name, Priority::Medium, format!("Copy {copy}: {reason}"), remedy)
 }
 
 fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {

@@ -58,7 +58,9 @@ pub fn all(
     own.into_iter()
         .flatten()
         .chain(for_serving(line, status, points, lease, drive.is_uncounted))
-        .chain(for_neighbours(line, status, lease))
+        .chain(for_neighbours(line, status, points, lease))
+        .chain(for_other_files(status))
+        .chain(for_full_ledger(points))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
         .chain(adapters)
         .collect()
@@ -77,6 +79,31 @@ pub fn for_stale_values(points: &points::Status) -> Option<Wait> {
         wait(
             "it may lack saved writes, so its values are stale",
             "if this lasts, check the copies' disks, and that datagrams of full size pass both ways",
+        )
+    })
+}
+
+pub fn for_other_files(status: &Status) -> Option<Wait> {
+    let differing = status.with_other_files();
+    (!differing.is_empty()).then(|| {
+        wait(
+            format!("it started from another line.toml than {}", differing.join(", ")),
+            "give every node of the line the same file, and restart those that started from another",
+        )
+    })
+}
+
+pub fn for_full_ledger(points: &points::Status) -> Option<Wait> {
+    (points.actions >= points::MAX_IDS).then(|| {
+        wait(
+            format!(
+                "it remembers {} actions, which is its limit, and takes no new ones",
+                points::MAX_IDS
+            ),
+            format!(
+                "find the client that asks for so many; each is forgotten after {} minutes",
+                points::ACTION_RETENTION.as_secs() / 60
+            ),
         )
     })
 }
@@ -301,7 +328,12 @@ fn for_majority(status: &Status, points: &points::Status, lease: &lease::Status)
     }
 }
 
-fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wait> {
+fn for_neighbours(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+    lease: &lease::Status,
+) -> Vec<Wait> {
     let different = status.peers.iter().chain(&status.gateways);
     let different = different.filter(|node| node.link == Link::OtherConfiguration).map(|node| {
         wait(
@@ -314,10 +346,8 @@ fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wa
         match view.filter(|_| gateway.link == Link::Up).and_then(|view| view.report.awaited) {
             Some(awaited) => Some(for_starting_gateway(line, &gateway.name, awaited)),
             None => (is_driving && !status.driven.contains(&gateway.name)).then(|| {
-                wait(
-                    format!("gateway {} takes no commands", gateway.name),
-                    "if this lasts, check that it runs, is connected and has room for its log",
-                )
+                let view = view.filter(|_| gateway.link == Link::Up);
+                for_undriven_gateway(line, &gateway.name, view, points)
             }),
         }
     });
@@ -325,6 +355,33 @@ fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wa
         wait(format!("a disk of gateway {} hangs, or takes no writes", gateway.name), CHECK_DISK)
     });
     different.chain(gateways).chain(disks).collect()
+}
+
+/// Why a holder's gateway is not driven. It is the gateway's fault only if the holder has something to send.
+fn for_undriven_gateway(
+    line: &Line,
+    gateway: &str,
+    heard: Option<GatewayView>,
+    points: &points::Status,
+) -> Wait {
+    match heard {
+        Some(_) if points.age > line.timing.max_settings_age => wait(
+            format!(
+                "it computes nothing for {gateway}: no majority has confirmed its settings for too long"
+            ),
+            "start or reconnect the missing copies, or if there are none, check the disks",
+        ),
+        Some(view) if view.report.idle.is_some() && !view.report.is_controlled => wait(
+            format!(
+                "gateway {gateway} is only told to hold its outputs, and gets no computed ones"
+            ),
+            "if this lasts, check that long datagrams pass between it and the holder, both ways",
+        ),
+        _ => wait(
+            format!("gateway {gateway} takes no commands"),
+            "if this lasts, check that it runs, is connected and has room for its log",
+        ),
+    }
 }
 
 fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {

@@ -52,6 +52,7 @@ impl Service {
                 &overview,
                 &thread.history,
                 thread.impairment.lasting(),
+                &points,
                 now.local,
             );
             overview
@@ -112,8 +113,8 @@ fn quality_of_alarms(thread: &PointThread, now: Now) -> Quality {
 }
 
 fn tenures(thread: &PointThread, now: Now) -> Vec<Tenure> {
-    let lease = &thread.view.lease;
-    thread.history.tenures(&thread.line, now.local, lease.holder.map(|_| lease.epoch))
+    let driving = (!thread.status(now).sees_no_output()).then_some(thread.view.lease.epoch);
+    thread.history.tenures(&thread.line, now.local, driving)
 }
 
 /// Like its own status, this calls a peer caught up only once it also votes.

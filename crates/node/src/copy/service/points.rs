@@ -22,17 +22,31 @@ const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
 impl Service {
     /// Reads points by name.
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
-        let ReadRequest { points: mut names, confirm } = request;
+        let (names, ids) = self.find_each(request.points)?;
+        if request.confirm {
+            self.confirm().await?;
+        }
+        Ok(by_name(names, self.sample(&ids).await?))
+    }
+
+    /// What this copy would drive on as a survivor, whatever its state.
+    pub fn last_known(&self, request: ReadRequest) -> Result<Readings, Refusal> {
+        if request.confirm {
+            return Err(Refusal::Invalid("last-known values cannot be confirmed".into()));
+        }
+        let (names, ids) = self.find_each(request.points)?;
+        Ok(by_name(
+            names,
+            self.look(|thread, now| (thread.state(now), thread.replica.last_known(&ids))),
+        ))
+    }
+
+    fn find_each(&self, mut names: Vec<String>) -> Result<(Vec<String>, Vec<PointId>), Refusal> {
         // A name can be repeated many more times than the line has points.
         names.sort_unstable();
         names.dedup();
-        let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
-        if confirm {
-            self.confirm().await?;
-        }
-        let (state, readings) = self.sample(&ids).await?;
-        let readings = readings.into_iter().map(Reading::from);
-        Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
+        let ids = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        Ok((names, ids))
     }
 
     /// The copy's state and the readings of these points, all at one moment.
@@ -193,14 +207,17 @@ impl Service {
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
             }
             Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
-            Error::Conflict | Error::Untraceable | Error::Overtaken => Refusal::Conflict(words),
-            Error::Busy => Refusal::Busy(words),
+            Error::Conflict | Error::Untraceable | Error::Overtaken | Error::ActionAtSurvivor => {
+                Refusal::Conflict(words)
+            }
+            Error::Busy | Error::LedgerFull => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped
             | Error::NoMajority
             | Error::Abandoned
             | Error::SurvivorIsFull
             | Error::GatewayUnheard
+            | Error::ActionWhileCutOff
             | Error::OrderTooLate => Refusal::Unavailable(words),
         }
     }
@@ -214,6 +231,11 @@ pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error>
 /// The reading of our clock that adapters are told, and date their writes by.
 pub(super) fn uptime(now: Now) -> Duration {
     now.local - LocalTime::default()
+}
+
+fn by_name(names: Vec<String>, (state, readings): (State, Vec<points::Reading>)) -> Readings {
+    let readings = readings.into_iter().map(Reading::from);
+    Readings { state, points: names.into_iter().zip(readings).collect() }
 }
 
 type Answer<T> = oneshot::Receiver<Result<T, Error>>;
