@@ -66,3 +66,8 @@ fn chromium_operates_a_line_over_https_once_it_trusts_the_plants_authority() {
 fn firefox_operates_a_line_over_https_once_it_trusts_the_plants_authority() {
     in_a_browser("trusted.py", "firefox", "--tls");
 }
+
+#[test]
+fn the_console_goes_on_by_the_second_network_when_the_first_fails() {
+    in_a_browser("operating.py", "two_networks", "--networks 2");
+}

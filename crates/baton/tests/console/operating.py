@@ -219,6 +219,19 @@ def other_line(plant, page):
         expect(button(page, "Run")).to_be_visible()
 
 
+def two_networks(plant, page):
+    go(page, "line-01/loops/R01-FIC305")
+    wait_until_near(page, "R01-FT305", 25)
+    # The open stream is spared, but a new unit needs a new one.
+    for name in plant.copies:
+        page.route(plant.nodes[name]["http"] + "/v1/**", lambda route: route.abort())
+    go(page, "line-01/loops/R02-FIC305")
+    expect(shown(page, "R02-FT305")).to_have_class("value good")
+    expect(page.get_by_text("Live from copy")).to_be_visible()
+    type_in(page, "R02-FIC305.SP", "30")
+    expect(receipt(page)).to_contain_text("✓ Saved")
+
+
 def tokens(plant, page):
     def sign_in(token):
         page.get_by_label("Token").fill(token)
