@@ -46,7 +46,6 @@ impl Scene {
     /// A word in the message that it leads up to, if it begins some time before that.
     fn cue(self) -> Option<&'static str> {
         match self {
-            Self::LargeScansLost => Some("WantSpares"),
             Self::GatewayWithoutItsLog => Some("Refill"),
             Self::LastHolderUnheard => Some("Ok(Packet"),
             Self::CopyFetching => Some("WantSlices"),
@@ -73,7 +72,7 @@ const SCENES: [Scene; 13] = [
     Scene::MotorStarted,
 ];
 
-/// Enough inputs for a scan to go in pieces.
+/// Enough inputs for a scan to have spares.
 const MANY_INPUTS: &[(&str, &str)] = &[(
     "[[copy]]",
     "[[unit]]

@@ -14,7 +14,7 @@ use baton_points::{
 
 use crate::field::Field;
 use crate::judge::Dose;
-use crate::network::{MOST_NODES, Reassembly};
+use crate::network::{MOST_NODES, Session};
 use crate::{Answer, CallId};
 
 /// How long a copy that was asked to stop tries to give the line away.
@@ -61,8 +61,8 @@ pub(crate) enum Machine {
 pub(crate) struct Thread {
     pub machine: Machine,
     pub clock: Clock,
-    /// By sender.
-    pub reassembly: [Reassembly; MOST_NODES],
+    /// By peer.
+    pub sessions: [Session; MOST_NODES],
     /// Quiet messages, which lie here until something else wakes the thread.
     pub unread: Vec<Input>,
     pub inbox: VecDeque<Input>,
@@ -80,7 +80,7 @@ impl Thread {
         Self {
             machine,
             clock: Clock::new(readings),
-            reassembly: Default::default(),
+            sessions: Default::default(),
             unread: Vec::new(),
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),

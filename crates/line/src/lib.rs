@@ -10,10 +10,8 @@
 
 mod clock_bound;
 mod driver;
-mod erasure;
 mod gateway;
 mod message;
-mod pieces;
 mod transfer;
 
 pub use driver::{Driver, DriverEffect, Trace};
@@ -22,4 +20,3 @@ pub use gateway::{
     Record, Tenure,
 };
 pub use message::{Command, Computed, Message, Scan, StateId};
-pub use pieces::{Gatherer, Piece};

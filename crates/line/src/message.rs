@@ -9,7 +9,7 @@ use baton_points::Refill;
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
-use crate::{HolderHistory, Piece};
+use crate::HolderHistory;
 
 /// A message between a line's drivers and gateways.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,15 +62,9 @@ pub enum Message {
     LongPong(Padding),
     /// Between a gateway and a copy, when one may have lost the ids of some actions.
     Refill(Refill),
-    /// Part of a large [`Self::Scan`], which goes like this once a command has been late.
-    ScanPiece(Piece),
-    /// From a copy that has seen such pieces go missing.
-    WantSpares,
     /// From the copy that claims this epoch to a last holder that may not hear the restarted gateways:
     /// the life of each gateway that has obeyed nobody.
     WantStates(Epoch, Vec<(GatewayId, BootId)>),
-    /// Part of a large [`Self::Inputs`].
-    InputsPiece(Piece),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

@@ -161,6 +161,10 @@ impl Line {
     /// And so many in all. With every one raised, a successor then still has their state within 2 s.
     pub const MOST_ALARMS: usize = 16_000;
 
+    /// Each command carries all that its cycle has changed in its gateway's blocks. This much fits in one,
+    /// beside a surge of trips.
+    pub const MOST_CYCLE_BYTES: usize = 200_000;
+
     /// One datagram in each cycle from each of four gateways, and one from the holder. It keeps up
     /// with 5,000 changes a second, and has half as much again to make up for loss.
     pub const USUAL_DISPLAY_RATE: u32 = 53_000;

@@ -4,7 +4,8 @@
 //! [`MAX_DATAGRAM`] bytes and back. It may lose a message, but it delivers none twice, none that
 //! was altered, and none from outside the line. It does no I/O and reads no clock.
 //!
-//! A [`ReliableTransport`] carries what is too large to be lost and sent again whole.
+//! A message that is of use only now, such as a command, goes at once, with spare datagrams against loss.
+//! A [`ReliableTransport`] carries what must arrive however long that takes.
 //! A [`LinkTable`] says how soon each peer answers, and whether it has failed.
 
 mod dropped;
@@ -21,9 +22,11 @@ mod reliable;
 mod replay;
 mod session;
 mod silence;
+mod spares;
 
 pub use dropped::Dropped;
 pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};
+pub use fragments::{Fragment, Reassembly};
 pub use greeting::is_greeting;
 pub use keyring::Keyring;
 pub use keys::{
@@ -44,5 +47,5 @@ pub const PROTOCOL_VERSION: u8 = 11;
 /// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
 pub const MAX_DATAGRAM: usize = 1200;
 
-/// The largest encoded message: a scan with every input that a file allows, and every alarm.
-pub const MAX_MESSAGE: usize = 144 * 1024;
+/// The largest encoded message, such as the largest command that a file allows. With its spares it is 250 datagrams.
+pub const MAX_MESSAGE: usize = 228 * 1024;

@@ -1,24 +1,25 @@
 //! Sealing and opening datagrams under the keys that two running processes have agreed.
 //!
 //! ```text
-//! | version 1 | sender 1 | count 1 | index 1 | session 2 | counter 6 | ciphertext | tag 16 |
+//! | version 1 | sender 1 | count 1 | index 1 | session 2 | spares, counter 6 | ciphertext | tag 16 |
 //! ```
 //!
 //! The header is authenticated but not encrypted. The counter is the nonce, and the fragments of a
-//! message take consecutive counters, so a message needs no id of its own.
+//! message take consecutive counters, so a message needs no id of its own. The bit before the counter
+//! says whether the sender wants spares.
 
 use std::borrow::Cow;
 
 use baton_model::{CopyId, GatewayId, Network, NodeId};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
-use crate::fragments::Reassembly;
+use crate::fragments::{Fragment, Reassembly};
 use crate::replay::ReplayWindow;
-use crate::{Dropped, MAX_DATAGRAM, MAX_MESSAGE, PROTOCOL_VERSION};
+use crate::{Dropped, MAX_DATAGRAM, PROTOCOL_VERSION, spares};
 
 const HEADER: usize = 12;
 const TAG: usize = 16;
-const COUNTER_BITS: u32 = 48;
+const WANTS_SPARES: u64 = 1 << 47;
 const GATEWAY_BIT: u8 = 0x80;
 
 /// The bytes of a message that one datagram carries.
@@ -54,28 +55,6 @@ pub(crate) enum Opened<'a> {
     Message(Cow<'a, [u8]>),
 }
 
-/// The place of a datagram in its message.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Fragment {
-    /// The counter of the message's first fragment.
-    pub message: u64,
-    pub index: u8,
-    pub count: u8,
-}
-
-impl Fragment {
-    pub fn is_last(self) -> bool {
-        self.index + 1 == self.count
-    }
-
-    fn parse(header: &[u8], length: usize) -> Option<Self> {
-        let (count, index) = (header[2], header[3]);
-        let fragment = Self { message: counter(header).checked_sub(index.into())?, index, count };
-        let fits = index < count && usize::from(count) <= MAX_MESSAGE.div_ceil(MAX_FRAGMENT);
-        (fits && (fragment.is_last() || length == MAX_FRAGMENT)).then_some(fragment)
-    }
-}
-
 /// One direction's key, and the short name by which datagrams refer to it.
 pub(crate) struct SessionKey {
     name: [u8; 2],
@@ -96,33 +75,33 @@ pub(crate) struct Session {
     receiving: SessionKey,
     /// One for each network, so that a twin is not taken for a replay.
     windows: [ReplayWindow; 2],
-    reassembly: Reassembly,
+    reassembly: Reassembly<Vec<u8>>,
+    /// Whether the peer last said that it wants them.
+    sends_spares: bool,
 }
 
 impl Session {
     pub fn new(sending: SessionKey, receiving: SessionKey) -> Self {
         let (windows, reassembly) = Default::default();
-        Self { sending, next_counter: 0, receiving, windows, reassembly }
+        Self { sending, next_counter: 0, receiving, windows, reassembly, sends_spares: true }
     }
 
     /// The datagrams that carry `message`.
     pub fn seal(&mut self, sender: NodeId, message: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-        assert!(message.len() <= MAX_MESSAGE);
-        let count = message.len().div_ceil(MAX_FRAGMENT).max(1) as u8;
-        let mut fragments = message.chunks(MAX_FRAGMENT);
-        (0..count).map(move |index| {
-            self.seal_fragment(sender, [count, index], fragments.next().unwrap_or_default())
-        })
+        let count = Fragment::count_for(message.len());
+        let fragments = spares::cut(message, self.sends_spares).into_iter().zip(0..);
+        fragments.map(move |(bytes, index)| self.seal_fragment(sender, [count, index], &bytes))
     }
 
     fn seal_fragment(&mut self, sender: NodeId, place: [u8; 2], bytes: &[u8]) -> Vec<u8> {
         let counter = self.next_counter;
-        assert!(counter < 1 << COUNTER_BITS, "nine years at a million datagrams a second");
+        assert!(counter < WANTS_SPARES, "four years at a million datagrams a second");
         self.next_counter += 1;
 
         let mut datagram = Vec::with_capacity(HEADER + bytes.len() + TAG);
         datagram.extend([preamble(sender), place, self.sending.name].as_flattened());
-        datagram.extend(&counter.to_be_bytes()[2..]);
+        let wish = if self.reassembly.wants_spares() { WANTS_SPARES } else { 0 };
+        datagram.extend(&(wish | counter).to_be_bytes()[2..]);
         datagram.extend(bytes);
         let (header, body) = datagram.split_at_mut(HEADER);
         let key = &self.sending.key;
@@ -143,11 +122,15 @@ impl Session {
         datagram: &'a mut [u8],
     ) -> Result<Opened<'a>, Dropped> {
         let (header, body) = datagram.split_at_mut(HEADER);
-        let fragment = Fragment::parse(header, body.len() - TAG).ok_or(Dropped::Malformed)?;
+        let (counter, wants_spares) = counter(header);
+        let (count, index) = (header[2], header[3]);
+        let fragment =
+            counter.checked_sub(index.into()).map(|message| Fragment { message, index, count });
+        let fragment =
+            fragment.filter(|it| it.could_have(body.len() - TAG)).ok_or(Dropped::Malformed)?;
         if !self.is_named_in(header) {
             return Err(Dropped::OtherSession);
         }
-        let counter = counter(header);
         let opened = self.receiving.key.open_in_place(nonce(counter), Aad::from(header), body);
         let bytes = opened.map_err(|_| Dropped::Unauthentic)?;
         if !self.windows[network.index()].admit(counter) {
@@ -156,16 +139,19 @@ impl Session {
         if !self.windows[network.other().index()].is_new(counter) {
             return Ok(Opened::Twin);
         }
-        let message = match fragment.count {
+        self.sends_spares = wants_spares;
+        let message = match count {
             1 => Some(Cow::Borrowed(bytes)),
-            _ => self.reassembly.add(fragment, bytes).map(Cow::Owned),
+            _ => self.reassembly.add(fragment, bytes.to_vec()).map(|all| spares::join(all).into()),
         };
         Ok(message.map_or(Opened::Fragment, Opened::Message))
     }
 }
 
-fn counter(header: &[u8]) -> u64 {
-    header[6..HEADER].iter().fold(0, |counter, &byte| counter << 8 | u64::from(byte))
+/// And whether the sender wants spares.
+fn counter(header: &[u8]) -> (u64, bool) {
+    let bits = header[6..HEADER].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+    (bits & !WANTS_SPARES, bits & WANTS_SPARES != 0)
 }
 
 fn nonce(counter: u64) -> Nonce {

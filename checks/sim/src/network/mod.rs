@@ -11,7 +11,7 @@ use fastrand::Rng;
 
 pub use self::conditions::{Conditions, Queue};
 pub use self::datagram::datagram_sizes;
-pub(crate) use self::datagram::{Datagram, Fragmented, Reassembly};
+pub(crate) use self::datagram::{Content, Datagram, Fragmented, Session};
 pub use self::traffic::Traffic;
 use crate::{Plane, ms};
 

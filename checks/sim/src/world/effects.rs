@@ -197,17 +197,6 @@ impl World {
                 {
                     self.judge.scan_sent(decided, gateway, sample);
                 }
-                if let Message::ScanPiece(piece) = &message
-                    && let Some(scan) = self.sent_pieces.take(piece.clone())
-                {
-                    self.judge.scan_sent(decided, gateway, &scan.sample);
-                }
-                if let Message::InputsPiece(piece) = &message
-                    && let Some(Message::Inputs { sample, .. }) =
-                        self.sent_pieces.take_inputs(piece.clone())
-                {
-                    self.judge.scan_sent(decided, gateway, &sample);
-                }
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }
             GatewayEffect::SaveFence(fence) => self.save_epoch(at, fence),

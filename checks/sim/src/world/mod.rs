@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_line::Gatherer;
 use baton_model::{BootId, GatewayId, Line, NodeId};
 use fastrand::Rng;
 
@@ -46,8 +45,8 @@ pub struct World {
     hosts: Vec<Host>,
     networks: Vec<Network>,
     clogged: Vec<(Link, Datagram)>,
-    /// Puts large scans together as they are sent, for the judge.
-    sent_pieces: Gatherer,
+    /// Numbers the messages that go in fragments.
+    fragmented: u64,
     forger: Option<Forger>,
     faults: BTreeMap<FaultId, Fault>,
     /// The arbiter's record of its tokens.
@@ -103,7 +102,7 @@ impl World {
             agenda: Agenda::new(),
             networks: (0..=u8::from(setup.has_two_networks)).map(|_| Network::default()).collect(),
             clogged: Vec::new(),
-            sent_pieces: Gatherer::default(),
+            fragmented: 0,
             forger: None,
             faults: BTreeMap::new(),
             tokens: Default::default(),

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_model::NodeId;
+use baton_wire::Fragment;
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Event, World};
-use crate::network::{Datagram, Fragmented, Link, Passage, datagram_sizes};
+use crate::network::{Content, Datagram, Fragmented, Link, Passage, datagram_sizes};
 use crate::thread::Input;
 use crate::{Plane, Traffic};
 
@@ -58,10 +59,14 @@ impl World {
         // A real node puts a byte before a message of the point plane, to tell it from its own.
         let bytes = bytes.expect("a message can be encoded") + usize::from(plane == Plane::Points);
         let Some(message) = self.encode_and_decode(plane, message) else { return };
-        let sizes = datagram_sizes(bytes);
+        let session = self.hosts[from].thread(plane).map(|thread| &thread.sessions[link.to]);
+        let (has_spares, wants_spares) =
+            session.map_or((true, true), |it| (it.sends_spares(), it.wants_spares()));
+        let sizes = datagram_sizes(bytes, has_spares);
         self.networks[0].count_message(plane, sizes.len());
         if sizes.len() > 1 || self.networks.len() > 1 {
-            return self.send_fragments(link, wrap(sender, message), sizes);
+            let count = Fragment::count_for(bytes);
+            return self.send_fragments(link, wrap(sender, message), (count, wants_spares), sizes);
         }
         let Some(left) = self.networks[0].departure(self.now, link, sizes.sum(), &mut self.rng)
         else {
@@ -71,7 +76,7 @@ impl World {
         for message in std::iter::repeat_n(message, copies) {
             let input = wrap(sender, message);
             let time = left + self.networks[0].delay(&mut self.rng);
-            self.carry(time, link, Datagram::Whole(input));
+            self.carry(time, link, Datagram { content: Content::Whole(input), wants_spares });
         }
     }
 
@@ -87,7 +92,7 @@ impl World {
 
     pub(super) fn receive(&mut self, link: Link, datagram: Datagram) {
         let thread = self.hosts[link.to].thread(link.plane);
-        if let Some(input) = thread.and_then(|thread| thread.reassembly[link.from].add(datagram)) {
+        if let Some(input) = thread.and_then(|thread| thread.sessions[link.from].open(datagram)) {
             self.deliver(link.to, link.plane, input);
         }
     }
@@ -107,15 +112,19 @@ impl World {
         &mut self,
         link: Link,
         input: Input,
+        (count, wants_spares): (u8, bool),
         sizes: impl ExactSizeIterator<Item = usize>,
     ) {
-        let message = Fragmented::new(input, sizes.len());
-        for (index, size) in sizes.enumerate() {
+        self.fragmented += 1;
+        let (of, message) = (Fragmented::new(input), self.fragmented);
+        for (size, index) in sizes.zip(0..) {
             for network in 0..self.networks.len() {
                 let (link, network) = (Link { network, ..link }, &mut self.networks[network]);
                 if let Some(left) = network.departure(self.now, link, size, &mut self.rng) {
                     let time = left + network.delay(&mut self.rng);
-                    self.carry(time, link, Datagram::Fragment(Rc::clone(&message), index));
+                    let content =
+                        Content::Fragment(Rc::clone(&of), Fragment { message, index, count });
+                    self.carry(time, link, Datagram { content, wants_spares });
                 }
             }
         }

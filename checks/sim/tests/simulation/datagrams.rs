@@ -39,7 +39,7 @@ fn messages_are_cut_into_the_datagrams_that_the_real_transport_sends() {
         let sent = std::iter::from_fn(|| endpoint.poll_datagram());
         let real: Vec<_> = sent.map(|datagram| datagram.bytes.len() + UDP_AND_IP).collect();
         let encoded = postcard::to_stdvec(&message).unwrap().len();
-        assert_eq!(datagram_sizes(encoded).collect::<Vec<_>>(), real, "{length} bytes");
+        assert_eq!(datagram_sizes(encoded, true).collect::<Vec<_>>(), real, "{length} bytes");
     }
 }
 

@@ -34,7 +34,7 @@ use self::queue_alarm::QueueAlarm;
 use self::releases::Releases;
 use self::task::{Context, Followed, Task};
 use crate::transfer::Transfers;
-use crate::{Gatherer, HolderHistory, Message, Scan, StateId};
+use crate::{HolderHistory, Message, Scan, StateId};
 
 /// The point plane says at every tick that it is in touch. After this long without, it is not.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
@@ -92,8 +92,6 @@ pub struct Driver {
     read_remotely: BTreeSet<GatewayId>,
     /// By gateway, whether it has been asked for its history in this life.
     is_asked: Vec<bool>,
-    /// By gateway.
-    gatherers: Vec<Gatherer>,
     transfers: Transfers,
     journal: Option<Journal>,
     journal_repeats_at: LocalTime,
@@ -149,7 +147,6 @@ impl Driver {
             refresh_look: (Epoch::NONE, 0),
             tasks,
             is_asked: vec![false; line.gateways.len()],
-            gatherers: vec![Gatherer::default(); line.gateways.len()],
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
             journal_repeats_at: now.local,
@@ -216,14 +213,6 @@ impl Driver {
                     self.tasks[gateway.index()].handle_scan(now.local, scan, &self.line.timing);
                 }
             }
-            (NodeId::Gateway(gateway), Message::ScanPiece(piece)) => {
-                let scan = self.gatherers[gateway.index()].take(piece);
-                self.handle_gathered(now, gateway, scan.map(Message::Scan));
-            }
-            (NodeId::Gateway(gateway), Message::InputsPiece(piece)) => {
-                let inputs = self.gatherers[gateway.index()].take_inputs(piece);
-                self.handle_gathered(now, gateway, inputs);
-            }
             (NodeId::Gateway(gateway), Message::Inputs { asked, age, sample })
                 if sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len() =>
             {
@@ -260,14 +249,6 @@ impl Driver {
                 self.effects.push_back(DriverEffect::HolderHistory(gateway, history));
             }
             _ => {}
-        }
-    }
-
-    /// A piece has come, and may have completed a message.
-    fn handle_gathered(&mut self, now: Now, gateway: GatewayId, whole: Option<Message>) {
-        whole.into_iter().for_each(|message| self.handle_message(now, gateway.into(), message));
-        if self.gatherers[gateway.index()].poll_want() {
-            self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantSpares));
         }
     }
 

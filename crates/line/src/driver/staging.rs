@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Offer, Section, State, Step};
+use baton_model::Line;
 
 use crate::StateId;
 
@@ -20,8 +21,10 @@ const DATAGRAM_SETTINGS: usize = 64;
 /// The most that a patch may exceed an ordinary cycle's, as when many motors trip. With 10% loss, so
 /// many datagrams all arrive in half of the attempts.
 const SURGE_BYTES: usize = 6 * DATAGRAM_BYTES;
-/// What the transport carries as one message, less the rest of a command.
-const LARGEST_BYTES: usize = 48 * 1024;
+/// What the transport carries as one message, less the rest of a command: above all, two bytes for each
+/// of 4,000 actuators that is interlocked, and two more if it is forced.
+const LARGEST_BYTES: usize = baton_wire::MAX_MESSAGE - 20_000;
+const _: () = assert!(Line::MOST_CYCLE_BYTES + SURGE_BYTES <= LARGEST_BYTES);
 
 /// So many halts and marks fit in a short command.
 const MOST_HALTS: usize = 16;
@@ -75,7 +78,7 @@ impl Staging {
     ) -> bool {
         let exceeds =
             |base: &State, most| next.largest_patch() > most && next.since(base).bytes() > most;
-        let with_a_surge = (section.ordinary_patch() + SURGE_BYTES).min(LARGEST_BYTES);
+        let with_a_surge = section.ordinary_patch() + SURGE_BYTES;
         match (self, base) {
             // One surge can set off another, which this snapshot knows nothing of.
             (Self::Ready { state, .. }, _) => exceeds(state, LARGEST_BYTES),

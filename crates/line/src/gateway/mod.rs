@@ -41,7 +41,6 @@ use self::scan_timer::ScanTimer;
 use self::states::States;
 use self::timekeepers::Testimony;
 use self::verdicts::{Verdicts, ending};
-use crate::pieces::Cutter;
 use crate::transfer::{self, Snapshot, Transfers};
 use crate::{Command, Message, Scan, StateId};
 
@@ -78,7 +77,6 @@ pub struct Gateway {
     scanned: Option<Stamp>,
     inputs: Vec<f32>,
     input_lag: Duration,
-    cutter: Cutter,
     round_trip: RoundTrip,
     leeway: Leeway,
     /// Whether its disk and its log show no life in which it was driven.
@@ -119,7 +117,6 @@ impl Gateway {
             scanned: None,
             inputs: Vec::new(),
             input_lag: Duration::ZERO,
-            cutter: Cutter::default(),
             round_trip: RoundTrip::new(line.timing.cycle),
             leeway: Leeway::default(),
             is_blank: fence == Some(Epoch::NONE),
@@ -218,10 +215,8 @@ impl Gateway {
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         // Readings commit it to nothing, so they need not wait for its silence to end.
-        match (from, &message) {
-            (_, &Message::WantInputs(asked)) => return self.send_inputs(now.local, from, asked),
-            (NodeId::Copy(_), Message::WantSpares) => self.cutter.want_spares(now.local),
-            _ => {}
+        if let Message::WantInputs(asked) = message {
+            return self.send_inputs(now.local, from, asked);
         }
         if self.gate.is_silent(now) {
             return;
@@ -565,8 +560,7 @@ impl Gateway {
         let (taken, fence) = (scan.sample.taken, scan.report.quote.fence);
         let is_of_use = to == fence.owner().into() && self.round_trip.lets_go(now, taken, fence);
         if is_of_use {
-            let messages = self.cutter.cut(now, scan, self.round_trip.is_queued());
-            messages.into_iter().for_each(|message| self.send(to, message));
+            self.send(to, Message::Scan(scan));
         }
         is_of_use
     }
@@ -576,10 +570,8 @@ impl Gateway {
         if let Some(scan) = self.scan(now).filter(|scan| scan.state.is_none())
             && let Some(age) = scan.report.quote.stamp.since(scan.sample.taken)
         {
-            let boot = scan.sample.taken.boot();
             let inputs = Message::Inputs { asked, age: age + scan.input_lag, sample: scan.sample };
-            let messages = self.cutter.cut_inputs(now, boot, inputs);
-            messages.into_iter().for_each(|message| self.send(to, message));
+            self.send(to, inputs);
         }
     }
 

@@ -4,6 +4,7 @@
 //! ids. The second resolves the names by which blocks and the simulation refer to them.
 
 mod blocks;
+mod commands;
 mod declare;
 mod devices;
 mod error;
@@ -65,6 +66,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     let units = scope::units(file, &line)?;
     declare::declare(&units, &mut line)?;
     blocks::resolve(&units, &mut line)?;
+    commands::check_fit(&units, &line)?;
     simulation::resolve(&units, &mut line)?;
     devices::resolve(file, &mut line)?;
     simulation::check_intended(file, &line)?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_model::{BootId, CopyId, GatewayId, LocalTime, Network, NodeId};
 use baton_wire::{
-    ArbiterKey, Datagram, Dropped, Endpoint, KeyError, Keyring, LinkState, MAX_DATAGRAM,
+    ArbiterKey, Datagram, Dropped, Endpoint, Fragment, KeyError, Keyring, LinkState, MAX_DATAGRAM,
     MAX_MESSAGE, NodeKey, Origin, Origins, Plane, PublicKeys, TooLarge,
 };
 
@@ -133,6 +133,41 @@ fn messages_of_any_size_arrive_whole_in_any_order_of_fragments() {
     }
     let refused = pair.end(A).send(LocalTime::default(), G, &vec![0u8; MAX_MESSAGE]);
     assert_eq!(refused, Err(TooLarge(MAX_MESSAGE + 3)));
+}
+
+#[test]
+fn any_datagrams_that_are_as_many_as_its_fragments_make_up_a_message_once_and_fewer_never_do() {
+    let (mut pair, mut random) = (Pair::connected(), fastrand::Rng::with_seed(1));
+    for size in (3_510..3_520).chain((4_000..MAX_MESSAGE).step_by(7_777)).chain([MAX_MESSAGE - 3]) {
+        // It ends in zeros, as padding does.
+        let message: Vec<_> =
+            (0..size).map(|at| if at < size - 9 { random.u8(..) } else { 0 }).collect();
+        let mut sent = pair.seal(A, &message);
+        let count = Fragment::count_for(postcard::to_stdvec(&message).unwrap().len());
+        random.shuffle(&mut sent);
+        for (datagram, nth) in sent.iter().zip(1..) {
+            let expected = (nth == count).then(|| (A, message.clone()));
+            assert!(pair.deliver(datagram) == Ok(expected), "{nth} of {count}");
+        }
+    }
+}
+
+#[test]
+fn spares_end_once_messages_come_whole_and_begin_again_when_a_fragment_is_lost() {
+    let mut pair = Pair::connected();
+    let mut datagrams_after = |messages, lost| {
+        let sizes = (0..messages).map(|_| {
+            let sent = pair.seal(A, &[7; 9_000]);
+            sent.iter().skip(lost).for_each(|datagram| drop(pair.deliver(datagram)));
+            assert!(pair.carries(G));
+            sent.len()
+        });
+        Vec::from_iter(sizes).pop().unwrap()
+    };
+    assert_eq!(
+        [(1, 0), (12, 0), (4, 1), (40, 0)].map(|(n, lost)| datagrams_after(n, lost)),
+        [10, 8, 10, 8]
+    );
 }
 
 #[test]

@@ -26,6 +26,7 @@ mod holder_histories;
 mod holders;
 mod interrupted_reseeds;
 mod large_batches;
+mod large_commands;
 mod late_takeovers;
 mod ledger;
 mod lone_gateways;

@@ -1,0 +1,31 @@
+//! Whether each gateway's commands can be sent.
+
+use super::error::{Checked, require};
+use super::scope::Unit;
+use crate::{GatewayId, Line};
+
+/// The most by which a reading, an output or an integral moves in a command.
+const WORD_BYTES: usize = 5;
+/// The most words of one loop that change in every cycle, apart from its actuators'.
+const WORDS_OF_A_LOOP: usize = 6;
+
+pub fn check_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
+    for gateway in line.roster().gateway_ids() {
+        let Some(unit) = units.iter().rfind(|unit| unit.gateway == gateway) else { continue };
+        let (name, loops) = (line.name_of(gateway), loops_behind(line, gateway));
+        let actuators = line.gateways[gateway.index()].actuators.len();
+        let bytes = (actuators + loops * WORDS_OF_A_LOOP) * WORD_BYTES;
+        let most = Line::MOST_CYCLE_BYTES;
+        require!(
+            bytes <= most,
+            &unit.table.name,
+            "the {loops} loops and {actuators} actuators behind {name} can change {bytes} bytes in a cycle, which do not fit in one command",
+            "keep them to {most}, by spreading the units over more `gateways`"
+        );
+    }
+    Ok(())
+}
+
+fn loops_behind(line: &Line, gateway: GatewayId) -> usize {
+    line.loops.iter().filter(|it| line.actuators[it.actuator.index()].gateway == gateway).count()
+}
