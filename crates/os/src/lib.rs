@@ -15,3 +15,11 @@ pub mod threads;
 pub fn user() -> u32 {
     nix::unistd::geteuid().as_raw()
 }
+
+/// Lets this process open as many files as its hard limit allows, and gives that number.
+pub fn raise_file_limit() -> std::io::Result<u64> {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
+    Ok(files)
+}

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::thread::{self, JoinHandle};
@@ -191,9 +191,14 @@ impl AsyncWaiter {
 /// Lets a task sleep for a span that the kernel counts.
 ///
 /// Tokio's timers compare readings of libc's clock, and all fire at once after it has stepped back.
-pub struct Timer {
-    timer: TimerFd,
-    expired: AsyncFd<OwnedFd>,
+pub struct Timer(AsyncFd<TimerFile>);
+
+struct TimerFile(TimerFd);
+
+impl AsRawFd for TimerFile {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_fd().as_raw_fd()
+    }
 }
 
 impl Timer {
@@ -204,7 +209,7 @@ impl Timer {
     pub fn new() -> io::Result<Self> {
         let flags = TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC;
         let timer = TimerFd::new(ClockId::CLOCK_MONOTONIC, flags)?;
-        Ok(Self { expired: watch(timer.as_fd())?, timer })
+        register(TimerFile(timer)).map(Self)
     }
 
     /// Sleeps for `span`, but for at least a millisecond and at most an hour.
@@ -215,14 +220,14 @@ impl Timer {
 
     fn set(&mut self, span: Duration) {
         let span = Expiration::OneShot(span.clamp(Self::SHORTEST, Self::LONGEST).into());
-        self.timer.set(span, TimerSetTimeFlags::empty()).expect("the span is in range");
+        self.0.get_ref().0.set(span, TimerSetTimeFlags::empty()).expect("the span is in range");
     }
 
     fn poll_expired(&self, context: &mut Context<'_>) -> Poll<()> {
         // An earlier sleep that was given up may have left it looking ready.
         loop {
-            ready!(poll_news(&self.expired, context));
-            if self.timer.wait().is_ok() {
+            ready!(poll_news(&self.0, context));
+            if self.0.get_ref().0.wait().is_ok() {
                 return Poll::Ready(());
             }
         }
@@ -230,13 +235,16 @@ impl Timer {
 }
 
 /// Ready once for each time that the file becomes readable. Only one task may ask.
-fn poll_news(file: &AsyncFd<OwnedFd>, context: &mut Context<'_>) -> Poll<()> {
+fn poll_news(file: &AsyncFd<impl AsRawFd>, context: &mut Context<'_>) -> Poll<()> {
     file.poll_read_ready(context).map(|ready| ready.expect(OPEN).clear_ready())
 }
 
-#[allow(unsafe_code)]
 fn watch(file: BorrowedFd<'_>) -> io::Result<AsyncFd<OwnedFd>> {
-    let file = file.try_clone_to_owned()?;
-    // SAFETY: an `OwnedFd` stays open and the same until it is dropped, and `AsyncFd` owns this one.
+    register(file.try_clone_to_owned()?)
+}
+
+#[allow(unsafe_code)]
+fn register<F: AsRawFd>(file: F) -> io::Result<AsyncFd<F>> {
+    // SAFETY: both callers give a file that stays open and the same until it is dropped, and `AsyncFd` owns it.
     Ok(unsafe { AsyncFd::register_with_interest(file, Interest::READABLE) }?)
 }
