@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_model::PointId;
-use baton_model::modbus::{Channel, Device, Format, Table, WordOrder};
+use baton_model::modbus::{Channel, Device, Format, Table};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::runtime::{Builder, Runtime};
 
@@ -20,15 +20,7 @@ static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
 
 static DEVICE: LazyLock<Device> = LazyLock::new(|| {
-    let word_order = WordOrder::HighFirst;
-    let channel = |(table, address, format)| Channel {
-        table,
-        address,
-        format,
-        word_order,
-        raw: SPAN,
-        span: SPAN,
-    };
+    let channel = |(table, address, format)| Channel::new(table, address, format, SPAN);
     let inputs = [
         (Table::Holding, 0, Format::U16),
         (Table::Holding, 1, Format::F32),
@@ -40,14 +32,9 @@ static DEVICE: LazyLock<Device> = LazyLock::new(|| {
     ];
     let outputs = [(Table::Holding, 9, Format::U16), (Table::Coil, 9, Format::U16)];
     Device {
-        name: "rack".into(),
-        address: ([127, 0, 0, 1], 502).into(),
-        unit_id: 1,
-        network: None,
-        timeout: Duration::from_secs(60),
-        heartbeat: None,
         inputs: (0..).map(PointId).zip(inputs.map(channel)).collect(),
         outputs: (0..).zip(outputs.map(channel)).collect(),
+        ..Device::new("rack", ([127, 0, 0, 1], 502).into(), Duration::from_secs(60))
     }
 });
 

@@ -131,7 +131,7 @@ pub struct Neighbour {
     /// Whether it is a gateway whose disk hangs, or takes no writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disk_fails: bool,
-    /// A gateway's devices that are `silent`, or `refuses_writes`, `refuses_reads` or `misses_commands`, by name.
+    /// A gateway's devices that are `silent` or `slow`, or `refuses_writes`, `refuses_reads`, `refuses_read_back` or `misses_commands`, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub faulty_devices: BTreeMap<String, baton_model::DeviceFault>,

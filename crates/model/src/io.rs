@@ -75,6 +75,10 @@ pub enum DeviceFault {
     RefusesReads,
     /// Commands come with too little of their lease left for a write to it, or each is voided by a read-back.
     MissesCommands,
+    /// It refuses to say where an output stands, or gives a number that is no position.
+    RefusesReadBack,
+    /// It answers, but its readings grow too old before the next ones come.
+    Slow,
 }
 
 /// News of one device's actuators.

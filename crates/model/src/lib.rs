@@ -9,6 +9,7 @@ mod adapters;
 mod blocks;
 mod catalog;
 mod config;
+mod device_warnings;
 mod domain;
 mod epoch;
 mod fingerprint;

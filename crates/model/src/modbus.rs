@@ -1,13 +1,29 @@
 //! Where a gateway's sensors and actuators are, on devices that speak Modbus TCP.
 
+use std::fmt;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::PointId;
 
-/// One server, with a connection of its own.
+/// The most that the protocol lets one request write. It can read two more.
+pub const MOST_REGISTERS: u16 = 123;
+/// A number this far outside its span, as a share of it, is a broken wire or a fault code.
+pub const OVERRANGE: f64 = 0.1;
+/// The share of `max_input_age_ms` for which a reading is good. The rest is for the way to the
+/// holder and back, or a device that falls silent would get its whole gateway's commands rejected.
+pub const GOOD_FOR: f32 = 0.8;
+/// A device's watchdog is fed at each scan. On a slow one, no request leaves after this many cycles without.
+pub const FEED_WITHIN_CYCLES: u32 = 2;
+
+/// Modbus TCP gives these to the server itself, which then usually answers to any other id too.
+const ANY_UNIT: [u8; 2] = [0, 255];
+
+/// One unit of one server.
 #[derive(Clone, Debug)]
 pub struct Device {
     /// Its name in diagnostics.
@@ -20,6 +36,10 @@ pub struct Device {
     pub network: Option<String>,
     /// How long it has to answer a request.
     pub timeout: Duration,
+    /// How often it is read, if not for each scan. Such a device is never written.
+    pub poll: Option<Duration>,
+    /// What it asks of its client.
+    pub manners: Manners,
     /// A holding register that is given a new number at every scan, for the device's watchdog.
     pub heartbeat: Option<u16>,
     /// Its sensors, in the order of their tables and addresses.
@@ -28,8 +48,23 @@ pub struct Device {
     pub outputs: Vec<(usize, Channel)>,
 }
 
+/// How requests must be made, for a device that takes less than the standard allows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Manners {
+    /// Whether it shares no connection with the other units at its address.
+    pub has_own_connection: bool,
+    /// The most registers in one request. It takes sixteen bits for each.
+    pub most_registers: u16,
+    /// Whether it is written with functions 5 and 6, one address at a time.
+    pub has_single_writes: bool,
+    /// The wait between connecting and the first request.
+    pub connect_pause: Duration,
+    /// The wait between an answer and the next request.
+    pub request_pause: Duration,
+}
+
 /// Where one value is kept, and how.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Channel {
     /// Its table.
     pub table: Table,
@@ -37,16 +72,31 @@ pub struct Channel {
     pub address: u16,
     /// Its format. A bit counts as a `u16` that is 0 or 1.
     pub format: Format,
-    /// Which half of a 32-bit value comes first.
-    pub word_order: WordOrder,
+    /// The bit of a register that it is, counted from the least significant.
+    pub bit: Option<u8>,
+    /// The order of the registers of a value that takes several.
+    pub word_order: Order,
+    /// The order of the two bytes of each register.
+    pub byte_order: Order,
     /// The device's numbers for the two ends of `span`.
     pub raw: [f64; 2],
     /// The sensor's span, or 0 to 100 for an actuator.
     pub span: [f64; 2],
+    /// How its device signals a failure, if the file says.
+    pub validity: Option<Arc<Validity>>,
+}
+
+/// Which of a device's numbers are values.
+#[derive(Debug, PartialEq)]
+pub struct Validity {
+    /// Those outside this are not.
+    pub range: RangeInclusive<f64>,
+    /// Nor are these, which are given as [`Format::bits_of`] has them.
+    pub fault_codes: Vec<u64>,
 }
 
 /// The four address spaces of a device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Table {
     /// Registers that can be written.
@@ -59,7 +109,7 @@ pub enum Table {
     Discrete,
 }
 
-/// How a number is kept in one register or two.
+/// How a number is kept in one register or several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[allow(missing_docs, reason = "these are the types of the same names")]
@@ -70,17 +120,105 @@ pub enum Format {
     U32,
     I32,
     F32,
+    U64,
+    I64,
+    F64,
+    /// Four decimal digits.
+    Bcd16,
+    /// Eight decimal digits.
+    Bcd32,
 }
 
-/// Which half of a 32-bit value is at the lower address. The standard does not say.
+/// Which part of a value comes first. Between registers the standard does not say, and within one it is not always kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum WordOrder {
+pub enum Order {
     /// The more significant.
     #[default]
     HighFirst,
     /// The less significant.
     LowFirst,
+}
+
+impl Device {
+    /// Unit 1 of a server that keeps to the standard, with no channels yet.
+    pub fn new(name: &str, address: SocketAddr, timeout: Duration) -> Self {
+        Self {
+            name: name.into(),
+            address,
+            unit_id: 1,
+            network: None,
+            timeout,
+            poll: None,
+            manners: Manners {
+                has_own_connection: false,
+                most_registers: MOST_REGISTERS,
+                has_single_writes: false,
+                connect_pause: Duration::ZERO,
+                request_pause: Duration::ZERO,
+            },
+            heartbeat: None,
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Whether it has outputs or a heartbeat.
+    pub fn is_written(&self) -> bool {
+        !self.outputs.is_empty() || self.heartbeat.is_some()
+    }
+
+    /// Those of its outputs and its heartbeat.
+    pub fn written_addresses(&self) -> impl Iterator<Item = (Table, u16)> {
+        let outputs =
+            self.outputs.iter().flat_map(|(_, it)| it.addresses().map(|at| (it.table, at)));
+        outputs.chain(self.heartbeat.map(|at| (Table::Holding, at)))
+    }
+
+    /// Whether the two may be one device, if they have one server.
+    pub fn may_be_unit_of(&self, other: &Self) -> bool {
+        self.unit_id == other.unit_id
+            || [self, other].iter().any(|it| ANY_UNIT.contains(&it.unit_id))
+    }
+
+    /// For how long after its request a reading is good.
+    pub fn good_for(&self, max_input_age: Duration) -> Duration {
+        let between_polls = self.poll.map(|poll| poll * 2 + self.timeout);
+        max_input_age.mul_f32(GOOD_FOR).max(between_polls.unwrap_or_default())
+    }
+
+    /// The longest that its watchdog can go unfed before a write lands that the gateway thought safe.
+    pub fn quickest_watchdog(&self, cycle: Duration) -> Duration {
+        cycle * FEED_WITHIN_CYCLES + self.timeout * 2
+    }
+}
+
+impl Channel {
+    /// One with the standard's orders, whose span is 0 to 100.
+    pub fn new(table: Table, address: u16, format: Format, raw: [f64; 2]) -> Self {
+        let (word_order, byte_order, span) = (Order::HighFirst, Order::HighFirst, [0.0, 100.0]);
+        Self {
+            table,
+            address,
+            format,
+            bit: None,
+            word_order,
+            byte_order,
+            raw,
+            span,
+            validity: None,
+        }
+    }
+
+    /// The addresses that it takes in its table.
+    pub fn addresses(&self) -> RangeInclusive<u16> {
+        self.address..=self.address + (self.format.width() - 1)
+    }
+
+    /// The numbers between the ends of `raw`, whichever way round those are.
+    pub fn raw_range(&self) -> RangeInclusive<f64> {
+        self.raw[0].min(self.raw[1])..=self.raw[0].max(self.raw[1])
+    }
 }
 
 impl Table {
@@ -90,20 +228,77 @@ impl Table {
     }
 }
 
+impl fmt::Display for Table {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 impl Format {
     /// How many addresses a value takes.
     pub fn width(self) -> u16 {
-        if matches!(self, Self::U16 | Self::I16) { 1 } else { 2 }
+        match self {
+            Self::U16 | Self::I16 | Self::Bcd16 => 1,
+            Self::U32 | Self::I32 | Self::F32 | Self::Bcd32 => 2,
+            Self::U64 | Self::I64 | Self::F64 => 4,
+        }
+    }
+
+    /// Whether it holds fractions too.
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::F32 | Self::F64)
+    }
+
+    /// A value with every bit set.
+    pub fn all_bits(self) -> u64 {
+        u64::MAX >> (64 - 16 * self.width())
     }
 
     /// The least and the greatest number that it holds.
     pub fn limits(self) -> (f64, f64) {
+        let signed = (self.all_bits() / 2) as f64;
         match self {
-            Self::U16 => (0.0, u16::MAX.into()),
-            Self::I16 => (i16::MIN.into(), i16::MAX.into()),
-            Self::U32 => (0.0, u32::MAX.into()),
-            Self::I32 => (i32::MIN.into(), i32::MAX.into()),
-            Self::F32 => (f32::MIN.into(), f32::MAX.into()),
+            Self::U16 | Self::U32 | Self::U64 => (0.0, self.all_bits() as f64),
+            Self::I16 | Self::I32 | Self::I64 => (-signed - 1.0, signed),
+            // A reading is an `f32`, whatever its device keeps.
+            Self::F32 | Self::F64 => (f32::MIN.into(), f32::MAX.into()),
+            Self::Bcd16 => (0.0, 9_999.0),
+            Self::Bcd32 => (0.0, 99_999_999.0),
+        }
+    }
+
+    /// The number that these bits stand for, if any.
+    ///
+    /// No instrument gives a subnormal float, but a float that is read in the wrong order often is one.
+    pub fn number_of(self, bits: u64) -> Option<f64> {
+        let (single, double) = (f32::from_bits(bits as u32), f64::from_bits(bits));
+        match self {
+            Self::U16 | Self::U32 | Self::U64 => Some(bits as f64),
+            Self::I16 => Some((bits as i16).into()),
+            Self::I32 => Some((bits as i32).into()),
+            Self::I64 => Some(bits as i64 as f64),
+            Self::F32 => (single.is_normal() || single == 0.0).then_some(single.into()),
+            Self::F64 => ((double as f32).is_normal() || double == 0.0).then_some(double),
+            Self::Bcd16 | Self::Bcd32 => (0..8).rev().try_fold(0.0, |number, place| {
+                let digit = bits >> (4 * place) & 0xf;
+                (digit < 10).then_some(number * 10.0 + digit as f64)
+            }),
+        }
+    }
+
+    /// The bits of the nearest number that it holds.
+    pub fn bits_of(self, number: f64) -> u64 {
+        let (whole, float) =
+            (number.round() as i128, if (number as f32).is_normal() { number } else { 0.0 });
+        match self {
+            Self::F32 => (float as f32).to_bits().into(),
+            Self::F64 => float.to_bits(),
+            Self::Bcd16 | Self::Bcd32 => {
+                (0..8).map(|place| (whole as u64 / 10_u64.pow(place) % 10) << (4 * place)).sum()
+            }
+            Self::U64 => number.round() as u64,
+            Self::I64 => number.round() as i64 as u64,
+            _ => whole as u64 & self.all_bits(),
         }
     }
 }

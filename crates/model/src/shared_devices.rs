@@ -8,9 +8,6 @@ use std::net::{IpAddr, SocketAddr};
 use crate::modbus::Device;
 use crate::{GatewayId, Line};
 
-/// Modbus TCP gives these to the server itself, which then usually answers to any other id too.
-const ANY_UNIT: [u8; 2] = [0, 255];
-
 /// Why two lines cannot run side by side.
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -54,11 +51,7 @@ impl Line {
     }
 
     /// A device of another of our gateways that may be this one.
-    pub(crate) fn device_shared_with(
-        &self,
-        gateway: GatewayId,
-        device: &Device,
-    ) -> Option<&Device> {
+    pub fn device_shared_with(&self, gateway: GatewayId, device: &Device) -> Option<&Device> {
         let ours = Reached { device, from: self.gateways[gateway.index()].lease.first().ip() };
         let others = self.roster().gateway_ids().filter(|&other| other != gateway);
         let mut theirs = others.flat_map(|other| self.reached_from(other));
@@ -74,12 +67,9 @@ impl Line {
 impl Reached<'_> {
     fn clashes_with(self, other: Self) -> bool {
         let (ours, theirs) = (self.device, other.device);
-        let is_one_unit = ours.unit_id == theirs.unit_id
-            || [ours, theirs].iter().any(|device| ANY_UNIT.contains(&device.unit_id));
-        let is_written = |device: &Device| !device.outputs.is_empty() || device.heartbeat.is_some();
         ours.address == theirs.address
-            && is_one_unit
-            && (is_written(ours) || is_written(theirs))
+            && ours.may_be_unit_of(theirs)
+            && (ours.is_written() || theirs.is_written())
             && !self.is_on_another_network_than(other)
     }
 

@@ -15,7 +15,7 @@ fn a_family_takes_consecutive_addresses() {
     let line = edited("format = \"i16\"", "format = \"i32\"").unwrap();
     let inputs = line.gateways[0].devices[0].inputs.iter();
     let inputs = inputs.filter(|(_, channel)| channel.table == Table::Input);
-    let found = inputs.map(|&(id, channel)| (line.catalog.point(id).name, channel.address));
+    let found = inputs.map(|&(id, ref channel)| (line.catalog.point(id).name, channel.address));
     assert!(found.eq([("T1-TEMP", 0), ("T1-PT1", 2), ("T1-PT2", 4), ("T1-PT3", 6)]));
 }
 
@@ -62,4 +62,86 @@ fn two_gateways_cannot_share_a_device_by_calling_it_any_unit() {
         with("g1", any).unwrap();
     }
     with("g2", 2).unwrap();
+}
+
+#[test]
+fn a_key_that_would_misread_or_mistime_a_device_is_refused() {
+    let (sensors, heater) = ("format = \"i16\"", "\"holding\", address = 0");
+    let heater_with = |keys| format!("{heater}, {keys}");
+    for (from, to, words) in [
+        ("[0, 27648]", "[0, 27.648]", "thousands"),
+        ("[0, 27648]", "[4.000, 20.000]", "thousands"),
+        ("heartbeat = 100", "watchdog_ms = 600", "to over 600 ms"),
+        ("heartbeat = 100", "watchdog_ms = 1000\ntimeout_ms = 400", "to over 1000 ms"),
+        ("heartbeat = 100", "poll_ms = 1000", "read for every scan"),
+        ("heartbeat = 100", "most_registers = 1", "`T1-TEMP` does not fit"),
+        (sensors, "fault_codes = [65536]", "can never read"),
+        (sensors, "fault_codes = [0.5]", "can never read"),
+        (sensors, "valid = [9, 1]", "lower end first"),
+        (sensors, "bit = 16", "no such bit"),
+        (heater, &heater_with("fault_codes = [100]"), "read back as a fault"),
+        (heater, &heater_with("valid = [0, 100]"), "read back as a fault"),
+        ("\"coil\", address = 0", "\"holding\", address = 9, bit = 0", "other bits"),
+    ] {
+        let message = edited(from, to).expect_err(to).to_string();
+        assert!(message.contains(words), "{message}");
+    }
+    edited("heartbeat = 100", "watchdog_ms = 601").unwrap();
+    edited("[0, 27648]", "[819.2, 4095]").unwrap();
+    edited("[0, 27648]", "[0.0, 100.0]").unwrap();
+}
+
+/// The guide's line, with a sensor `M-TOTAL` on a device of its own.
+fn with_meter(span: &str, device: &str, channel: &str, blocks: &str) -> Result<Line, ConfigError> {
+    let meter = format!(
+        "[[unit]]\nname = 'M'\ngateways = ['g1']\nsensors = [{{ name = 'TOTAL', span = {span} }}]\n{blocks}\n\
+         [[modbus]]\nname = 'meter'\ngateway = 'g1'\naddress = '127.21.0.5'\nunit_id = 2\n{device}\n\
+         inputs = [{{ tag = 'M-TOTAL', table = 'input', address = 0, {channel} }}]\n[[modbus]]"
+    );
+    edited("[[modbus]]", &meter)
+}
+
+#[test]
+fn a_count_with_more_digits_than_a_reading_is_refused_unless_it_may_be_rounded() {
+    for (span, channel, is_refused) in [
+        ("[0, 4e9]", "format = 'u32'", true),
+        ("[-2e7, 0]", "format = 'i32'", true),
+        ("[0, 1e6]", "format = 'u64', raw = [0, 1000000000]", true),
+        ("[0, 99999999]", "format = 'bcd32'", true),
+        ("[0, 4e9]", "format = 'u32', rounded = true", false),
+        ("[0, 15e6]", "format = 'u32'", false),
+        ("[0, 100]", "format = 'i32', raw = [0, 2147483647]", false),
+    ] {
+        let refusal = with_meter(span, "", channel, "").err().map(|it| it.to_string());
+        assert_eq!(refusal.is_some(), is_refused, "{span}, {channel}: {refusal:?}");
+        assert!(refusal.is_none_or(|it| it.contains("`M-TOTAL` would lose")));
+    }
+}
+
+#[test]
+fn a_slow_meter_is_refused_only_where_it_would_hold_up_control() {
+    let alarm = "alarms = [{ name = 'HIGH', when = 'TOTAL > 50', text = 'High' }]";
+    let slow = |keys, blocks| {
+        with_meter("[0, 100]", &format!("timeout_ms = 900\n{keys}"), "format = 'u16'", blocks)
+    };
+    slow("", "").unwrap();
+    let message = slow("", alarm).unwrap_err().to_string();
+    assert!(message.contains("reads M-TOTAL"), "{message}");
+    assert!(slow("port = 5020", "").unwrap_err().to_string().contains("share a connection"));
+    slow("port = 5020\nown_connection = true", "").unwrap();
+}
+
+#[test]
+fn a_manuals_numbers_and_channels_that_overlap_get_a_warning() {
+    assert_eq!(edited("rack1", "rack1").unwrap().device_warnings(), [""; 0]);
+    for (from, to, words) in [
+        ("\"holding\", address = 0", "\"holding\", address = 40001", "a manual's 40001, write 0"),
+        ("\"input\", address = 2", "\"input\", address = 30003", "a manual's 30003, write 2"),
+        ("heartbeat = 100", "heartbeat = 40101", "the heartbeat is at holding 40101"),
+        ("address = 2,", "address = 1,", "T1-TEMP and T1-PT1 overlap at input 1"),
+        ("\"input\", address = 0", "\"holding\", address = 99", "and the heartbeat overlap"),
+    ] {
+        let warnings = edited(from, to).unwrap().device_warnings();
+        assert!(matches!(&warnings[..], [only] if only.contains(words)), "{warnings:?}");
+    }
 }

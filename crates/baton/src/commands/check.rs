@@ -30,6 +30,7 @@ struct Report {
     lines: Vec<Summary>,
     /// The sum over the lines.
     display_bytes_per_s: u64,
+    warnings: Vec<String>,
     errors: Vec<String>,
 }
 
@@ -72,6 +73,7 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
         );
         format.report(&report, format!("{table}\n{traffic}"))?;
     }
+    report.warnings.iter().for_each(print::warning);
     report.errors.iter().for_each(print::error);
     Ok(if report.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -134,6 +136,7 @@ impl Report {
                 Err(error) => self.errors.push(format!("{error:#}")),
             }
         }
+        self.warnings.extend(lines.iter().flat_map(Line::device_warnings));
         match init::check_apart(&lines) {
             Ok(()) => self.lines.extend(lines.iter().map(Summary::of)),
             Err(error) => self.errors.push(error.to_string()),

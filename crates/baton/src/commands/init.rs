@@ -49,7 +49,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?
     } else {
         let lines: Result<Vec<_>, _> = from.iter().map(|path| LineFile::load(path)).collect();
-        init::init_lines(&dir, &lines?, &binary)?
+        let lines = lines?;
+        lines.iter().flat_map(|it| it.line.device_warnings()).for_each(crate::print::warning);
+        init::init_lines(&dir, &lines, &binary)?
     };
 
     let mut hosts_with_shares = BTreeSet::new();

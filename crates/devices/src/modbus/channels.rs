@@ -2,14 +2,10 @@
 
 use std::fmt;
 
-use baton_model::modbus::{Channel, Format, Table, WordOrder};
+use baton_model::PointId;
+use baton_model::modbus::{Channel, Device, OVERRANGE, Order, Table};
 
-/// The most that the protocol lets one request write. It can read a few more.
-const MOST_REGISTERS: u32 = 123;
-const MOST_BITS: u32 = 1968;
-
-/// A reading this far outside its span, as a share of it, is a broken wire or a fault code.
-const OVERRANGE: f64 = 0.1;
+const BITS_IN_A_REGISTER: u32 = 16;
 
 /// Channels that one request covers. It has no gaps, since a device may refuse an unused address.
 pub struct Block<'a, T> {
@@ -19,11 +15,45 @@ pub struct Block<'a, T> {
     pub channels: &'a [(T, Channel)],
 }
 
+pub fn inputs(device: &Device) -> impl Iterator<Item = Block<'_, PointId>> {
+    reads(device, &device.inputs)
+}
+
+/// The requests that read a device's outputs back.
+pub fn outputs(device: &Device) -> impl Iterator<Item = Block<'_, usize>> {
+    reads(device, &device.outputs)
+}
+
+pub fn reads<'a, T>(
+    device: &Device,
+    channels: &'a [(T, Channel)],
+) -> impl Iterator<Item = Block<'a, T>> + use<'a, T> {
+    let most = u32::from(device.manners.most_registers);
+    blocks(channels, most, most * BITS_IN_A_REGISTER)
+}
+
+pub fn writes<'a, T>(
+    device: &Device,
+    channels: &'a [(T, Channel)],
+) -> impl Iterator<Item = Block<'a, T>> + use<'a, T> {
+    let most = u32::from(device.manners.most_registers);
+    let is_single = device.manners.has_single_writes;
+    if is_single {
+        blocks(channels, 1, 1)
+    } else {
+        blocks(channels, most, most * BITS_IN_A_REGISTER)
+    }
+}
+
 /// Splits channels that are in the order of their tables and addresses.
-pub fn blocks<T>(mut channels: &[(T, Channel)]) -> impl Iterator<Item = Block<'_, T>> {
+fn blocks<T>(
+    mut channels: &[(T, Channel)],
+    most_registers: u32,
+    most_bits: u32,
+) -> impl Iterator<Item = Block<'_, T>> {
     std::iter::from_fn(move || {
         let Channel { table, address: first, .. } = channels.first()?.1;
-        let most = if table.has_bits() { MOST_BITS } else { MOST_REGISTERS };
+        let most = if table.has_bits() { most_bits } else { most_registers };
         let (mut count, mut taken) = (0, 0);
         for (_, channel) in channels.iter().take_while(|(_, channel)| channel.table == table) {
             let offset = u32::from(channel.address - first);
@@ -33,6 +63,7 @@ pub fn blocks<T>(mut channels: &[(T, Channel)]) -> impl Iterator<Item = Block<'_
             }
             (count, taken) = (count.max(end), taken + 1);
         }
+        assert!(taken > 0, "the file has been checked to fit each value in a request");
         let block = Block { table, first, count: count as u16, channels: &channels[..taken] };
         channels = &channels[taken..];
         Some(block)
@@ -40,15 +71,19 @@ pub fn blocks<T>(mut channels: &[(T, Channel)]) -> impl Iterator<Item = Block<'_
 }
 
 impl<T: Copy> Block<'_, T> {
-    pub fn decode(&self, words: &[u16]) -> impl Iterator<Item = (&Channel, f32)> {
-        let words_of = |channel: &Channel| &words[usize::from(channel.address - self.first)..];
-        self.channels.iter().map(move |(_, channel)| (channel, decode(channel, words_of(channel))))
+    /// Its sensors' readings, with NaN for one that cannot be true.
+    pub fn readings(&self, words: &[u16]) -> impl Iterator<Item = f32> {
+        self.values(words).map(|(_, value)| value.unwrap_or(f32::NAN))
     }
 
-    /// Where its outputs stand. One beyond its range is at that end, and nonsense is taken for 0.
-    pub fn decode_outputs(&self, words: &[u16]) -> impl Iterator<Item = (T, f32)> {
-        let percent = |(_, it): (_, f32)| if it.is_nan() { 0.0 } else { it.clamp(0.0, 100.0) };
-        self.channels.iter().map(|&(key, _)| key).zip(self.decode(words).map(percent))
+    /// Where its outputs stand, if that is a position. One that is just beyond its range is at that end.
+    pub fn positions(&self, words: &[u16]) -> impl Iterator<Item = (T, Option<f32>)> {
+        self.values(words).map(|(key, value)| (key, value.map(|it| it.clamp(0.0, 100.0))))
+    }
+
+    fn values(&self, words: &[u16]) -> impl Iterator<Item = (T, Option<f32>)> {
+        let words_of = |channel: &Channel| &words[usize::from(channel.address - self.first)..];
+        self.channels.iter().map(move |(key, channel)| (*key, decode(channel, words_of(channel))))
     }
 
     pub fn encode(&self, value_of: impl Fn(T) -> f32) -> Vec<u16> {
@@ -58,54 +93,61 @@ impl<T: Copy> Block<'_, T> {
 
 impl<T> fmt::Display for Block<'_, T> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let table = format!("{:?}", self.table).to_lowercase();
-        write!(out, "{table} {} to {}", self.first, self.first + (self.count - 1))
+        write!(out, "{} {} to {}", self.table, self.first, self.first + (self.count - 1))
     }
-}
-
-/// A sensor's reading, or NaN if it cannot be true.
-pub fn checked((channel, value): (&Channel, f32)) -> f32 {
-    let [low, high] = channel.span;
-    let slack = (high - low) * OVERRANGE;
-    if (low - slack..=high + slack).contains(&value.into()) { value } else { f32::NAN }
 }
 
 /// What an output reads back as, once it has been given `value`.
 pub fn rounded(channel: &Channel, value: f32) -> f32 {
-    decode(channel, &encode(channel, value).collect::<Vec<_>>())
+    let number = channel.format.number_of(bits_of(channel, value));
+    rescale(number.expect("each format reads what it writes"), channel.raw, channel.span) as f32
 }
 
-fn decode(channel: &Channel, words: &[u16]) -> f32 {
-    let both = || {
-        let [high, low] = in_order(channel, [words[0], words[1]]);
-        u32::from(high) << 16 | u32::from(low)
-    };
-    let raw = match channel.format {
-        Format::U16 => words[0].into(),
-        Format::I16 => words[0].cast_signed().into(),
-        Format::U32 => both().into(),
-        Format::I32 => both().cast_signed().into(),
-        Format::F32 => f32::from_bits(both()).into(),
-    };
-    rescale(raw, channel.raw, channel.span) as f32
-}
-
-fn encode(channel: &Channel, value: f32) -> impl Iterator<Item = u16> + use<> {
-    let raw = rescale(value.into(), channel.span, channel.raw);
-    let bits = match channel.format {
-        Format::F32 => (raw as f32).to_bits(),
-        _ => raw.round() as i64 as u32,
-    };
-    let (width, [high, low]) = (channel.format.width(), [(bits >> 16) as u16, bits as u16]);
-    let words = if width == 1 { [low, 0] } else { in_order(channel, [high, low]) };
-    words.into_iter().take(width.into())
-}
-
-fn in_order(channel: &Channel, [one, other]: [u16; 2]) -> [u16; 2] {
-    match channel.word_order {
-        WordOrder::HighFirst => [one, other],
-        WordOrder::LowFirst => [other, one],
+/// Gives `None` for a fault code, and for any other number that cannot be true.
+fn decode(channel: &Channel, words: &[u16]) -> Option<f32> {
+    let word = |(at, shift)| u64::from(in_byte_order(channel, words[at])) << shift;
+    let bits = shifts(channel).enumerate().map(word).sum();
+    let number = channel.format.number_of(bits)?;
+    let validity = channel.validity.as_deref();
+    if validity.is_some_and(|it| !it.range.contains(&number) || it.fault_codes.contains(&bits)) {
+        return None;
     }
+    let number = channel.bit.map_or(number, |bit| (bits >> bit & 1) as f64);
+    if is_extreme(channel, bits) && !channel.raw_range().contains(&number) {
+        return None;
+    }
+    let (value, [low, high]) = (rescale(number, channel.raw, channel.span), channel.span);
+    let slack = (high - low) * OVERRANGE;
+    (low - slack..=high + slack).contains(&value).then_some(value as f32)
+}
+
+/// Cards signal a fault with an end of their format. One that never counts below 0 is often declared unsigned.
+fn is_extreme(channel: &Channel, bits: u64) -> bool {
+    let (format, all) = (channel.format, channel.format.all_bits());
+    let (least, most) = format.limits();
+    !format.is_float()
+        && [format.bits_of(least), format.bits_of(most), all / 2, all / 2 + 1].contains(&bits)
+}
+
+pub fn encode(channel: &Channel, value: f32) -> impl Iterator<Item = u16> {
+    let bits = bits_of(channel, value);
+    shifts(channel).map(move |shift| in_byte_order(channel, (bits >> shift) as u16))
+}
+
+fn bits_of(channel: &Channel, value: f32) -> u64 {
+    channel.format.bits_of(rescale(value.into(), channel.span, channel.raw))
+}
+
+/// Where in its value each register belongs, from the lowest address on.
+fn shifts(channel: &Channel) -> impl Iterator<Item = u32> {
+    let width = u32::from(channel.format.width());
+    let place = move |at| if channel.word_order == Order::LowFirst { at } else { width - 1 - at };
+    (0..width).map(move |at| place(at) * BITS_IN_A_REGISTER)
+}
+
+fn in_byte_order(channel: &Channel, word: u16) -> u16 {
+    let is_swapped = channel.byte_order == Order::LowFirst && !channel.table.has_bits();
+    if is_swapped { word.swap_bytes() } else { word }
 }
 
 fn rescale(value: f64, from: [f64; 2], to: [f64; 2]) -> f64 {
@@ -114,16 +156,18 @@ fn rescale(value: f64, from: [f64; 2], to: [f64; 2]) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use baton_model::modbus::Format;
+
     use super::*;
 
     fn channel(address: u16, format: Format, raw: [f64; 2]) -> Channel {
-        let (table, word_order) = (Table::Holding, WordOrder::HighFirst);
-        Channel { table, address, format, word_order, raw, span: [0.0, 100.0] }
+        Channel::new(Table::Holding, address, format, raw)
     }
 
     #[test]
     fn each_format_has_the_words_that_a_device_expects() {
-        let low_first = |channel| Channel { word_order: WordOrder::LowFirst, ..channel };
+        let low_first = |channel| Channel { word_order: Order::LowFirst, ..channel };
+        let swapped = |channel| Channel { byte_order: Order::LowFirst, ..channel };
         for (channel, words) in [
             (channel(0, Format::U16, [0.0, 27648.0]), &[6912][..]),
             (channel(0, Format::U16, [4000.0, 0.0]), &[3000]),
@@ -132,9 +176,17 @@ mod tests {
             (low_first(channel(0, Format::I32, [-8.0, 0.0])), &[0xfffa, 0xffff]),
             (channel(0, Format::F32, [0.0, 100.0]), &[0x41c8, 0]),
             (low_first(channel(0, Format::F32, [0.0, 100.0])), &[0, 0x41c8]),
+            (swapped(channel(0, Format::F32, [0.0, 100.0])), &[0xc841, 0]),
+            (swapped(low_first(channel(0, Format::F32, [0.0, 100.0]))), &[0, 0xc841]),
+            (swapped(channel(0, Format::U16, [0.0, 100.0])), &[0x1900]),
+            (channel(0, Format::F64, [0.0, 100.0]), &[0x4039, 0, 0, 0]),
+            (low_first(channel(0, Format::U64, [0.0, 4e10])), &[0xe400, 0x540b, 2, 0]),
+            (channel(0, Format::I64, [-8.0, 0.0]), &[0xffff, 0xffff, 0xffff, 0xfffa]),
+            (channel(0, Format::Bcd16, [0.0, 4936.0]), &[0x1234]),
+            (channel(0, Format::Bcd32, [0.0, 49_382_712.0]), &[0x1234, 0x5678]),
         ] {
             assert_eq!(encode(&channel, 25.0).collect::<Vec<_>>(), words, "{channel:?}");
-            assert_eq!(decode(&channel, words), 25.0, "{channel:?}");
+            assert_eq!(decode(&channel, words), Some(25.0), "{channel:?}");
         }
     }
 
@@ -143,7 +195,8 @@ mod tests {
         let floats = (0..70).map(|n| channel(2 * n, Format::F32, [0.0, 1.0]));
         let others = [141, 65535].map(|address| channel(address, Format::U16, [0.0, 1.0]));
         let channels: Vec<_> = floats.chain(others).enumerate().collect();
-        let blocks: Vec<_> = blocks(&channels).map(|block| (block.first, block.count)).collect();
+        let blocks: Vec<_> =
+            blocks(&channels, 123, 1968).map(|block| (block.first, block.count)).collect();
         assert_eq!(blocks, [(0, 122), (122, 18), (141, 1), (65535, 1)]);
     }
 }

@@ -1,26 +1,34 @@
-//! One TCP connection to a device, on which every request has a timeout.
+//! One device's requests, each with its timeout.
+//!
+//! A request may wait for its turn, for a connection or for a device that is busy. So whoever
+//! makes one is asked again, at the last moment before each sending, whether it may still leave.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use baton_model::modbus::{Device, Table};
+use baton_os::clock::{deadline_in, moment, since};
 use baton_os::threads::Timer;
-use nix::sys::socket::{setsockopt, sockopt};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio_modbus::client::{Client, Context, tcp};
-use tokio_modbus::{ExceptionCode, Request, Response, Slave};
+use tokio_modbus::{ExceptionCode, Request, Response};
 
 use super::channels::{self, Block};
+use super::server::{Answer, Server, Stream, wait_until};
 
-/// What a device made of a request. After a refusal the connection is still good.
-pub type Answer<T> = Result<T, ExceptionCode>;
+/// "Busy" means that nothing was done. The request is made again this often, until its timeout has passed.
+const REPEAT_WHILE_BUSY: Duration = Duration::from_millis(5);
+/// After this many requests in a row that did not reach it, a unit is only probed.
+const MOST_UNANSWERED: u32 = 2;
+/// After a probe in vain, the units that answer get this many times as long.
+const REST_AFTER_PROBE: u32 = 4;
 
 pub struct Connection {
-    /// Gone after the first failure.
-    client: Option<Context>,
-    timeout: Duration,
-    timer: Timer,
+    device: Arc<Device>,
+    server: Arc<Server>,
+    /// The device's one timer, which is free between requests.
+    pub timer: Timer,
+    unanswered: u32,
     /// Whether the device itself has answered since this was last cleared.
     pub has_answered: bool,
 }
@@ -31,46 +39,42 @@ pub fn is_from_bridge<T>(answer: &Answer<T>) -> bool {
     matches!(answer, Err(GatewayPathUnavailable | GatewayTargetDevice))
 }
 
-/// What a connection runs over.
-pub trait Stream: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static {}
-
-impl<T: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static> Stream for T {}
-
 /// Reads a device's sensors over any stream, and writes its outputs. This is how its answers are fuzzed.
 pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32>> {
-    let (mut connection, mut readings) = (Connection::over(stream, device, Timer::new()?), vec![]);
-    for block in channels::blocks(&device.inputs) {
-        let words = connection.read(&block).await?.ok();
-        readings.extend(words.iter().flat_map(|words| block.decode(words)).map(channels::checked));
+    let (server, mut readings) = (Server::new(&[device]), vec![]);
+    server.wire.lock().await.attach(stream);
+    let mut connection = Connection::new(Arc::new(device.clone()), server)?;
+    for block in channels::inputs(device) {
+        let words = connection.read(&block, || ()).await?.ok();
+        readings.extend(words.iter().flat_map(|words| block.readings(words)));
     }
-    for block in channels::blocks(&device.outputs) {
-        _ = connection.write(&block, block.encode(|_| 0.0)).await?;
+    for block in channels::writes(device, &device.outputs) {
+        _ = connection.write(&block, &block.encode(|_| 0.0), || true).await?;
     }
     Ok(readings)
 }
 
 impl Connection {
-    pub async fn open(device: &Device) -> Result<Self> {
-        let (mut timer, timeout) = (Timer::new()?, device.timeout);
-        let stream = tokio::select! {
-            stream = TcpStream::connect(device.address) => stream?,
-            () = timer.sleep(timeout) => bail!("it took no connection in {timeout:?}"),
-        };
-        stream.set_nodelay(true)?;
-        // After an ordinary close the kernel would go on sending a lost write for minutes. With
-        // these it forgets the write when we close or die, and soon after the timeout if we are frozen.
-        setsockopt(&stream, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 0 })?;
-        setsockopt(&stream, sockopt::TcpUserTimeout, &(timeout.as_millis() as u32))?;
-        Ok(Self::over(stream, device, timer))
+    pub fn new(device: Arc<Device>, server: Arc<Server>) -> io::Result<Self> {
+        Ok(Self { device, server, timer: Timer::new()?, unanswered: 0, has_answered: false })
     }
 
-    fn over(stream: impl Stream, device: &Device, timer: Timer) -> Self {
-        let client = Some(tcp::attach_slave(stream, Slave(device.unit_id)));
-        Self { client, timeout: device.timeout, timer, has_answered: false }
+    /// Connects ahead of the first request, unless its server is connected already.
+    pub async fn open(&mut self) -> Result<()> {
+        self.server.wire.lock().await.prepare(self.device.timeout, &mut self.timer).await
+    }
+
+    /// Whether its last few requests have all failed to reach it, and none has since `has_answered` was cleared.
+    pub fn is_unreached(&self) -> bool {
+        !self.has_answered && self.unanswered >= MOST_UNANSWERED
     }
 
     /// Gives one word for each address, be it a register or a bit.
-    pub async fn read<T>(&mut self, block: &Block<'_, T>) -> Result<Answer<Vec<u16>>> {
+    pub async fn read<T>(
+        &mut self,
+        block: &Block<'_, T>,
+        mut on_leaving: impl FnMut(),
+    ) -> Result<Answer<Vec<u16>>> {
         let &Block { table, first, count, .. } = block;
         let request = match table {
             Table::Holding => Request::ReadHoldingRegisters(first, count),
@@ -78,44 +82,83 @@ impl Connection {
             Table::Coil => Request::ReadCoils(first, count),
             Table::Discrete => Request::ReadDiscreteInputs(first, count),
         };
-        let count = usize::from(count);
-        Ok(match self.call(request).await? {
-            Ok(Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words))
-                if words.len() == count =>
-            {
-                Ok(words)
-            }
-            Ok(Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits))
-                if bits.len() == count.next_multiple_of(8) =>
-            {
-                Ok(bits[..count].iter().map(|&bit| bit.into()).collect())
-            }
-            Ok(_) => bail!("its answer for {block} has the wrong length"),
-            Err(why) => Err(why),
-        })
-    }
-
-    pub async fn write<T>(&mut self, block: &Block<'_, T>, words: Vec<u16>) -> Result<Answer<()>> {
-        let request = if block.table.has_bits() {
-            Request::WriteMultipleCoils(block.first, words.iter().map(|&word| word != 0).collect())
-        } else {
-            Request::WriteMultipleRegisters(block.first, words.into())
+        let may_leave = || {
+            on_leaving();
+            true
         };
         let answer =
-            self.call(request).await.with_context(|| format!("{block} may yet be written"));
-        Ok(answer?.map(drop))
+            self.call(&request, may_leave).await.with_context(|| format!("reading {block}"))?;
+        Ok(answer.expect("a read is never withheld").map(|response| match response {
+            Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) => words,
+            Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits) => {
+                bits[..count.into()].iter().map(|&bit| bit.into()).collect()
+            }
+            _ => unreachable!("the answer has been matched with its request"),
+        }))
     }
 
-    /// A failure resets the connection here and now, before anyone is told that the write is over.
-    async fn call(&mut self, request: Request<'_>) -> Result<Answer<Response>> {
-        let mut client = self.client.take().context("the connection has been reset")?;
-        let answer = tokio::select! {
-            biased;
-            answer = client.call(request) => answer.context("the connection broke")?,
-            () = self.timer.sleep(self.timeout) => bail!("no answer came in {:?}", self.timeout),
+    /// Gives `None` if it was withheld, so that nothing has been written.
+    pub async fn write<T>(
+        &mut self,
+        block: &Block<'_, T>,
+        words: &[u16],
+        may_leave: impl FnMut() -> bool,
+    ) -> Result<Option<Answer<()>>> {
+        let (first, is_single) = (block.first, self.device.manners.has_single_writes);
+        let request = match (block.table.has_bits(), words) {
+            (true, &[word]) if is_single => Request::WriteSingleCoil(first, word != 0),
+            (false, &[word]) if is_single => Request::WriteSingleRegister(first, word),
+            (true, _) => {
+                Request::WriteMultipleCoils(first, words.iter().map(|&it| it != 0).collect())
+            }
+            (false, _) => Request::WriteMultipleRegisters(first, words.into()),
         };
-        self.client = Some(client);
-        self.has_answered |= !is_from_bridge(&answer);
-        Ok(answer)
+        let answer = self.call(&request, may_leave).await;
+        Ok(answer.with_context(|| format!("{block} may yet be written"))?.map(|it| it.map(drop)))
+    }
+
+    async fn call(
+        &mut self,
+        request: &Request<'_>,
+        mut may_leave: impl FnMut() -> bool,
+    ) -> Result<Option<Answer<Response>>> {
+        let began = moment();
+        loop {
+            let answer = self.ask(request, &mut may_leave).await?;
+            let is_busy = matches!(answer, Some(Err(ExceptionCode::ServerDeviceBusy)));
+            if !is_busy || since(began) + REPEAT_WHILE_BUSY >= self.device.timeout {
+                return Ok(answer);
+            }
+            self.timer.sleep(REPEAT_WHILE_BUSY).await;
+        }
+    }
+
+    /// Makes one try, in its turn. However many of a bridge's units are dead, they take a fifth of its time.
+    async fn ask(
+        &mut self,
+        request: &Request<'_>,
+        mut may_leave: impl FnMut() -> bool,
+    ) -> Result<Option<Answer<Response>>> {
+        let mut probe = None;
+        if let Some(next) =
+            self.server.next_probe.as_ref().filter(|_| self.unanswered >= MOST_UNANSWERED)
+        {
+            wait_until(**probe.insert(next.lock().await), &mut self.timer).await;
+        }
+        let mut wire = self.server.wire.lock().await;
+        wire.prepare(self.device.timeout, &mut self.timer).await?;
+        let sent = moment();
+        if !may_leave() {
+            return Ok(None);
+        }
+        let result = wire.exchange(&self.device, request, &mut self.timer).await;
+        if result.as_ref().is_ok_and(|answer| !is_from_bridge(answer)) {
+            (self.unanswered, self.has_answered) = (0, true);
+        } else {
+            self.unanswered = self.unanswered.saturating_add(1);
+            let took = since(sent).min(self.device.timeout);
+            probe.into_iter().for_each(|mut next| *next = deadline_in(took * REST_AFTER_PROBE));
+        }
+        result.map(Some)
     }
 }

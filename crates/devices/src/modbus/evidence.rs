@@ -1,16 +1,16 @@
 //! What readings say of writes that a device has acknowledged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_model::{Deadline, ROUNDING};
+use baton_model::{Deadline, DeviceFault, ROUNDING};
 use baton_os::clock::{moment, since};
 
 /// A dose's move that has not shown is looked for this often, for as long as the dose can still be on time.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const LOOK_FOR: Duration = Duration::from_millis(200);
 /// An output is stuck if it reads this far from where it is put, in percent, for this long without
-/// moving. A coarse step or a valve's lower limit is less, and a slow one has begun to move by then.
+/// coming nearer. A coarse step or a valve's lower limit is less, and a slow one has begun to move by then.
 const STUCK_BEYOND: f32 = 5.0;
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
@@ -74,34 +74,62 @@ impl Evidence {
     }
 }
 
-/// The outputs that were last read far from where they were put, by position.
+/// Whether the outputs read back what they are given.
 #[derive(Default)]
-pub struct Stuck(BTreeMap<usize, Standstill>);
+pub struct Stuck {
+    /// Those that were last read far from where they were put, by position.
+    far: BTreeMap<usize, Standstill>,
+    /// Those that have been written since they were last read where they were put.
+    written: BTreeSet<usize>,
+}
 
 struct Standstill {
-    at: f32,
+    /// The nearest that it has come, unless it gives no position.
+    at: Option<f32>,
     began: Deadline,
     /// Until the last reading.
     lasted: Duration,
+    /// Whether a write had been acknowledged before that. If not, something may just have moved it.
+    was_written: bool,
 }
 
 impl Stuck {
-    pub fn note(&mut self, position: usize, given: f32, found: f32) {
-        let before = self.0.remove(&position).filter(|it| (it.at - found).abs() <= ROUNDING);
-        if (found - given).abs() > STUCK_BEYOND {
-            let (at, began) = before.map_or((found, moment()), |it| (it.at, it.began));
-            self.0.insert(position, Standstill { at, began, lasted: since(began) });
+    pub fn note(&mut self, position: usize, given: f32, found: Option<f32>) {
+        let distance = |at: Option<f32>| at.map_or(f32::INFINITY, |at| (at - given).abs());
+        let before = self.far.remove(&position);
+        if distance(found) <= STUCK_BEYOND {
+            self.written.remove(&position);
+            return;
         }
+        let before = before.filter(|it| {
+            it.at.is_some() == found.is_some() && distance(found) + ROUNDING >= distance(it.at)
+        });
+        let (at, began) = before.map_or((found, moment()), |it| (it.at, it.began));
+        let was_written = self.written.contains(&position);
+        self.far.insert(position, Standstill { at, began, lasted: since(began), was_written });
     }
 
     /// An output that has been told to stand where it was read may have moved since.
     pub fn note_given(&mut self, position: usize, given: f32) {
-        if self.0.get(&position).is_some_and(|it| (it.at - given).abs() <= STUCK_BEYOND) {
-            self.0.remove(&position);
+        self.written.insert(position);
+        let at = self.far.get(&position).and_then(|it| it.at);
+        if at.is_some_and(|at| (at - given).abs() <= STUCK_BEYOND) {
+            self.far.remove(&position);
         }
     }
 
-    pub fn any(&self) -> bool {
-        self.0.values().any(|standstill| standstill.lasted > STUCK_AFTER)
+    /// Whether its last reading was no position.
+    pub fn gives_no_position(&self, position: usize) -> bool {
+        self.far.get(&position).is_some_and(|it| it.at.is_none())
+    }
+
+    /// Whether its last reading did not show a write that had been acknowledged.
+    pub fn does_not_follow(&self, position: usize) -> bool {
+        self.far.get(&position).is_some_and(|it| it.was_written)
+    }
+
+    pub fn fault(&self) -> Option<DeviceFault> {
+        let stuck = self.far.values().find(|standstill| standstill.lasted > STUCK_AFTER)?;
+        Some(stuck.at.map_or(DeviceFault::RefusesReadBack, |_| DeviceFault::RefusesWrites))
     }
 }

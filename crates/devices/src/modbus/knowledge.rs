@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_model::modbus::{Channel, Device};
+use baton_model::modbus::{Channel, Device, FEED_WITHIN_CYCLES};
 use baton_model::{Actuator, Deadline, Move, ROUNDING, stands_safe};
 use baton_os::clock::{moment, since};
 
@@ -76,23 +76,22 @@ pub struct Knowledge {
 }
 
 impl Knowledge {
-    /// `feed_within` is how long the link may leave the watchdog unfed before it begins another request.
     pub fn new(
         device: &Device,
         actuators: &[Actuator],
         modulated: &BTreeSet<usize>,
-        feed_within: Duration,
+        cycle: Duration,
     ) -> Self {
-        let wiring = |&(at, channel): &(usize, Channel)| {
-            let actuator = &actuators[at];
+        let wiring = |&(at, ref channel): &(usize, Channel)| {
+            let (actuator, channel) = (&actuators[at], channel.clone());
             let (safe, off) = (actuator.safe, actuator.fallback().unwrap_or(0.0));
             let rest = if actuator.actions { actuator.rest } else { off };
             let (modulates, is_dosed) = (modulated.contains(&at), actuator.actions);
             (at, Wiring { channel, safe, off, rest, modulates, is_dosed })
         };
         Self {
-            longest_pause: feed_within + device.timeout,
-            quickest_watchdog: feed_within + device.timeout * 2,
+            longest_pause: cycle * FEED_WITHIN_CYCLES + device.timeout,
+            quickest_watchdog: device.quickest_watchdog(cycle),
             wiring: device.outputs.iter().map(wiring).collect(),
             certainty: Certainty::Doubt,
             fed_at: None,
@@ -187,19 +186,20 @@ impl Knowledge {
     }
 
     /// Takes a reading of an output, only to see whether its device follows the writes.
-    pub fn note_standing(&mut self, position: usize, found: f32) {
+    pub fn note_standing(&mut self, position: usize, found: Option<f32>) {
         let Some(value) = self.value(position) else { return };
-        self.stuck.note(position, rounded(&self.wiring[&position].channel, value), found);
+        self.stuck.note(position, self.rounded(position, value), found);
     }
 
     /// Takes a reading of an output between two read-backs.
-    pub fn note_glimpse(&mut self, position: usize, found: f32) {
+    pub fn note_glimpse(&mut self, position: usize, found: Option<f32>) {
         self.note_standing(position, found);
         self.date_move(position, found);
+        let Some(found) = found else { return self.note_no_position(position) };
         self.astray.remove(&position);
         let Some(output) = self.outputs.get(&position) else { return };
         let Move { value, latest, .. } = output.last_move;
-        let Wiring { channel, modulates, .. } = self.wiring[&position];
+        let modulates = self.modulates(position);
         let (is_running, is_started) = (self.is_running(position), self.is_started(position));
         if is_started {
             let is_at_rest = self.is_at_rest(position, value, found);
@@ -210,7 +210,7 @@ impl Knowledge {
             }
         }
         if !(is_running && is_started) {
-            let is_elsewhere = (found - rounded(&channel, value)).abs() > ROUNDING;
+            let is_elsewhere = (found - self.rounded(position, value)).abs() > ROUNDING;
             self.note_stop(position, is_elsewhere && !modulates || self.lacks_its_end(position));
         }
         if !(is_running && self.is_off(position, found)) {
@@ -221,9 +221,24 @@ impl Knowledge {
         }
     }
 
+    /// What was running may have been stopped by a reset. What was put off is not shown to be.
+    fn note_no_position(&mut self, position: usize) {
+        let Some(output) = self.outputs.get(&position) else { return };
+        if !self.is_running(position) && !self.is_dosing(position) {
+            self.astray.insert(position);
+            self.note_stop(position, self.is_stopping(position));
+        } else if self.is_seen_running(position) || since(output.last_move.latest) > SHOWN_WITHIN {
+            self.doubt();
+        }
+    }
+
     /// Readings change a dose's verdict, and not when it is ended. So a device that is only slow
     /// to show writes gives the right amount.
-    fn date_move(&mut self, position: usize, found: f32) {
+    fn date_move(&mut self, position: usize, found: Option<f32>) {
+        let Some(found) = found else {
+            self.evidence.entry(position).and_modify(|it| it.note(false));
+            return;
+        };
         let Some(value) = self.value(position) else { return };
         let (is_open, is_explained) =
             (self.is_dosing(position), self.explains(position, value, found));
@@ -282,19 +297,19 @@ impl Knowledge {
     /// The device has acknowledged a write. If that was `blind`, the output may have moved before it.
     pub fn note_written(&mut self, position: usize, value: f32, sent: Deadline, is_blind: bool) {
         self.attempted.remove(&position);
+        self.stuck.note_given(position, self.rounded(position, value));
         let before = self.outputs.get(&position).map(|output| output.last_move);
         if before.is_some_and(|before| before.value == value) {
             return;
         }
         // What was only ever read at rest, or was rounded to it, is not known to have run at all.
-        let Wiring { channel, rest, modulates, .. } = self.wiring[&position];
+        let Wiring { rest, modulates, .. } = self.wiring[&position];
         let has_not_run = |before: &Move<_>| {
             self.has_left_rest.get(&position) == Some(&false)
-                || rounded(&channel, before.value) == rounded(&channel, rest)
+                || self.rounded(position, before.value) == self.rounded(position, rest)
         };
         let in_vain = before.filter(|before| value == rest && has_not_run(before));
         let earliest = if is_blind { self.seen_at } else { sent };
-        self.stuck.note_given(position, rounded(&channel, value));
         let was_started = self.is_started(position);
         let ends_a_dose = was_started && self.evidence.contains_key(&position);
         self.note_move(position, value, in_vain.map_or(earliest, |start| start.latest));
@@ -325,10 +340,16 @@ impl Knowledge {
     }
 
     /// Takes every output as the device has it, from a read-back that began at `began`.
-    pub fn note_read_back(&mut self, found: &[(usize, f32)], began: Deadline) {
-        let may_have_tripped = since(self.seen_at) > self.quickest_watchdog
-            && found.iter().all(|&(at, value)| self.safe(at).is_none() || self.is_safe(at, value));
-        for &(at, found) in found {
+    pub fn note_read_back(&mut self, readings: &[(usize, Option<f32>)], began: Deadline) {
+        let was_starved = since(self.seen_at) > self.quickest_watchdog;
+        let believed = |&(at, reading): &(usize, Option<f32>)| {
+            let believed = reading.filter(|&it| self.is_believed(at, it));
+            (at, reading, believed.unwrap_or_else(|| self.presumed(at, reading, was_starved)))
+        };
+        let found: Vec<_> = readings.iter().map(believed).collect();
+        let may_have_tripped = was_starved
+            && found.iter().all(|&(at, _, it)| self.safe(at).is_none() || self.is_safe(at, it));
+        for (at, reading, found) in found {
             let attempted = self.attempted.remove(&at).filter(|&it| Some(it) != self.value(at));
             let explains = |value: &f32| self.explains(at, *value, found);
             // A write may have started a motor, and the watchdog have stopped it again.
@@ -341,14 +362,41 @@ impl Knowledge {
                 self.note_move(at, value, self.seen_at);
                 self.note_upset(at);
             }
-            self.date_move(at, found);
-            self.note_standing(at, found);
+            self.date_move(at, reading);
+            self.note_standing(at, reading);
             if let Some(value) = attempted.filter(|_| landed.is_none()) {
                 self.note_stray(at, value);
             }
-            self.note_stop(at, self.lacks_its_end(at));
+            let is_presumed = reading != Some(found);
+            if is_presumed {
+                self.astray.insert(at)
+            } else {
+                self.astray.remove(&at)
+            };
+            self.note_stop(at, self.lacks_its_end(at) || is_presumed && self.is_stopping(at));
         }
         self.seen_at = began;
+    }
+
+    /// An output that is known not to read back what it is given must not be sent to what it reads.
+    /// That cannot happen to a dose, and to take it for off can start nothing.
+    fn is_believed(&self, position: usize, found: f32) -> bool {
+        let given = self.value(position).into_iter().chain(self.attempted.get(&position).copied());
+        !self.stuck.does_not_follow(position)
+            || self.wiring[&position].is_dosed
+            || self.is_off(position, found)
+            || given.into_iter().any(|value| self.explains(position, value, found))
+    }
+
+    /// Where an output is taken to stand when its reading does not say: at its safe value, if a watchdog
+    /// or a reset may have put it there. A valve that has none stays where it was put, and a motor stops.
+    fn presumed(&self, position: usize, reading: Option<f32>, was_starved: bool) -> f32 {
+        let Wiring { safe, off, modulates, .. } = self.wiring[&position];
+        let stays = match safe {
+            Some(_) => reading.is_some() && !was_starved,
+            None => reading.is_some() || modulates,
+        };
+        self.rounded(position, self.value(position).filter(|_| stays).unwrap_or(off))
     }
 
     /// Trusts the last read-back, unless something has gone wrong since it began.
@@ -389,6 +437,10 @@ impl Knowledge {
         }
     }
 
+    fn rounded(&self, position: usize, value: f32) -> f32 {
+        rounded(&self.wiring[&position].channel, value)
+    }
+
     fn is_started(&self, position: usize) -> bool {
         self.is_dosing(position) || self.was_left_far_from(position, self.wiring[&position].rest)
     }
@@ -401,7 +453,7 @@ impl Knowledge {
 
     /// Whether a device that was given `value` could read it back as `found`.
     fn explains(&self, position: usize, value: f32, found: f32) -> bool {
-        let given = rounded(&self.wiring[&position].channel, value);
+        let given = self.rounded(position, value);
         let has_stopped = self.is_off(position, found) && !self.is_off(position, given)
             || self.is_a_dose(position, value) && self.is_at_rest(position, value, found);
         (found - given).abs() <= ROUNDING && !has_stopped

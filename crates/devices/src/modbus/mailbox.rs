@@ -1,7 +1,6 @@
 //! Where the drive thread and one device's link meet. Nothing queues: the latest word stands.
 
-use std::collections::BTreeMap;
-use std::io;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -10,6 +9,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use baton_model::modbus::Device;
 use baton_model::{Deadline, DeviceFault, Move};
 use baton_os::threads::Waker;
+use tokio::sync::Notify;
 
 use super::channels;
 
@@ -41,6 +41,17 @@ pub struct Command {
     pub read_back: u64,
 }
 
+impl Orders {
+    /// Where an output is to be.
+    ///
+    /// # Panics
+    /// If there is no command.
+    pub fn wanted(&self, position: usize) -> f32 {
+        let command = self.command.as_ref().expect("only a command says where every output goes");
+        self.retreats.get(&position).map_or(command.outputs[position], |retreat| retreat.value)
+    }
+}
+
 /// What the link knows of its device's outputs.
 pub struct Report {
     /// How often they have been read back.
@@ -48,7 +59,7 @@ pub struct Report {
     /// By position, once they are known.
     pub outputs: BTreeMap<usize, Output>,
     /// The positions of those that commands do not reach.
-    pub lost: Vec<usize>,
+    pub lost: BTreeSet<usize>,
     pub fault: Option<DeviceFault>,
 }
 
@@ -75,7 +86,8 @@ pub struct Mailbox {
     is_writing: AtomicBool,
     /// The last command that the link has taken. It never takes one twice.
     taken: AtomicU64,
-    pub link_waker: Waker,
+    /// Only the `modbus` thread touches this, when the drive thread has woken it.
+    pub news: Notify,
     drive_waker: Waker,
 }
 
@@ -83,27 +95,27 @@ pub struct Mailbox {
 pub struct Writing(Arc<Mailbox>);
 
 impl Mailbox {
-    pub fn new(device: &Device, drive_waker: Waker) -> io::Result<Self> {
+    pub fn new(device: &Device, drive_waker: Waker) -> Self {
         let unheard = Report {
             read_backs: 0,
             outputs: BTreeMap::new(),
             lost: device.outputs.iter().map(|&(position, _)| position).collect(),
             fault: Some(DeviceFault::Silent),
         };
-        Ok(Self {
+        Self {
             orders: ArcSwap::default(),
             report: ArcSwap::from_pointee(unheard),
-            readings: channels::blocks(&device.inputs).map(|_| ArcSwapOption::empty()).collect(),
+            readings: channels::inputs(device).map(|_| ArcSwapOption::empty()).collect(),
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
-            link_waker: Waker::new()?,
+            news: Notify::new(),
             drive_waker,
-        })
+        }
     }
 
+    /// The link sees them at its next request, or once its thread is woken.
     pub fn order(&self, orders: &Orders) {
         self.orders.store(Arc::new(orders.clone()));
-        self.link_waker.wake();
     }
 
     pub fn orders(&self) -> Arc<Orders> {
@@ -116,6 +128,10 @@ impl Mailbox {
 
     pub fn report(&self) -> Arc<Report> {
         self.report.load_full()
+    }
+
+    pub fn output(&self, position: usize) -> Option<Output> {
+        self.report.load().outputs.get(&position).copied()
     }
 
     pub fn wake_drive_thread(&self) {

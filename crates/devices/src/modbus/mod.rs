@@ -12,39 +12,59 @@ mod mailbox;
 #[cfg(test)]
 mod rack_tests;
 mod refusals;
+mod retired;
+mod server;
 #[cfg(test)]
 mod tests;
 
-use std::io;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use baton_model::modbus::Device;
 use baton_model::{
     Deadline, DeviceFault, Finding, Found, GatewayId, Io, Leg, Line, Loop, Move, PointId, Target,
+    Timing,
 };
-use baton_os::clock::{deadline_in, since};
-use baton_os::threads::{self, Waker};
+use baton_os::clock::{deadline_in, moment, since};
+use baton_os::threads::{self, Waker, Wakeups};
+use tokio::runtime::{Builder, Handle};
 
+use self::connection::Connection;
 pub use self::connection::read_device;
 use self::link::Link;
 use self::mailbox::{Command, Mailbox, Orders, Output, Report, Retreat};
+use self::retired::Retirement;
+pub use self::retired::{DrivenDevice, driven_devices};
+use self::server::Servers;
 
-/// The share of `max_input_age_ms` for which a reading is good. The rest is for the way to the
-/// holder and back, or a device that falls silent would get its whole gateway's commands rejected.
-const GOOD_FOR: f32 = 0.8;
+/// A device takes a timer, and a socket unless it shares one.
+const FILES_FOR_A_DEVICE: usize = 2;
+/// A gateway's own sockets, logs and wakers take about half of these.
+const OTHER_FILES: usize = 128;
+/// A device is slow once this many scans have found a reading too old, with no long spell between
+/// them. A lost request or a stall of the gateway accounts for fewer.
+const MOST_LATE_SCANS: u32 = 5;
+const LATE_SCANS_APART: Duration = Duration::from_secs(5);
 
 /// A gateway's devices, as its drive thread sees them.
 pub struct Modbus {
     devices: Vec<Remote>,
+    /// By position: which of the devices has each actuator.
+    owners: BTreeMap<usize, usize>,
     outputs: Vec<f32>,
     permit: Option<Deadline>,
     /// The number of the last command or retreat.
     last_order: u64,
-    cycle: Duration,
-    good_for: Duration,
+    timing: Timing,
     has_scanned: bool,
     findings: Vec<Finding>,
+    /// Tells the `modbus` thread that some mailbox has new orders.
+    waker: Waker,
+    runtime: Handle,
+    servers: Servers,
+    retirements: Vec<Arc<Retirement>>,
 }
 
 struct Remote {
@@ -58,6 +78,8 @@ struct Remote {
     is_used: Vec<bool>,
     /// When the oldest of those was asked for that the last scan found good.
     oldest_reading: Option<Deadline>,
+    /// How many scans have lately found a reading too old, with nothing else amiss, and when the last did.
+    late_scans: Option<(u32, Deadline)>,
 }
 
 impl Modbus {
@@ -68,31 +90,83 @@ impl Modbus {
         gateway: GatewayId,
         drive_waker: &Waker,
         priority: Option<u8>,
-    ) -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    ) -> Result<Self> {
         let (ours, actuators) = (&line.gateways[gateway.index()], line.actuators_of(gateway));
+        reserve_files(ours.devices.len())?;
+        let runtime = Builder::new_current_thread().enable_io().build()?;
+        let (handle, servers) = (runtime.handle().clone(), Servers::new(&ours.devices));
+        let _timers_are_its_own = handle.enter();
         let position = |it: &Leg| it.actuator.index().checked_sub(ours.actuators.start.into());
         let modulated = line.loops.iter().flat_map(legs).filter_map(position).collect();
-        let mut devices = Vec::new();
+        let (mut devices, mut owners) = (Vec::new(), BTreeMap::new());
         for config in ours.devices.iter().cloned().map(Arc::new) {
-            let _timers_are_its_own = runtime.enter();
-            let mailbox = Arc::new(Mailbox::new(&config, drive_waker.clone())?);
+            let mailbox = Arc::new(Mailbox::new(&config, drive_waker.clone()));
+            let connection = Connection::new(config.clone(), servers.of(&config))?;
+            owners.extend(config.outputs.iter().map(|&(position, _)| (position, devices.len())));
             devices.push(Remote::new(config.clone(), mailbox.clone(), &ours.inputs));
-            runtime.spawn(Link::new(config, actuators, &modulated, line.timing, mailbox)?.run());
+            runtime.spawn(
+                Link::new(config, actuators, &modulated, line.timing, mailbox).run(connection),
+            );
         }
-        threads::spawn_urgent("modbus", priority, move || {
-            runtime.block_on(std::future::pending())
-        })?;
+        let (waker, mailboxes) = (Waker::new()?, devices.iter().map(|it| it.mailbox.clone()));
+        let passing_on = pass_on_orders(Wakeups::new(waker.clone())?, mailboxes.collect());
+        threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
         Ok(Self {
             findings: Vec::new(),
             devices,
+            owners,
             outputs: actuators.iter().map(|actuator| actuator.rest).collect(),
             permit: None,
             last_order: 0,
-            cycle: line.timing.cycle,
-            good_for: line.timing.max_input_age.mul_f32(GOOD_FOR),
+            timing: line.timing,
             has_scanned: false,
+            waker,
+            runtime: handle.clone(),
+            servers,
+            retirements: Vec::new(),
         })
+    }
+
+    /// Gives outputs that have left the map their safe values, and calls `on_end` once nothing more can be done.
+    ///
+    /// That is called on the `modbus` thread, so it must not block.
+    pub fn retire(
+        &mut self,
+        left: DrivenDevice,
+        on_end: impl FnOnce() + Send + 'static,
+    ) -> Result<()> {
+        let mut devices = self.devices.iter().map(|device| &device.config);
+        let stays = devices.find(|it| (it.address, it.unit_id) == (left.address, left.unit_id));
+        let device = stays.cloned().unwrap_or_else(|| Arc::new(left.device()));
+        let _timers_are_its_own = self.runtime.enter();
+        let connection = Connection::new(device.clone(), self.servers.of(&device))?;
+        let retirement = Arc::new(Retirement::new(left, stays.is_some(), self.timing));
+        self.retirements.push(retirement.clone());
+        self.runtime.spawn(async move {
+            retirement.run(connection).await;
+            on_end();
+        });
+        Ok(())
+    }
+}
+
+/// With too few, the first to fail might be the log's next file, long after the start.
+fn reserve_files(devices: usize) -> Result<()> {
+    let (needed, allowed) =
+        (devices * FILES_FOR_A_DEVICE + OTHER_FILES, baton_os::raise_file_limit()?);
+    ensure!(
+        needed as u64 <= allowed,
+        "{devices} devices take up to {needed} open files, and this process may have {allowed}; \
+         raise its hard limit (`ulimit -Hn`, or LimitNOFILE in its unit)"
+    );
+    Ok(())
+}
+
+/// So the drive thread makes one system call for all its devices, and shares no lock with them.
+async fn pass_on_orders(wakeups: Wakeups, mailboxes: Vec<Arc<Mailbox>>) {
+    loop {
+        wakeups.wait().await;
+        mailboxes.iter().for_each(|mailbox| mailbox.news.notify_one());
     }
 }
 
@@ -107,15 +181,20 @@ impl Io for Modbus {
     fn scan(&mut self, changed: &mut Vec<(PointId, f32)>) {
         self.findings.clear();
         let is_first = !std::mem::replace(&mut self.has_scanned, true);
+        let mut lost = Vec::new();
         for device in &mut self.devices {
             self.findings.extend(device.take_report());
-            device.read(self.good_for, is_first, changed);
+            lost.extend(&device.report.lost);
+            device.read(self.timing.max_input_age, is_first, changed);
             for (&position, output) in &device.report.outputs {
                 self.outputs[position] = output.last_move.value;
             }
-            device.orders.next_scan = Some(deadline_in(self.cycle));
+            device.orders.next_scan = Some(deadline_in(self.timing.cycle));
             device.mailbox.order(&device.orders);
         }
+        // Losses are told at every scan, since the gateway may have begun a life that has not heard.
+        self.findings.extend((!lost.is_empty()).then_some(Finding::Lost(lost)));
+        self.waker.wake();
     }
 
     fn oldest_reading(&self) -> Option<Deadline> {
@@ -139,6 +218,7 @@ impl Io for Modbus {
                 (read_back > 0).then_some(Command { number, outputs, until, read_back });
             mailbox.order(orders);
         }
+        self.waker.wake();
     }
 
     fn permit(&mut self, until: Option<Deadline>) {
@@ -152,18 +232,22 @@ impl Io for Modbus {
     fn retreat(&mut self, moves: &[(usize, f32)]) {
         self.last_order += 1;
         let number = self.last_order;
-        for Remote { config, mailbox, orders, .. } in &mut self.devices {
-            let its_own =
-                moves.iter().filter(|(at, _)| config.outputs.iter().any(|it| it.0 == *at));
-            orders.retreats.extend(its_own.map(|&(at, value)| (at, Retreat { number, value })));
-            mailbox.order(orders);
+        let mut concerned = BTreeSet::new();
+        for &(position, value) in moves {
+            let Some(&owner) = self.owners.get(&position) else { continue };
+            self.devices[owner].orders.retreats.insert(position, Retreat { number, value });
+            concerned.insert(owner);
         }
+        concerned
+            .into_iter()
+            .map(|at| &self.devices[at])
+            .for_each(|it| it.mailbox.order(&it.orders));
+        self.waker.wake();
     }
 
     /// A stop is not told until the device has shown it, so that a dose that runs on is never `done`.
     fn last_move(&self, position: usize) -> Option<Move<Deadline>> {
-        let of = |device: &Remote| device.mailbox.report().outputs.get(&position).copied();
-        let output = self.devices.iter().find_map(of)?;
+        let output = self.devices[*self.owners.get(&position)?].mailbox.output(position)?;
         (!output.is_stopping).then_some(output.last_move)
     }
 
@@ -176,8 +260,12 @@ impl Io for Modbus {
     }
 
     fn faults(&self) -> Vec<(String, DeviceFault)> {
-        let fault = |device: &Remote| Some((device.config.name.clone(), device.report.fault?));
-        self.devices.iter().filter_map(fault).collect()
+        let fault = |device: &Remote| Some((device.config.name.clone(), device.fault()?));
+        let retiring = self.retirements.iter().filter_map(|it| it.fault());
+        // A device's own fault is the later entry, and stands.
+        let faults: BTreeMap<_, _> =
+            retiring.chain(self.devices.iter().filter_map(fault)).collect();
+        faults.into_iter().collect()
     }
 }
 
@@ -189,35 +277,40 @@ impl Remote {
             orders: Orders::default(),
             report: mailbox.report(),
             readings: vec![f32::NAN; config.inputs.len()],
-            is_used: channels::blocks(&config.inputs)
+            is_used: channels::inputs(&config)
                 .map(|block| block.channels.iter().any(is_used))
                 .collect(),
             oldest_reading: None,
+            late_scans: None,
             config,
             mailbox,
         }
     }
 
-    /// Losses are told at every scan, since the gateway may have begun a life that has not heard.
-    fn take_report(&mut self) -> Vec<Finding> {
+    fn fault(&self) -> Option<DeviceFault> {
+        let is_slow = self.late_scans.is_some_and(|(count, _)| count >= MOST_LATE_SCANS);
+        self.report.fault.or(is_slow.then_some(DeviceFault::Slow))
+    }
+
+    /// Says where the outputs stand, if they have been read back or one has come into reach.
+    fn take_report(&mut self) -> Option<Finding> {
         let before = std::mem::replace(&mut self.report, self.mailbox.report());
         let Report { read_backs, outputs, lost, .. } = &*self.report;
-        let is_news =
-            *read_backs != before.read_backs || before.lost.iter().any(|at| !lost.contains(at));
+        let is_news = *read_backs != before.read_backs || !before.lost.is_subset(lost);
         let found = |(&position, output): (_, &Output)| Found {
             position,
             value: output.last_move.value,
             has_moved: output.upset_at > before.read_backs,
         };
-        let found = is_news.then(|| Finding::Found(outputs.iter().map(found).collect()));
-        found.into_iter().chain((!lost.is_empty()).then(|| Finding::Lost(lost.clone()))).collect()
+        is_news.then(|| Finding::Found(outputs.iter().map(found).collect()))
     }
 
-    fn read(&mut self, good_for: Duration, all: bool, changed: &mut Vec<(PointId, f32)>) {
-        let (mut last, mut used) = (self.readings.iter_mut(), Vec::new());
-        for (at, block) in channels::blocks(&self.config.inputs).enumerate() {
-            let answer = self.mailbox.readings[at].load_full();
-            let answer = answer.filter(|answer| since(answer.asked_at) <= good_for);
+    fn read(&mut self, max_input_age: Duration, all: bool, changed: &mut Vec<(PointId, f32)>) {
+        let (mut last, mut used, mut is_late) = (self.readings.iter_mut(), Vec::new(), false);
+        let good_for = self.config.good_for(max_input_age);
+        for (at, block) in channels::inputs(&self.config).enumerate() {
+            let mut answer = self.mailbox.readings[at].load_full();
+            is_late |= answer.take_if(|answer| since(answer.asked_at) > good_for).is_some();
             used.extend(answer.as_ref().filter(|_| self.is_used[at]).map(|it| it.asked_at));
             for (n, (&(point, _), last)) in block.channels.iter().zip(&mut last).enumerate() {
                 let reading = answer.as_ref().map_or(f32::NAN, |answer| answer.values[n]);
@@ -227,5 +320,11 @@ impl Remote {
             }
         }
         self.oldest_reading = used.into_iter().max_by_key(|&asked_at| since(asked_at));
+        self.late_scans
+            .take_if(|(_, last)| self.report.fault.is_some() || since(*last) > LATE_SCANS_APART);
+        if is_late {
+            let before = self.late_scans.map_or(0, |(count, _)| count);
+            self.late_scans = Some((before.saturating_add(1), moment()));
+        }
     }
 }

@@ -7,7 +7,7 @@ use baton_model::DeviceFault;
 use baton_model::modbus::{Channel, Table};
 
 use super::channels::Block;
-use super::connection::Answer;
+use super::server::Answer;
 
 /// A write that goes unanswered this often in a row is as good as refused. Once may be the network.
 const REFUSED: u32 = 2;
@@ -23,11 +23,19 @@ pub struct Refusals {
     /// The same for commands alone. A device may take the writes between them, which have other
     /// lengths and values, and those must not put a block that always fails ahead of the rest again.
     commands: Failures,
+    /// Whether the device itself refused the last read-back.
+    pub is_unreadable: bool,
 }
 
 impl Refusals {
     pub fn new(device: String) -> Self {
-        Self { device, reads: Failures::new(), writes: Failures::new(), commands: Failures::new() }
+        Self {
+            device,
+            reads: Failures::new(),
+            writes: Failures::new(),
+            commands: Failures::new(),
+            is_unreadable: false,
+        }
     }
 
     pub fn note_read<T, A>(&mut self, block: &Block<'_, T>, answer: &Answer<A>) {
@@ -77,7 +85,8 @@ impl Refusals {
         let refuses = |failures: &Failures| failures.values().any(|&count| count >= REFUSED);
         let writes = refuses(&self.writes) || refuses(&self.commands);
         let writes = writes.then_some(DeviceFault::RefusesWrites);
-        writes.or(refuses(&self.reads).then_some(DeviceFault::RefusesReads))
+        let read_back = self.is_unreadable.then_some(DeviceFault::RefusesReadBack);
+        read_back.or(writes).or(refuses(&self.reads).then_some(DeviceFault::RefusesReads))
     }
 }
 

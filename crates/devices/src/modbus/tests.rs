@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 
-use baton_model::modbus::{Channel, Format, Table, WordOrder};
+use baton_model::modbus::{Channel, Format, Table};
 use baton_os::clock::left_until;
 
 use super::*;
@@ -22,19 +22,11 @@ fn gateway(timeout: Duration) -> (Modbus, TcpListener) {
 
 fn amended(timeout: Duration, amend: impl FnOnce(&mut Line)) -> (Modbus, TcpListener) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (format, word_order, span) = (Format::U16, WordOrder::HighFirst, [0.0, 100.0]);
-    let at =
-        |address| Channel { table: Table::Holding, address, format, word_order, raw: span, span };
+    let at = |address| Channel::new(Table::Holding, address, Format::U16, [0.0, 100.0]);
     let mut line = baton_model::example(3);
     line.gateways[0].devices.push(Device {
-        name: "rack".into(),
-        address: listener.local_addr().unwrap(),
-        unit_id: 1,
-        network: None,
-        timeout,
-        heartbeat: None,
-        inputs: Vec::new(),
         outputs: vec![(0, at(0)), (1, at(10))],
+        ..Device::new("rack", listener.local_addr().unwrap(), timeout)
     });
     line.timing.cycle = AMPLE;
     amend(&mut line);
@@ -387,7 +379,7 @@ fn a_scan_says_how_old_the_readings_are_that_control_uses() {
     let (mut io, listener) = amended(AMPLE, |line| {
         let gateway = &mut line.gateways[0];
         let rack = &mut gateway.devices[0];
-        rack.inputs = vec![(gateway.inputs[0], rack.outputs[0].1)];
+        rack.inputs = vec![(gateway.inputs[0], rack.outputs[0].1.clone())];
         line.timing.max_input_age = AMPLE * 2;
     });
     serve(listener, [37; 11]);
@@ -402,7 +394,7 @@ fn neither_write_of_a_dose_waits_for_the_rest_of_a_poll() {
     let (mut io, listener) = amended(AMPLE, |line| {
         let gateway = &mut line.gateways[0];
         let rack = &mut gateway.devices[0];
-        let at = |address| (gateway.inputs[0], Channel { address, ..rack.outputs[0].1 });
+        let at = |address| (gateway.inputs[0], Channel { address, ..rack.outputs[0].1.clone() });
         rack.inputs = vec![at(2), at(4), at(6)];
         // Each scan is due at once, so it is polled for at once.
         line.timing.cycle = Duration::ZERO;

@@ -7,6 +7,7 @@ mod epoch_saver;
 mod fence_copy;
 mod kept_file;
 mod origins_file;
+mod outputs_file;
 mod place;
 mod positions_file;
 mod receipt_link;
@@ -24,6 +25,7 @@ pub use epoch_file::EpochFile;
 pub use epoch_saver::{EpochSaver, Forgotten};
 pub use kept_file::KeptFile;
 pub use origins_file::OriginsFile;
+pub use outputs_file::OutputsFile;
 pub use positions_file::PositionsFile;
 pub use seal::host_boot;
 

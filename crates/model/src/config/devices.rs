@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -10,8 +10,8 @@ use serde::Deserialize;
 use super::error::{Checked, Mistake, require};
 use super::file::{self, File, Name};
 use super::names::{self, Pattern};
-use super::scope;
-use crate::modbus::{Channel, Device, Table};
+use super::{channels, scope};
+use crate::modbus::{Channel, Device, GOOD_FOR, MOST_REGISTERS, Manners, Table};
 use crate::{GatewayId, Line, PointId, PointKind, Timing};
 
 const PORT: u16 = 502;
@@ -29,6 +29,9 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
             let remedy = "give each its true `unit_id`, or put both under one gateway";
             return Err(Mistake::at(&table.name, problem, remedy));
         }
+        check_watchdog(table, &device, &line.timing)?;
+        check_poll(table, &device, gateway, line)?;
+        check_neighbours(table, &device, gateway, line)?;
         line.gateways[gateway.index()].devices.push(device);
     }
     for table in &file.modbus {
@@ -79,12 +82,15 @@ impl Taken {
             "two devices are unit {unit_id} at {address}",
             "join their tables, under one gateway"
         );
+        let (timeout, poll) = pace(table, &line.timing)?;
         Ok(Device {
             name: name.into(),
             address,
             unit_id,
             network: table.network.clone(),
-            timeout: timeout(table, &line.timing)?,
+            timeout,
+            poll,
+            manners: manners(table),
             heartbeat: table.heartbeat,
             inputs: self.inputs(table, gateway, line)?,
             outputs: self.outputs(table, gateway, line)?,
@@ -103,7 +109,8 @@ impl Taken {
                 let is_ours = |&id: &PointId| line.catalog.kind(id) == PointKind::Measured(gateway);
                 let found = line.catalog.find(&tag).filter(is_ours);
                 let id = claim(&mut self.sensors, "sensor", found, tag, device, table)?;
-                inputs.push((id, channel(device, table, nth, line.catalog.span(id).into())?));
+                inputs
+                    .push((id, channels::input(device, table, nth, line.catalog.span(id).into())?));
             }
         }
         inputs.sort_by_key(|(_, channel)| (channel.table, channel.address));
@@ -125,8 +132,8 @@ impl Taken {
             for (nth, tag) in Pattern::parse(at)?.names().enumerate() {
                 let found = line.actuators_of(gateway).iter().position(|ours| ours.name == tag);
                 let position = claim(&mut self.actuators, "actuator", found, tag, device, table)?;
-                let channel = channel(device, table, nth, [0.0, 100.0])?;
-                for address in (0..channel.format.width()).map(|word| channel.address + word) {
+                let channel = channels::output(device, table, nth)?;
+                for address in channel.addresses() {
                     require!(
                         written.insert((channel.table, address)),
                         at,
@@ -171,47 +178,113 @@ fn claim<T>(
     Ok(found)
 }
 
-/// The channel of the `nth` tag of a family. They follow one another without gaps.
-fn channel(
-    device: &file::Device,
-    table: &file::Channel,
-    nth: usize,
-    span: [f64; 2],
-) -> Checked<Channel> {
-    let (at, has_bits) = (&table.tag, table.table.has_bits());
-    require!(!has_bits || table.format.is_none(), at, "a bit has no format", "remove `format`");
-    let format = table.format.unwrap_or_default();
-    let first = usize::from(table.address) + nth * usize::from(format.width());
-    let fits = first + usize::from(format.width()) <= 1 << 16;
-    require!(fits, at, "`{at}` runs past address 65535", "count addresses from 0");
-
-    let unscaled = if has_bits { [0.0, 1.0] } else { span };
-    let raw = table.raw.map_or(unscaled, |ends| ends.0.map(|end| end.0));
-    let (least, most) = if has_bits { (0.0, 1.0) } else { format.limits() };
-    let [low, high] = raw;
-    require!(
-        low != high && raw.iter().all(|end| (least..=most).contains(end)),
-        at,
-        "the device cannot keep `{at}` as {low} to {high}",
-        "give `raw` two different ends from {least} to {most}, or change `format`"
-    );
-    let (table, word_order) = (table.table, device.word_order);
-    Ok(Channel { table, address: first as u16, format, word_order, raw, span })
-}
-
+/// How long the device has for a request, and how often it is read if not for each scan.
+///
 /// A write leaves only if its whole timeout fits in the window, so a healthy window must have the
 /// room. And a fence can wait for as long, which must not make the successor give up.
-fn timeout(table: &file::Device, timing: &Timing) -> Checked<Duration> {
-    let room = timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle);
-    let longest = room.min(timing.cycle * 4).min(timing.max_input_age);
-    let usual = timing.cycle * 2;
-    let timeout = table.timeout_ms.map_or(usual, |ms| Duration::from_millis(ms.get().into()));
+fn pace(table: &file::Device, timing: &Timing) -> Checked<(Duration, Option<Duration>)> {
+    let (at, longest) = (&table.name, longest_timeout(timing));
+    let timeout = table.timeout_ms.map_or(timing.cycle * 2, millis);
     let (ms, most) = (timeout.as_millis(), longest.as_millis());
+    if table.outputs.is_empty() && table.heartbeat.is_none() {
+        return Ok((timeout, table.poll_ms.map(millis).or((timeout > longest).then_some(timeout))));
+    }
     require!(
         timeout <= longest,
-        &table.name,
+        at,
         "a write that takes {ms} ms could outlast its lease or hold up a takeover",
         "set timeout_ms to {most} at most, or lengthen the line's timing"
     );
-    Ok(timeout)
+    require!(
+        table.poll_ms.is_none(),
+        at,
+        "a device that is written is read for every scan",
+        "remove poll_ms"
+    );
+    Ok((timeout, None))
+}
+
+fn longest_timeout(timing: &Timing) -> Duration {
+    let room = timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle);
+    room.min(timing.cycle * 4).min(timing.max_input_age)
+}
+
+fn manners(table: &file::Device) -> Manners {
+    Manners {
+        has_own_connection: table.own_connection,
+        most_registers: table
+            .most_registers
+            .map_or(MOST_REGISTERS, |it| MOST_REGISTERS.min(it.get())),
+        has_single_writes: table.single_writes,
+        connect_pause: Duration::from_millis(table.connect_pause_ms.into()),
+        request_pause: Duration::from_millis(table.request_pause_ms.into()),
+    }
+}
+
+/// A quicker one could trip between the gateway's last look at the outputs and its write.
+fn check_watchdog(table: &file::Device, device: &Device, timing: &Timing) -> Checked<()> {
+    let quickest = device.quickest_watchdog(timing.cycle);
+    let (name, ms) = (&table.name, quickest.as_millis());
+    require!(
+        table.watchdog_ms.is_none_or(|watchdog| millis(watchdog) > quickest),
+        name,
+        "the watchdog of {name} could trip just ahead of a write, which would undo its safe state",
+        "set it, and watchdog_ms, to over {ms} ms, or lower timeout_ms"
+    );
+    Ok(())
+}
+
+/// Control takes no reading that is older than `max_input_age_ms`, however seldom its device is polled.
+fn check_poll(
+    table: &file::Device,
+    device: &Device,
+    gateway: GatewayId,
+    line: &Line,
+) -> Checked<()> {
+    let (used, age) = (&line.gateways[gateway.index()].inputs, line.timing.max_input_age);
+    let is_too_old = device.good_for(age) > age.mul_f32(GOOD_FOR);
+    let mut too_old = device.inputs.iter().filter(|(id, _)| is_too_old && used.contains(id));
+    too_old.next().map_or(Ok(()), |&(id, _)| {
+        let needed = device.good_for(age).div_f32(GOOD_FOR).as_millis() + 1;
+        let (tag, name) = (line.catalog.point(id).name, &table.name);
+        let problem = format!("control or an alarm reads {tag}, and {name} is too slow for that");
+        let remedy =
+            format!("lower its poll_ms and timeout_ms, or raise max_input_age_ms to {needed}");
+        Err(Mistake::at(name, problem, remedy))
+    })
+}
+
+/// Units that share a connection wait for each other's requests.
+fn check_neighbours(
+    table: &file::Device,
+    device: &Device,
+    gateway: GatewayId,
+    line: &Line,
+) -> Checked<()> {
+    let holds_up = |one: &Device, other: &Device| {
+        one.timeout > longest_timeout(&line.timing) && other.poll.is_none()
+    };
+    let shares = |other: &&Device| {
+        other.address == device.address
+            && !(other.manners.has_own_connection || device.manners.has_own_connection)
+    };
+    let mut others = line.gateways[gateway.index()].devices.iter().filter(shares);
+    others.find(|other| holds_up(device, other) || holds_up(other, device)).map_or(
+        Ok(()),
+        |other| {
+            let problem = format!(
+                "{} and {} share a connection, on which the slower would hold up the other",
+                other.name, device.name
+            );
+            Err(Mistake::at(
+                &table.name,
+                problem,
+                "lower its timeout_ms, or give it `own_connection = true`",
+            ))
+        },
+    )
+}
+
+fn millis(ms: NonZeroU32) -> Duration {
+    Duration::from_millis(ms.get().into())
 }

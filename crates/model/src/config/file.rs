@@ -7,13 +7,21 @@ use std::num::{NonZeroU16, NonZeroU32};
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
 
-use crate::modbus::{Format, Table, WordOrder};
+use crate::modbus::{Format, Order, Table};
 use crate::strict::{self, Pair};
 use crate::{ClientCertificates, Command, Mode, Priority, Restart, Takeover};
 
 pub type Name = Spanned<String>;
 /// Such as `"TT201 > 95"`.
 pub type Condition = Spanned<String>;
+
+/// A number of a device's. A whole one keeps all its 64 bits.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(untagged, expecting = "that is no number, expected a number")]
+pub enum Raw {
+    Whole(i64),
+    Fraction(f64),
+}
 
 /// A table of the file. A key that is not listed is a mistake.
 macro_rules! tables {
@@ -101,7 +109,15 @@ tables! {
         unit_id: Option<u8>,
         network: Option<String>,
         timeout_ms: Option<NonZeroU32>,
-        #[serde(default)] word_order: WordOrder,
+        poll_ms: Option<NonZeroU32>,
+        watchdog_ms: Option<NonZeroU32>,
+        #[serde(default)] word_order: Order,
+        #[serde(default)] byte_order: Order,
+        #[serde(default)] own_connection: bool,
+        most_registers: Option<NonZeroU16>,
+        #[serde(default)] single_writes: bool,
+        #[serde(default)] connect_pause_ms: u16,
+        #[serde(default)] request_pause_ms: u8,
         heartbeat: Option<u16>,
         #[serde(default)] inputs: Vec<Channel>,
         #[serde(default)] outputs: Vec<Channel>,
@@ -112,7 +128,13 @@ tables! {
         table: Table,
         address: u16,
         format: Option<Format>,
-        raw: Option<Pair<Number>>,
+        raw: Option<Pair<Spanned<Raw>>>,
+        bit: Option<u8>,
+        word_order: Option<Order>,
+        byte_order: Option<Order>,
+        valid: Option<Pair<Number>>,
+        #[serde(default)] fault_codes: Vec<Raw>,
+        #[serde(default)] rounded: bool,
     }
 
     Unit {

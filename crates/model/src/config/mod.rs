@@ -5,6 +5,7 @@
 
 mod blocks;
 mod commands;
+mod channels;
 mod declare;
 mod devices;
 mod error;

@@ -1,5 +1,6 @@
 //! A gateway's two planes, each on its thread, and its devices.
 
+mod devices;
 mod drive_thread;
 mod log;
 mod log_files;
@@ -11,8 +12,9 @@ mod siblings;
 mod simulated;
 mod uncommanded;
 
+use std::path::Path;
+
 use anyhow::{Context, Result, bail};
-use baton_devices::Modbus;
 use baton_files::disk::{EpochSaver, PositionsFile};
 use baton_files::load;
 use baton_model::{BootId, Epoch, GatewayId, Io, NodeId};
@@ -68,7 +70,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let mut clock = SystemClock::start();
     let drive_thread = DriveThread {
         me,
-        io: open_io(&node, me, &drive_waker)?,
+        io: open_io(&node, me, &data.path, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &origins, &traffic)?,
         siblings: Siblings::new(node.line.roster(), me, clock.now().local),
         clock,
@@ -85,11 +87,14 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     Ok(point_thread)
 }
 
-fn open_io(node: &Node, me: GatewayId, drive_waker: &Waker) -> Result<Box<dyn Io + Send>> {
-    let line = &node.line;
-    Ok(if line.gateways[me.index()].devices.is_empty() {
-        Box::new(Simulated::new(line, me, drive_waker.clone()))
-    } else {
-        Box::new(Modbus::start(line, me, drive_waker, node.priority)?)
+fn open_io(
+    node: &Node,
+    me: GatewayId,
+    data: &Path,
+    drive_waker: &Waker,
+) -> Result<Box<dyn Io + Send>> {
+    Ok(match devices::start(node, me, data, drive_waker)? {
+        Some(modbus) => Box::new(modbus),
+        None => Box::new(Simulated::new(&node.line, me, drive_waker.clone())),
     })
 }

@@ -1,7 +1,5 @@
 //! After any doubt about a device, the gateway learns where it stands before it writes.
 
-use baton_known::still_fails;
-
 use super::*;
 
 #[test]
@@ -47,17 +45,17 @@ fn a_pump_that_its_watchdog_stopped_just_ahead_of_a_write_stays_off() {
     rig.assert_that_the_pump_trips();
 }
 
+// Limit: a-write-can-undo-a-watchdog
 #[test]
-fn so_does_a_valve_that_the_write_was_to_move() {
-    let rig = Rig::idle();
+fn a_write_just_after_a_watchdogs_trip_opens_its_valve_again_but_starts_no_motor() {
+    let rig = Rig::pumping();
     rig.plant.site.ok("set T-FIC.MAN=40");
     rig.wait_for_output(VALVE, 4000);
     rig.rack.reply_once(|it| it.writes(VALVE) == Some(5000), Reply::ServeTooLate, Reply::Serve);
     rig.plant.site.ok("set T-FIC.MAN=50");
     eventually(|| (rig.rack.state().trips > 0).then_some(()).ok_or("the watchdog".into()));
-    still_fails("a-write-can-undo-a-watchdog", "the valve has opened again", || {
-        assert!(rig.rack.openings(VALVE) == 1, "the valve has opened again");
-    });
+    rig.assert_that_the_pump_trips();
+    assert_eq!((rig.rack.openings(VALVE), rig.rack.state().registers[VALVE]), (2, 5000));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod doses;
 mod doubt;
 mod rack;
+mod starts;
 mod watchdogs;
 
 use std::fs;

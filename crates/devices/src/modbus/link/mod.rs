@@ -10,37 +10,33 @@ mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use baton_model::modbus::Device;
 use baton_model::{Actuator, Deadline, DeviceFault, PointId, Timing};
 use baton_os::clock::{left_until, moment, since};
-use baton_os::threads::{Timer, Wakeups};
 
 use super::channels::{self, Block};
-use super::connection::Connection;
+use super::connection::{Connection, is_from_bridge};
 use super::knowledge::Knowledge;
 use super::mailbox::{Mailbox, Output, Readings, Report};
 use super::refusals::Refusals;
 
 /// A poll is timed to end this long before the scan that wants it.
 const POLL_MARGIN: Duration = Duration::from_millis(10);
-/// Each round feeds the watchdog. A device so slow that this many cycles pass is fed in between.
-const FEED_WITHIN_CYCLES: u32 = 2;
 /// For how many times `hold_ms` a watchdog is left to starve, which is ample for one of about `hold_ms`.
 const STARVE_FOR_HOLDS: u32 = 2;
 
 /// How far the device's outputs are in the link's hands.
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
-    /// They have been read back on this connection.
+    /// They have been read back since the last failure.
     Good,
     /// A good connection has failed. One lost request is no loss of the device, if the next one works.
     Retrying,
-    /// It answers, but will not take its heartbeat or a retreat.
+    /// It answers, but will not finish a read-back, or take its heartbeat or a retreat.
     Refusing,
     Silent,
 }
@@ -49,14 +45,14 @@ pub struct Link {
     device: Arc<Device>,
     timing: Timing,
     mailbox: Arc<Mailbox>,
-    waker: Wakeups,
-    timer: Timer,
     knowledge: Knowledge,
     refusals: Refusals,
     reach: Reach,
     /// The scan for which it last made a round, and how long its poll took.
     polled_for: Option<Deadline>,
     poll_took: Duration,
+    /// When the last round began.
+    round_at: Deadline,
     beat: u16,
     /// By position: where an output is put when nobody controls it.
     fallbacks: BTreeMap<usize, f32>,
@@ -82,6 +78,8 @@ pub struct Link {
     uncontrolled_since: Option<Deadline>,
     /// Whether it has told that the device is out of reach.
     is_down: bool,
+    /// Whether only its bridge answered in the last round.
+    is_cut_off: bool,
 }
 
 impl Link {
@@ -92,17 +90,15 @@ impl Link {
         modulated: &BTreeSet<usize>,
         timing: Timing,
         mailbox: Arc<Mailbox>,
-    ) -> io::Result<Self> {
+    ) -> Self {
         let positions = device.outputs.iter().map(|&(position, _)| position);
-        let feed_within = timing.cycle * FEED_WITHIN_CYCLES;
-        Ok(Self {
-            waker: Wakeups::new(mailbox.link_waker.clone())?,
-            timer: Timer::new()?,
-            knowledge: Knowledge::new(&device, actuators, modulated, feed_within),
+        Self {
+            knowledge: Knowledge::new(&device, actuators, modulated, timing.cycle),
             refusals: Refusals::new(device.name.clone()),
             reach: Reach::Silent,
             polled_for: None,
             poll_took: Duration::ZERO,
+            round_at: moment(),
             beat: 0,
             fallbacks: (positions.clone())
                 .filter_map(|at| Some((at, actuators[at].fallback()?)))
@@ -121,36 +117,33 @@ impl Link {
             voided: None,
             uncontrolled_since: None,
             is_down: false,
+            is_cut_off: false,
             device,
             timing,
             mailbox,
-        })
+        }
     }
 
-    /// It connects again after any failure, since a late answer would be taken for the next one's.
     /// Each try takes a scan, the first too: a gateway that never scans must not feed a watchdog.
-    pub async fn run(mut self) {
+    pub async fn run(mut self, mut connection: Connection) {
         let mut tried_for = None;
         loop {
             while self.mailbox.orders().next_scan == tried_for {
-                self.waker.wait().await;
+                self.mailbox.news.notified().await;
             }
             tried_for = self.mailbox.orders().next_scan;
-            match Connection::open(&self.device).await {
-                Ok(mut connection) => {
-                    let Err(error) = self.serve(&mut connection).await;
-                    self.note_failure(&error, connection.has_answered);
-                }
-                Err(error) => self.note_failure(&error, false),
-            }
+            let Err(error) = self.serve(&mut connection).await;
+            self.note_failure(&error, std::mem::take(&mut connection.has_answered));
         }
     }
 
     async fn serve(&mut self, connection: &mut Connection) -> Result<Infallible> {
+        connection.open().await?;
         loop {
-            self.polled_for = self.mailbox.orders().next_scan;
+            (self.polled_for, self.round_at) = (self.mailbox.orders().next_scan, moment());
             connection.has_answered = false;
             self.make_round(connection).await?;
+            self.is_cut_off = connection.is_unreached();
             self.end_round(connection.has_answered);
             self.write_until_a_round_is_due(connection).await?;
         }
@@ -167,9 +160,6 @@ impl Link {
         }
         let is_back = self.regain(connection).await?;
         self.reach = if is_back { Reach::Good } else { Reach::Refusing };
-        if is_back && std::mem::take(&mut self.is_down) {
-            tracing::info!("device {} is in reach", self.device.name);
-        }
         Ok(())
     }
 
@@ -180,7 +170,13 @@ impl Link {
         if self.starving_since.is_some() && !self.write_owed_blindly(connection).await? {
             return Ok(false);
         }
-        self.read_back(connection).await?;
+        if let Err(error) = self.read_back(connection).await {
+            // Its sensors are worth having, unless reading them would feed a watchdog that should starve.
+            if self.refusals.is_unreadable && self.owed.is_empty() {
+                self.poll(connection).await?;
+            }
+            return Err(error);
+        }
         if !self.write_owed(connection).await? {
             return Ok(false);
         }
@@ -204,18 +200,22 @@ impl Link {
             self.survey(connection).await?;
             let lead = self.poll_took * 3 / 2 + POLL_MARGIN;
             let scan = self.mailbox.orders().next_scan.filter(|&it| Some(it) != self.polled_for);
-            let round = scan.map(|scan| left_until(scan).saturating_sub(lead));
             let is_sure = self.knowledge.is_sure();
-            if round.is_some_and(|wait| wait.is_zero() || !is_sure) {
+            let round = scan.map(|scan| match self.device.poll {
+                Some(poll) => poll.saturating_sub(since(self.round_at)),
+                None if is_sure => left_until(scan).saturating_sub(lead),
+                None => Duration::ZERO,
+            });
+            if round.is_some_and(|wait| wait.is_zero()) {
                 return Ok(());
             }
             let looks = self.knowledge.looks_due().filter(|_| is_sure).map(|(_, wait)| wait);
             match looks.chain(round).min() {
                 Some(wait) => tokio::select! {
-                    () = self.waker.wait() => {}
-                    () = self.timer.sleep(wait) => {}
+                    () = self.mailbox.news.notified() => {}
+                    () = connection.timer.sleep(wait) => {}
                 },
-                None => self.waker.wait().await,
+                None => self.mailbox.news.notified().await,
             }
         }
     }
@@ -227,21 +227,30 @@ impl Link {
             self.knowledge.note_fed(began);
         }
         let mut found = Vec::new();
-        for block in channels::blocks(&device.outputs) {
-            let words = self.read(connection, &block).await?;
-            let words = words.with_context(|| format!("it will not read back {block}"))?;
-            found.extend(block.decode_outputs(&words));
+        self.refusals.is_unreadable = false;
+        for block in channels::outputs(&device) {
+            let answer = self.read(connection, &block).await?;
+            match &answer {
+                Ok(words) => found.extend(self.positions(&block, words)),
+                Err(why) => {
+                    self.knowledge.doubt();
+                    self.refusals.is_unreadable = !is_from_bridge(&answer);
+                    bail!("it will not read back {block}: {why}");
+                }
+            }
             self.feed_if_due(connection).await?;
         }
         self.knowledge.note_read_back(&found, began);
-        self.owed.retain(|&position, value| self.knowledge.value(position) != Some(*value));
+        let is_there =
+            |at, value| self.knowledge.value(at) == Some(value) && !self.knowledge.is_astray(at);
+        self.owed.retain(|&position, value| !is_there(position, *value));
         self.report();
         Ok(())
     }
 
     async fn poll(&mut self, connection: &mut Connection) -> Result<()> {
         let (device, began) = (self.device.clone(), moment());
-        for (at, block) in channels::blocks(&device.inputs).enumerate() {
+        for (at, block) in channels::inputs(&device).enumerate() {
             self.feed_if_due(connection).await?;
             self.read_inputs(connection, at, &block).await?;
             // A dose is timed, so neither of its writes waits for the rest of a slow poll.
@@ -264,7 +273,7 @@ impl Link {
         let asked_at = moment();
         let answer = self.read(connection, block).await?;
         self.refusals.note_read(block, &answer);
-        let values = answer.ok().map(|it| block.decode(&it).map(channels::checked).collect());
+        let values = answer.ok().map(|it| block.readings(&it).collect());
         let readings = values.map(|values| Arc::new(Readings { values, asked_at }));
         self.mailbox.readings[at].store(readings);
         Ok(())
@@ -275,7 +284,7 @@ impl Link {
         let device = self.device.clone();
         let age =
             |at: usize| self.mailbox.readings[at].load().as_ref().map(|it| since(it.asked_at));
-        let oldest = channels::blocks(&device.inputs).enumerate().max_by_key(|&(at, _)| age(at));
+        let oldest = channels::inputs(&device).enumerate().max_by_key(|&(at, _)| age(at));
         match oldest.filter(|&(at, _)| age(at) > Some(self.timing.cycle)) {
             Some((at, block)) => self.read_inputs(connection, at, &block).await,
             None => Ok(()),
@@ -284,7 +293,12 @@ impl Link {
 
     fn note_failure(&mut self, error: &anyhow::Error, has_answered: bool) {
         self.knowledge.doubt();
-        self.reach = if self.reach == Reach::Good { Reach::Retrying } else { Reach::Silent };
+        self.is_cut_off &= !has_answered;
+        self.reach = match self.reach {
+            Reach::Good => Reach::Retrying,
+            _ if self.refusals.is_unreadable && has_answered => Reach::Refusing,
+            _ => Reach::Silent,
+        };
         if self.reach == Reach::Silent && !has_answered {
             self.mailbox.readings.iter().for_each(|readings| readings.store(None));
         }
@@ -297,6 +311,11 @@ impl Link {
     }
 
     fn end_round(&mut self, has_answered: bool) {
+        // One whose every write fails is back after each read-back, which is no news.
+        if self.is_down && self.reach == Reach::Good && self.lost().is_empty() {
+            self.is_down = false;
+            tracing::info!("device {} is in reach", self.device.name);
+        }
         let is_stuck = !self.owed.is_empty() && self.reach != Reach::Good;
         self.starving_since = is_stuck.then(|| self.starving_since.unwrap_or_else(moment));
         let answers = has_answered || self.reach == Reach::Good;
@@ -309,7 +328,7 @@ impl Link {
         self.report();
     }
 
-    fn lost(&self) -> Vec<usize> {
+    fn lost(&self) -> BTreeSet<usize> {
         let is_reached =
             matches!(self.reach, Reach::Good | Reach::Retrying) && !self.misses_commands;
         let outputs = self.device.outputs.iter();
@@ -323,11 +342,11 @@ impl Link {
         let is_ignored = |&(at, _): &(usize, _)| self.knowledge.ignores_its_stop(at);
         match self.reach {
             Reach::Silent => Some(DeviceFault::Silent),
+            _ if self.is_cut_off => Some(DeviceFault::Silent),
             Reach::Refusing => self.refusals.fault().or(Some(DeviceFault::Silent)),
             _ if self.misses_commands => Some(DeviceFault::MissesCommands),
             _ if self.device.outputs.iter().any(is_ignored) => Some(DeviceFault::RefusesWrites),
-            _ if self.knowledge.stuck.any() => Some(DeviceFault::RefusesWrites),
-            _ => self.refusals.fault(),
+            _ => self.knowledge.stuck.fault().or(self.refusals.fault()),
         }
     }
 

@@ -2,20 +2,32 @@
 
 use anyhow::Result;
 use baton_model::Deadline;
-use baton_model::modbus::Table;
+use baton_model::modbus::{FEED_WITHIN_CYCLES, Table};
+use baton_os::clock::{left_until, moment};
 
-use super::{FEED_WITHIN_CYCLES, Link};
+use super::Link;
 use crate::modbus::channels::Block;
-use crate::modbus::connection::{Answer, Connection, is_from_bridge};
+use crate::modbus::connection::{Connection, is_from_bridge};
+use crate::modbus::server::Answer;
 
 /// What a write is for.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Purpose {
-    Command,
+    /// The holder's, whose permit lasts until then.
+    Command(Deadline),
     /// The gateway's own: a retreat, or food for the watchdog.
     Own,
     /// A retreat that is made though the outputs are not known.
     Blind,
+}
+
+/// What came of a write.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Written {
+    Taken,
+    Refused,
+    /// When its turn came, it could no longer leave.
+    Withheld,
 }
 
 impl Link {
@@ -24,8 +36,8 @@ impl Link {
         connection: &mut Connection,
         block: &Block<'_, T>,
     ) -> Result<Answer<Vec<u16>>> {
-        let sent = self.knowledge.begin_request();
-        let answer = connection.read(block).await?;
+        let mut sent = moment();
+        let answer = connection.read(block, || sent = self.knowledge.begin_request()).await?;
         if answer.is_ok() {
             self.note_served(sent);
         } else if is_from_bridge(&answer) {
@@ -34,24 +46,46 @@ impl Link {
         Ok(answer)
     }
 
-    /// Returns whether the device took it.
+    /// Where the outputs of a block stand, by an answer to its read.
+    pub(super) fn positions(
+        &self,
+        block: &Block<'_, usize>,
+        words: &[u16],
+    ) -> Vec<(usize, Option<f32>)> {
+        let positions: Vec<_> = block.positions(words).collect();
+        let is_news = |&(at, found): &(usize, Option<f32>)| {
+            found.is_none() && !self.knowledge.stuck.gives_no_position(at)
+        };
+        if let Some(first) = positions.iter().position(is_news) {
+            let (name, channel) = (&self.device.name, &block.channels[first].1);
+            tracing::warn!(
+                "device {name} reads back {:#06x} at {} {}, which is no position; control goes on \
+                 from the safe value of each such output",
+                words[usize::from(channel.address - block.first)],
+                channel.table,
+                channel.address,
+            );
+        }
+        positions
+    }
+
     pub(super) async fn write_outputs(
         &mut self,
         connection: &mut Connection,
         block: &Block<'_, usize>,
         value_at: impl Fn(usize) -> f32,
         purpose: Purpose,
-    ) -> Result<bool> {
-        let sent = self.knowledge.begin_request();
-        let result = self.write(connection, block, block.encode(&value_at), purpose).await;
+    ) -> Result<Written> {
+        let (sent, result) = self.write(connection, block, &block.encode(&value_at), purpose).await;
+        let Some(sent) = sent else { return result };
         let is_blind = purpose == Purpose::Blind;
         for &(at, _) in block.channels {
             match result {
-                Ok(true) => self.knowledge.note_written(at, value_at(at), sent, is_blind),
+                Ok(Written::Taken) => self.knowledge.note_written(at, value_at(at), sent, is_blind),
                 _ => self.knowledge.note_failed(at, value_at(at)),
             }
         }
-        if let Ok(true) = result {
+        if let Ok(Written::Taken) = result {
             self.written_at = sent;
             self.note_served(sent);
         }
@@ -66,8 +100,8 @@ impl Link {
         };
         self.beat = self.beat.wrapping_add(1);
         let block = Block::<usize> { table: Table::Holding, first, count: 1, channels: &[] };
-        let sent = self.knowledge.begin_request();
-        if self.write(connection, &block, vec![self.beat], Purpose::Own).await? {
+        let (sent, result) = self.write(connection, &block, &[self.beat], Purpose::Own).await;
+        if let (Some(sent), Written::Taken) = (sent, result?) {
             self.knowledge.note_fed(sent);
         }
         Ok(())
@@ -79,20 +113,42 @@ impl Link {
         if is_due && self.knowledge.is_unbroken() { self.feed(connection).await } else { Ok(()) }
     }
 
+    /// Also says when it left, unless the device cannot have carried it out.
+    ///
+    /// A command's leaves only if its whole timeout fits in the permit. So by the time a window has
+    /// expired, each of its writes has been answered or its connection has been reset.
     async fn write(
         &mut self,
         connection: &mut Connection,
         block: &Block<'_, usize>,
-        words: Vec<u16>,
+        words: &[u16],
         purpose: Purpose,
-    ) -> Result<bool> {
-        let result = connection.write(block, words).await;
-        self.refusals.note_write(block, &result, purpose == Purpose::Command);
-        let is_taken = result?.is_ok();
-        if !is_taken {
+    ) -> (Option<Deadline>, Result<Written>) {
+        let (mut sent, was_unbroken) = (None, self.knowledge.is_unbroken());
+        let may_leave = || {
+            let now = self.knowledge.begin_request();
+            let may_leave = match purpose {
+                Purpose::Command(until) => {
+                    self.knowledge.is_sure()
+                        && self.mailbox.orders().command.is_some()
+                        && left_until(until) > self.device.timeout
+                }
+                Purpose::Own => !was_unbroken || self.knowledge.is_unbroken(),
+                Purpose::Blind => true,
+            };
+            sent = may_leave.then_some(now);
+            may_leave
+        };
+        let result = match connection.write(block, words, may_leave).await.transpose() {
+            None => return (None, Ok(Written::Withheld)),
+            Some(Err(error)) if sent.is_none() => return (None, Err(error)),
+            Some(result) => result,
+        };
+        self.refusals.note_write(block, &result, matches!(purpose, Purpose::Command(_)));
+        if !matches!(result, Ok(Ok(()))) {
             self.knowledge.doubt();
         }
-        Ok(is_taken)
+        (sent, result.map(|answer| answer.map_or(Written::Refused, |()| Written::Taken)))
     }
 
     /// With no heartbeat, any request that the device serves feeds whatever watchdog it has.

@@ -1,19 +1,19 @@
 //! The two things that move a device's outputs: the holder's commands, and retreats.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use baton_model::Deadline;
-use baton_model::modbus::Channel;
+use baton_model::modbus::{Channel, FEED_WITHIN_CYCLES};
 use baton_os::clock::{left_until, moment, since};
 
-use super::requests::Purpose;
-use super::{FEED_WITHIN_CYCLES, Link};
-use crate::modbus::GOOD_FOR;
+use super::Link;
+use super::requests::{Purpose, Written};
 use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::Connection;
-use crate::modbus::mailbox::Command;
+use crate::modbus::mailbox::{Command, Orders};
 
 /// A lease that merely runs out costs a timeout's worth of commands. This many cycles more is a fault.
 const MOST_MISSED_CYCLES: u32 = 2;
@@ -40,9 +40,9 @@ impl Link {
     }
 
     async fn carry_out_command(&mut self, connection: &mut Connection) -> Result<()> {
-        let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
+        let Some((orders, _)) = self.prepare_request(connection).await? else { return Ok(()) };
         let (device, began, mut seen) = (self.device.clone(), moment(), BTreeSet::new());
-        for block in self.witnesses(&device.outputs, |at| self.stays_on(at, values[at])) {
+        for block in self.witnesses(&device.outputs, |at| self.stays_on(at, orders.wanted(at))) {
             self.look_for_a_trip(connection, &block).await?;
             seen.extend(block.channels.iter().map(|&(at, _)| at));
             if self.prepare_request(connection).await?.is_none() {
@@ -50,7 +50,7 @@ impl Link {
             }
         }
         self.commands = self.commands.wrapping_add(1);
-        let outputs = self.due_for_a_write(&values, &seen);
+        let outputs = self.due_for_a_write(&orders, &seen);
         for (number, block) in self.soundest_first(&outputs).into_iter().enumerate() {
             if number > 0 && since(began) > self.timing.cycle {
                 if self.prepare_request(connection).await?.is_none() {
@@ -58,11 +58,17 @@ impl Link {
                 }
                 self.renew_the_oldest_readings(connection).await?;
             }
-            let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
-            let result =
-                self.write_outputs(connection, &block, |at| values[at], Purpose::Command).await;
-            self.owe_refused_stops(&block, |at| values[at]);
-            if !matches!(result, Ok(true)) {
+            let Some((orders, until)) = self.prepare_request(connection).await? else {
+                return Ok(());
+            };
+            let (wanted, purpose) = (|at| orders.wanted(at), Purpose::Command(until));
+            let result = self.write_outputs(connection, &block, wanted, purpose).await;
+            if matches!(result, Ok(Written::Withheld)) {
+                self.note_hindrance(&orders);
+                return Ok(());
+            }
+            self.owe_refused_stops(&block, wanted);
+            if !matches!(result, Ok(Written::Taken)) {
                 // That read-back is no fault of the other outputs, which go first from now on.
                 self.voided = None;
                 if block.channels.iter().any(|(_, channel)| self.refusals.is_refused(channel)) {
@@ -78,27 +84,30 @@ impl Link {
         Ok(())
     }
 
-    /// Does what goes before each request of a command, and gives the outputs if one may leave now.
-    ///
-    /// It may only if its whole timeout fits in the permit. So by the time a window has expired, each
-    /// of its writes has been answered or its connection has been reset.
-    async fn prepare_request(&mut self, connection: &mut Connection) -> Result<Option<Vec<f32>>> {
+    /// Does what goes before each request of a command. If one may leave, gives the orders and the end of their permit.
+    async fn prepare_request(
+        &mut self,
+        connection: &mut Connection,
+    ) -> Result<Option<(Arc<Orders>, Deadline)>> {
         self.write_retreats(connection).await?;
         self.feed_if_due(connection).await?;
         // A later command takes over from here, so that a slow device's last block is not starved.
         let orders = self.mailbox.orders();
-        let Some(command) = &orders.command else { return Ok(None) };
-        if command.read_back != self.knowledge.read_backs || !self.knowledge.is_sure() {
+        let until = orders.command.as_ref().map(|command| command.until);
+        Ok(until.filter(|_| !self.note_hindrance(&orders)).map(|until| (orders, until)))
+    }
+
+    /// Returns whether anything keeps the command of these orders from being written.
+    fn note_hindrance(&mut self, orders: &Orders) -> bool {
+        let Some(command) = &orders.command else { return true };
+        let is_void = command.read_back != self.knowledge.read_backs || !self.knowledge.is_sure();
+        let is_late = left_until(command.until) <= self.device.timeout;
+        if is_void {
             self.note_voided();
-            return Ok(None);
-        }
-        if left_until(command.until) <= self.device.timeout {
+        } else if is_late {
             self.note_dropped();
-            return Ok(None);
         }
-        let mut values = command.outputs.to_vec();
-        orders.retreats.iter().for_each(|(&at, retreat)| values[at] = retreat.value);
-        Ok(Some(values))
+        is_void || is_late
     }
 
     /// The clock does not show every trip: the watchdog may be very quick, the device may have been reset
@@ -117,7 +126,9 @@ impl Link {
                 || self.knowledge.is_stopping(at)
                 || self.knowledge.is_dosing(at)
         };
-        channels::blocks(outputs).filter(|block| block.channels.iter().any(is_needed)).collect()
+        channels::reads(&self.device, outputs)
+            .filter(|block| block.channels.iter().any(is_needed))
+            .collect()
     }
 
     /// One that stays on is left out, unless only a write can put it right or show that it is in reach.
@@ -126,26 +137,30 @@ impl Link {
     ///
     /// With no heartbeat the watchdog may be one that only writes feed, so one output is written all the same.
     /// It must have been seen running: one that has yet to show its start may have been stopped again.
-    fn due_for_a_write(&self, values: &[f32], seen: &BTreeSet<usize>) -> Vec<(usize, Channel)> {
-        let outputs = self.device.outputs.iter().copied();
-        let is_due = |&(at, channel): &(usize, Channel)| {
+    fn due_for_a_write(&self, orders: &Orders, seen: &BTreeSet<usize>) -> Vec<(usize, Channel)> {
+        let outputs = self.device.outputs.iter().cloned();
+        let is_due = |&(at, ref channel): &(usize, Channel)| {
             // What its device has done to a dose must stand. The safe state is no dose.
             let can_mend = !self.knowledge.is_dosing(at) || self.standing_retreat(at).is_some();
-            !self.stays_on(at, values[at])
+            !self.stays_on(at, orders.wanted(at))
                 || self.knowledge.is_astray(at) && can_mend
-                || self.refusals.is_refused(&channel)
+                || self.refusals.is_refused(channel)
         };
-        let is_repeat = |&(at, channel): &(usize, Channel)| {
+        let is_repeat = |&(at, ref channel): &(usize, Channel)| {
             seen.contains(&at)
-                && self.knowledge.value(at) == Some(values[at])
+                && self.knowledge.value(at) == Some(orders.wanted(at))
                 && !self.knowledge.is_astray(at)
-                && self.refusals.failures(&channel) == 0
+                && self.refusals.failures(channel) == 0
         };
         let writable: Vec<_> =
             outputs.clone().filter(|it| is_due(it) || self.knowledge.modulates(it.0)).collect();
-        let trimmed = channels::blocks(&writable).filter_map(|Block { channels, .. }| {
-            Some(&channels[channels.iter().position(is_due)?..=channels.iter().rposition(is_due)?])
-        });
+        let trimmed =
+            channels::writes(&self.device, &writable).filter_map(|Block { channels, .. }| {
+                Some(
+                    &channels
+                        [channels.iter().position(is_due)?..=channels.iter().rposition(is_due)?],
+                )
+            });
         let (repeats, mut requests): (Vec<_>, Vec<_>) =
             trimmed.partition(|request| request.iter().all(is_repeat));
         requests.extend(self.commands.checked_rem(repeats.len()).map(|turn| repeats[turn]));
@@ -173,7 +188,7 @@ impl Link {
     ) -> Result<()> {
         match self.read(connection, block).await? {
             Ok(words) => {
-                for (at, found) in block.decode_outputs(&words) {
+                for (at, found) in self.positions(block, &words) {
                     self.knowledge.note_glimpse(at, found);
                     self.unread.remove(&at);
                 }
@@ -191,8 +206,7 @@ impl Link {
         };
         self.feed_if_due(connection).await?;
         let device = self.device.clone();
-        let block =
-            channels::blocks(&device.outputs).find(|it| it.channels.iter().any(|it| it.0 == due));
+        let block = channels::outputs(&device).find(|it| it.channels.iter().any(|it| it.0 == due));
         match block.filter(|_| self.knowledge.is_sure()) {
             Some(block) => self.look_for_a_trip(connection, &block).await?,
             None => return Ok(()),
@@ -213,18 +227,19 @@ impl Link {
         let renewed_at_age =
             ages.max().unwrap_or_default() + since(self.written_at) * 2 + self.poll_took;
         let is_idle = !device.outputs.iter().any(|&(at, _)| self.knowledge.is_running(at));
-        let has_time = is_idle || renewed_at_age <= self.timing.max_input_age.mul_f32(GOOD_FOR);
+        let has_time = is_idle || renewed_at_age <= device.good_for(self.timing.max_input_age);
         if !has_time && commands < SURVEY_AT_LEAST_EVERY_COMMANDS {
             return Ok(());
         }
         self.surveyed_after = self.commands;
         let is_unread = |(at, _): &(usize, _)| self.unread.contains(at);
-        let block = channels::blocks(&device.outputs).find(|it| it.channels.iter().any(is_unread));
+        let block = channels::outputs(&device).find(|it| it.channels.iter().any(is_unread));
         if let Some(block) = block.filter(|_| self.knowledge.is_sure()) {
             self.feed_if_due(connection).await?;
             // A refusal is left for the next read-back to meet.
             let words = self.read(connection, &block).await?;
-            for (at, found) in words.iter().flat_map(|words| block.decode_outputs(words)) {
+            for (at, found) in words.map(|words| self.positions(&block, &words)).unwrap_or_default()
+            {
                 self.knowledge.note_standing(at, found);
             }
             block.channels.iter().for_each(|(at, _)| _ = self.unread.remove(at));
@@ -253,7 +268,7 @@ impl Link {
                 break;
             }
             ends.retain(|&(at, _)| self.knowledge.is_stopping(at));
-            for block in channels::blocks(&ends) {
+            for block in channels::reads(&self.device, &ends) {
                 // The next dose's end cannot wait, and this look is made up for within a cycle.
                 self.take_retreats();
                 if !self.owed.is_empty() {
@@ -304,8 +319,8 @@ impl Link {
         if !is_due || self.device.heartbeat.is_some() || !self.knowledge.is_sure() {
             return Ok(());
         }
-        let idle = self.device.outputs.iter().filter_map(|&(at, channel)| {
-            let safe = self.knowledge.safe(at).filter(|_| self.refusals.takes_a_write(&channel))?;
+        let idle = self.device.outputs.iter().filter_map(|&(at, ref channel)| {
+            let safe = self.knowledge.safe(at).filter(|_| self.refusals.takes_a_write(channel))?;
             (self.knowledge.value(at) == Some(safe)).then_some((at, safe))
         });
         let idle = idle.min_by_key(|&(at, _)| self.knowledge.is_dosing(at));
@@ -379,8 +394,12 @@ impl Link {
         let mut outputs = self.device.outputs.clone();
         outputs.retain(|(position, _)| values.contains_key(position));
         for block in self.soundest_first(&outputs) {
-            if self.write_outputs(connection, &block, |at| values[&at], purpose).await? {
-                block.channels.iter().for_each(|(position, _)| _ = self.owed.remove(position));
+            match self.write_outputs(connection, &block, |at| values[&at], purpose).await? {
+                Written::Taken => {
+                    block.channels.iter().for_each(|(at, _)| _ = self.owed.remove(at))
+                }
+                Written::Refused => {}
+                Written::Withheld => break,
             }
         }
         Ok(())
@@ -388,7 +407,7 @@ impl Link {
 
     /// A write that fails ends the run of them, and must not keep the others from ever being tried.
     fn soundest_first<'a>(&self, outputs: &'a [(usize, Channel)]) -> Vec<Block<'a, usize>> {
-        let mut blocks: Vec<_> = channels::blocks(outputs).collect();
+        let mut blocks: Vec<_> = channels::writes(&self.device, outputs).collect();
         let failures = |(_, channel): &(usize, Channel)| self.refusals.failures(channel);
         blocks.sort_by_cached_key(|block| block.channels.iter().map(failures).max());
         blocks
@@ -396,12 +415,12 @@ impl Link {
 
     /// A stop that the device will not take becomes a retreat, so that its watchdog gets to make it.
     fn owe_refused_stops(&mut self, block: &Block<'_, usize>, value_at: impl Fn(usize) -> f32) {
-        for &(at, channel) in block.channels {
+        for &(at, ref channel) in block.channels {
             let wanted = Some(value_at(at));
             let is_stop = wanted == self.knowledge.safe(at) && wanted != self.knowledge.value(at);
             if is_stop
                 && !self.knowledge.is_a_dose(at, value_at(at))
-                && self.refusals.is_refused(&channel)
+                && self.refusals.is_refused(channel)
             {
                 self.owed.insert(at, value_at(at));
             }

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Instant;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use socket2::{SockFilter, SockRef};
 
 use super::*;
@@ -75,12 +74,15 @@ fn a_write_that_the_network_loses_is_not_sent_on_for_a_gateway_that_is_frozen() 
     let mut device = line_of(&[Kind::Motor], &listener).gateways[0].devices[0].clone();
     device.timeout = Duration::from_millis(200);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
-    let mut connection = runtime.block_on(connection::Connection::open(&device)).unwrap();
+    let _timers_are_its_own = runtime.enter();
+    let server = server::Server::new(&[&device]);
+    let mut connection = Connection::new(Arc::new(device.clone()), server).unwrap();
+    runtime.block_on(connection.open()).unwrap();
     let (mut rack, _) = listener.accept().unwrap();
     SockRef::from(&rack).attach_filter(&[SockFilter::new(KEEP_BYTES, 0, 0, 0)]).unwrap();
 
-    let block = channels::blocks(&device.outputs).next().unwrap();
-    let mut write = pin!(connection.write(&block, vec![100]));
+    let block = channels::outputs(&device).next().unwrap();
+    let mut write = pin!(connection.write(&block, &[100], || true));
     // It leaves, and its thread then stands still with the connection open.
     runtime.block_on(poll_fn(|context| Poll::Ready(write.as_mut().poll(context).is_pending())));
     thread::sleep(Duration::from_secs(1));
@@ -189,9 +191,6 @@ fn draw_mishaps(random: &mut fastrand::Rng, spared: Option<u16>) -> Box<Mishaps>
 
 #[test]
 fn whichever_writes_fail_a_stop_arrives_or_a_fault_is_shown() {
-    // Each rig keeps a dozen files open for good.
-    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-    setrlimit(Resource::RLIMIT_NOFILE, files, files).unwrap();
     for seed in 0..60 {
         let mut random = fastrand::Rng::with_seed(seed);
         let all = [Kind::Motor, Kind::HeldMotor, Kind::Loop, Kind::Loop, Kind::Dose];

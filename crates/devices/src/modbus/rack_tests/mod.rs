@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::thread;
 
-use baton_model::modbus::{Channel, Format, Table, WordOrder};
+use baton_model::modbus::{Channel, Format, Table};
 use baton_model::{Actuator, ActuatorId};
 use baton_os::clock::{moment, since};
 
@@ -131,26 +131,14 @@ fn line_of(kinds: &[Kind], listener: &TcpListener) -> Line {
         Loop { actuator, target, ..line.loops[0].clone() }
     };
     line.loops = looped.map(moving).collect();
-    let channel = |address, top| Channel {
-        table: Table::Holding,
-        address,
-        format: Format::U16,
-        word_order: WordOrder::HighFirst,
-        raw: [0.0, top],
-        span: [0.0, 100.0],
-    };
+    let channel = |address, top| Channel::new(Table::Holding, address, Format::U16, [0.0, top]);
     let top = |kind: &Kind| if *kind == Kind::CoarseDose { 1.0 } else { 100.0 };
     let gateway = &mut line.gateways[0];
     gateway.actuators = 0..kinds.len() as u16;
     gateway.devices.push(Device {
-        name: "rack".into(),
-        address: listener.local_addr().unwrap(),
-        unit_id: 1,
-        network: None,
-        timeout: AMPLE,
-        heartbeat: None,
         inputs: vec![(gateway.inputs[0], channel(SENSOR, 100.0))],
         outputs: (0..).zip(kinds).map(|(at, kind)| (at.into(), channel(at, top(kind)))).collect(),
+        ..Device::new("rack", listener.local_addr().unwrap(), AMPLE)
     });
     line
 }

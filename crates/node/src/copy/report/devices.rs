@@ -30,6 +30,16 @@ fn explain(fault: DeviceFault) -> (&'static str, &'static str) {
             "mend the slow network between the nodes, or lower the device's timeout_ms; \
              if the network is sound, see why the device does not keep its outputs",
         ),
+        DeviceFault::RefusesReadBack => (
+            "does not read back an output, so the gateway cannot tell where its actuators stand",
+            "give each output an address that reads what was written; \
+             the gateway's diagnostics name those that do not",
+        ),
+        DeviceFault::Slow => (
+            "answers too slowly, so its sensors are bad at times",
+            "put its channels at neighbouring addresses or on several devices, \
+             or raise max_input_age_ms",
+        ),
         DeviceFault::RefusesReads => (
             "refuses reads, so some of its sensors are bad",
             "compare its map with line.toml; the gateway's diagnostics name the addresses",

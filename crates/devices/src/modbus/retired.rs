@@ -1,0 +1,176 @@
+//! Outputs that an earlier map had, and this one has not.
+//!
+//! Nothing would ever move them again, and the heartbeat keeps their device's watchdog quiet. So
+//! each is given its safe value once, which takes no lease.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use baton_model::modbus::{Channel, Device, Format, Manners, Table};
+use baton_model::{DeviceFault, GatewayId, Line, Timing};
+use baton_os::clock::{moment, since};
+use serde::{Deserialize, Serialize};
+use tokio_modbus::ExceptionCode::{IllegalDataAddress, IllegalFunction};
+
+use super::channels::{self, Block};
+use super::connection::Connection;
+
+/// A device that has left the map gets no heartbeat, so its watchdog has tripped after this many times `hold_ms`.
+const TRY_FOR_HOLDS: u32 = 2;
+
+/// All that it takes to leave a device's outputs safe, in a form that outlasts the line's file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrivenDevice {
+    name: String,
+    pub(super) address: SocketAddr,
+    pub(super) unit_id: u8,
+    network: Option<String>,
+    timeout: Duration,
+    manners: Manners,
+    outputs: Vec<DrivenOutput>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct DrivenOutput {
+    actuator: String,
+    table: Table,
+    address: u16,
+    safe_words: Vec<u16>,
+}
+
+/// The devices whose outputs a gateway drives.
+pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
+    let output = |(position, channel): &(usize, Channel)| {
+        let actuator = &line.actuators_of(gateway)[*position];
+        // One that holds would otherwise do so for ever.
+        let safe = actuator.safe.unwrap_or(actuator.rest);
+        let (table, address) = (channel.table, channel.address);
+        let safe_words = channels::encode(channel, safe).collect();
+        DrivenOutput { actuator: actuator.name.clone(), table, address, safe_words }
+    };
+    let driven = |device: &Device| DrivenDevice {
+        name: device.name.clone(),
+        address: device.address,
+        unit_id: device.unit_id,
+        network: device.network.clone(),
+        timeout: device.timeout,
+        manners: device.manners,
+        outputs: device.outputs.iter().map(output).collect(),
+    };
+    let devices = line.gateways[gateway.index()].devices.iter();
+    devices.filter(|device| !device.outputs.is_empty()).map(driven).collect()
+}
+
+impl DrivenDevice {
+    /// Those of its addresses that none of these devices writes, if there are any.
+    pub fn without(mut self, devices: &[Device]) -> Option<Self> {
+        let ours = self.device();
+        let same =
+            devices.iter().filter(|it| it.address == ours.address && it.may_be_unit_of(&ours));
+        let written: BTreeSet<_> = same.flat_map(Device::written_addresses).collect();
+        self.outputs = self.outputs.iter().flat_map(|output| output.without(&written)).collect();
+        (!self.outputs.is_empty()).then_some(self)
+    }
+
+    /// The device, with a plain channel for each of those outputs.
+    pub fn device(&self) -> Device {
+        let channel =
+            |it: &DrivenOutput| Channel::new(it.table, it.address, Format::U16, [0.0, 1.0]);
+        Device {
+            unit_id: self.unit_id,
+            network: self.network.clone(),
+            manners: self.manners,
+            outputs: self.outputs.iter().map(channel).enumerate().collect(),
+            ..Device::new(&self.name, self.address, self.timeout)
+        }
+    }
+}
+
+impl DrivenOutput {
+    /// A value of several registers may have left only some of them.
+    fn without(&self, written: &BTreeSet<(Table, u16)>) -> Vec<Self> {
+        let words = (self.address..=u16::MAX).zip(self.safe_words.iter().copied());
+        let left: Vec<_> = words.filter(|&(at, _)| !written.contains(&(self.table, at))).collect();
+        let run = |words: &[(u16, u16)]| Self {
+            address: words[0].0,
+            safe_words: words.iter().map(|&(_, word)| word).collect(),
+            ..self.clone()
+        };
+        left.chunk_by(|one, next| one.0 + 1 == next.0).map(run).collect()
+    }
+}
+
+/// The writing of one device's.
+pub struct Retirement {
+    left: DrivenDevice,
+    is_in_the_map: bool,
+    timing: Timing,
+    is_failing: AtomicBool,
+}
+
+impl Retirement {
+    pub fn new(left: DrivenDevice, is_in_the_map: bool, timing: Timing) -> Self {
+        Self { left, is_in_the_map, timing, is_failing: AtomicBool::new(false) }
+    }
+
+    pub fn fault(&self) -> Option<(String, DeviceFault)> {
+        self.is_failing.load(Relaxed).then(|| (self.left.name.clone(), DeviceFault::RefusesWrites))
+    }
+
+    pub async fn run(&self, mut connection: Connection) {
+        let (began, mut owed) = (moment(), Vec::from_iter(&self.left.outputs));
+        while !owed.is_empty() {
+            let is_last_try =
+                !self.is_in_the_map && since(began) > self.timing.hold * TRY_FOR_HOLDS;
+            for output in std::mem::take(&mut owed) {
+                if !self.write(&mut connection, output, is_last_try).await {
+                    owed.push(output);
+                }
+            }
+            self.is_failing.store(!owed.is_empty(), Relaxed);
+            if !owed.is_empty() {
+                // These writes must not keep a watchdog from doing what they cannot.
+                connection
+                    .timer
+                    .sleep(since(began).clamp(self.timing.cycle, self.timing.hold * TRY_FOR_HOLDS))
+                    .await;
+            }
+        }
+    }
+
+    /// Returns whether that is the end of it.
+    async fn write(
+        &self,
+        connection: &mut Connection,
+        output: &DrivenOutput,
+        is_last_try: bool,
+    ) -> bool {
+        let DrivenOutput { actuator, table, address, safe_words } = output;
+        let count = safe_words.len() as u16;
+        let block = Block::<()> { table: *table, first: *address, count, channels: &[] };
+        let place =
+            format!("{table} {address} of device {}, where {actuator} was,", self.left.name);
+        let (why, is_hopeless) = match connection.write(&block, safe_words, || true).await {
+            Ok(Some(Ok(()))) => {
+                tracing::warn!("{place} has left the map, and has been given its safe value");
+                return true;
+            }
+            Ok(Some(Err(why))) => {
+                (why.to_string(), matches!(why, IllegalFunction | IllegalDataAddress))
+            }
+            Ok(None) => unreachable!("nothing withholds it"),
+            Err(error) => (error.root_cause().to_string(), false),
+        };
+        let is_over = is_hopeless || is_last_try;
+        if is_over || !self.is_failing.load(Relaxed) {
+            let next = if is_over { "see to it at the device" } else { "trying again" };
+            tracing::error!(
+                "{place} has left the map, and does not take its safe value: {why}; {next}"
+            );
+        }
+        is_over
+    }
+}
