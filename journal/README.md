@@ -83,6 +83,8 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Signing in without a token in the address](signing-in.md): a one-time code among copies that share nothing, and an authority that can vouch for nobody else.
 - [Numbers that only rise](numbers-that-only-rise.md): why no fixed limit saves a line from one message with the highest version.
 - [A whole line over Modbus](a-whole-line-over-modbus.md): how the benchmark got devices, and what they, TLS, scraping and consoles cost.
+- [One connection for each address](one-connection-for-each-address.md): units take turns, a write is checked at the last moment before each sending, and a server's hang-ups are counted and not guessed at.
+- [What a read-back may be believed](what-a-read-back-may-be-believed.md): a number that is no value is no position, and an output that did not show its write is not sent to what it reads.
 - [Doors of their own](doors-of-their-own.md): one message that stopped a copy, why we now speak OPC UA's secure channel ourselves, and two more ways in that were found afterwards.
 - [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
 - [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.

@@ -22,7 +22,10 @@ cleared that. It is now written until one is taken (`an_output_that_came_on_thou
 **And one that the first of those fixes brought.** The output that was written for the watchdog could be a dose that had just opened and now read as shut, which passes for a device that is slow to show a write. After a reset of the device
 that opened it twice. Only one that has been seen running is written now (`a_dose_that_reads_as_shut_is_not_the_output_that_is_written_for_the_watchdog`). Such a device gets no write until it shows its last one.
 
-**Still open,** as `a-write-can-undo-a-watchdog`, for modulating outputs and that one. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
+**Later.** A file can state `watchdog_ms`, and `baton check` refuses one of two cycles and two timeouts or less. That leaves a freeze between the last look and the write, which is listed as a limit.
+Its test now asserts the limit: the valve opens again, and the pump beside it stays off.
+
+**What remains,** as `a-write-can-undo-a-watchdog`, for modulating outputs and that one. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
 Every answer that the gateway gets, before and after, is the same in both. A read-back after a slow write or a pause, which the gateway does make, shows 50% either way.
 Modbus has no write that depends on what it replaces, but for the mask write (function 22), which sets its bits whatever was there, and so cannot open a valve further without opening a shut one. Function 23 reads only after it has written.
 To look again only moves the instant, and to refuse is never to move a valve.

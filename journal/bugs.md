@@ -135,6 +135,8 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 - [A dose that everybody has forgotten runs again](a-forgotten-dose-runs-again.md)
 - [A dose starts on an interlock that is out of date](dose-on-a-stale-interlock.md)
 - [An old Modbus reading is used as good](old-modbus-reading-used-as-good.md)
+- [An output that leaves the map stays on](a-moved-output-stays-on.md)
+- [Many devices stall a gateway or use up its files, and a slow one looks healthy](many-devices-stall-a-gateway.md)
 - [A reading from another gateway grows old on its way to the valve](remote-reading-grows-old-on-its-way.md)
 - [A blink of a remote interlock refuses a dose](a-blink-refuses-a-dose.md)
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
