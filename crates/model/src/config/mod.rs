@@ -4,8 +4,8 @@
 //! ids. The second resolves the names by which blocks and the simulation refer to them.
 
 mod blocks;
-mod commands;
 mod channels;
+mod commands;
 mod declare;
 mod devices;
 mod error;
