@@ -65,7 +65,13 @@ pub fn write_named(path: &Path, value: &impl Serialize) -> Result<()> {
 /// Reads a JSON file. `what` says what it should be, as in "a token".
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let text = baton_model::read_text(path)?;
-    serde_json::from_str(&text).with_context(|| format!("{} is not {what}", path.display()))
+    serde_json::from_str(&text).map_err(|error| {
+        let hint = match error.is_syntax() {
+            true => "; JSON takes no comments, NaN, decimal commas or curly quotes",
+            false => "",
+        };
+        anyhow::anyhow!("{} is not {what}: {error}{hint}", path.display())
+    })
 }
 
 #[cfg(test)]

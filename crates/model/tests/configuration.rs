@@ -103,6 +103,17 @@ fn a_pair_with_a_thousands_comma_or_a_decimal_one_is_refused() {
 }
 
 #[test]
+fn a_number_or_a_sign_from_a_word_processor_is_named_as_the_cause() {
+    check_refused("gain = 2", "gain = 1,5", 18, "a point for decimals");
+    check_refused("[0, 100]", "[0, 1,000]", 13, "nothing between thousands");
+    check_refused("[0, 100]", "[0, 27 648]", 13, "nothing between thousands");
+    check_refused("1500", "1,500", 9, "nothing between thousands");
+    check_refused("[0, 100]", "[−5, 100]", 13, "U+2212");
+    check_refused("\"hold\"", "“hold”", 15, "U+201C");
+    check_refused("lease_ms = ", "lease_ms =\u{a0}", 9, "U+00A0");
+}
+
+#[test]
 fn a_list_is_not_taken_for_a_table() {
     check_refused("gain = 2", "gain = 2, feedforward = ['FT1', 1,5]", 18, "write a table");
 }

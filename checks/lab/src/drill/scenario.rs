@@ -1,10 +1,10 @@
 //! Scenario files: what is done to each line, and what must follow.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use baton_admin::client::State;
 use baton_admin::init::PlantOptions;
 
@@ -176,9 +176,14 @@ impl Scenario {
     pub fn text(name: &str) -> Result<String> {
         match NAMED.iter().find(|(named, _)| *named == name) {
             Some((_, text)) => Ok(text.to_string()),
-            None => fs::read_to_string(name).with_context(|| {
-                format!("{name} is neither a scenario, which `baton drill` lists, nor a file")
-            }),
+            None => {
+                let is_file = Path::new(name).exists();
+                ensure!(
+                    is_file,
+                    "{name} is neither a scenario, which `baton drill` lists, nor a file"
+                );
+                Ok(baton_model::read_text(name.as_ref())?)
+            }
         }
     }
 
@@ -217,7 +222,7 @@ mod tests {
 
     #[test]
     fn every_file_in_the_scenarios_directory_ships_and_is_valid() {
-        for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios")).unwrap() {
+        for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios")).unwrap() {
             let name = file.unwrap().path().file_stem().unwrap().to_string_lossy().into_owned();
             Scenario::find(&name).unwrap().plant_options().unwrap();
         }

@@ -17,6 +17,7 @@ mod names;
 mod nodes;
 mod scope;
 mod simulation;
+mod slips;
 mod timing;
 
 use std::fmt::Write;
@@ -37,7 +38,7 @@ impl Line {
 
     /// Checks the text of a line's file. Errors speak of it as `file_name`.
     pub fn parse(file_name: &str, text: &str) -> Result<Self, ConfigError> {
-        let file = toml::from_str(text).map_err(Mistake::from);
+        let file = toml::from_str(text).map_err(|error| slips::explain(text, error));
         file.and_then(|file| resolve(&file)).map_err(|mistake| mistake.locate(file_name, text))
     }
 }
