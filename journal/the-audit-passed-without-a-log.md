@@ -21,3 +21,8 @@ A power cut could leave just that, if an action had had the new file synced and 
 
 **Open.** A life whose last records are gone still passes, and so does one without its newest file where the attribute is lost too (`a-log-cut-short-passes-the-audit`; `the_audit_fails_a_bare_copy_of_a_log_whose_newest_file_is_gone` is expected to fail).
 No design can tell from the files: a log that has been cut back to some moment is, byte for byte, that of a gateway which was killed then. To fail both would fail every audit of a running plant, and of a drill that kills a gateway. `--max-gap-ms` does just that for whoever asks.
+
+**Closed later.** That argument looked at one log alone. The others of its line show how far time went, so a log that ends over 2 s before them now fails, unless a recorded fault stopped its gateway or `--allow-early-ends` is given.
+A gateway with no window open logs nothing for any length of time, so such an end passes if the directory names its newest file. In every case the report says where the logs end, and lists what it did not judge.
+A life's first record now gives the length of the file before it, so a cut that is made after the restart shows too. Failing every hole between two lives was not taken: each restart of a gateway leaves one.
+A record at a clean stop was not taken either: a running plant has none. Tests: `a_log_that_ends_before_the_others_fails_unless_a_fault_on_record_says_why`, `the_audit_fails_a_log_that_has_lost_the_end_of_an_earlier_life`.

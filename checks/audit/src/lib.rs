@@ -8,6 +8,7 @@
 
 mod checks;
 mod conditions;
+mod coverage;
 mod fault;
 mod files;
 mod history;
@@ -18,6 +19,7 @@ mod report;
 mod spans;
 mod time;
 
+pub use coverage::EarlyEnd;
 pub use fault::{Fault, FaultKind, Run};
 pub use files::{Clock, FileError, Options, audit_paths, audit_paths_with};
 pub use history::{

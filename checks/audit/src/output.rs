@@ -7,7 +7,8 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::conditions::Conditions;
-use crate::{Fault, GatewayLog, LogEvent, LogRecord, Name, Records, Time};
+use crate::coverage::early_ends;
+use crate::{EarlyEnd, Fault, GatewayLog, LogEvent, LogRecord, Name, Records, Time};
 
 /// A gap this long has lost a cycle.
 const LOST_CYCLE: Duration = Duration::from_millis(200);
@@ -36,6 +37,10 @@ pub struct LineReport {
     pub needless_takeovers: Vec<Time>,
     /// Every fault on record, in order.
     pub faults: Vec<FaultGap>,
+    /// The last record of each gateway's log. Nothing that it did later is judged.
+    pub logs_end: BTreeMap<Name, Time>,
+    /// The logs that end well before the others.
+    pub early_ends: Vec<EarlyEnd>,
 }
 
 /// The time for which one epoch drove a line.
@@ -163,6 +168,7 @@ impl<'a> Output<'a> {
             LogEvent::Rejected { count } => *count,
             _ => 0,
         };
+        let end = |(name, log): (&Name, &GatewayLog)| Some((name.clone(), log.records.last()?.t));
         LineReport {
             line: records.line.clone(),
             commands: records.logs.values().flat_map(GatewayLog::commands).count() as u64,
@@ -173,6 +179,8 @@ impl<'a> Output<'a> {
             gaps: long_gaps,
             longest_gap: all_gaps().max_by_key(Gap::length),
             faults,
+            logs_end: records.logs.iter().filter_map(end).collect(),
+            early_ends: early_ends(records),
         }
     }
 }
@@ -226,7 +234,7 @@ fn gaps_until<'a>(
 }
 
 /// The latest time, on the clock of `ours`, at which some gateway of the line is known to have run.
-fn end_of_logs(records: &Records, ours: &GatewayLog) -> Time {
+pub(crate) fn end_of_logs(records: &Records, ours: &GatewayLog) -> Time {
     let last = |log: &GatewayLog| log.records.last().map_or(Time(0), |record| record.t);
     let others = records.logs.values().map(|log| last(log) - log.clock_error - ours.clock_error);
     others.fold(last(ours), Time::max)

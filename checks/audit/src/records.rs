@@ -39,6 +39,8 @@ pub struct GatewayLog {
     pub records: Vec<LogRecord>,
     /// How far its times may be from true time.
     pub clock_error: Duration,
+    /// Whether its directory says which file is the newest, so that a lost one would be missed.
+    pub has_its_newest_file: bool,
 }
 
 /// An accepted cycle, hold or action.

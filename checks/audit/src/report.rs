@@ -151,6 +151,14 @@ impl Report {
             let count = sum(|line| line.gaps.len() as u64);
             writeln!(f, "output gaps of 200 ms or more: {count}; longest: {} {gap}", line.line)?;
         }
+        if let Some(end) = self.lines.iter().flat_map(|line| line.logs_end.values()).max() {
+            writeln!(f, "the logs end at {end}, and nothing later is judged")?;
+        }
+        for line in &self.lines {
+            for end in &line.early_ends {
+                writeln!(f, "not judged: {}: {end}", line.line)?;
+            }
+        }
         if self.torn_files > 0 {
             writeln!(f, "files that end in half a record: {}", self.torn_files)?;
         }

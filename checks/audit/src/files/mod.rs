@@ -17,6 +17,9 @@ use crate::{Fault, LineReport, Name, Promise, Records, Report, output};
 /// Each worker holds one line's records in memory.
 const MAX_WORKERS: usize = 8;
 
+const EARLY_END: &str = "collect all the logs again at one time, or add --allow-early-ends if that \
+                         gateway was not running";
+
 /// How to read the records.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -27,6 +30,8 @@ pub struct Options {
     pub clock_error: Duration,
     /// Fail any longer gap, whatever its cause.
     pub max_gap: Option<Duration>,
+    /// Pass a log that ends before the others although no record says why.
+    pub allow_early_ends: bool,
     /// Each line's faults that are in no history, on the audit's clock.
     pub faults: BTreeMap<Name, Vec<Fault>>,
 }
@@ -77,6 +82,10 @@ pub fn audit_paths_with<T: Send>(
             report.merge(records.judge());
             let too_long = options.max_gap.and_then(|limit| output::gap_over(&records, limit));
             report.flaws.extend(too_long.map(|flaw| format!("{line}: {flaw}")));
+            if !options.allow_early_ends {
+                let unexplained = report.lines[0].early_ends.iter().filter(|end| !end.is_explained);
+                report.flaws.extend(unexplained.map(|end| format!("{line}: {end}; {EARLY_END}")));
+            }
             let measurement = measure(&records, &report.lines[0]);
             (line, report, measurement)
         };

@@ -9,8 +9,8 @@ use std::time::UNIX_EPOCH;
 use flate2::read::MultiGzDecoder;
 use serde::Deserialize;
 
-use super::Options;
 use super::find::{Clock, Source, is_compressed};
+use super::{Options, whole};
 use crate::{Call, LogEvent, LogRecord, Name, Record, Records, Report, Time};
 
 /// In 2001. A monotonic clock gets here after 31 years without a reboot.
@@ -35,6 +35,9 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
         if let Err(error) = each_record(source, &mut report, take) {
             report.flaws.push(format!("{}: {error}", source.path.display()));
         }
+        if let Some(log) = gateway.and_then(|gateway| records.logs.get_mut(&gateway)) {
+            log.has_its_newest_file = source.path.parent().and_then(whole::reached).is_some();
+        }
         file.is_torn = report.torn_files > torn_before;
         let log = (source.path.parent(), &source.gateway);
         if last_files.get(&log).is_some_and(|last| file.misses_the_end_of(last, source)) {
@@ -53,6 +56,10 @@ struct Extent {
     boot: Option<serde_json::Value>,
     /// How many records the file before it has, if that is of the same life.
     follows: Option<u64>,
+    /// How long the file before it was when this life began.
+    follows_bytes: Option<u64>,
+    #[serde(skip)]
+    bytes: u64,
     #[serde(skip)]
     records: u64,
     #[serde(skip)]
@@ -65,6 +72,7 @@ impl Extent {
             *self = serde_json::from_slice(record).unwrap_or_default();
         }
         self.records += 1;
+        self.bytes += record.len() as u64;
     }
 
     /// Only the end of a life tears a file, or leaves one empty.
@@ -72,6 +80,9 @@ impl Extent {
         let is_same_life = self.boot.is_some() && self.boot == last.boot;
         is_same_life && (last.is_torn || source.follows_an_empty_file)
             || self.follows.is_some_and(|records| !is_same_life || records != last.records)
+            || self
+                .follows_bytes
+                .is_some_and(|bytes| bytes > last.bytes && !source.follows_an_empty_file)
     }
 }
 

@@ -128,3 +128,22 @@ fn a_log_fails_if_it_lacks_a_file_after_its_oldest() {
     assert!(with(["0000000007-T.jsonl.gz", "0000000009-T.jsonl"])[0].contains("number 8"));
     assert!(with(["0000000007-T.jsonl", "0000000008-T.jsonl.xz"])[0].contains("number 8"));
 }
+
+#[test]
+fn a_log_that_ends_before_the_others_fails_unless_a_fault_on_record_says_why() {
+    let beside_g1 = |g2, fault: &str| {
+        let history = format!("{}\n{fault}\n", json!({"line": "one"}));
+        let g1 = ("g1/1.jsonl", driven("g1", 1..=9));
+        audit(directory(&[g1, ("g2/1.jsonl", g2), ("history.jsonl", history)]))
+    };
+    assert!(beside_g1(driven("g2", 1..=8), "").is_clean());
+    let flaws = beside_g1(driven("g2", 1..=3), "").flaws;
+    assert!(flaws[0].contains("g2's log ends at t=3000000000, 6.0 s before"), "{flaws:?}");
+    // A later file may be missing.
+    assert!(!beside_g1(driven("g2", 1..=3) + &event(4, "window_closed"), "").is_clean());
+
+    let down =
+        json!({"from": 3_100_000_000u64, "until": u64::MAX, "slack_ms": 0, "what": {"down": "g2"}});
+    let report = beside_g1(driven("g2", 1..=3), &json!({"fault": down}).to_string());
+    assert!(report.is_clean() && report.to_string().contains("not judged: one: g2's log ends"));
+}

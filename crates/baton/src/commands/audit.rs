@@ -20,6 +20,9 @@ pub struct Args {
     /// Also fail if any time between accepted cycles is longer than this, whatever the cause
     #[arg(long, value_name = "MS")]
     max_gap_ms: Option<u64>,
+    /// Pass a gateway's log that ends before the others. What came after its end is still not judged
+    #[arg(long)]
+    allow_early_ends: bool,
     /// Order the logs by their wall clocks: for different hosts, or one that was rebooted
     #[arg(long)]
     wall_clock: bool,
@@ -41,6 +44,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         wall_clock: args.wall_clock,
         clock_error: Duration::from_millis(args.clock_error_ms),
         max_gap: args.max_gap_ms.map(Duration::from_millis),
+        allow_early_ends: args.allow_early_ends,
         ..Options::default()
     };
     let report = if let Some(file) = &args.outages {

@@ -50,8 +50,29 @@ fn the_audit_fails_a_log_whose_newest_file_is_gone_also_after_the_next_start() {
 #[test]
 fn the_audit_fails_a_bare_copy_of_a_log_whose_newest_file_is_gone() {
     let plant = plant_without_the_second_file_of_a_log();
-    copy_tree(plant.process("g1").log.as_ref().unwrap(), &plant.site.path("collected"));
-    baton_known::still_fails("a-log-cut-short-passes-the-audit", "it passes", || {
-        assert!(misses_the_second_file(&plant, "collected"), "it passes");
+    eventually(|| {
+        _ = fs::remove_dir_all(plant.site.path("collected"));
+        fs::create_dir(plant.site.path("collected")).unwrap();
+        for gateway in ["g1", "g2"] {
+            let to = plant.site.path("collected").join(gateway);
+            copy_tree(plant.process(gateway).log.as_ref().unwrap(), &to);
+        }
+        let audit = plant.site.output("audit collected");
+        let said = text(audit.stdout);
+        (!audit.status.success() && said.contains("g1's log ends at")).then_some(()).ok_or(said)
     });
+    assert!(plant.site.ok("audit collected --allow-early-ends").contains("not judged"));
+}
+
+#[test]
+fn the_audit_fails_a_log_that_has_lost_the_end_of_an_earlier_life() {
+    let plant = Plant::start("");
+    plant.kill(&["g1"]);
+    let first = newest_file(&plant);
+    live_once_more(&plant);
+    plant.site.ok("audit plant --allow-early-ends");
+    let whole = fs::read_to_string(&first).unwrap();
+    fs::write(first, &whole[..=whole.trim_end().rfind('\n').unwrap()]).unwrap();
+    let audit = plant.site.output("audit plant --allow-early-ends");
+    assert!(!audit.status.success() && text(audit.stdout).contains("records are missing"));
 }

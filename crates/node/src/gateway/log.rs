@@ -48,8 +48,9 @@ impl Log {
         let t = host_time();
         let mut recent = RecentActions::new(t, boot, earlier);
         let actions = recent.list(t);
+        let follows = Follows { follows: None, follows_bytes: log_files::newest_length(&dir) };
         let file = LogFile::begin(&dir, t, |file| {
-            Entry::start(&line, me, boot, None, Summary::of(actions, file))
+            Entry::start(&line, me, boot, follows, Summary::of(actions, file))
         })?;
         Ok(Self { dir, line, me, boot, file, earlier_syncs: None, recent })
     }
@@ -66,7 +67,7 @@ impl Log {
         }
         if is_lost || t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
             let actions = self.recent.list(t);
-            let follows = Some(self.file.records);
+            let follows = Follows { follows: Some(self.file.records), follows_bytes: None };
             let start = |file: &File| {
                 Entry::start(&self.line, self.me, self.boot, follows, Summary::of(actions, file))
             };
@@ -194,6 +195,17 @@ fn tidy_in_background(dir: PathBuf) {
     drop(threads::spawn("log-tidy", tidy));
 }
 
+/// What a file says of the one before it, so that the audit can tell if that loses its end.
+#[derive(Clone, Copy, Serialize)]
+struct Follows {
+    /// Its records, if it is of this life.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    follows: Option<u64>,
+    /// Its length as this life found it, if it is of an earlier one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    follows_bytes: Option<u64>,
+}
+
 #[derive(Serialize)]
 struct Timed<'a> {
     t: u64,
@@ -211,9 +223,8 @@ enum Entry<'a> {
         identity: Option<Identity>,
         gateway: &'a str,
         boot: String,
-        /// How many records this life's file before it has.
-        #[serde(skip_serializing_if = "Option::is_none")]
-        follows: Option<u64>,
+        #[serde(flatten)]
+        follows: Follows,
         actuators: Vec<&'a str>,
         #[serde(flatten)]
         actions: Summary,
@@ -288,7 +299,7 @@ impl<'a> Entry<'a> {
         line: &'a Line,
         me: GatewayId,
         boot: BootId,
-        follows: Option<u64>,
+        follows: Follows,
         actions: Summary,
     ) -> Self {
         Self::Start {

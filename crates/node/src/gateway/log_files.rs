@@ -63,6 +63,14 @@ pub fn lacks_its_newest(dir: &Path) -> bool {
     marked_newest(dir) > newest.map(|(number, _)| number)
 }
 
+/// The length of the newest file that is not empty, unless it has been compressed.
+pub fn newest_length(dir: &Path) -> Option<u64> {
+    let length = |(_, path): (_, PathBuf)| Some((fs::metadata(&path).ok()?.len(), path));
+    let (length, path) =
+        list(dir).ok()?.into_iter().rev().filter_map(length).find(|it| it.0 > 0)?;
+    (path.extension()? == PLAIN).then_some(length)
+}
+
 fn marked_newest(dir: &Path) -> Option<u64> {
     let mut digits = [0; DIGITS];
     getxattr(dir, NEWEST, &mut digits).ok()?;
