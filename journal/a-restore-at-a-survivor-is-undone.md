@@ -12,3 +12,6 @@ That the first restore does not last is the known issue `a-restore-under-a-token
 **Test.** `a_restore_under_a_token_says_that_it_must_be_run_again_and_then_undoes_what_the_survivor_missed`.
 
 **Cost.** None.
+
+**Closed later.** `restore` now refuses a survivor, and fails if the majority is lost meanwhile. A flat refusal would leave a survivor with an empty disk no way to get its setpoints, so `--unsaved` asks for just that.
+Test: `a_restore_is_refused_under_a_token_and_afterwards_undoes_what_the_survivor_missed`.

@@ -16,3 +16,8 @@ Under a name of its own, a survivor's backup succeeds and can lack a saved write
 
 No copy can know. In one history `c` is cut off, `a` and `b` save 77, and they die. In the other nobody writes. `c` holds the same in both, and so do the gateways, which are told no recipes. `a_survivor_that_has_missed_a_saved_write_looks_like_one_that_has_missed_nothing` runs both.
 The backup could only fail in both, and then [what the survivor is given](a-backup-missed-the-survivors-writes.md) would have no second copy.
+
+## Closed later
+
+The backup now does fail in both histories, and `baton export` keeps the second copy. A mark and a warning had not been enough: a script sees only the exit status, and `restore` took the file.
+An export needs `restore --from-export`, and so does an old file that says `from_survivor`. Tests: `a_survivor_gives_no_backup_since_it_may_have_missed_a_saved_write`, `an_export_leaves_the_last_good_backup_alone_and_is_not_taken_for_one`.

@@ -2,15 +2,19 @@
 //! time: its values come in as new writes, and it says nothing about epochs.
 
 use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Result, bail};
-use baton_admin::client::{CatalogPoint, CopyClient, Kind, Reading, Readings, State};
+use baton_admin::client::{Catalog, CatalogPoint, CopyClient, Kind, Reading, Readings, State};
+use baton_admin::files;
 use serde::{Deserialize, Serialize};
 
 use crate::points;
+use crate::print::{Format, count};
 
 /// This many of the longest names fit in a request, and one request is answered at one moment.
-const POINTS_AT_ONCE: usize = 75_000;
+pub const POINTS_AT_ONCE: usize = 75_000;
 
 /// How often a larger line is read again, before we give up hope of finding it at rest.
 const REREADS: usize = 5;
@@ -20,11 +24,35 @@ const REREADS: usize = 5;
 pub struct Backup {
     pub line: String,
     pub taken: String,
-    /// No majority has confirmed it, so it may lack saved writes.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub from_survivor: bool,
+    /// It is only an export, which no majority has confirmed. So is an earlier release's backup of a survivor.
+    #[serde(default, alias = "from_survivor", skip_serializing_if = "std::ops::Not::not")]
+    pub last_known: bool,
     #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
     pub points: BTreeMap<String, f64>,
+}
+
+impl Backup {
+    pub fn now(line: &str, points: BTreeMap<String, f64>) -> Self {
+        let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        Self { line: line.into(), taken, last_known: false, points }
+    }
+
+    /// Writes it to a file, and says so.
+    pub fn write(&self, file: &Path, format: Format) -> Result<()> {
+        files::write_named(file, self)?;
+        let (line, points) = (&self.line, self.points.len());
+        let text =
+            format!("Wrote {} of {line} to {}.", count(points, "point", "points"), file.display());
+        format
+            .report(&serde_json::json!({ "line": line, "points": points, "file": file }), text)?;
+        Ok(())
+    }
+}
+
+/// The points that a backup has.
+pub fn names_in(catalog: &Catalog) -> Vec<&str> {
+    let is_kept = |point: &&_| purpose(point).is_some_and(|it| it != Purpose::Record);
+    catalog.points.iter().filter(is_kept).map(|point| &*point.name).collect()
 }
 
 /// What it means to give a written point an old value.

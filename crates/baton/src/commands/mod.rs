@@ -12,6 +12,7 @@ mod completions;
 mod console;
 mod copy;
 mod drill;
+mod export;
 mod gateway;
 mod get;
 mod handover;
@@ -56,6 +57,8 @@ pub enum Command {
     Handover(handover::Args),
     /// Write a line's setpoints, tuning and modes to a file
     Backup(backup::Args),
+    /// Write the values that a line last knew to a file, when no majority can confirm a backup
+    Export(export::Args),
     /// Give a line the setpoints and tuning of a backup
     Restore(restore::Args),
     /// Let one survivor drive a line that has lost its majority
@@ -102,6 +105,7 @@ impl Command {
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Backup(args) => backup::run(args),
+            Self::Export(args) => export::run(args),
             Self::Restore(args) => restore::run(args),
             Self::Arbiter(args) => arbiter::run(args),
             Self::Token(args) => token::run(args),

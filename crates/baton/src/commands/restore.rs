@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_admin::client::{Catalog, CatalogActuator, CopyClient, LineClient, MAX_BATCH, State};
+use baton_admin::client::{
+    Catalog, CatalogActuator, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State,
+};
 use baton_admin::files;
 use serde::Serialize;
 use serde_json::json;
@@ -31,6 +33,12 @@ pub struct Args {
     /// Leave out points that the line no longer has, or that no longer take their values
     #[arg(long)]
     skip_unfit: bool,
+    /// Take a file from `baton export`. It is no backup, and may undo writes that were saved
+    #[arg(long)]
+    from_export: bool,
+    /// Give the values to a survivor, which cannot save them. Restore again when a majority is back
+    #[arg(long)]
+    unsaved: bool,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -46,9 +54,12 @@ struct Change<'a> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let backup: Backup = files::read_json(&args.file, "a backup")?;
-    if backup.from_survivor {
-        print::warning("this backup is a survivor's, and may lack writes that were saved");
-    }
+    ensure!(
+        !backup.last_known || args.from_export,
+        "{} is an export of last-known values and no backup, so it may undo writes that were saved: \
+         restore a backup, or add --from-export",
+        args.file.display()
+    );
     let (changes, left_out, saved) = block_on(async {
         let line = args.target.connect().await?;
         let (ours, theirs) = (line.name(), &backup.line);
@@ -62,6 +73,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (state, present) = backup::read(copy, &names).await?;
         crate::points::warn_unless_serving(state);
         if state == State::Survivor {
+            ensure!(
+                args.unsaved || args.dry_run,
+                "a survivor cannot save a restore, and a saved write that it missed would undo it; \
+                 nothing was changed: bring back a majority, or add --unsaved to drive on these \
+                 values until then"
+            );
             print::warning(
                 "a saved write that this survivor missed will return, whatever is written here: \
                  restore again when a majority is back",
@@ -78,6 +95,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // What a survivor has already may be on its disk alone.
         let is_settled = !changes.is_empty() || state != State::Survivor;
         let saved = !args.dry_run && write(&line, &changes).await? && is_settled;
+        ensure!(
+            saved || args.unsaved || args.dry_run,
+            "the line lost its majority, so the restore is NOT SAVED: run it again when one is back"
+        );
         Ok((changes, left_out, saved))
     })?;
 
@@ -110,17 +131,25 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     let known: BTreeMap<_, _> = catalog.points.iter().map(|point| (&point.name, point)).collect();
     let mut names = Vec::new();
     for (name, value) in &backup.points {
-        let point = known.get(name).filter(|point| (point.min..=point.max).contains(value));
-        match point.and_then(|point| backup::purpose(point)) {
-            Some(Purpose::Mode) if !args.with_modes => {}
-            Some(Purpose::Setting | Purpose::Mode) => names.push(name.as_str()),
-            _ if args.skip_unfit => print::warning(format!("leaving out {name} = {value}")),
-            _ => bail!(
-                "the line cannot be given {name} = {value}: correct the file, or add --skip-unfit"
+        match purpose_if_fit(known.get(name).copied(), *value) {
+            Ok(Purpose::Mode) if !args.with_modes => {}
+            Ok(_) => names.push(name.as_str()),
+            Err(why) if args.skip_unfit => {
+                print::warning(format!("leaving out {name} = {value}: {why}"));
+            }
+            Err(why) => bail!(
+                "the line cannot be given {name} = {value}: {why}; correct the file, or add --skip-unfit"
             ),
         }
     }
     Ok(names)
+}
+
+fn purpose_if_fit(point: Option<&CatalogPoint>, value: f64) -> Result<Purpose, String> {
+    let point = point.ok_or("there is no such point")?;
+    point.domain().admit(value).map_err(|misfit| format!("it {misfit}"))?;
+    let purpose = backup::purpose(point).filter(|&purpose| purpose != Purpose::Record);
+    purpose.ok_or_else(|| "it is not a setting".into())
 }
 
 /// A point that an actuator follows is a manual output by another name. Warns if this is one.

@@ -296,9 +296,9 @@ fn a_survivor_that_lost_its_disk_gives_no_backup_but_takes_one() {
     survive_on_an_empty_disk(&plant);
 
     assert!(!plant.site.output("backup after.json").status.success());
-    assert!(plant.site.ok("restore before.json").contains("restored, NOT SAVED"));
+    assert!(plant.site.ok("restore before.json --unsaved").contains("restored, NOT SAVED"));
     assert_eq!(recipe_reading(&plant)["unsaved"], 77.0);
-    assert_eq!(plant.site.json("restore before.json")["saved"], false);
+    assert_eq!(plant.site.json("restore before.json --unsaved")["saved"], false);
 }
 
 #[test]
@@ -572,15 +572,11 @@ fn with_a_write_that_c_missed() -> Plant {
 }
 
 #[test]
-fn a_survivors_backup_lacks_a_write_that_was_saved_without_it() {
+fn a_survivor_gives_no_backup_since_it_may_have_missed_a_saved_write() {
     let plant = with_a_write_that_c_missed();
     plant.site.ok(&format!("{GRANT} --yes"));
-    let has_succeeded = plant.site.output("backup survivor.json").status.success();
-    let file = files::read_json::<serde_json::Value>(&plant.site.path("survivor.json"), "a backup");
-    baton_known::still_fails("a-survivors-backup-can-lack-a-write", "lacks a saved write", || {
-        let is_sound = !has_succeeded || file.unwrap()["points"][RECIPE] == 77.0;
-        assert!(is_sound, "the backup lacks a saved write");
-    });
+    plant.site.fails("backup survivor.json", "baton export");
+    assert!(!plant.site.path("survivor.json").exists());
 }
 
 #[test]

@@ -6,7 +6,6 @@ use std::{fs, thread};
 use baton_admin::client::State;
 use baton_admin::files::read_json;
 use baton_admin::manifest::Manifest;
-use baton_known::still_fails;
 use serde_json::Value;
 
 use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id, text};
@@ -86,22 +85,29 @@ fn a_backup_from_a_copy_that_took_no_part_in_a_write_has_it_a_moment_later() {
 }
 
 #[test]
-fn a_survivors_backup_leaves_the_last_good_one_alone_and_is_known_for_what_it_is() {
+fn an_export_leaves_the_last_good_backup_alone_and_is_not_taken_for_one() {
     let plant = Plant::start("");
     assert!(backed_up(&plant.site, "").is_number());
     let good = fs::read(plant.site.path("backup.json")).unwrap();
     plant.kill(&["a", "b"]);
+    plant.site.ok("export survivor.json");
     plant.site.ok("arbiter grant plant --survivor c --yes");
-    plant.site.fails("backup backup.json", "a name of its own");
+    plant.site.fails("backup backup.json", "may lack a saved write");
+    plant.site.fails("export backup.json", "a name of its own");
     assert_eq!(fs::read(plant.site.path("backup.json")).unwrap(), good);
 
-    plant.site.ok("backup survivor.json");
+    plant.site.ok(&format!("set {RECIPE}=33"));
+    plant.site.ok("export survivor.json");
     plant.restart(&["a", "b"]);
     plant.site.wait_for_health("healthy");
-    let warns = || text(plant.site.output("restore survivor.json").stderr).contains("a survivor's");
-    assert!(warns());
-    plant.site.ok("backup survivor.json");
-    assert!(!warns());
+    plant.site.ok(&format!("set {RECIPE}=44"));
+    let export = fs::read_to_string(plant.site.path("survivor.json")).unwrap();
+    fs::write(plant.site.path("old.json"), export.replace("last_known", "from_survivor")).unwrap();
+    plant.site.fails("restore survivor.json", "no backup");
+    plant.site.fails("restore old.json", "no backup");
+    assert_eq!(plant.site.value(RECIPE), 44.0);
+    plant.site.ok("restore survivor.json --from-export");
+    assert_eq!(plant.site.value(RECIPE), 33.0);
 }
 
 #[test]
@@ -131,7 +137,9 @@ fn under_a_token_the_commands_read_from_the_survivor_and_not_from_its_companion(
     plant.wait_for_command("g1", "e");
     plant.site.ok(&format!("set {RECIPE}=70"));
     for _ in 0..10 {
-        assert_eq!(backed_up(&plant.site, ""), 70.0);
+        plant.site.ok("export survivor.json");
+        let file: Value = read_json(&plant.site.path("survivor.json"), "an export").unwrap();
+        assert_eq!(file["points"][RECIPE], 70.0);
         assert_eq!(plant.site.json(&format!("get {RECIPE}"))["state"], "survivor");
     }
 }
@@ -175,8 +183,7 @@ fn a_plain_restore_moves_no_actuator_that_follows_a_point() {
 }
 
 #[test]
-fn a_restore_under_a_token_says_that_it_must_be_run_again_and_then_undoes_what_the_survivor_missed()
-{
+fn a_restore_is_refused_under_a_token_and_afterwards_undoes_what_the_survivor_missed() {
     let plant = Plant::start("");
     save(&plant, "c", 10.0);
     plant.site.ok("backup backup.json");
@@ -188,15 +195,11 @@ fn a_restore_under_a_token_says_that_it_must_be_run_again_and_then_undoes_what_t
         let output = plant.site.output("arbiter grant plant --survivor c --yes");
         output.status.success().then_some(()).ok_or(text(output.stderr))
     });
-    let said = text(plant.site.output("restore backup.json").stderr);
-    assert!(said.contains("restore again when a majority is back"), "{said}");
+    plant.site.fails("restore backup.json", "a survivor cannot save a restore");
 
     plant.restart(&["a", "b"]);
     plant.site.wait_for_health("healthy");
-    let value = plant.site.value(RECIPE);
-    still_fails("a-restore-under-a-token-is-undone", "came back", || {
-        assert_eq!(value, 10.0, "the value that the survivor had missed came back");
-    });
+    assert_eq!(plant.site.value(RECIPE), 90.0);
     plant.site.ok("restore backup.json");
     assert_eq!(plant.site.value(RECIPE), 10.0);
 }
