@@ -30,7 +30,7 @@ pub fn select<'a>(catalog: &'a Catalog, patterns: &[String]) -> Result<Vec<&'a C
     Ok(selected)
 }
 
-fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
+pub fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
     let upper = wanted.to_uppercase();
     let distances = catalog
         .points

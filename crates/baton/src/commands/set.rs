@@ -1,16 +1,18 @@
 //! `baton set`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use baton_admin::client::{Catalog, Error, Kind, LineClient, Written};
 
 use crate::print::{self, Format};
 use crate::target::Target;
-use crate::{block_on, writing};
+use crate::{block_on, points, writing};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What to write. Several are saved together, and become visible together
+    /// What to write: a number, or a choice such as `stop` or `auto`. Several are saved together, and become visible together
     #[arg(value_name = "POINT=VALUE", required = true, allow_negative_numbers = true)]
     assignments: Vec<String>,
     #[command(flatten)]
@@ -20,8 +22,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let values = parse(&args.assignments)?;
-    let written = block_on(async { writing::write(&args.target.connect().await?, &values).await })?;
+    let typed = parse(&args.assignments)?;
+    let (values, written) = block_on(async { set(&args.target.connect().await?, &typed).await })?;
 
     let outcome = if written.saved { "saved" } else { "in effect, NOT SAVED" };
     let lines: Vec<_> = values.iter().map(|(name, v)| format!("{name} = {v}  {outcome}")).collect();
@@ -32,39 +34,77 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// The catalog is megabytes, so it is fetched only to read a word, or to explain a refusal.
+async fn set<'a>(
+    line: &LineClient,
+    typed: &[(&'a str, &str)],
+) -> Result<(Vec<(&'a str, f64)>, Written)> {
+    let number = |&(name, text): &(&'a str, &str)| {
+        Some((name, text.parse().ok().filter(|value: &f64| value.is_finite())?))
+    };
+    let values = match typed.iter().map(number).collect() {
+        Some(values) => values,
+        None => resolve(&line.catalog().await?, typed)?,
+    };
+    match writing::write(line, &values).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 422, .. })) => {
+            let better = line.catalog().await.ok().and_then(|it| resolve(&it, typed).err());
+            Err(better.unwrap_or(error))
+        }
+        written => Ok((values, written?)),
+    }
+}
+
+fn resolve<'a>(catalog: &Catalog, typed: &[(&'a str, &str)]) -> Result<Vec<(&'a str, f64)>> {
+    let known: BTreeMap<_, _> = catalog.points.iter().map(|it| (it.name.as_str(), it)).collect();
+    let value = |&(name, text): &(&'a str, &str)| {
+        let point = known.get(name).ok_or_else(|| points::no_such_point(catalog, name))?;
+        ensure!(
+            point.kind == Kind::Written,
+            "{name} is measured or computed, and cannot be written"
+        );
+        Ok((name, point.domain().parse(text).map_err(|misfit| anyhow!("{name} {misfit}"))?))
+    };
+    typed.iter().map(value).collect()
+}
+
 /// Takes `POINT=VALUE` and `POINT VALUE` alike.
-fn parse(arguments: &[String]) -> Result<Vec<(&str, f64)>> {
-    let mut values: Vec<(&str, f64)> = Vec::new();
+fn parse(arguments: &[String]) -> Result<Vec<(&str, &str)>> {
+    let (mut typed, mut names) = (Vec::new(), BTreeSet::new());
     let mut arguments = arguments.iter().map(String::as_str);
     while let Some(argument) = arguments.next() {
         let pair = argument.split_once('=').or_else(|| Some((argument, arguments.next()?)));
         let (name, text) = pair.with_context(|| format!("give a value: {argument}=VALUE"))?;
-        let value = text.parse().ok().filter(|value: &f64| value.is_finite());
-        let value =
-            value.with_context(|| format!("{name} takes a number, and `{text}` is none"))?;
-        ensure!(values.iter().all(|&(other, _)| other != name), "give {name} only one value");
-        values.push((name, value));
+        ensure!(names.insert(name), "give {name} only one value");
+        typed.push((name, text));
     }
-    Ok(values)
+    Ok(typed)
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
-    fn words(text: &str) -> Vec<String> {
-        text.split(' ').map(String::from).collect()
+    fn values(arguments: &str) -> Result<Vec<f64>> {
+        let point =
+            |name| json!({"name": name, "kind": "written", "unit": "", "min": -9, "max": 9});
+        let catalog = json!({"points": [point("A"), point("B")], "loops": [], "actuators": []});
+        let arguments: Vec<_> = arguments.split(' ').map(String::from).collect();
+        let values = resolve(&serde_json::from_value(catalog)?, &parse(&arguments)?)?;
+        Ok(values.into_iter().map(|(_, value)| value).collect())
     }
 
     #[test]
     fn a_value_follows_an_equals_sign_or_a_space() {
-        assert_eq!(parse(&words("A=1.5 B -2")).unwrap(), [("A", 1.5), ("B", -2.0)]);
+        assert_eq!(values("A=1.5 B -2").unwrap(), [1.5, -2.0]);
     }
 
     #[test]
     fn a_doubtful_batch_is_refused_whole() {
-        for bad in ["A=1 B", "A=hot", "A=NaN", "A=inf", "A=", "A=1 A=2"] {
-            assert!(parse(&words(bad)).is_err(), "{bad}");
+        for bad in ["A=1 B", "A=hot", "A=NaN", "A=inf", "A=", "A=1 A=2", "A=7,5", "A=1 000"] {
+            assert!(values(bad).is_err(), "{bad}");
         }
     }
 }

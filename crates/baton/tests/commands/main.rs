@@ -51,6 +51,7 @@ mod stopping;
 mod stories;
 mod syncs;
 mod true_answers;
+mod typed_input;
 mod up;
 mod watching;
 mod whole_logs;
