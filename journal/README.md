@@ -87,6 +87,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [What a read-back may be believed](what-a-read-back-may-be-believed.md): a number that is no value is no position, and an output that did not show its write is not sent to what it reads.
 - [Doors of their own](doors-of-their-own.md): one message that stopped a copy, why we now speak OPC UA's secure channel ourselves, and two more ways in that were found afterwards.
 - [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
+- [One strict reading of what people type](one-strict-reading.md): pairs, choices, repeated keys and encodings are each judged in one place, and what is ambiguous is refused.
 - [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.
 
 ## Checking it

@@ -22,3 +22,17 @@ gives a copy up, since no later event showed that the end of one was lost. Now t
 A program that reads more slowly than its link delivers has a queue in its own receive buffer: `a_watcher_with_a_large_buffer_of_its_own_is_given_nothing_old`.
 Its kernel acknowledges each event whether or not the program has read it, and need not narrow its window until the buffer is nearly full. Until then the copy sees the same from
 a client that keeps up and from one that does not, and it owes the first every event. Only the client can close this, by reading all that has come before it acts.
+
+## Telling the reader
+
+Each event now has `sent_ms`, on the copy's clock from the watch's first event. Baton's client merges old events with those behind them, for up to 500 ms, and what is still over a second old is shown as `stale`.
+
+| Way to judge the lag | Why not, or why |
+|---|---|
+| A wall time in each event | Hosts' wall clocks may differ by any amount |
+| Elapsed time minus `sent_ms` | A clock that is 10% slow looks a second behind every ten seconds |
+| The same, forgiving a fixed share of all time | A reader that is 10% too slow is never caught |
+| Forgiving a quarter of the time spent *waiting* for an event | Taken. A reader with a queue never waits. Over 100 events, one that is 10% too slow shows 2 s, and a drift of 20% shows none |
+
+A link or proxy that delivers at over 80% of the copy's pace passes for drift. The copy's own check of its socket covers links.
+The tests are `a_slow_reader_falls_behind_and_a_drifting_clock_does_not`, `batons_own_watcher_knows_that_it_is_behind_and_skips_what_has_grown_old` and `a_value_turns_stale_while_the_events_that_arrive_are_old`.

@@ -241,6 +241,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 - [What a restore under a token should have undone comes back](a-restore-at-a-survivor-is-undone.md)
 - [A stale copy said that no alarm stands](a-stale-copy-says-no-alarms.md)
 - [A copy with stale values had the best `ServiceLevel`, and no alarm](a-useless-copy-has-the-best-service-level.md)
+- [An adapter says that all is well while its clients get nothing](adapters-that-failed-in-silence.md)
 - [A slow watcher or broker got old values as good and fresh](a-slow-reader-gets-old-values.md)
 - [A line was `healthy` though no copy could record a change](healthy-without-a-record-of-changes.md)
 - [A line was `degraded` just after `baton up` called it under control](degraded-just-after-up.md)

@@ -118,7 +118,14 @@ async fn open_adapter() -> Client {
     let opcua =
         Some(OpcUa { socket, second_address: None, client_certificates: ClientCertificates::Any });
     let (line, copy) = ("line".into(), "a".to_owned());
-    let settings = AdapterSettings { line, copies: vec![copy.clone()], copy, opcua, mqtt: None };
+    let settings = AdapterSettings {
+        line,
+        copies: vec![copy.clone()],
+        copy,
+        opcua,
+        opcua_of_copies: Vec::from_iter(opcua),
+        mqtt: None,
+    };
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
     let point = CatalogPoint {
         name,

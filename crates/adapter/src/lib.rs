@@ -9,7 +9,6 @@ mod copy_clock;
 mod program;
 mod watchdog;
 
-use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
@@ -175,6 +174,6 @@ fn endpoint(credentials: &AdapterCredentials) -> Endpoint {
 
 fn read_credentials(dir: &Path) -> Result<AdapterCredentials> {
     let path = dir.join(CREDENTIALS_FILE);
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+    let read = || anyhow::Ok(serde_json::from_str(&baton_model::read_text(&path)?)?);
     read().with_context(|| format!("cannot use {}, which `baton adapters` writes", path.display()))
 }

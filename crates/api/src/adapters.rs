@@ -141,6 +141,9 @@ pub struct AdapterSettings {
     /// Where to serve OPC UA.
     #[schema(value_type = Option<Object>)]
     pub opcua: Option<OpcUa>,
+    /// Where each of `copies` serves it, in the same order.
+    #[schema(value_type = Vec<Object>)]
+    pub opcua_of_copies: Vec<OpcUa>,
     /// Where to publish.
     #[schema(value_type = Option<Object>)]
     pub mqtt: Option<Mqtt>,

@@ -267,6 +267,17 @@ pub struct Readings {
     pub points: BTreeMap<String, Reading>,
 }
 
+/// One event of a watch.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct WatchEvent {
+    /// The state of the copy that sent it.
+    pub state: State,
+    /// The points whose value or quality has changed, by name.
+    pub points: BTreeMap<String, Reading>,
+    /// How long after the watch's first event it was sent. If more time has passed at the client, it is that far behind.
+    pub sent_ms: u64,
+}
+
 /// One point's value.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Reading {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 pub use baton_api::tls::client;
-use baton_api::tls::provider;
+use baton_api::tls::{Validity, provider};
 use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
     GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
@@ -107,6 +107,11 @@ impl Authority {
 /// When the first certificate in a PEM text expires.
 pub fn expiry(pem: &str) -> Result<SystemTime> {
     Ok(parse(pem)?.tbs_certificate.validity.not_after.to_system_time())
+}
+
+/// When the first certificate in a PEM text is valid.
+pub fn validity(pem: &str) -> Option<Validity> {
+    Validity::of(&CertificateDer::from_pem_slice(pem.as_bytes()).ok()?)
 }
 
 /// Whether a client that trusts this certificate follows it to a successor. Earlier releases forbade that.

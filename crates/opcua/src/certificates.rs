@@ -4,11 +4,13 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow};
 use baton_adapter::Adapter;
 use baton_api::AdapterSettings;
-use baton_model::{ClientCertificates, OpcUa};
+use baton_api::tls::Validity;
+use baton_model::{ClientCertificates, OpcUa, read_text};
 use opcua::crypto::{PrivateKey, X509, X509Data};
 use opcua::types::{DateTime, StatusCode};
 use tempfile::NamedTempFile;
@@ -29,6 +31,8 @@ pub struct Certificates {
     pub identity: Identity,
     /// It holds `trusted` and `rejected`.
     pub clients: PathBuf,
+    /// When the adapter's own is valid.
+    pub validity: Validity,
     rule: ClientCertificates,
 }
 
@@ -58,7 +62,11 @@ impl Certificates {
                 Ok(ServerKey::new(&PrivateKey::from_pem(pem)?)?)
             })?,
         };
-        Ok(Self { identity, clients, rule: config.client_certificates })
+        let (from, until) = (identity.certificate.not_before(), identity.certificate.not_after());
+        let date =
+            |date: Result<_, _>| date.map(SystemTime::from).or(Err(anyhow!("it has no dates")));
+        let validity = Validity { from: date(from)?, until: date(until)? };
+        Ok(Self { identity, clients, validity, rule: config.client_certificates })
     }
 
     /// Whether an application may have a session. An unknown one is filed for an engineer to see.
@@ -97,7 +105,7 @@ fn make_own(dir: &Path, adapter: &AdapterSettings, config: OpcUa) -> Result<()> 
     let addresses = config.sockets().all().map(|socket| socket.ip().to_string()).collect();
     let (certificate, key) = X509::cert_and_pkey(&X509Data {
         key_size: KEY_BITS,
-        common_name: application_name(adapter),
+        common_name: application_name(adapter, &adapter.copy),
         organization: "Baton".into(),
         organizational_unit: adapter.line.clone(),
         country: String::new(),
@@ -123,8 +131,7 @@ fn write(dir: &Path, name: &str, pem: &pem::Pem, mode: u32) -> Result<()> {
 }
 
 fn read<T>(path: &Path, parse: impl Fn(&[u8]) -> Result<T>) -> Result<T> {
-    let read = || parse(&fs::read(path)?);
-    read().with_context(|| format!("cannot use {}", path.display()))
+    parse(read_text(path)?.as_bytes()).with_context(|| format!("cannot use {}", path.display()))
 }
 
 fn keep_newest(dir: &Path) {

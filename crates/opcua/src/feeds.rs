@@ -31,6 +31,8 @@ pub struct Feed {
 pub struct Latest {
     /// When the copy last spoke. Between two watches nothing else notices that it has stopped.
     heard: Instant,
+    /// Whether we could not keep up with it then.
+    is_behind: bool,
     round: u64,
     points: HashMap<PointId, Shown>,
     failure: Option<StatusCode>,
@@ -58,11 +60,17 @@ impl Drop for Feed {
 
 impl Latest {
     fn new(round: u64) -> Self {
-        Self { heard: Instant::now(), round, points: HashMap::new(), failure: None }
+        Self {
+            heard: Instant::now(),
+            is_behind: false,
+            round,
+            points: HashMap::new(),
+            failure: None,
+        }
     }
 
-    fn note(&mut self, news: impl Iterator<Item = (PointId, Shown)>) {
-        self.heard = Instant::now();
+    fn note(&mut self, news: impl Iterator<Item = (PointId, Shown)>, is_behind: bool) {
+        (self.heard, self.is_behind) = (Instant::now(), is_behind);
         self.points.extend(news);
     }
 
@@ -71,7 +79,10 @@ impl Latest {
         let is_silent = now > self.heard + LONGEST_SILENCE;
         match self.failure.or(is_silent.then_some(StatusCode::BadOutOfService)) {
             Some(status) => Some(Shown::nothing(status, time)),
-            None => self.points.get(&point).copied().filter(|_| self.round >= round),
+            None => {
+                let shown = self.points.get(&point).copied().filter(|_| self.round >= round)?;
+                Some(if self.is_behind { shown.stale() } else { shown })
+            }
         }
     }
 }
@@ -109,7 +120,7 @@ async fn watch(
         let shown = |(name, reading): (String, _)| {
             Some((adapter.catalog.find(&name)?, Shown::new(&reading, now)))
         };
-        lock(latest).note(news.points.into_iter().filter_map(shown));
+        lock(latest).note(news.points.into_iter().filter_map(shown), watch.is_behind());
         tokio::select! {
             next = watch.next() => news = next?,
             _ = async { (sleep_until(may_end.into()).await, wanted.changed().await) } => return Ok(()),

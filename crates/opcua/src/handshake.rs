@@ -90,7 +90,7 @@ impl Handshake {
     }
 
     pub fn find_servers(&self, request: &FindServersRequest) -> ResponseMessage {
-        let mut servers = vec![settings::application(&self.adapter.settings, self.config)];
+        let mut servers = settings::applications(&self.adapter.settings);
         servers.retain(|ours| is_wanted(&request.server_uris, &ours.application_uri));
         let response_header = ResponseHeader::new_good(&request.request_header);
         FindServersResponse { response_header, servers: Some(servers) }.into()
@@ -211,7 +211,11 @@ impl Handshake {
         let is_ours = asked.as_ref().starts_with("opc.tcp://");
         let common = EndpointDescription {
             endpoint_url: if is_ours { asked.clone() } else { self.config.url().into() },
-            server: settings::application(&self.adapter.settings, self.config),
+            server: settings::application(
+                &self.adapter.settings,
+                &self.adapter.settings.copy,
+                self.config,
+            ),
             server_certificate: self.certificates.identity.certificate.as_byte_string(),
             ..Default::default()
         };

@@ -34,11 +34,13 @@ mod values;
 mod weights;
 mod writes;
 
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use baton_adapter::{Adapter, lock, ticks};
+use baton_api::tls::Validity;
 use baton_model::OpcUa;
 use baton_os::ports::Listeners;
 use opcua::server::node_manager::ServerContext;
@@ -65,12 +67,28 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
         // Making a key can take seconds.
         let certificates = tokio::task::spawn_blocking(move || Certificates::open(&theirs, config));
         let certificates = certificates.await??;
-        adapter.report(None);
-        serve_clients(&adapter, config, certificates, &listener).await
+        tokio::select! {
+            never = keep_reporting(&adapter, certificates.validity) => match never {},
+            result = serve_clients(&adapter, config, certificates, &listener) => result,
+        }
     };
     tokio::select! {
         result = open => result,
         () = adapter.stopping() => Ok(()),
+    }
+}
+
+/// Clients trust the certificate itself, and it may be the clock that is wrong. So one that is out of
+/// date is reported, and never replaced unasked.
+async fn keep_reporting(adapter: &Adapter, validity: Validity) -> Infallible {
+    loop {
+        adapter.report(validity.lapse(SystemTime::now()).map(|lapse| {
+            format!(
+                "its certificate {lapse}: if this machine's clock is right, delete certificate.pem \
+                 and key.pem, restart the adapter, and have its clients trust the new certificate"
+            )
+        }));
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 

@@ -33,7 +33,7 @@ pub fn of(
 ) -> ServerBuilder {
     let endpoint = ServerEndpoint::new_none(&upstream.path, &[ANONYMOUS_USER_TOKEN_ID.into()]);
     ServerBuilder::new()
-        .application_name(application_name(adapter))
+        .application_name(application_name(adapter, &adapter.copy))
         .application_uri(application_uri(adapter, &adapter.copy))
         .product_uri(PRODUCT_URI)
         .build_info(BuildInfo {
@@ -56,17 +56,25 @@ pub fn application_uri(adapter: &AdapterSettings, copy: &str) -> String {
     format!("urn:baton:{}:{copy}", adapter.line)
 }
 
-pub fn application_name(adapter: &AdapterSettings) -> String {
-    format!("Baton {} {}", adapter.line, adapter.copy)
+pub fn application_name(adapter: &AdapterSettings, copy: &str) -> String {
+    format!("Baton {} {copy}", adapter.line)
 }
 
-pub fn application(adapter: &AdapterSettings, config: OpcUa) -> ApplicationDescription {
+/// Every server of the redundant set, with ours first.
+pub fn applications(adapter: &AdapterSettings) -> Vec<ApplicationDescription> {
+    let mut copies: Vec<_> = adapter.copies.iter().zip(&adapter.opcua_of_copies).collect();
+    copies.sort_by_key(|&(copy, _)| *copy != adapter.copy);
+    copies.into_iter().map(|(copy, &config)| application(adapter, copy, config)).collect()
+}
+
+pub fn application(adapter: &AdapterSettings, copy: &str, config: OpcUa) -> ApplicationDescription {
+    let url = |socket| OpcUa { socket, ..config }.url().into();
     ApplicationDescription {
-        application_uri: application_uri(adapter, &adapter.copy).into(),
+        application_uri: application_uri(adapter, copy).into(),
         product_uri: PRODUCT_URI.into(),
-        application_name: application_name(adapter).into(),
+        application_name: application_name(adapter, copy).into(),
         application_type: ApplicationType::Server,
-        discovery_urls: Some(vec![config.url().into()]),
+        discovery_urls: Some(config.sockets().all().map(url).collect()),
         ..Default::default()
     }
 }

@@ -30,6 +30,12 @@ impl Shown {
         Self { value: None, status, source_time: now }
     }
 
+    /// The same, from a watch that has fallen behind its copy.
+    pub fn stale(self) -> Self {
+        let stale = StatusCode::UncertainNoCommunicationLastUsableValue;
+        Self { status: if self.status.is_bad() { self.status } else { stale }, ..self }
+    }
+
     pub fn to_data_value(self, now: DateTime, timestamps: TimestampsToReturn) -> DataValue {
         use TimestampsToReturn::{Both, Server, Source};
         DataValue {
@@ -72,7 +78,7 @@ pub fn to_write(point: &CatalogPoint, write: &ParsedWriteValue) -> Result<f64, S
     let number =
         write.value.value.as_ref().filter(|value| value.is_numeric()).and_then(Variant::as_f64);
     let number = number.ok_or(StatusCode::BadTypeMismatch)?;
-    (point.min..=point.max).contains(&number).then_some(number).ok_or(StatusCode::BadOutOfRange)
+    point.domain().admit(number).or(Err(StatusCode::BadOutOfRange))
 }
 
 /// Only a write that a majority has synced is Good.

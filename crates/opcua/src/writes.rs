@@ -3,6 +3,7 @@
 //! One that has given up may have saved a newer value at another copy, which ours would overwrite.
 //! It may even have given up at once, so the copy is told when it was sent, and looks for such a value.
 
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
@@ -38,10 +39,10 @@ pub async fn write(
     writer: Writer<'_>,
     request: WriteRequest,
 ) -> Result<WriteResponse> {
-    let (mut batch, mut refusals) = (Vec::new(), Vec::new());
-    for write in operations(request.nodes_to_write, MAX_BATCH)? {
-        refusals.push(to_write(tree, write).map(|value| batch.push(value)).err());
-    }
+    let writes = operations(request.nodes_to_write, MAX_BATCH)?.into_iter();
+    let mut wanted: Vec<_> = writes.map(|write| to_write(tree, write)).collect();
+    refuse_contradictions(&mut wanted);
+    let batch: Vec<_> = wanted.iter().flatten().cloned().collect();
     let patience = patience(request.request_header.timeout_hint);
     let saved = match batch.is_empty() {
         true => None,
@@ -50,9 +51,34 @@ pub async fn write(
     let status = saved.unwrap_or(StatusCode::BadOutOfService);
     Ok(WriteResponse {
         response_header: ResponseHeader::new_good(&request.request_header),
-        results: Some(refusals.into_iter().map(|refusal| refusal.unwrap_or(status)).collect()),
+        results: Some(wanted.into_iter().map(|write| write.err().unwrap_or(status)).collect()),
         diagnostic_infos: None,
     })
+}
+
+/// The answer to a session without a user.
+pub fn deny(request: WriteRequest) -> Result<WriteResponse> {
+    let count = operations(request.nodes_to_write, MAX_BATCH)?.len();
+    Ok(WriteResponse {
+        response_header: ResponseHeader::new_good(&request.request_header),
+        results: Some(vec![StatusCode::BadUserAccessDenied; count]),
+        diagnostic_infos: None,
+    })
+}
+
+/// The standard gives a request's writes no order, so a point that is given two values takes neither.
+fn refuse_contradictions(wanted: &mut [Result<(String, f64)>]) {
+    let (mut first, mut disputed) = (HashMap::new(), HashSet::new());
+    for (name, value) in wanted.iter().flatten() {
+        if *first.entry(name).or_insert(value) != value {
+            disputed.insert(name.clone());
+        }
+    }
+    for write in wanted {
+        if write.as_ref().is_ok_and(|(name, _)| disputed.contains(name)) {
+            *write = Err(StatusCode::BadInvalidArgument);
+        }
+    }
 }
 
 fn patience(timeout_hint_ms: u32) -> Duration {

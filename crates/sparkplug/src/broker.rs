@@ -2,37 +2,37 @@
 //!
 //! It has no queue. A broker that does not take a packet in time is given up.
 
-use std::fs;
-use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_adapter::Adapter;
 use baton_api::tls;
-use baton_model::Broker;
+use baton_model::{Broker, read_text};
 use baton_os::sockets;
 use bytes::{Bytes, BytesMut};
 use rumqttc::{
     Connect, ConnectReturnCode, LastWill, Login, Packet, PubAck, Publish, QoS, Subscribe,
-    SubscribeReasonCode,
+    SubscribeFilter, SubscribeReasonCode,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::echo::Echo;
 use crate::edge_node::Message;
-use crate::inbox;
+use crate::inbox::{Inbox, Incoming};
 
 /// The broker declares us dead after one and a half times this without a packet.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For the broker to confirm our death.
 const PARTING: Duration = Duration::from_secs(1);
+const READ_AT_ONCE: usize = 16 << 10;
 
 /// In the adapter's directory. They are read at each connection, so they may be put there later.
 const AUTHORITY_FILE: &str = "mqtt-authority.pem";
@@ -46,7 +46,9 @@ pub struct Connection {
     /// That of `stream`.
     socket: RawFd,
     login: Option<Login>,
-    unread: BytesMut,
+    inbox: Inbox,
+    pub echo: Echo,
+    pub has_hung_up: bool,
     /// The commands that we have taken and not yet acknowledged.
     owed: Vec<u16>,
     pinged: Instant,
@@ -64,19 +66,21 @@ impl Connection {
             stream,
             socket,
             login: login.as_deref().map(parse_login).transpose()?,
-            unread: BytesMut::new(),
+            inbox: Inbox::default(),
+            echo: Echo::default(),
+            has_hung_up: false,
             owed: Vec::new(),
             pinged: Instant::now(),
             is_answered: true,
         })
     }
 
-    /// Starts a clean session with a will, and subscribes to `commands`.
+    /// Starts a clean session with a will, and subscribes to `commands` and to our own `births`.
     pub async fn sign_in(
         &mut self,
         client_id: String,
         will: Message,
-        commands: String,
+        [commands, births]: [String; 2],
     ) -> Result<()> {
         let connect = Connect {
             keep_alive: KEEP_ALIVE.as_secs() as u16,
@@ -90,7 +94,10 @@ impl Connection {
             Packet::ConnAck(answer) => bail!("the broker refuses us: {:?}", answer.code),
             _ => bail!("the broker does not speak MQTT"),
         }
-        let subscribe = Subscribe { pkid: 1, ..Subscribe::new(commands, QoS::AtLeastOnce) };
+        self.inbox.births_topic.clone_from(&births);
+        let filters = [(commands, QoS::AtLeastOnce), (births, QoS::AtMostOnce)];
+        let filters = filters.map(|(topic, qos)| SubscribeFilter::new(topic, qos));
+        let subscribe = Subscribe { pkid: 1, ..Subscribe::new_many(filters) };
         self.send(Packet::Subscribe(subscribe)).await
     }
 
@@ -125,16 +132,22 @@ impl Connection {
                     self.owed.extend((command.qos != QoS::AtMostOnce).then_some(command.pkid));
                     return Ok(command.payload);
                 }
-                Packet::PingResp => self.is_answered = true,
-                Packet::SubAck(answer)
-                    if answer.return_codes.contains(&SubscribeReasonCode::Failure) =>
-                {
-                    tracing::warn!(
-                        "the MQTT broker denies us commands, so no host can ask for a birth"
-                    );
-                }
+                Packet::SubAck(answer) => self.note_denials(&answer.return_codes),
                 _ => {}
             }
+        }
+    }
+
+    fn note_denials(&mut self, answers: &[SubscribeReasonCode]) {
+        let is_denied = |filter: usize| answers.get(filter) == Some(&SubscribeReasonCode::Failure);
+        if is_denied(0) {
+            tracing::warn!("the MQTT broker denies us commands, so no host can ask for a birth");
+        }
+        if is_denied(1) {
+            tracing::warn!(
+                "the MQTT broker denies us our own births, so a lost one goes unnoticed"
+            );
+            self.echo.deny();
         }
     }
 
@@ -155,16 +168,25 @@ impl Connection {
         let mut bytes = BytesMut::with_capacity(packet.size());
         packet.write(&mut bytes, usize::MAX)?;
         let sent = async { self.stream.write_all(&bytes).await.and(self.stream.flush().await) };
-        Ok(timeout(PATIENCE, sent).await.context("the broker has stopped reading")??)
+        let sent = timeout(PATIENCE, sent).await.context("the broker has stopped reading")?;
+        self.has_hung_up |= sent.is_err();
+        Ok(sent?)
     }
 
     async fn next_packet(&mut self) -> Result<Packet> {
         loop {
-            if let Some(packet) = inbox::take(&mut self.unread)? {
-                return Ok(packet);
+            match self.inbox.take()? {
+                Some(Incoming::Packet(packet)) => return Ok(packet),
+                Some(Incoming::Birth) => self.echo.hear(),
+                None => {
+                    self.inbox.unread.reserve(READ_AT_ONCE);
+                    let count = self.stream.read_buf(&mut self.inbox.unread).await;
+                    self.has_hung_up |= !matches!(count, Ok(1..));
+                    ensure!(count? > 0, "the broker has closed the connection");
+                    // The answer to a ping may be behind megabytes of our own birth.
+                    self.is_answered = true;
+                }
             }
-            let count = self.stream.read_buf(&mut self.unread).await?;
-            ensure!(count > 0, "the broker has closed the connection");
         }
     }
 }
@@ -179,8 +201,13 @@ async fn open(adapter: &Adapter, broker: &Broker) -> Result<(Box<dyn Stream>, Ra
     let path = adapter.dir.join(AUTHORITY_FILE);
     let authority = read_if_there(&path)?
         .with_context(|| format!("put its authority's certificate in {}", path.display()))?;
-    let tls = TlsConnector::from(Arc::new(tls::client(&authority)));
-    Ok((Box::new(tls.connect(broker.host.clone().try_into()?, stream).await?), socket))
+    let tls = TlsConnector::from(Arc::new(tls::client_of_anothers_server(&authority)));
+    let stream = tls.connect(broker.host.clone().try_into()?, stream).await;
+    let plainly = |error| match tls::explain(&error) {
+        Some(fault) => anyhow!("{fault} (see {AUTHORITY_FILE})"),
+        None => anyhow::Error::from(error),
+    };
+    Ok((Box::new(stream.map_err(plainly)?), socket))
 }
 
 /// On loopback it sends from the copy's own address, so that a firewall can tell copies apart.
@@ -199,14 +226,11 @@ async fn connect(from: IpAddr, broker: &Broker) -> Result<TcpStream> {
 }
 
 fn read_if_there(path: &Path) -> Result<Option<String>> {
-    match fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        text => text.map(Some).with_context(|| format!("cannot read {}", path.display())),
-    }
+    Ok(path.exists().then(|| read_text(path)).transpose()?)
 }
 
 fn parse_login(text: &str) -> Result<Login> {
-    match text.lines().collect::<Vec<_>>()[..] {
+    match text.trim_end_matches(['\r', '\n']).lines().collect::<Vec<_>>()[..] {
         [user, password] => Ok(Login::new(user, password)),
         _ => bail!("{LOGIN_FILE} must have two lines: a user name, and then a password"),
     }

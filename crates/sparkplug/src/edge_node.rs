@@ -33,6 +33,8 @@ pub(crate) struct EdgeNode<'a> {
     /// What the copy last said of each point, and what hosts were last told.
     latest: Vec<Told>,
     told: Vec<Told>,
+    /// Whether `latest` was old when it was read, which makes every point stale.
+    pub is_behind: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -51,10 +53,12 @@ impl<'a> EdgeNode<'a> {
             sequence: 0,
             latest: vec![Told { value: None, quality: BAD }; catalog.ids().len()],
             told: Vec::new(),
+            is_behind: false,
         }
     }
 
-    pub fn note(&mut self, news: &Readings) {
+    pub fn note(&mut self, news: &Readings, is_behind: bool) {
+        self.is_behind = is_behind;
         for (name, reading) in &news.points {
             if let Some(id) = self.catalog.find(name) {
                 self.latest[id.index()] = Told::of(reading);
@@ -67,8 +71,9 @@ impl<'a> EdgeNode<'a> {
         format!("{}/{}", self.group, self.settings.line)
     }
 
-    pub fn commands_topic(&self) -> String {
-        self.topic("NCMD")
+    /// Those of hosts' commands, and of our own births.
+    pub fn topics_to_hear(&self) -> [String; 2] {
+        ["NCMD", "NBIRTH"].map(|kind| self.topic(kind))
     }
 
     /// The will of a new connection.
@@ -98,7 +103,8 @@ impl<'a> EdgeNode<'a> {
             named(HOLDER, DataType::String, holder, now),
             named(EPOCH, DataType::Int64, metric::Value::LongValue(epoch), now),
         ];
-        let points = catalog.ids().zip(self.latest.clone()).map(|(id, told)| {
+        self.told = self.latest.iter().map(|told| told.stale_if(self.is_behind)).collect();
+        let points = catalog.ids().zip(self.told.clone()).map(|(id, told)| {
             let point = catalog.point(id);
             let mut metric = told.to_metric(id, now, told.quality != GOOD);
             metric.set_name(point.name.clone()).set_datatype(DataType::Double);
@@ -108,7 +114,6 @@ impl<'a> EdgeNode<'a> {
             }
             metric
         });
-        self.told.clone_from(&self.latest);
         self.sequence = 0;
         self.message("NBIRTH", now, own.into_iter().chain(points))
     }
@@ -118,7 +123,7 @@ impl<'a> EdgeNode<'a> {
         let now = millis_now();
         let pairs = self.catalog.ids().zip(self.told.iter_mut().zip(&self.latest));
         let changes = pairs.filter_map(|(id, (told, &latest))| {
-            let before = std::mem::replace(told, latest);
+            let before = std::mem::replace(told, latest.stale_if(self.is_behind));
             // A host takes a metric without a quality to be good, or to be as it was.
             let needs_quality = before.quality != GOOD || told.quality != GOOD;
             (before != *told).then(|| told.to_metric(id, now, needs_quality))
@@ -167,6 +172,13 @@ impl Told {
             Quality::Bad => BAD,
         };
         Self { value: reading.latest(), quality }
+    }
+
+    fn stale_if(self, is_behind: bool) -> Self {
+        Self {
+            quality: if is_behind && self.quality == GOOD { STALE } else { self.quality },
+            ..self
+        }
     }
 
     fn to_metric(self, id: PointId, now: u64, with_quality: bool) -> Metric {

@@ -9,6 +9,7 @@ pub mod inbox;
 
 mod birth_numbers;
 mod broker;
+mod echo;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::time::sleep;
 
 use self::birth_numbers::BirthNumbers;
 use self::broker::Connection;
+use self::echo::Echo;
 use self::edge_node::EdgeNode;
 
 /// How often the adapter looks whether its copy holds the lease.
@@ -43,6 +45,7 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
     let mut node = EdgeNode::new(&adapter.settings, &config.group, &adapter.catalog);
     let mut numbers = BirthNumbers::open(&adapter.settings, &adapter.state);
     let mut stopping = pin!(adapter.stopping());
+    adapter.report(None);
     loop {
         let dialled = tokio::select! {
             biased;
@@ -84,9 +87,14 @@ async fn publish(
     mut broker: Connection,
     birth_number: u8,
 ) -> Result<()> {
-    broker.sign_in(node.client_id(), node.next_will(birth_number), node.commands_topic()).await?;
+    broker.sign_in(node.client_id(), node.next_will(birth_number), node.topics_to_hear()).await?;
     tracing::info!("publishes to the MQTT broker");
     let result = keep_publishing(adapter, config, node, &mut broker).await;
+    // Some brokers hang up on a message that is too large.
+    let result = match broker.echo.doubt() {
+        Some(doubt) if broker.has_hung_up => result.context(doubt),
+        _ => result,
+    };
     result.and(broker.sign_out(node.death()).await)
 }
 
@@ -101,8 +109,7 @@ async fn keep_publishing(
     let every_ms = Some(config.interval.min(SLOWEST_WATCH).as_millis() as u64);
     let mut watch =
         adapter.copy().watch(&WatchRequest { points, every_ms }).await.context(UNREAD)?;
-    node.note(&watch.next().await.context(UNREAD)?);
-    adapter.report(None);
+    node.note(&watch.next().await.context(UNREAD)?, watch.is_behind());
     let (mut ticks, mut stopping) = (ticks(LOOK_EVERY), pin!(adapter.stopping()));
     let (mut born, mut owes_birth, mut data_due) = (None, false, Instant::now());
     loop {
@@ -110,7 +117,7 @@ async fn keep_publishing(
             biased;
             () = &mut stopping => return Ok(()),
             _ = ticks.tick() => keep_noting(&mut watch, node, broker.keep_alive()).await?,
-            news = watch.next() => node.note(&news.context(UNREAD)?),
+            news = watch.next() => node.note(&news.context(UNREAD)?, watch.is_behind()),
             command = broker.receive() => {
                 owes_birth |= edge_node::asks_for_rebirth(&command?);
                 continue;
@@ -119,21 +126,36 @@ async fn keep_publishing(
         let (now, Some(epoch)) = (Instant::now(), held_epoch(adapter.copy_state())) else {
             return Ok(());
         };
-        if !broker.has_room() {
+        // If we have been held up, newer values are waiting to be read.
+        if !broker.has_room() || watch.is_behind() && !node.is_behind {
             continue;
+        }
+        if born.is_some() {
+            report_echo(adapter, &mut broker.echo, now);
         }
         if born.is_none_or(|(at, under)| (owes_birth || under != epoch) && now >= at + BIRTHS_APART)
         {
             (born, owes_birth) = (Some((now, epoch)), false);
             let birth = node.birth(epoch);
+            broker.echo.expect(birth.payload.len());
             keep_noting(&mut watch, node, broker.publish(birth)).await?;
-        } else if now >= data_due
+        } else if !owes_birth
+            && now >= data_due
             && let Some(data) = node.data()
         {
             // A little early, so that news that comes once in an interval never waits for the next.
             data_due = now + config.interval.saturating_sub(LOOK_EVERY);
             keep_noting(&mut watch, node, broker.publish(data)).await?;
         }
+    }
+}
+
+/// Earlier trouble stands until a birth has come back, or is overdue.
+fn report_echo(adapter: &Adapter, echo: &mut Echo, now: Instant) {
+    echo.note_delivered(now);
+    let doubt = echo.doubt();
+    if doubt.is_none() || echo.is_overdue(now) {
+        adapter.report(doubt);
     }
 }
 
@@ -149,7 +171,7 @@ async fn keep_noting(
             biased;
             sent = &mut sending => return sent,
             news = watch.next() => match news {
-                Ok(news) => node.note(&news),
+                Ok(news) => node.note(&news, watch.is_behind()),
                 // Half a packet would swallow our farewell.
                 Err(error) => return sending.await.and(Err(error).context(UNREAD)),
             }

@@ -1,11 +1,11 @@
 //! The certificates of the plant's authority and of its copies.
 
-use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use baton_files::layout::PlantDir;
 use baton_files::{provision, tls};
+use baton_model::read_text;
 
 use super::{Credentials, Extent};
 use crate::files;
@@ -91,7 +91,7 @@ impl Credentials {
         }
         let is_due = |copy: &&mut Process| copy.authority.is_some() && lines.contains(&&*copy.line);
         for copy in self.manifest.processes.iter_mut().filter(is_due) {
-            let present = fs::read_to_string(copy.node_dir(&self.dir).certificate())?;
+            let present = read_text(&copy.node_dir(&self.dir).certificate())?;
             copy.certified_since = tls::start(&present);
         }
         self.list_in_shares()?;
@@ -106,8 +106,7 @@ impl Credentials {
     }
 
     fn authority_pem(&self) -> Result<String> {
-        let path = PlantDir::new(&self.dir).authority();
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        Ok(read_text(&PlantDir::new(&self.dir).authority())?)
     }
 
     fn is_whole_plant(&self, lines: &[&str]) -> bool {
@@ -133,7 +132,7 @@ pub(crate) fn certify(
     if !plant.authority().exists() {
         certify_authority(dir, processes)?;
     }
-    let (authority, pem) = (provision::authority(&plant)?, fs::read_to_string(plant.authority())?);
+    let (authority, pem) = (provision::authority(&plant)?, read_text(&plant.authority())?);
     for copy in processes.iter_mut().filter(|copy| is_due(copy)) {
         let issued = authority.issue(&copy.process_id().to_string(), copy.all_addresses(), &pem)?;
         files::write_private(&copy.node_dir(dir).certificate(), issued.as_bytes())?;

@@ -259,6 +259,6 @@ impl Credentials {
 }
 
 fn read<T>(path: &Path, parse: fn(&str) -> Result<T, baton_wire::KeyError>) -> Result<T> {
-    let read = || anyhow::Ok(parse(&fs::read_to_string(path)?)?);
+    let read = || anyhow::Ok(parse(&baton_model::read_text(path)?)?);
     read().with_context(|| format!("cannot use {}", path.display()))
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::thread;
 use std::time::SystemTime;
-use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::LineDir;
@@ -18,7 +18,7 @@ impl Credentials {
     /// The tokens that a line accepts, by name.
     pub fn tokens(&self, line: &str) -> Result<BTreeMap<String, Grant>> {
         let path = self.line_dir(line).api_tokens();
-        let read = || anyhow::Ok(ApiTokens::from_text(&fs::read_to_string(&path)?)?.0);
+        let read = || anyhow::Ok(ApiTokens::from_text(&baton_model::read_text(&path)?)?.0);
         read().with_context(|| format!("cannot use {}", path.display()))
     }
 

@@ -310,7 +310,10 @@ impl From<reqwest::Error> for Error {
     fn from(error: reqwest::Error) -> Self {
         let was_sent = !error.is_connect() && !error.is_builder();
         // Not through an `anyhow::Error`, which may capture a backtrace under a global lock.
-        let cause = anyhow::Chain::new(&error).last().unwrap_or(&error).to_string();
+        let cause = match anyhow::Chain::new(&error).find_map(tls::explain) {
+            Some(fault) => fault.into(),
+            None => anyhow::Chain::new(&error).last().unwrap_or(&error).to_string(),
+        };
         if was_sent { Self::NoAnswer(cause) } else { Self::NotSent(cause) }
     }
 }

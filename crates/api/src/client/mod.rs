@@ -2,6 +2,7 @@
 
 mod bearer;
 mod copy;
+mod lag;
 mod routes;
 mod watch;
 

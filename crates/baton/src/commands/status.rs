@@ -200,6 +200,14 @@ fn advice(lines: &[LineSurvey]) -> String {
     if let more @ 1.. = waiting.len().saturating_sub(LINES_ADVISED) {
         text += &format!("\n\nAnd {more} more: `baton status --line LINE` shows one.");
     }
+    // Such a copy runs, and cannot tell us itself what is wrong.
+    let untrusted = lines.iter().flat_map(|line| {
+        line.copies.iter().filter_map(|copy| {
+            let error = copy.error.as_ref().filter(|error| error.contains("certificate"))?;
+            Some(format!("\n\n{}: {error}", styled(DOUBTFUL, format!("{}/{}", line.line, copy.id))))
+        })
+    });
+    text.extend(untrusted.take(LINES_ADVISED));
     text
 }
 

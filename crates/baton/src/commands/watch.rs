@@ -54,9 +54,19 @@ async fn watch(args: &Args) -> Result<()> {
     loop {
         let (mut stream, opened) = (open(&line, &request).await?, Instant::now());
         while let Ok(Readings { points: mut fresh, .. }) = stream.next().await {
+            let is_all_old = stream.is_behind();
             for point in &selected {
-                let Some(mut reading) = fresh.remove(&point.name) else { continue };
                 let old = shown.get(&point.name);
+                let repeated = || old.filter(|_| is_all_old).cloned();
+                let Some(mut reading) = fresh.remove(&point.name).or_else(repeated) else {
+                    continue;
+                };
+                // Whoever reads our output may have held us up in the middle of this event.
+                if stream.is_behind()
+                    && matches!(reading.quality, Quality::Good | Quality::Unconfirmed)
+                {
+                    reading.quality = Quality::Stale;
+                }
                 if let Some(old) = old.filter(|old| is_behind(old, &reading)) {
                     let since = behind.entry(&point.name).or_insert_with(Instant::now);
                     if reading.quality == Quality::Good && since.elapsed() < RETRY {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crate::harness::{Plant, SMALL, Site, block_on, eventually, peer, text};
+use crate::harness::{Plant, SMALL, Site, block_on, eventually, files_under, peer, text};
 
 /// Whether the command succeeds in the plant's directory, and what it says.
 fn run(site: &Site, program: &str, arguments: &str) -> (bool, String) {
@@ -136,4 +136,32 @@ fn after_a_theft_an_earlier_releases_authority_is_replaced_at_once() {
     let plant = with_an_earlier_releases_authority();
     assert!(plant.site.ok("rotate --after-theft").contains("cannot connect until"));
     assert_eq!(["old.pem", "authority.pem"].map(|file| is_served(&plant, file)), [false, true]);
+}
+
+#[test]
+fn a_copys_expired_certificate_is_named_by_the_copy_and_by_the_commands() {
+    let plant = Plant::start("--tls");
+    let (site, own) = (&plant.site, "lines/line-01/a/tls.pem");
+    fs::write(site.path("plant/names"), format!("subjectAltName=IP:{}", site.address(1))).unwrap();
+    let sign = "x509 -req -in a.csr -CA authority.pem -CAkey authority.key -extfile names -days 0";
+    for step in
+        [format!("req -new -key {own} -subj /CN=a -out a.csr"), format!("{sign} -out old.pem")]
+    {
+        let (is_done, said) = run(site, "openssl", &step);
+        assert!(is_done, "{said}");
+    }
+    let (_, key) = run(site, "openssl", &format!("pkey -in {own}"));
+    let old = fs::read_to_string(site.path("plant/old.pem")).unwrap();
+    fs::write(site.path("plant").join(own), key + &old).unwrap();
+    eventually(|| {
+        let said = text(site.output("status").stdout);
+        said.contains("its certificate has expired: renew it").then_some(()).ok_or(said)
+    });
+    eventually(|| {
+        let outputs = files_under(&site.path("plant/output")).into_iter();
+        let said = String::from_iter(outputs.map(|path| fs::read_to_string(path).unwrap()));
+        said.contains("this copy's certificate expired at").then_some(()).ok_or(said)
+    });
+    site.ok("renew");
+    site.wait_for_health("healthy");
 }

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use baton_admin::client::{Error, Overview, WatchRequest};
+use baton_admin::client::{Error, Overview, WatchEvent, WatchRequest};
 use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 use tokio::sync::Semaphore;
 
@@ -129,15 +129,38 @@ fn a_watcher_that_reads_nothing_holds_back_nobody_and_is_owed_no_backlog() {
 
 #[test]
 fn nothing_waits_in_the_copys_socket_for_a_watcher_that_is_slow() {
-    let old = old_events_after_a_pause(4096);
+    let old = old_events_after_a_pause(4096).len();
     assert!(old <= 3, "it was given {old} old events");
 }
 
+// Limit: a-watcher-that-ignores-its-lag
 #[test]
-fn a_watcher_with_a_large_buffer_of_its_own_is_given_nothing_old() {
+fn a_watcher_with_a_large_buffer_of_its_own_is_given_old_events_that_say_when_they_were_sent() {
     let old = old_events_after_a_pause(1 << 20);
-    baton_known::still_fails("a-slow-reader-queues-for-itself", "old events", || {
-        assert!(old <= 3, "it was given {old} old events");
+    let sent_ms = |event: &String| {
+        serde_json::from_str::<WatchEvent>(event.strip_prefix("data:").unwrap()).unwrap().sent_ms
+    };
+    let sent: Vec<_> = old.iter().map(sent_ms).collect();
+    assert!(sent.len() > 3 && sent[0] == 0 && sent.is_sorted(), "{sent:?}");
+    assert!(sent.last() > Some(&2_000), "{sent:?}");
+}
+
+#[test]
+fn batons_own_watcher_knows_that_it_is_behind_and_skips_what_has_grown_old() {
+    let plant = Plant::start("");
+    let (copy, request) =
+        (plant.client("a"), WatchRequest { points: vec![RECIPE.into()], every_ms: None });
+    block_on(async {
+        let mut watch = copy.watch(&request).await.unwrap();
+        watch.next().await.unwrap();
+        for value in [1.0, 2.0, 3.0] {
+            copy.write(&[(RECIPE, value)]).await.unwrap();
+            copy.read_confirmed(&[RECIPE]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(1200)).await;
+        }
+        assert!(watch.is_behind());
+        assert_eq!(watch.next().await.unwrap().points[RECIPE].value, Some(3.0));
+        assert!(!watch.is_behind());
     });
 }
 
@@ -155,8 +178,8 @@ fn a_long_event_need_not_be_acknowledged_before_the_next_is_made_if_no_queue_has
     assert!(baton_os::sockets::is_drained(copy.as_raw_fd()));
 }
 
-/// How many a watcher reads before the newest, if it has read nothing during twenty writes.
-fn old_events_after_a_pause(receive_buffer: usize) -> usize {
+/// What a watcher reads before the newest, if it has read nothing during twenty writes.
+fn old_events_after_a_pause(receive_buffer: usize) -> Vec<String> {
     const LAST: u8 = 20;
     let plant = Plant::start("");
     let copy = plant.client("a");
@@ -187,7 +210,7 @@ fn old_events_after_a_pause(receive_buffer: usize) -> usize {
     let lines = BufReader::new(slow).lines().map(Result::unwrap);
     let last = format!(r#""value":{LAST}.0"#);
     let events = lines.filter(|line| line.contains(&points[0]));
-    events.take_while(|event| event.matches(&last).count() < points.len()).count()
+    events.take_while(|event| event.matches(&last).count() < points.len()).collect()
 }
 
 #[test]

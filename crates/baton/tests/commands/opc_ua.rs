@@ -154,3 +154,18 @@ fn an_encrypted_open62541_client_stays_connected_through_twenty_renewals() {
 fn node_opcua_connects_to_the_published_url_with_its_defaults() {
     Plant::start("--opcua").play(CLIENTS, "node_opcua");
 }
+
+#[test]
+fn each_value_of_a_write_is_refused_if_it_is_anonymous_half_a_choice_or_one_of_two() {
+    Plant::start("--opcua").play("standards.py", "doubtful_writes");
+}
+
+#[test]
+fn find_servers_names_every_copy() {
+    Plant::start("--opcua").play("standards.py", "find_servers");
+}
+
+#[test]
+fn a_server_certificate_that_is_out_of_date_is_reported() {
+    Plant::start("--opcua").play("standards.py", "certificate_dates");
+}

@@ -48,3 +48,18 @@ fn a_broker_may_ask_for_tls_and_a_password_and_off_loopback_it_must_have_tls() {
     small("--tls").play(STORIES, "tls_and_password");
     Site::new().fails("init plant --mqtt mqtt://192.0.2.1", "must speak TLS");
 }
+
+#[test]
+fn a_birth_that_the_broker_drops_or_hangs_up_on_is_trouble_until_one_gets_through() {
+    small("").play(STORIES, "dropped_birth");
+}
+
+#[test]
+fn no_data_comes_between_a_request_for_a_birth_and_that_birth() {
+    small("").play(STORIES, "rebirth");
+}
+
+#[test]
+fn a_self_signed_broker_is_trusted_only_by_its_very_certificate() {
+    small("").play(STORIES, "self_signed");
+}

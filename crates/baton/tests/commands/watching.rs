@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -12,6 +12,11 @@ use crate::harness::{Plant, RECIPE, eventually};
 /// Each watch that the command opens gets the next of these readings. The first copy dies at once,
 /// and the others never have news. Gives the first values and qualities that are printed.
 fn printed(count: usize, readings: &'static [(u8, f64, &str)]) -> Value {
+    printed_if(false, count, readings)
+}
+
+/// The same, with events that were all sent at once if the stream `is_held_up`.
+fn printed_if(is_held_up: bool, count: usize, readings: &'static [(u8, f64, &str)]) -> Value {
     let (plant, opened) = (Plant::start(""), AtomicUsize::new(0));
     plant.relay(move |request| {
         if !request.is("POST /v1/watch") {
@@ -20,7 +25,14 @@ fn printed(count: usize, readings: &'static [(u8, f64, &str)]) -> Value {
         let turn = opened.fetch_add(1, Ordering::Relaxed);
         let (version, value, quality) = readings[turn.min(readings.len() - 1)];
         let reading = json!({"value": value, "version": version.to_string(), "quality": quality});
-        let event = |points| format!("data: {}\n\n", json!({"state": "serving", "points": points}));
+        let began = Instant::now();
+        let event = |points| {
+            let sent_ms = if is_held_up { 0 } else { began.elapsed().as_millis() };
+            format!(
+                "data: {}\n\n",
+                json!({"state": "serving", "points": points, "sent_ms": sent_ms})
+            )
+        };
         let mut stream = request.answer(200, &event(json!({RECIPE: reading})));
         while turn > 0 && stream.write_all(event(json!({})).as_bytes()).is_ok() {
             thread::sleep(Duration::from_millis(100));
@@ -44,4 +56,10 @@ fn a_point_that_returns_to_the_value_which_a_lagging_copy_first_gave_is_shown() 
 fn a_value_turns_stale_while_the_only_copy_in_reach_stays_behind() {
     let readings = &[(2, 90.0, "good"), (1, 10.0, "stale"), (1, 10.0, "stale"), (3, 55.0, "good")];
     assert_eq!(printed(3, readings), json!([[90.0, "good"], [90.0, "stale"], [55.0, "good"]]));
+}
+
+#[test]
+fn a_value_turns_stale_while_the_events_that_arrive_are_old() {
+    let shown = printed_if(true, 2, &[(1, 10.0, "good")]);
+    assert_eq!(shown, json!([[10.0, "good"], [10.0, "stale"]]));
 }

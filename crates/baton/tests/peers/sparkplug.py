@@ -274,4 +274,58 @@ async def tls_and_password():
     await Historian(prepare).follows_a_write("a", 5.0)
 
 
+def trouble():
+    return plant.http(plant.holder() or "a", "/v1/status")["adapters"][0]["trouble"] or ""
+
+
+async def dropped_birth():
+    for limit in ("message_size_limit", "max_packet_size"):
+        broker = await start_broker(f"allow_anonymous true\n{limit} 131072")
+        await eventually(lambda: "has not passed on the birth" in trouble())
+        broker.kill()
+        broker.wait()
+        await eventually(lambda: "cannot reach" in trouble())
+    await start_broker()
+    await Historian().follows_a_write("a", 1.0)
+    await eventually(lambda: not trouble())
+
+
+async def rebirth():
+    await start_broker()
+    historian = Historian()
+    await historian.follows_a_write("a", 1.0)
+    for _ in range(3):
+        births = len(historian.births)
+        historian.ask_for_birth()
+        await asyncio.sleep(0.3)
+        heard, between = historian.heard, 0
+        while len(historian.births) == births:
+            between = historian.heard - heard
+            await asyncio.sleep(0.01)
+        assert between == 0, f"{between} data messages came before the birth"
+
+
+async def self_signed():
+    for name in ("broker", "another"):
+        make = f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {name}.key -out {name}.pem -subj /CN=broker"
+        subprocess.run(make.split(), check=True, capture_output=True)
+    await start_broker("allow_anonymous true\ncertfile broker.pem\nkeyfile broker.key")
+
+    def trust(name):
+        for copy in COPIES:
+            text = "\ufeff" + Path(name).read_text()
+            (plant.adapter_dir(copy, "sparkplug") / "mqtt-authority.pem").write_text(text)
+
+    trust("another.pem")
+    plant.reconfigure("mqtt://", "mqtts://")
+    await eventually(lambda: "self-signed and not trusted" in trouble())
+    trust("broker.pem")
+
+    def prepare(client):
+        client.tls_set("broker.pem")
+        client.tls_insecure_set(True)
+
+    await Historian(prepare).follows_a_write("a", 5.0)
+
+
 plant.tell(globals())

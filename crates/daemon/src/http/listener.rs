@@ -5,7 +5,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use axum::Router;
@@ -15,7 +15,7 @@ use baton_api::Problem;
 use baton_api::binding::REALM_HEADER;
 use baton_files::disk::read_secret;
 use baton_files::tls;
-use baton_model::Sockets;
+use baton_model::{Sockets, read_text};
 use baton_node::copy::{Service, TurnedAway};
 use baton_node::{Live, Node};
 use baton_os::ports::Listeners;
@@ -59,7 +59,10 @@ impl Listener {
             node.housekeeping.watch(vec![path.clone()], move || read_secret(&path, tls::server))
         };
         let has_tls = path.exists() || !addresses.are_loopback();
-        let tls = has_tls.then(|| watch(path)).transpose()?;
+        let tls = has_tls.then(|| watch(path.clone())).transpose()?;
+        if has_tls {
+            report_lapses(node, path)?;
+        }
         let socket = Listeners::open(addresses)?;
         let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
@@ -193,4 +196,21 @@ async fn refuse_plain_text(mut stream: TcpStream) -> io::Result<()> {
     stream.shutdown().await?;
     // Closing with its request unread would reset the connection, and the answer with it.
     tokio::io::copy(&mut stream.take(MAX_BUFFER as u64), &mut tokio::io::sink()).await.map(drop)
+}
+
+/// No client can connect to read a status once the certificate is out of date, so the diagnostics say it.
+fn report_lapses(node: &Node, path: PathBuf) -> Result<()> {
+    let files = vec![path.clone()];
+    let validity = node.housekeeping.watch(files, move || Ok(tls::validity(&read_text(&path)?)))?;
+    let mut said = None;
+    node.housekeeping.add(move || {
+        let lapse = validity.load().and_then(|it| it.lapse(SystemTime::now()));
+        if let Some(lapse) = lapse.as_ref().filter(|_| lapse != said) {
+            tracing::error!(
+                "this copy's certificate {lapse}, so no client can connect: set the clock, or run `baton renew`"
+            );
+        }
+        said = lapse;
+    });
+    Ok(())
 }

@@ -33,8 +33,8 @@ pub fn documented() -> OpenApiRouter<Service> {
 
 /// Streams points as server-sent events, until the client hangs up or the copy answers no reads.
 ///
-/// Each event's data is a `Readings`. The first has every point, and later ones those whose value
-/// or quality has changed. One comes at least every second, if need be with no points.
+/// Each event's data is a `WatchEvent`. The first has every point, and later ones those whose value
+/// or quality has changed. One comes at least twice a second, if need be with no points.
 #[utoipa::path(
     post, path = "/v1/watch", request_body = WatchRequest,
     responses((status = OK, body = Object, content_type = "text/event-stream", description = "Each event.")),

@@ -35,7 +35,8 @@ pub async fn read_body(request: Request, state: &(impl Send + Sync)) -> Result<B
 }
 
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
-    match Json::from_bytes(bytes) {
+    // Some editors and shells put a byte-order mark first.
+    match Json::from_bytes(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)) {
         Ok(Json(body)) => Ok(body),
         Err(error) => Err(Problem::new(error.status(), error.body_text())),
     }

@@ -29,7 +29,7 @@ type Answer<T> = Result<Json<T>, Problem>;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Baton", description = "One copy of a line's controller."),
-    components(schemas(Problem)),
+    components(schemas(Problem, baton_api::WatchEvent)),
     security(("bearer" = [])),
 )]
 struct Preamble;

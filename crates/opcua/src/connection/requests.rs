@@ -130,7 +130,9 @@ impl Connection<'_> {
         match request {
             RequestMessage::Write(request) => {
                 let user = self.use_session(&request.request_header).await?.user;
-                let user = user.ok_or(StatusCode::BadUserAccessDenied)?;
+                let Some(user) = user else {
+                    return self.reply(caller, writes::deny(*request).map(Into::into)).await;
+                };
                 if raw.sent.is_some_and(|sent| !sent.is_dated) {
                     self.client.await_hang_up().await;
                 }

@@ -30,6 +30,7 @@ impl Service {
             copy: copy.name.clone(),
             copies: line.copies.iter().map(|copy| copy.name.clone()).collect(),
             opcua: copy.opcua,
+            opcua_of_copies: line.copies.iter().filter_map(|copy| copy.opcua).collect(),
             mqtt: line.mqtt.clone(),
         };
         let (copy_state, clock_us) = (thread.copy_state(now), Some(uptime(now).as_micros() as u64));

@@ -5,9 +5,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use baton_api::{Readings, State, WatchRequest};
+use baton_api::{State, WatchEvent, WatchRequest};
 use baton_model::PointId;
 use baton_os::threads::Timer;
 use baton_points::{Quality, Reading};
@@ -48,6 +48,8 @@ pub struct Watcher {
     service: Service,
     caller: Caller,
     beat: watch::Receiver<u64>,
+    /// When its first event was made.
+    began: Option<Instant>,
     /// In beats, as are the next two.
     period: u64,
     looked_at: u64,
@@ -83,7 +85,7 @@ impl Service {
         &self,
         caller: &Caller,
         request: &WatchRequest,
-    ) -> Result<(Readings, Watcher), Refusal> {
+    ) -> Result<(WatchEvent, Watcher), Refusal> {
         let every_ms = request.every_ms.unwrap_or(USUAL_EVERY_MS);
         if every_ms > LONGEST_EVERY_MS {
             return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
@@ -106,6 +108,7 @@ impl Service {
             service: self.clone(),
             caller: caller.clone(),
             beat,
+            began: None,
             period: period as u64,
             looked_at: now,
             spoke_at: now,
@@ -119,10 +122,10 @@ impl Service {
 }
 
 impl Watcher {
-    /// Waits for the points whose value or quality has changed. After a second there may be none.
+    /// Waits for the points whose value or quality has changed. After 400 ms there may be none.
     /// It fails once the copy answers no reads, or the token is revoked or has expired.
     /// It looks only while its connection `has_room`.
-    pub async fn next(&mut self, has_room: impl Fn() -> bool) -> Result<Readings, Refusal> {
+    pub async fn next(&mut self, has_room: impl Fn() -> bool) -> Result<WatchEvent, Refusal> {
         loop {
             self.beat.changed().await.expect("we hold the service, which holds the beat");
             if self.service.access().role_of(&self.caller).is_none() {
@@ -154,13 +157,14 @@ impl Watcher {
         }
     }
 
-    fn news_in(&mut self, (state, readings): (State, Vec<Reading>)) -> Readings {
+    fn news_in(&mut self, (state, readings): (State, Vec<Reading>)) -> WatchEvent {
+        let sent_ms = self.began.get_or_insert_with(Instant::now).elapsed().as_millis() as u64;
         let Self { service, points, given, .. } = self;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
             let shown = (reading.latest(), reading.quality);
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
         });
-        Readings { state, points: news.collect() }
+        WatchEvent { state, points: news.collect(), sent_ms }
     }
 }

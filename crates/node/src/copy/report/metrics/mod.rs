@@ -2,7 +2,6 @@
 
 mod gateways;
 
-use std::fs;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -265,7 +264,7 @@ fn watch_certificate(registry: &mut Registry, node: &Node) {
     gauge.set(f64::INFINITY);
     let path = node.dir.certificate();
     _ = node.housekeeping.watch(vec![path.clone()], move || {
-        let expiry = tls::expiry(&fs::read_to_string(&path)?)?.duration_since(UNIX_EPOCH)?;
+        let expiry = tls::expiry(&baton_model::read_text(&path)?)?.duration_since(UNIX_EPOCH)?;
         Ok(gauge.set(expiry.as_secs_f64()))
     });
 }
