@@ -9,6 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["audit", "known", "modelcheck", "preload"],
     &["model"],
     &["wire", "plant", "os"],
+    &["log"],
     &["lease", "points", "control", "devices"],
     &["line", "api"],
     &["files", "sim", "adapter"],
@@ -23,7 +24,7 @@ const NODE: &[&[&str]] =
     &[&["node", "queue"], &["access", "transport"], &["copy", "gateway"], &["lib"]];
 
 /// Parts that the simulator runs, and that must therefore bring no world of their own.
-const PURE: &[&str] = &["lease", "points", "control", "line"];
+const PURE: &[&str] = &["lease", "log", "points", "control", "line"];
 const WORLDLY: &[&str] = &["std::net::Udp", "std::thread", "Instant::now", "SystemTime", "tokio"];
 
 fn crates() -> &'static Path {

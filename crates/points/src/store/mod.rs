@@ -1,35 +1,24 @@
-//! A copy's points on disk: one checksummed file, appended to and now and then replaced whole.
-//!
-//! The file is a frame with a [`Heading`], a frame with an image of the whole state, and then one frame
-//! for each later save. It ends in zeros, by which we know that its end has not been cut off.
-//!
-//! A backup that is put back is either a new file, born later than its heading says, or is written over
-//! the old one, and is then shorter than that was. Its [`Provenance`] shows both, and it counts as old,
-//! unless a note off its volume shows that it ends with the last save. So does any file that falls short of that note.
+//! A copy's points on disk, in one [file of frames](baton_log::disk) whose first is a [`Heading`].
 
-mod disk;
 #[cfg(test)]
 mod edits_tests;
 #[cfg(test)]
 mod format_tests;
-mod frames;
 mod heading;
-mod memory;
 mod names;
 #[cfg(test)]
 mod provenance_tests;
-mod receipt;
 mod retired;
 
 use std::{io, mem};
 
+pub use baton_log::disk::{Disk, Extent, FileDisk, MemoryDisk, Provenance, lies_at};
+use baton_log::disk::{Writer, frames, is_old};
 use baton_model::{CopyId, Foreign, Line};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::disk::{Disk, Extent, FileDisk, Provenance, lies_at};
 use self::heading::Heading;
-pub use self::memory::MemoryDisk;
 use crate::record::{Label, Record, Reseeds};
 use crate::{Loss, Recovered, Save};
 
@@ -42,9 +31,6 @@ const FIRST_FORMAT_WITH_ZEROS: u32 = 3;
 
 /// Labels of earlier formats end with the remembered positions.
 const FIRST_FORMAT_WITH_CEILING: u32 = 4;
-
-/// A file is made longer than it need be by one part in this many.
-const SPARE: usize = 8;
 
 /// Why a disk cannot be used at all. One that is empty or corrupt can: it has merely lost data.
 #[derive(Debug, thiserror::Error)]
@@ -74,10 +60,7 @@ pub struct Store<D> {
     heading: Heading,
     /// As of the last save.
     reseeds: Reseeds,
-    /// Where the next frame goes, while we know the file to be whole.
-    end: Option<usize>,
-    /// Where the zeros after that end.
-    length: usize,
+    writer: Writer,
 }
 
 impl<D: Disk> Store<D> {
@@ -106,7 +89,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn new(disk: D, heading: Heading) -> Self {
-        Self { disk, heading, reseeds: Reseeds::default(), end: None, length: 0 }
+        Self { disk, heading, reseeds: Reseeds::default(), writer: Writer::default() }
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.
@@ -116,24 +99,16 @@ impl<D: Disk> Store<D> {
             self.heading.drop_retired();
         }
         let contents = (&save.label, &save.records);
-        let end = self.end.take();
         let length = if save.is_image {
             self.heading.born = self.disk.draft()?;
             self.write_image(&contents)?
         } else {
-            let end = end.expect("an image follows every start and every error");
-            let frame = frames::frame(end, &contents);
-            self.make_room(frames::least_length(end + frame.len()))?;
-            self.disk.append(&frame)?;
-            self.disk.sync()?;
-            let seal = frames::seal(end + frame.len());
-            self.disk.append(&seal)?;
+            let end = self.writer.append(&mut self.disk, &contents)?;
             if !save.is_label_only() {
-                self.disk.note_synced(end + frame.len());
+                self.disk.note_synced(end - frames::SEAL);
             }
-            end + frame.len() + seal.len()
+            end
         };
-        self.end = Some(length);
         // The last seal is not synced, but what its machine has not forgotten a copy has too.
         let extent = Extent { born: self.heading.born, length };
         // A life on a lost disk, as when the volume is not mounted, says nothing against the real one.
@@ -143,34 +118,13 @@ impl<D: Disk> Store<D> {
 
     /// Returns where the next frame goes.
     fn write_image(&mut self, contents: &impl Serialize) -> io::Result<usize> {
-        let heading = frames::frame(0, &(FORMAT, &self.heading));
-        let image = frames::frame(heading.len(), contents);
-        let seal = frames::seal(heading.len() + image.len());
-        let file = [&heading, &image, &seal[..]].concat();
-        self.length = with_spare(frames::least_length(heading.len() + image.len()));
-        self.disk.replace(&file, self.length)?;
-        Ok(file.len())
-    }
-
-    /// The file grows when half its spare is used, and so with a sync that is due anyway. Only a
-    /// large frame has to wait for one more.
-    fn make_room(&mut self, needed: usize) -> io::Result<()> {
-        let fits = needed <= self.length;
-        if needed + needed / SPARE / 2 > self.length {
-            self.length = with_spare(needed);
-            self.disk.lengthen(self.length)?;
-        }
-        if fits { Ok(()) } else { self.disk.sync() }
+        self.writer.write_image(&mut self.disk, &(FORMAT, &self.heading), contents)
     }
 
     /// The disk, for a simulator to break.
     pub fn disk_mut(&mut self) -> &mut D {
         &mut self.disk
     }
-}
-
-fn with_spare(length: usize) -> usize {
-    length + length / SPARE
 }
 
 /// `ours` takes over whatever the configuration has no place for.
@@ -192,19 +146,6 @@ fn recover(
         recovered.label.mark = Some(Loss::Old);
     }
     Ok(Recovered { records: ours.take_over(found, recovered.records), ..recovered })
-}
-
-fn is_old(file: Extent, provenance: Provenance) -> bool {
-    if let Some(save) = provenance.last_save {
-        if save.born == file.born && save.length <= file.length {
-            return false;
-        }
-        // The last seal was never synced. A file that names no birth has no place in the order.
-        if file.born > 0 && (file.born, file.length + frames::SEAL) < (save.born, save.length) {
-            return true;
-        }
-    }
-    (1..provenance.born).contains(&file.born) || file.length < provenance.synced
 }
 
 fn lost(loss: Loss, mut recovered: Recovered) -> Result<Recovered, OpenError> {

@@ -14,10 +14,12 @@ use serde::Serialize;
 const HEADER: usize = 8;
 
 const SEAL_TAG: [u8; 4] = *b"SEAL";
-pub(super) const SEAL: usize = SEAL_TAG.len() + 8;
+
+/// The length of a seal.
+pub const SEAL: usize = SEAL_TAG.len() + 8;
 
 /// A frame to be written at `offset`. It is valid nowhere else.
-pub(super) fn frame(offset: usize, contents: &impl Serialize) -> Vec<u8> {
+pub fn frame(offset: usize, contents: &impl Serialize) -> Vec<u8> {
     let mut frame = postcard::to_extend(contents, vec![0; HEADER]).expect("our types encode");
     let (header, payload) = frame.split_at_mut(HEADER);
     let length = u32::try_from(payload.len()).expect("a copy's state is bounded");
@@ -27,7 +29,7 @@ pub(super) fn frame(offset: usize, contents: &impl Serialize) -> Vec<u8> {
 }
 
 /// A seal to be written at `offset`: everything before it has been synced.
-pub(super) fn seal(offset: usize) -> [u8; SEAL] {
+pub fn seal(offset: usize) -> [u8; SEAL] {
     let mut seal = [0; SEAL];
     seal[..SEAL_TAG.len()].copy_from_slice(&SEAL_TAG);
     seal[SEAL_TAG.len()..].copy_from_slice(&(offset as u64).to_le_bytes());
@@ -47,12 +49,14 @@ fn checksum(offset: usize, payload: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-pub(super) struct Reader<'a> {
+/// Reads a file's frames in order.
+pub struct Reader<'a> {
     file: &'a [u8],
     offset: usize,
 }
 
 impl<'a> Reader<'a> {
+    /// Begins at the first.
     pub fn new(file: &'a [u8]) -> Self {
         Self { file, offset: 0 }
     }

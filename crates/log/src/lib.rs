@@ -1,0 +1,3 @@
+//! One ordered log of a line's writes.
+
+pub mod disk;
