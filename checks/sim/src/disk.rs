@@ -42,9 +42,9 @@ pub(crate) struct DataDir {
 }
 
 /// One process's open point log.
-struct Handle {
-    disk: Rc<RefCell<MemoryDisk>>,
-    dies_before_sync: bool,
+pub(crate) struct Handle {
+    pub disk: Rc<RefCell<MemoryDisk>>,
+    pub dies_before_sync: bool,
 }
 
 impl DataDir {

@@ -4,6 +4,8 @@
 //! it what to break and when, and [`run`] draws all of that from a seed. Either way `baton_audit`
 //! judges the records. `docs/simulator.md` is the guide.
 
+pub mod log;
+
 mod agenda;
 mod clock;
 mod disk;

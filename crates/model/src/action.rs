@@ -66,6 +66,20 @@ impl Outcome {
     pub fn is_final(self) -> bool {
         self != Self::Running
     }
+
+    /// How much it tells. A gateway's last word beats `Unknown`, which only says that it has
+    /// forgotten. A log that has lost its tail shows too short a run, so the longest is the true one.
+    pub fn rank(self) -> [u64; 3] {
+        match self {
+            Self::Running => [2, 0, 0],
+            Self::Unknown => [3, 0, 0],
+            Self::Reused => [4, 0, 0],
+            Self::Expired => [5, 0, 0],
+            Self::Refused => [6, 0, 0],
+            Self::Cut { ran, why } => [7, ran.as_millis() as u64, why as u64],
+            Self::Done => [8, 0, 0],
+        }
+    }
 }
 
 /// Why an action did not run for just its time. Disks hold these by number, so a new one goes last.

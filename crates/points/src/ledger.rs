@@ -59,20 +59,10 @@ impl Entry {
         }
     }
 
-    /// How much it tells. A gateway's last word beats `Unknown`, which only says that it has
-    /// forgotten. A log that has lost its tail shows too short a run, so the longest is the true one.
+    /// How much it tells.
     fn rank(&self) -> [u64; 3] {
         let Self::Saved { outcome, .. } = self else { return [0; 3] };
-        match *outcome {
-            None => [1, 0, 0],
-            Some(Outcome::Running) => [2, 0, 0],
-            Some(Outcome::Unknown) => [3, 0, 0],
-            Some(Outcome::Reused) => [4, 0, 0],
-            Some(Outcome::Expired) => [5, 0, 0],
-            Some(Outcome::Refused) => [6, 0, 0],
-            Some(Outcome::Cut { ran, why }) => [7, ran.as_millis() as u64, why as u64],
-            Some(Outcome::Done) => [8, 0, 0],
-        }
+        outcome.map_or([1, 0, 0], Outcome::rank)
     }
 
     pub fn is_saved(&self) -> bool {

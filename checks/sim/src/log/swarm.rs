@@ -1,0 +1,291 @@
+//! One line's life, drawn from a seed: faults under load, then calm, and then one fault that stays.
+
+use std::time::Duration;
+
+use baton_log::{Operation, Register, Request, Version};
+use baton_model::CopyId;
+use fastrand::Rng;
+
+use super::{Call, DiskFault, Plant, Setup};
+use crate::network::{LONGEST_STRAGGLE, up_to};
+use crate::{Conditions, Damage, ms};
+
+/// Clients contend for this many registers. The rest only make batches large.
+pub const CONTENDED: u32 = 3;
+
+/// No more calls are open at once, since the search for a linearization grows as two to that power.
+const CLIENTS: usize = 10;
+
+const STORM: Duration = ms(12_000);
+const LONGEST_STALL: Duration = ms(3_000);
+/// Within this of the last fault, every copy serves and saves.
+const RECOVERY: Duration = ms(2_500);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Strike {
+    Kill,
+    Blackout,
+    Damage,
+    Stall,
+    Disk,
+    OneWay,
+    Isolate,
+    Network,
+    Clock,
+}
+
+const STRIKES: [Strike; 9] = {
+    use Strike::{Blackout, Clock, Damage, Disk, Isolate, Kill, Network, OneWay, Stall};
+    [Kill, Blackout, Damage, Stall, Disk, OneWay, Isolate, Network, Clock]
+};
+
+struct Swarm {
+    plant: Plant,
+    rng: Rng,
+    copies: u8,
+    /// Each run has only some kinds of fault, so that those go deep.
+    strikes: Vec<Strike>,
+    /// One step in so many is a fault, and one in so many a repair.
+    odds: (u32, u32),
+}
+
+/// Runs one seed, and returns what its clients saw. It panics if a promise is broken.
+pub fn run(seed: u64, is_traced: bool) -> Vec<Call> {
+    let mut rng = Rng::with_seed(seed);
+    let copies = [3, 3, 3, 4, 5, 5][rng.usize(..6)];
+    let removes_after = rng.bool().then(|| ms(rng.u64(1_500..3_000)));
+    let sync_time = ms([1, 2, 10, 60][rng.usize(..4)]);
+    let mut plant =
+        Plant::new(Setup { copies, sync_time, removes_after, ..Setup::default() }, seed);
+    if is_traced {
+        println!("{:?}", plant.setup);
+        plant.trace();
+    }
+    let mut strikes: Vec<_> = STRIKES.into_iter().filter(|_| rng.bool()).collect();
+    strikes.push(STRIKES[rng.usize(..STRIKES.len())]);
+    let odds = ([4, 12, 40][rng.usize(..3)], [3, 8, 20][rng.usize(..3)]);
+    let mut swarm = Swarm { plant, rng, copies, strikes, odds };
+    swarm.storm();
+    swarm.calm();
+    swarm.leave_one_fault();
+    swarm.plant.calls(0).to_vec()
+}
+
+impl Swarm {
+    fn any_copy(&mut self) -> CopyId {
+        CopyId(self.rng.u8(..self.copies))
+    }
+
+    /// Faults prefer whoever leads.
+    fn victim(&mut self) -> CopyId {
+        let any = self.any_copy();
+        self.plant.leader(0).filter(|_| self.rng.bool()).map_or(any, |it| it.copy)
+    }
+
+    fn storm(&mut self) {
+        let end = self.plant.now() + STORM;
+        while self.plant.now() < end {
+            // Short steps land faults inside elections and writes.
+            let longest = ms([1, 10, 60, 120][self.rng.usize(..4)]);
+            self.plant.run_for(up_to(longest, &mut self.rng));
+            self.act_as_a_client();
+            if self.rng.u32(..self.odds.0) == 0 {
+                self.strike();
+            }
+            if self.rng.u32(..self.odds.1) == 0 {
+                self.repair();
+            }
+        }
+    }
+
+    fn act_as_a_client(&mut self) {
+        let (copy, register) = (self.any_copy(), self.rng.u32(..CONTENDED));
+        let calls = self.plant.calls(0);
+        let (count, value) = (calls.len(), calls.len() as f64 + 1.0);
+        let recent = count.checked_sub(self.rng.usize(1..6));
+        let write = |registers: &mut dyn Iterator<Item = u32>, conditions| Operation::Write {
+            values: registers.map(|it| (Register(it), value)).collect(),
+            conditions,
+        };
+        let operation = match self.rng.u8(..16) {
+            0 => return self.plant.survey(copy),
+            1 => return self.plant.back_up(copy),
+            2 | 3 => return recent.into_iter().for_each(|call| self.plant.hang_up(0, call)),
+            4 => {
+                let again =
+                    recent.map(|it| calls[it].request.clone()).filter(|it| it.key.is_some());
+                return again.into_iter().for_each(|it| _ = self.plant.submit(copy, it, ms(2_000)));
+            }
+            _ if calls.iter().filter(|it| it.ended.is_none()).count() >= CLIENTS => return,
+            5..8 => Operation::Confirm((0..CONTENDED).map(Register).collect()),
+            8..11 => {
+                let shown =
+                    self.plant.replica(copy).and_then(|it| it.state().cell(Register(register)));
+                let seen = shown.map_or(Version::INITIAL, |it| it.version);
+                write(
+                    &mut [self.rng.u32(..CONTENDED)].into_iter(),
+                    vec![(Register(register), seen)],
+                )
+            }
+            11 => {
+                write(&mut (register..[CONTENDED, 99, 102, 300][self.rng.usize(..4)]), Vec::new())
+            }
+            _ => write(&mut [register].into_iter(), Vec::new()),
+        };
+        let is_write = matches!(operation, Operation::Write { .. });
+        let key = (is_write && self.rng.bool()).then(|| count.to_string());
+        let wait = ms([2_000, 2_000, 300, 20][self.rng.usize(..4)]);
+        self.plant.submit(copy, Request { key, operation }, wait);
+    }
+
+    fn strike(&mut self) {
+        let (copy, other) = (self.victim(), self.any_copy());
+        match self.strikes[self.rng.usize(..self.strikes.len())] {
+            Strike::Kill => self.crash(copy),
+            Strike::Blackout => self.plant.everyone().for_each(|at| self.crash(at.copy)),
+            Strike::Damage if self.plant.may_damage(copy.into()) => {
+                self.plant.kill(copy, true);
+                let damage = [Damage::Empty, Damage::Corrupt, Damage::Old, Damage::Old];
+                self.plant.damage(copy, damage[self.rng.usize(..damage.len())]);
+                if self.rng.bool() {
+                    self.plant.start(copy);
+                }
+            }
+            Strike::Damage => self.crash(copy),
+            Strike::Stall => self.plant.stall(copy, up_to(LONGEST_STALL, &mut self.rng)),
+            Strike::Disk => {
+                let fault = if self.rng.bool() { DiskFault::Hung } else { DiskFault::Full };
+                self.plant.set_disk(copy, Some(fault));
+            }
+            Strike::OneWay if self.rng.bool() => self.plant.cut(copy, other),
+            Strike::OneWay => self.plant.cut(other, copy),
+            Strike::Isolate => {
+                let side = [copy, if self.copies > 3 { other } else { copy }];
+                for at in self.plant.everyone().filter(|it| !side.contains(&it.copy)) {
+                    for inside in side {
+                        self.plant.cut(inside, at.copy);
+                        self.plant.cut(at, inside);
+                    }
+                }
+            }
+            Strike::Network => {
+                let conditions = self.any_network();
+                self.plant.set_conditions(conditions);
+            }
+            Strike::Clock => self.plant.set_clock(copy, self.rng.i32(-10..=10)),
+        }
+    }
+
+    fn crash(&mut self, copy: CopyId) {
+        self.plant.kill(copy, self.rng.bool());
+        if self.rng.bool() {
+            self.plant.start(copy);
+        }
+    }
+
+    fn any_network(&mut self) -> Conditions {
+        let wild = Conditions {
+            loss: 0.3,
+            duplication: 0.2,
+            delay: ms(100),
+            stragglers: 0.05,
+            ..Conditions::HEALTHY
+        };
+        let haunted = Conditions { duplication: 0.5, stragglers: 0.2, ..Conditions::HEALTHY };
+        let networks = [
+            Conditions::HEALTHY,
+            Conditions::LOSSY,
+            Conditions::CONGESTED_LINKS,
+            Conditions::SATURATED,
+            wild,
+            haunted,
+        ];
+        networks[self.rng.usize(..networks.len())]
+    }
+
+    fn repair(&mut self) {
+        let copy = self.any_copy();
+        self.plant.start(copy);
+        self.plant.set_disk(copy, None);
+        if self.rng.u8(..3) == 0 {
+            self.plant.mend_links();
+        }
+    }
+
+    fn calm(&mut self) {
+        self.plant.mend_links();
+        self.plant.set_conditions(if self.rng.bool() {
+            Conditions::HEALTHY
+        } else {
+            Conditions::LOSSY
+        });
+        for at in self.plant.everyone() {
+            self.plant.set_disk(at, None);
+            self.plant.start(at);
+        }
+        // Datagrams from the storm may still come, and each may cost an election.
+        let stalls = self.plant.hosts[0].iter().map(|it| it.stalled_until - self.plant.now());
+        self.plant.run_for(stalls.max().unwrap_or_default() + RECOVERY);
+        self.expect_writes(&[], "after the last fault");
+        self.plant.run_for(LONGEST_STRAGGLE - RECOVERY);
+        let is_whole = |plant: &Plant| {
+            let statuses = plant
+                .everyone()
+                .filter_map(|at| plant.replica(at))
+                .map(|it| (it.status(), it.state()));
+            let statuses: Vec<_> = statuses.collect();
+            statuses.iter().all(|(it, state)| {
+                it.in_sync.old.len() == statuses.len()
+                    && it.in_sync.old == it.in_sync.new
+                    && it.leader.is_some()
+                    && it.joined == statuses[0].0.joined
+                    && it.synced == Some(it.committed)
+                    && *state == statuses[0].1
+            })
+        };
+        assert!(self.plant.run_until(RECOVERY, is_whole).is_some(), "broken: the copies converge");
+    }
+
+    fn leave_one_fault(&mut self) {
+        let (copy, other) = (self.victim(), self.any_copy());
+        let mut absent = Vec::new();
+        match self.rng.u8(..6) {
+            0 => {
+                self.plant.kill(copy, true);
+                absent.push(copy);
+            }
+            1 => self.plant.set_disk(copy, Some(DiskFault::Hung)),
+            2 => {
+                self.plant.set_disk(other, Some(DiskFault::Full));
+                self.plant.kill(copy, true);
+                self.plant.start(copy);
+                // A restarted copy has nothing to vouch with until it can sync, but the others are enough.
+            }
+            3 => self.plant.cut(copy, other),
+            4 => self.plant.cut(other, copy),
+            _ => {
+                self.plant.everyone().for_each(|at| self.plant.cut(at, copy));
+                absent.push(copy);
+            }
+        }
+        self.plant.run_for(ms(2_500));
+        self.expect_writes(&absent, "beside a fault that stays");
+    }
+
+    /// Writes at every copy that is not `absent`, and requires each write to be saved.
+    fn expect_writes(&mut self, absent: &[CopyId], when: &str) {
+        let present = self.plant.everyone().filter(|it| !absent.contains(&it.copy));
+        let calls: Vec<_> =
+            present.map(|at| self.plant.write(at, [self.rng.u32(..CONTENDED)])).collect();
+        self.plant.run_until(ms(2_000), |plant| {
+            calls.iter().all(|&it| plant.calls(0)[it].ended.is_some())
+        });
+        for call in calls.into_iter().map(|it| &self.plant.calls(0)[it]) {
+            let (copy, answer) = (super::name(call.copy), call.answer);
+            assert!(
+                call.saved_after().is_some(),
+                "broken: writes are saved {when}, but {copy} said {answer:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The ordered log, simulated by itself. `examples/log_seeds.rs` runs many more seeds.
+
+mod linearizable;
+
+use baton_sim::log::run;
+
+use self::linearizable::is_linearizable;
+
+#[test]
+fn random_faults_break_no_promise_and_leave_a_linearizable_history() {
+    for seed in 0..100 {
+        println!("seed {seed}");
+        assert!(is_linearizable(&run(seed, false)));
+    }
+}
+
+#[test]
+fn the_checker_rejects_a_confirmed_read_of_an_older_value() {
+    let mut calls = run(1, false);
+    let shown: Vec<_> =
+        calls.iter().filter(|it| !it.shown.is_empty()).map(|it| it.shown.clone()).collect();
+    assert_ne!(shown.first(), shown.last());
+    calls.iter_mut().rfind(|it| !it.shown.is_empty()).unwrap().shown = shown[0].clone();
+    assert!(!is_linearizable(&calls));
+}

@@ -1,0 +1,158 @@
+//! What the log holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{ActionId, CopyId, Outcome, Stamp, bounded};
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize};
+
+use crate::{InSync, Version, View};
+
+/// Something that has a value: a written point, a stream's era, or the time of an order. A register is
+/// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Register(pub u32);
+
+/// What a client asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The client's name for it. A repeat under that name gets the first one's verdict, and changes nothing.
+    pub key: Option<String>,
+    /// What to do.
+    pub operation: Operation,
+}
+
+impl From<Operation> for Request {
+    fn from(operation: Operation) -> Self {
+        Self { key: None, operation }
+    }
+}
+
+/// A change of the [`State`](crate::State). Disks hold these by number, so a new one goes last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Writes all of the values, or none if any register is not at the version that a condition names.
+    Write {
+        /// If a register is named twice, its last value counts.
+        values: Vec<(Register, f64)>,
+        /// The versions that the client has seen.
+        conditions: Vec<(Register, Version)>,
+    },
+    /// Changes nothing. No write of these registers that had failed before can take effect after it.
+    Confirm(Vec<Register>),
+    /// Saves what a survivor wrote, wherever nothing later has been saved.
+    Merge(Merge),
+    /// Gives a register to each of these names that has none.
+    Declare(Vec<String>),
+    /// Raises a register to this value, which is a stream's era.
+    Raise(Register, f64),
+    /// Records an action, unless its id has been used.
+    Act(ActionId, Dose),
+    /// Records what a gateway has said of an action.
+    Report(ActionId, Outcome),
+}
+
+/// One write that a survivor took without a majority.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Merge {
+    /// The number of the survivor's token, and the write's place among those under it.
+    pub serial: (u32, u64),
+    /// Each value, with the saved version that it replaced.
+    pub values: Vec<(Register, f64, Version)>,
+}
+
+/// What an action does.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dose {
+    /// The register that has its actuator's name.
+    pub actuator: Register,
+    /// Where to, in percent of span.
+    pub value: f32,
+    /// For how long.
+    #[serde(deserialize_with = "bounded::span")]
+    pub duration: Duration,
+    /// The gateway's stamp from which its deadline counts. A repeat has another.
+    pub stamp: Stamp,
+}
+
+/// The name that a copy gives to a request, so that it may send it any number of times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RequestId {
+    pub copy: CopyId,
+    /// The first view that this life of the copy joined. A view admits only one life of each copy.
+    pub life: View,
+    pub serial: u64,
+}
+
+/// One place in the log. In a message, a large request is left out, since it has travelled ahead.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry<R = Arc<Request>> {
+    pub view: View,
+    /// For how many milliseconds the line has had leaders. Keys and action ids expire by it.
+    #[serde(deserialize_with = "bounded::count")]
+    pub time: u64,
+    pub content: Content<R>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Content<R = Arc<Request>> {
+    Request {
+        id: RequestId,
+        /// Its copy has answered every request with a lower serial than this.
+        oldest_open: u64,
+        request: R,
+    },
+    InSync(InSync),
+}
+
+impl<R> Entry<R> {
+    pub fn id(&self) -> Option<RequestId> {
+        if let Content::Request { id, .. } = self.content { Some(id) } else { None }
+    }
+
+    /// The same entry with its request in another form, if there is one.
+    pub fn map<S>(&self, convert: impl FnOnce(RequestId, &R) -> Option<S>) -> Option<Entry<S>> {
+        let content = match self.content {
+            Content::Request { id, oldest_open, ref request } => {
+                Content::Request { id, oldest_open, request: convert(id, request)? }
+            }
+            Content::InSync(in_sync) => Content::InSync(in_sync),
+        };
+        Some(Entry { view: self.view, time: self.time, content })
+    }
+}
+
+impl Entry {
+    pub fn request(&self) -> Option<&Request> {
+        if let Content::Request { request, .. } = &self.content { Some(request) } else { None }
+    }
+}
+
+/// How many bytes it takes in a message or on a disk.
+pub(crate) fn size_of(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("our types encode")
+}
+
+/// Continues a checksum over something.
+pub(crate) fn checksum_after(earlier: u32, value: &impl Serialize) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(earlier);
+    hasher.update(&postcard::to_stdvec(value).expect("our types encode"));
+    hasher.finalize()
+}
+
+impl Operation {
+    /// The registers that it names.
+    pub fn registers(&self) -> Box<dyn Iterator<Item = Register> + '_> {
+        match self {
+            Self::Write { values, conditions } => {
+                Box::new(values.iter().map(|it| it.0).chain(conditions.iter().map(|it| it.0)))
+            }
+            Self::Confirm(registers) => Box::new(registers.iter().copied()),
+            Self::Merge(merge) => Box::new(merge.values.iter().map(|it| it.0)),
+            Self::Raise(register, _) => Box::new([*register].into_iter()),
+            Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
+            Self::Declare(_) | Self::Report(..) => Box::new([].into_iter()),
+        }
+    }
+}

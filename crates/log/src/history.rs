@@ -1,0 +1,199 @@
+//! One copy's log in memory: the state up to the last committed entry, and the entries around that.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::entry::{Content, Entry, checksum_after, size_of};
+use crate::message::LARGE;
+use crate::{Change, InSync, Mark, Position, State};
+
+/// Committed entries are kept for copies that are behind, until they outweigh the state by this many bytes.
+pub(crate) const SPARE_BYTES: usize = 64 << 10;
+
+/// An entry, with what follows from all that precedes it.
+#[derive(Clone, Debug)]
+pub(crate) struct Chained {
+    pub entry: Entry,
+    pub mark: Mark,
+    pub size: usize,
+    /// Whether its request travels ahead of it.
+    pub is_large: bool,
+}
+
+impl Chained {
+    fn after(mark: Mark, entry: Entry) -> Self {
+        let position = Position { view: entry.view, index: mark.index() + 1 };
+        let mark = Mark { position, checksum: checksum_after(mark.checksum, &entry) };
+        let size = size_of(&entry);
+        let is_large = size > LARGE
+            && matches!(&entry.content, Content::Request { request, .. } if size_of(request) > LARGE);
+        Self { entry, mark, size, is_large }
+    }
+}
+
+/// Consecutive entries of some copy's log.
+#[derive(Clone, Debug)]
+pub(crate) struct Run {
+    after: Mark,
+    entries: Vec<Chained>,
+}
+
+impl Run {
+    pub fn new(after: Mark, entries: impl IntoIterator<Item = Entry>) -> Self {
+        let chain = |last: &mut Mark, entry| {
+            let chained = Chained::after(*last, entry);
+            *last = chained.mark;
+            Some(chained)
+        };
+        Self { after, entries: entries.into_iter().scan(after, chain).collect() }
+    }
+
+    pub fn after(&self) -> Mark {
+        self.after
+    }
+
+    pub fn end(&self) -> Mark {
+        self.entries.last().map_or(self.after, |last| last.mark)
+    }
+
+    /// Its beginning, if it passes through this mark.
+    pub fn until(&self, mark: Mark) -> Option<Self> {
+        let count = mark.index().checked_sub(self.after.index())? as usize;
+        let run = Self { after: self.after, entries: self.entries.get(..count)?.to_vec() };
+        (run.end() == mark).then_some(run)
+    }
+
+    fn mark_at(&self, index: u64) -> Option<Mark> {
+        match index.checked_sub(self.after.index())? {
+            0 => Some(self.after),
+            count => self.entries.get(count as usize - 1).map(|it| it.mark),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct History {
+    /// Shared with any snapshot that is being sent or saved.
+    state: Arc<State>,
+    /// What precedes the first entry. It is committed.
+    base: Mark,
+    entries: VecDeque<Chained>,
+    bytes: usize,
+    /// Every entry up to this index is as it was at the last [`Self::take_unchanged`], unless a snapshot has come.
+    unchanged: Option<u64>,
+}
+
+impl History {
+    pub fn new(state: Arc<State>) -> Self {
+        Self { base: state.mark(), state, entries: VecDeque::new(), bytes: 0, unchanged: None }
+    }
+
+    pub fn state(&self) -> &Arc<State> {
+        &self.state
+    }
+
+    pub fn committed(&self) -> Mark {
+        self.state.mark()
+    }
+
+    pub fn tip(&self) -> Mark {
+        self.entries.back().map_or(self.base, |last| last.mark)
+    }
+
+    pub fn mark_at(&self, index: u64) -> Option<Mark> {
+        match index.checked_sub(self.base.index())? {
+            0 => Some(self.base),
+            count => self.entries.get(count as usize - 1).map(|it| it.mark),
+        }
+    }
+
+    pub fn contains(&self, mark: Mark) -> bool {
+        self.mark_at(mark.index()) == Some(mark)
+    }
+
+    /// The entries after this index, as far as they are still kept.
+    pub fn after(&self, index: u64) -> impl DoubleEndedIterator<Item = &Chained> + Clone {
+        let skipped = index.saturating_sub(self.base.index()) as usize;
+        self.entries.range(skipped.min(self.entries.len())..)
+    }
+
+    pub fn uncommitted(&self) -> impl DoubleEndedIterator<Item = &Chained> + Clone {
+        self.after(self.committed().index())
+    }
+
+    /// The last change of the in-sync set, if it is not committed. It counts all the same.
+    pub fn open_change(&self) -> Option<(Mark, InSync)> {
+        self.uncommitted().rev().find_map(|it| match it.entry.content {
+            Content::InSync(in_sync) => Some((it.mark, in_sync)),
+            Content::Request { .. } => None,
+        })
+    }
+
+    pub fn in_sync(&self) -> InSync {
+        self.open_change().map_or(self.state.in_sync(), |(_, in_sync)| in_sync)
+    }
+
+    /// The time of the last entry.
+    pub fn time(&self) -> u64 {
+        self.entries.back().map_or(self.state.time(), |last| last.entry.time)
+    }
+
+    pub fn append(&mut self, entry: Entry) -> &Chained {
+        self.push(Chained::after(self.tip(), entry));
+        self.entries.back().expect("it has just been pushed")
+    }
+
+    fn push(&mut self, chained: Chained) {
+        self.bytes += chained.size;
+        self.entries.push_back(chained);
+    }
+
+    /// Drops the entries after this index.
+    pub fn truncate(&mut self, index: u64) {
+        assert!(index >= self.committed().index(), "a committed entry is never dropped");
+        while let Some(dropped) = self.entries.pop_back_if(|last| last.mark.index() > index) {
+            self.bytes -= dropped.size;
+        }
+        self.unchanged = self.unchanged.map(|unchanged| unchanged.min(index));
+    }
+
+    /// Makes the run a part of this log, in place of whatever contradicts it. It changes nothing, and
+    /// returns false, if the run leaves a gap or contradicts what is committed.
+    pub fn splice(&mut self, run: Run) -> bool {
+        let joint = self.committed().index().clamp(run.after.index(), run.end().index());
+        if !run.mark_at(joint).is_some_and(|mark| self.contains(mark)) {
+            return false;
+        }
+        for chained in run.entries.into_iter().filter(|it| it.mark.index() > joint) {
+            if !self.contains(chained.mark) {
+                self.truncate(chained.mark.index() - 1);
+                self.push(chained);
+            }
+        }
+        true
+    }
+
+    /// Applies the next entry, if this index is not yet reached.
+    pub fn commit_toward(&mut self, index: u64) -> Option<Change> {
+        let next = self.committed().index() + 1;
+        if next > index {
+            self.compact();
+            return None;
+        }
+        let Chained { entry, mark, .. } = &self.entries[(next - self.base.index() - 1) as usize];
+        Some(Arc::make_mut(&mut self.state).apply(*mark, entry))
+    }
+
+    /// A copy that lacks more than the state weighs is better served by a snapshot.
+    fn compact(&mut self) {
+        while self.bytes > self.state.weight() + SPARE_BYTES && self.base != self.committed() {
+            let first = self.entries.pop_front().expect("the committed entry is kept");
+            (self.base, self.bytes) = (first.mark, self.bytes - first.size);
+        }
+    }
+
+    /// Up to which index a disk that had the log at the last call still has it right, if that is still kept here.
+    pub fn take_unchanged(&mut self) -> Option<u64> {
+        self.unchanged.replace(self.tip().index()).filter(|&index| index >= self.base.index())
+    }
+}

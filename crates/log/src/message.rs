@@ -1,0 +1,267 @@
+//! What copies say to each other. Any message may be lost, late, repeated or reordered.
+
+use std::fmt;
+use std::sync::Arc;
+
+use baton_model::{BootId, Copies, CopyId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Entry, RequestId};
+use crate::quorum::Standing;
+use crate::{InSync, Mark, Position, Request, State, View};
+
+/// The bytes of entries or requests that fit in one datagram, beside all else in their message.
+pub(crate) const ROOM: usize = 1_060;
+
+/// A request of more bytes than this travels ahead of its entry.
+pub(crate) const LARGE: usize = ROOM - 56;
+
+/// One hop of a [`Body`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    /// When it left, and from which life of this hop's sender.
+    pub(crate) sent: Stamp,
+    /// Whether the recipient owes an answer at once, which is how links are timed.
+    pub(crate) is_question: bool,
+    /// The question that it answers.
+    pub(crate) echo: Option<Stamp>,
+    pub(crate) route: Route,
+    pub(crate) news: News,
+    pub(crate) body: Body,
+}
+
+/// A copy passes messages on between two others, in case the link between those has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Route {
+    Direct,
+    For(CopyId),
+    From(CopyId, BootId),
+}
+
+/// What every message says of its author. So any message spreads a commit, and needs no leader for that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// The last entry that it holds and knows to be committed.
+    pub committed: Mark,
+    /// A view that has opened, with a log that ends no later than that entry. No later view committed the entry.
+    pub open: View,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// A heartbeat, or an answer with nothing to add to the [`News`].
+    Ping,
+
+    /// Would you promise me a view? The answer commits nobody.
+    PreVote { round: u64, promised: View, rank: Rank },
+    /// I would.
+    Support { round: u64, promised: View, standing: Standing },
+    /// Promise me this view, or say that you still do.
+    Elect { view: View, serial: u64 },
+    /// The answer to [`Self::Elect`]. It is a refusal unless it has a promise.
+    Vote { view: View, serial: u64, promise: Option<Promise> },
+
+    /// The leader's entries, which may be none.
+    Append(Append),
+    /// How far a follower has come.
+    Ack(Ack),
+
+    /// Send me what follows the tip of my log, or else what I know to be committed.
+    Fetch {
+        tip: Mark,
+        /// The view for which I need your very log, even if it contradicts what I took for committed.
+        for_view: Option<View>,
+    },
+    /// The rest of a log.
+    Entries(Entries),
+
+    /// Requests for the leader of this view.
+    Forward { view: View, oldest_open: u64, proposals: Vec<Proposal> },
+    /// These requests may have been overtaken. If their clients still wait, forward them with this number.
+    Retry { view: View, number: u64, ids: Vec<RequestId> },
+    /// A large request, ahead of its entry. Without one, it only asks whether that has come.
+    Large(RequestId, Option<Arc<Request>>),
+    /// I hold that large request.
+    Holding(RequestId),
+
+    /// What do you know to be committed?
+    Ask(Question),
+    /// I am serving, and my [`News`] is later than your question.
+    Tell(Question),
+}
+
+/// One survey of one life.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Question(pub BootId, pub u64);
+
+/// How good a log is. An election takes the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Rank {
+    pub is_sound: bool,
+    pub joined: View,
+    pub length: u64,
+}
+
+/// A voter's word to acknowledge nothing more in any earlier view, and what it has.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    pub is_synced: bool,
+    pub standing: Standing,
+    pub joined: View,
+    pub tip: Mark,
+    /// As of the tip.
+    pub in_sync: InSync,
+    pub ending: Option<Ending>,
+}
+
+/// A leader's word that it has ended its view, and committed nothing after this mark.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    pub view: View,
+    pub last: Mark,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub view: View,
+    /// For a copy that is not known to have joined.
+    pub invitation: Option<Invitation>,
+    pub after: Mark,
+    pub entries: Vec<Entry<Option<Arc<Request>>>>,
+    /// The leader's latest sequence number and its clock, once the view is open.
+    pub moment: Option<(u64, Stamp)>,
+    /// Who wants an [`Ack`] at once: the leader, or copies whose clients wait to hear of this commit.
+    pub tell: Copies,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Invitation {
+    /// The length of the log with which the view began.
+    pub start: u64,
+    /// The recipient's life that the election knew of.
+    pub boot: Option<BootId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub view: View,
+    pub membership: Membership,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Membership {
+    /// It may join, and is fetching the log for that.
+    Joining,
+    /// It has so many entries, and that much of them on its disk, once its joining is there.
+    Joined { held: u64, synced: Option<Mark> },
+    /// It has restarted since the election, or has promised this later view. It may be ready for another.
+    Barred { promised: View, wants_view: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entries {
+    /// The view of the question, if the author leads that one or has promised it.
+    pub for_view: Option<View>,
+    /// If the author's log lacks what the asker took for committed: that mark, and the author's state.
+    pub snapshot: Option<(Mark, Arc<State>)>,
+    pub after: Mark,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub id: RequestId,
+    /// A large request has gone ahead.
+    pub request: Option<Arc<Request>>,
+    /// The latest number that its copy had heard before it last saw the client waiting.
+    pub seen: u64,
+    /// The number that a [`Body::Retry`] gave to this request.
+    pub own: Option<u64>,
+    /// On the leader's clock.
+    pub deadline: Stamp,
+}
+
+/// What a message that needs more than one datagram is about. One on each subject is enough for each peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Subject(pub(crate) Route, pub(crate) Option<u64>);
+
+/// One line, for traces. It leaves out the timing of the link.
+impl fmt::Display for Message {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.route {
+            Route::Direct => {}
+            Route::For(copy) => write!(f, "(for {}) ", letter(copy))?,
+            Route::From(copy, _) => write!(f, "(from {}) ", letter(copy))?,
+        }
+        write!(f, "{} committed={}", self.body, self.news.committed.position)
+    }
+}
+
+fn letter(copy: CopyId) -> char {
+    char::from(b'a' + copy.0)
+}
+
+fn positions<R>(after: Mark, entries: &[Entry<R>]) -> String {
+    let position =
+        |(entry, index): (&Entry<R>, _)| Position { view: entry.view, index }.to_string();
+    entries.iter().zip(after.index() + 1..).map(position).collect::<Vec<_>>().join(" ")
+}
+
+impl fmt::Display for Body {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ping => write!(f, "Ping"),
+            Self::PreVote { rank, .. } => {
+                write!(f, "PreVote joined={} length={}", rank.joined, rank.length)
+            }
+            Self::Support { promised, standing, .. } => {
+                write!(f, "Support promised={promised} {standing:?}")
+            }
+            Self::Elect { view, serial } => write!(f, "Elect {view} #{serial}"),
+            Self::Vote { view, promise: None, .. } => write!(f, "Vote {view} no"),
+            Self::Vote { view, serial, promise: Some(it) } => {
+                write!(f, "Vote {view} #{serial} {:?} joined={}", it.standing, it.joined)?;
+                write!(
+                    f,
+                    " tip={}{}",
+                    it.tip.position,
+                    if it.is_synced { "" } else { " unsynced" }
+                )?;
+                it.ending.map_or(Ok(()), |it| write!(f, " ended={}:{}", it.view, it.last.index()))
+            }
+            Self::Append(it) => {
+                write!(f, "Append {} [{}]", it.view, positions(it.after, &it.entries))?;
+                it.invitation.map_or(Ok(()), |it| write!(f, " start={}", it.start))
+            }
+            Self::Ack(Ack { view, membership }) => match *membership {
+                Membership::Joining => write!(f, "Ack {view} joining"),
+                Membership::Joined { held, synced } => {
+                    let synced = synced.map_or("none".into(), |it| it.index().to_string());
+                    write!(f, "Ack {view} held={held} synced={synced}")
+                }
+                Membership::Barred { wants_view, .. } => {
+                    write!(f, "Ack {view} barred{}", if wants_view { ", wants a view" } else { "" })
+                }
+            },
+            Self::Fetch { tip, .. } => write!(f, "Fetch tip={}", tip.position),
+            Self::Entries(it) => {
+                let snapshot = if it.snapshot.is_some() { "snapshot " } else { "" };
+                write!(f, "Entries {snapshot}[{}]", positions(it.after, &it.entries))
+            }
+            Self::Forward { view, proposals, .. } => {
+                write!(f, "Forward {view}")?;
+                proposals
+                    .iter()
+                    .try_for_each(|it| write!(f, " #{}(seen={})", it.id.serial, it.seen))
+            }
+            Self::Retry { number, ids, .. } => {
+                write!(f, "Retry number={number}")?;
+                ids.iter().try_for_each(|id| write!(f, " #{}", id.serial))
+            }
+            Self::Large(id, _) => write!(f, "Large #{}", id.serial),
+            Self::Holding(id) => write!(f, "Holding #{}", id.serial),
+            Self::Ask(Question(_, number)) => write!(f, "Ask #{number}"),
+            Self::Tell(Question(_, number)) => write!(f, "Tell #{number}"),
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! The other copies: how their links stand, what they last said, and the way to each.
+//!
+//! A message goes straight to its recipient. If it is a repeat, or that link is suspect, it also goes through
+//! each other copy. That carries the log past a link that has failed one way, or both. It also makes those
+//! others ask the recipient, so that all come to suspect a dead leader at once.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_model::{BootId, Copies, CopyId, LocalTime, Roster, Stamp};
+use baton_wire::{HEARTBEAT, Health, LinkTable};
+
+use crate::entry::size_of;
+use crate::message::{Body, Message, News, ROOM, Route};
+use crate::timer::{Sending, Timer};
+use crate::{Effect, Subject};
+
+/// One life of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Life {
+    pub copy: CopyId,
+    pub boot: BootId,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Peer {
+    boot: Option<BootId>,
+    /// The life that gave the last answer, and when we had asked.
+    answered_by: Option<(BootId, LocalTime)>,
+    /// The furthest that any of its lives has been heard to come.
+    news: News,
+    /// By any route.
+    heard_at: Option<LocalTime>,
+    /// When we first asked it something, if it has been silent on every route since.
+    silent_since: Option<LocalTime>,
+    /// Its question, if that came straight from it and is still to be answered.
+    echo: Option<Stamp>,
+    /// Whether a question of its own came through another copy, and is still to be answered.
+    asked_by_detour: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Letter {
+    to: CopyId,
+    body: Body,
+    is_question: bool,
+    is_repeat: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Peers {
+    me: Life,
+    roster: Roster,
+    links: LinkTable,
+    peers: Vec<Peer>,
+    letters: Vec<Letter>,
+    relayed: Vec<(CopyId, Message)>,
+}
+
+impl Peers {
+    pub fn new(me: Life, roster: Roster) -> Self {
+        let peers = vec![Peer::default(); roster.copies.into()];
+        let (letters, relayed) = Default::default();
+        Self { me, roster, links: LinkTable::default(), peers, letters, relayed }
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = CopyId> + Clone + use<> {
+        let me = self.me.copy;
+        self.roster.copy_ids().filter(move |&copy| copy != me)
+    }
+
+    pub fn links(&self) -> &LinkTable {
+        &self.links
+    }
+
+    /// Its present life, as far as we can tell. Boot ids have no order, so a recent answer counts for more than the
+    /// last message, which may be a late one of an earlier life.
+    pub fn boot(&self, now: LocalTime, copy: CopyId) -> Option<BootId> {
+        let peer = &self.peers[copy.index()];
+        peer.answered_by.filter(|it| now - it.1 < HEARTBEAT * 2).map(|it| it.0).or(peer.boot)
+    }
+
+    /// Whether a life that we had heard by that time has ended. Any message of another life may be a late one of an
+    /// earlier life, but not the answer to a question that we asked afterwards.
+    pub fn has_ended(&self, life: Life, heard_by: LocalTime) -> bool {
+        self.peers[life.copy.index()]
+            .answered_by
+            .is_some_and(|(boot, asked)| boot != life.boot && asked > heard_by)
+    }
+
+    pub fn news(&self, copy: CopyId) -> News {
+        self.peers[copy.index()].news
+    }
+
+    pub fn heard_at(&self, copy: CopyId) -> Option<LocalTime> {
+        self.peers[copy.index()].heard_at
+    }
+
+    pub fn timeout(&self, copy: CopyId) -> Duration {
+        self.links.link(copy).timeout()
+    }
+
+    /// How long a rival of that copy leaves it, when it may be about to show itself as a candidate or a leader.
+    pub fn courtesy(&self, copy: CopyId) -> Duration {
+        (self.timeout(copy) * 2).min(HEARTBEAT)
+    }
+
+    fn is_suspect(&self, now: LocalTime, copy: CopyId) -> bool {
+        self.links.health(now, copy) >= Health::Suspect
+    }
+
+    /// Whether its link is suspect, and it has not been heard by a detour either.
+    pub fn is_lost(&self, timer: &Timer, copy: CopyId) -> bool {
+        let now = timer.now.local;
+        self.peers[copy.index()].silent_since.is_some_and(|since| {
+            self.is_suspect(now, copy)
+                && timer.has_come(since + self.links.link(copy).patience(now) / 2)
+        })
+    }
+
+    /// Sends something that needs no answer at once.
+    pub fn send(&mut self, to: CopyId, body: Body) {
+        self.letters.push(Letter { to, body, is_question: false, is_repeat: false });
+    }
+
+    /// Sends something that is answered at once, if only by a [`Body::Ping`].
+    pub fn ask(&mut self, to: CopyId, body: Body, sending: Sending) {
+        let is_repeat = sending == Sending::Again;
+        self.letters.push(Letter { to, body, is_question: true, is_repeat });
+    }
+
+    /// Takes a message. Returns it with its author, unless it is for another copy or makes no sense.
+    pub fn receive(
+        &mut self,
+        now: LocalTime,
+        from: CopyId,
+        message: Message,
+    ) -> Option<(Life, News, Body)> {
+        let hop = Life { copy: from, boot: message.sent.boot() };
+        let is_peer = |copy| self.others().any(|other| other == copy);
+        let is_sound = match message.route {
+            Route::Direct => true,
+            Route::For(third) | Route::From(third, _) => is_peer(third) && third != from,
+        };
+        if !is_sound || !is_peer(from) {
+            return None;
+        }
+        self.hear(now, hop);
+        let link = self.links.link_mut(from);
+        match message.echo.and_then(|echo| echo.age(self.me.boot, now)) {
+            Some(age) => {
+                link.note_answer(now, now - age);
+                let known = &mut self.peers[from.index()].answered_by;
+                *known = known.filter(|it| it.1 > now - age).or(Some((hop.boot, now - age)));
+            }
+            None => link.note_message(now),
+        }
+        if message.is_question {
+            self.peers[from.index()].echo = Some(message.sent);
+        }
+        let author = match message.route {
+            Route::Direct => hop,
+            Route::For(to) => {
+                let route = Route::From(from, hop.boot);
+                self.relayed.push((to, Message { route, ..message }));
+                return None;
+            }
+            Route::From(copy, boot) => {
+                self.hear(now, Life { copy, boot });
+                self.peers[copy.index()].asked_by_detour |= message.is_question;
+                Life { copy, boot }
+            }
+        };
+        let known = &mut self.peers[author.copy.index()].news;
+        let order = |news: &News| (news.open.reseed(), news.committed.index(), news.open);
+        *known = std::cmp::max_by_key(*known, message.news, order);
+        Some((author, message.news, message.body))
+    }
+
+    fn hear(&mut self, now: LocalTime, Life { copy, boot }: Life) {
+        let peer = &mut self.peers[copy.index()];
+        (peer.heard_at, peer.silent_since) = (Some(now), None);
+        if peer.boot.replace(boot) != Some(boot) {
+            self.links.link_mut(copy).forget_questions();
+        }
+    }
+
+    /// Sends all that has been written, the answers that are still owed, and the heartbeats that are due.
+    pub fn flush(&mut self, timer: &Timer, news: News, effects: &mut VecDeque<Effect>) {
+        let now = timer.now.local;
+        for copy in self.others() {
+            let is_due = timer.has_come(self.links.link(copy).next_heartbeat());
+            let is_owed = self.peers[copy.index()].asked_by_detour;
+            match self.letters.iter_mut().find(|it| it.to == copy && subject(&it.body).is_none()) {
+                Some(letter) => letter.is_question |= is_due,
+                None if is_due => self.ask(copy, Body::Ping, Sending::First),
+                None if is_owed => self.send(copy, Body::Ping),
+                None => {}
+            }
+        }
+        let sent = Stamp::new(self.me.boot, now);
+        let direct = |is_question, body| Message {
+            sent,
+            is_question,
+            echo: None,
+            route: Route::Direct,
+            news,
+            body,
+        };
+        for letter in std::mem::take(&mut self.letters) {
+            let detours = self.detours(timer, &letter);
+            let message = direct(letter.is_question, letter.body);
+            for through in detours.iter() {
+                let message = Message { route: Route::For(letter.to), ..message.clone() };
+                self.emit(now, through, message, effects);
+            }
+            self.emit(now, letter.to, message, effects);
+        }
+        for (to, message) in std::mem::take(&mut self.relayed) {
+            self.emit(now, to, Message { sent, ..message }, effects);
+        }
+        for copy in self.others() {
+            self.peers[copy.index()].asked_by_detour = false;
+            if self.peers[copy.index()].echo.is_some() {
+                self.emit(now, copy, direct(false, Body::Ping), effects);
+            }
+            timer.has_come(self.links.link(copy).next_heartbeat());
+        }
+    }
+
+    fn detours(&self, timer: &Timer, letter: &Letter) -> Copies {
+        let is_suspect = self.is_suspect(timer.now.local, letter.to);
+        let is_wanted = match subject(&letter.body) {
+            None => letter.is_repeat || is_suspect || self.peers[letter.to.index()].asked_by_detour,
+            Some(_) => is_suspect && !self.is_lost(timer, letter.to),
+        };
+        let is_usable =
+            |&copy: &CopyId| copy != letter.to && !self.is_suspect(timer.now.local, copy);
+        self.others().filter(|_| is_wanted).filter(is_usable).collect()
+    }
+
+    fn emit(
+        &mut self,
+        now: LocalTime,
+        to: CopyId,
+        message: Message,
+        effects: &mut VecDeque<Effect>,
+    ) {
+        // A large message takes a time of its own, which says nothing of the link.
+        if let Some(serial) = subject(&message.body) {
+            let message = Message { is_question: false, echo: None, ..message };
+            return effects.push_back(Effect::Carry(to, Subject(message.route, serial), message));
+        }
+        let peer = &mut self.peers[to.index()];
+        if message.is_question {
+            peer.silent_since.get_or_insert(now);
+            self.links.link_mut(to).note_question(now);
+        }
+        effects.push_back(Effect::Send(to, Message { echo: peer.echo.take(), ..message }));
+    }
+}
+
+/// If a body needs more than one datagram: the serial of its request, or none for entries.
+fn subject(body: &Body) -> Option<Option<u64>> {
+    match body {
+        Body::Large(id, Some(_)) => Some(Some(id.serial)),
+        Body::Entries(it) => {
+            let mut sizes = it.entries.iter().scan(0, |sum, entry| {
+                *sum += size_of(entry);
+                Some(*sum)
+            });
+            (it.snapshot.is_some() || sizes.any(|sum| sum > ROOM)).then_some(None)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,135 @@
+//! Views, and places in the log. None of them comes from a clock.
+
+use std::fmt;
+
+use baton_model::{CopyId, bounded};
+use serde::{Deserialize, Serialize};
+
+/// One leader's term. From the top, its bits are the number of the last reseed, a round, and the leader.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct View(#[serde(deserialize_with = "bounded::count")] pub u64);
+
+impl View {
+    const LEADER_BITS: u32 = 3;
+    const RESEED_SHIFT: u32 = 40;
+
+    /// A view of the next round, which no other copy can draw.
+    pub(crate) fn next_for(self, copy: CopyId) -> Self {
+        Self((self.round() + 1) << Self::LEADER_BITS | u64::from(copy.0))
+    }
+
+    /// What is above every view from before this reseed, and below every one after it.
+    pub(crate) fn of_reseed(number: u32) -> Self {
+        Self(u64::from(number) << Self::RESEED_SHIFT)
+    }
+
+    /// The last reseed before it. What was committed before that may have been given up.
+    pub fn reseed(self) -> u32 {
+        (self.0 >> Self::RESEED_SHIFT) as u32
+    }
+
+    /// The only copy that can lead it.
+    pub fn leader(self) -> CopyId {
+        CopyId((self.0 % (1 << Self::LEADER_BITS)) as u8)
+    }
+
+    fn round(self) -> u64 {
+        self.0 >> Self::LEADER_BITS
+    }
+}
+
+/// The round and the leader, as in `2b`.
+impl fmt::Display for View {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.reseed() > 0 {
+            write!(f, "{}.", self.reseed())?;
+        }
+        match self.round() - Self::of_reseed(self.reseed()).round() {
+            0 => write!(f, "0"),
+            round => write!(f, "{round}{}", char::from(b'a' + self.leader().0)),
+        }
+    }
+}
+
+/// An entry's place: the view that appended it, and how many entries there are up to it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// The view that appended it.
+    pub view: View,
+    /// The first entry has 1.
+    #[serde(deserialize_with = "bounded::count")]
+    pub index: u64,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.index, self.view)
+    }
+}
+
+/// A position, and a checksum of every entry up to it. Two logs that share a mark share all that precedes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    /// Where it is.
+    pub position: Position,
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) checksum: u32,
+}
+
+impl Mark {
+    /// That of its position.
+    pub fn index(self) -> u64 {
+        self.position.index
+    }
+}
+
+/// A value's place in its register's order. Its text has a fixed width, and sorts as it does.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Version(pub u64, pub u8, pub u64);
+
+impl Version {
+    /// That of a register that was never written.
+    pub const INITIAL: Self = Self(0, 0, 0);
+
+    /// Versions from before the log began with a counter, and none was ever as high as this.
+    const ABOVE_COUNTERS: u64 = 1 << 62;
+
+    /// That of whatever the entry at this position writes.
+    pub fn of(position: Position) -> Self {
+        Self(Self::ABOVE_COUNTERS + position.view.0, 0, position.index)
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:02x}-{:016x}", self.0, self.1, self.2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn versions_sort_as_text_above_those_from_before_the_log() {
+        let first = View::default().next_for(CopyId(2));
+        let reseeded = View::of_reseed(1).next_for(CopyId(0));
+        let of = |view, index| Version::of(Position { view, index });
+        let versions = [
+            Version::INITIAL,
+            Version((1 << 62) - 1, 4, u64::MAX),
+            of(first, 9),
+            of(first, 16),
+            of(first.next_for(CopyId(0)), 17),
+            of(reseeded, 3),
+        ];
+        assert_eq!(versions[2].to_string(), "400000000000000a-00-0000000000000009");
+        assert!(versions.is_sorted_by(|a, b| a < b && a.to_string() < b.to_string()));
+    }
+}

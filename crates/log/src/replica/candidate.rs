@@ -1,0 +1,150 @@
+//! A copy that collects promises for its view, and then the best of its voters' logs.
+//!
+//! A voter may restart with an old disk just after it has answered, and help another candidate. So only voters
+//! that are known to have held their promises *at one moment* count together: each was asked after every other's
+//! promise had come. With a single other voter that takes no second question.
+
+use baton_model::{BootId, CopyId, LocalTime};
+
+use super::ELECTION_TIMEOUT;
+use crate::fetch::Need;
+use crate::history::Run;
+use crate::message::{Body, Promise};
+use crate::node::Node;
+use crate::peers::Life;
+use crate::timer::Repeat;
+use crate::{Mark, View};
+
+#[derive(Clone, Debug)]
+pub(super) struct Candidate {
+    pub view: View,
+    /// It supports no rival before this.
+    pub undisturbed_until: LocalTime,
+    /// By copy: the life that was known before any promise was asked for.
+    lives: Vec<Option<BootId>>,
+    ballots: Vec<Ballot>,
+    /// That of our questions. It rises whenever a promise comes.
+    serial: u64,
+    repeat: Repeat,
+    /// The voter whose log we wait for.
+    source: Option<CopyId>,
+    fetched: Option<Run>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Ballot {
+    voter: Life,
+    promise: Promise,
+    /// The first question that we asked after it came.
+    known_from: u64,
+    /// The last question that it has answered.
+    answered: u64,
+}
+
+/// What a view begins with.
+#[derive(Clone, Debug)]
+pub(super) struct Mandate {
+    pub view: View,
+    /// The end of its log.
+    pub start: Mark,
+    /// By copy: the life that may join it as its first view.
+    pub lives: Vec<Option<BootId>>,
+}
+
+impl Candidate {
+    /// Stands for a view above this one, and above our own promise.
+    pub fn new(node: &mut Node, above: View) -> Self {
+        let view = above.max(node.label.promised).next_for(node.me.copy);
+        Self {
+            view,
+            undisturbed_until: node.back(view),
+            lives: node.roster().copy_ids().map(|copy| node.peers.boot(node.now(), copy)).collect(),
+            ballots: Vec::new(),
+            serial: 0,
+            repeat: Repeat::default(),
+            source: None,
+            fetched: None,
+        }
+    }
+
+    pub fn need(&self) -> Option<Need> {
+        self.source.map(|source| (source, self.view))
+    }
+
+    pub fn take_log(&mut self, run: Run) {
+        self.fetched = Some(run);
+    }
+
+    pub fn take_promise(&mut self, voter: Life, serial: u64, promise: Promise) {
+        if let Some(ballot) = self.ballots.iter_mut().find(|it| it.voter == voter) {
+            ballot.answered = ballot.answered.max(serial);
+            ballot.promise.is_synced |= promise.is_synced;
+            return;
+        }
+        self.ballots.retain(|it| it.voter.copy != voter.copy);
+        self.serial += 1;
+        self.ballots.push(Ballot { voter, promise, known_from: self.serial, answered: serial });
+        if self.ballots.len() > 1 {
+            self.repeat = Repeat::default();
+        }
+    }
+
+    /// Returns the mandate once the election is won and its log is ours.
+    pub fn advance(&mut self, node: &mut Node) -> Option<Mandate> {
+        self.source = None;
+        for members in 0..1_u32 << self.ballots.len() {
+            let ballots =
+                self.ballots.iter().enumerate().filter(|(nth, _)| members >> nth & 1 == 1);
+            let ballots: Vec<_> = ballots.map(|(_, &ballot)| ballot).collect();
+            let Some((source, start)) = self.choose_log(node, &ballots) else { continue };
+            let fetched = self.fetched.as_ref().and_then(|run| run.until(start));
+            let has_it =
+                node.history.contains(start) && start.index() >= node.history.committed().index();
+            if has_it
+                || fetched.is_some_and(|run| {
+                    start.index() >= node.history.committed().index() && node.history.splice(run)
+                })
+            {
+                let mut lives = std::mem::take(&mut self.lives);
+                ballots.iter().for_each(|it| lives[it.voter.copy.index()] = Some(it.voter.boot));
+                return Some(Mandate { view: self.view, start, lives });
+            }
+            if source != node.me.copy && !node.peers.is_lost(&node.timer, source) {
+                self.source.get_or_insert(source);
+            }
+        }
+        self.ask(node);
+        None
+    }
+
+    /// If we and these voters are enough: who has the log to go on from, and where that ends.
+    fn choose_log(&self, node: &Node, ballots: &[Ballot]) -> Option<(CopyId, Mark)> {
+        let overlap =
+            |a: &Ballot| ballots.iter().all(|b| a.voter == b.voter || a.answered >= b.known_from);
+        let theirs = ballots.iter().map(|it| (it.voter.copy, it.promise));
+        let all = theirs.chain([(node.me.copy, node.promise())]);
+        let (source, best) = all.clone().max_by_key(|(_, promise)| promise.rank())?;
+        let voters: Vec<_> = all.map(|(copy, promise)| promise.of(copy)).collect();
+        if !ballots.iter().all(overlap)
+            || !best.in_sync.can_elect(node.roster(), &voters, node.trust)
+        {
+            return None;
+        }
+        // Only that view's leader counted acknowledgements, so what it did not commit, nobody has.
+        let endings = self.ballots.iter().map(|it| it.promise.ending).chain([node.label.ending]);
+        let shorter = node.history.committed().index()..best.tip.index();
+        let ending = endings
+            .flatten()
+            .find(|it| it.view == best.joined && shorter.contains(&it.last.index()));
+        Some((source, ending.map_or(best.tip, |it| it.last)))
+    }
+
+    fn ask(&mut self, node: &mut Node) {
+        let quickest = node.peers.others().map(|copy| node.peers.timeout(copy)).min();
+        let timeout = quickest.unwrap_or_default().min(ELECTION_TIMEOUT);
+        if let Some(sending) = self.repeat.poll(&node.timer, timeout) {
+            let elect = Body::Elect { view: self.view, serial: self.serial };
+            node.peers.others().for_each(|copy| node.peers.ask(copy, elect.clone(), sending));
+        }
+    }
+}

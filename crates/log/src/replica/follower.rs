@@ -1,0 +1,351 @@
+//! A copy that follows a leader, backs a candidate, or looks for support to stand itself.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_model::{Copies, CopyId, LocalTime};
+
+use super::ELECTION_TIMEOUT;
+use crate::fetch::Need;
+use crate::history::Run;
+use crate::message::{Ack, Append, Body, Invitation, Membership, News, Rank};
+use crate::node::{Node, TERM_OF_GRACE};
+use crate::peers::Life;
+use crate::quorum::{Standing, Voter};
+use crate::timer::{Repeat, Sending};
+use crate::writes::Moment;
+use crate::{Mark, Trust, View};
+
+/// So many runs of entries wait for an earlier one that they overtook.
+const MOST_EARLY: usize = 32;
+
+#[derive(Clone, Debug)]
+pub(super) struct Follower {
+    chief: Option<Chief>,
+    canvass: Option<Canvass>,
+    /// It does not stand before this.
+    quiet_until: LocalTime,
+}
+
+/// The copy whose view we have promised.
+#[derive(Clone, Debug)]
+struct Chief {
+    life: Life,
+    view: View,
+    /// When we first heard it in this view.
+    since: LocalTime,
+    /// We give it up then, unless it has shown more of itself.
+    trusted_until: LocalTime,
+    probe: Repeat,
+    office: Office,
+}
+
+#[derive(Clone, Debug)]
+enum Office {
+    /// With its question, while it is owed word that our promise is synced.
+    Candidate(Option<u64>),
+    Leader(Box<Following>),
+}
+
+#[derive(Clone, Debug, Default)]
+struct Following {
+    invitation: Option<Invitation>,
+    moment: Option<Moment>,
+    early: VecDeque<Run>,
+    /// Whether we have had all that it had committed, at some time.
+    has_the_bulk: bool,
+    /// Whether it has sent an entry without a request that we lack.
+    lacks_a_request: bool,
+    acknowledged: Option<Mark>,
+    /// Who waits for our word.
+    tell: Copies,
+}
+
+/// A pre-vote.
+#[derive(Clone, Debug)]
+struct Canvass {
+    round: u64,
+    begun: LocalTime,
+    supporters: Vec<(Voter, View)>,
+    repeat: Repeat,
+}
+
+impl Follower {
+    /// One that knows of no leader, and waits so long for one.
+    pub fn new(node: &Node, wait: Duration) -> Self {
+        Self { chief: None, canvass: None, quiet_until: node.now() + wait }
+    }
+
+    /// The leader, unless it is lost.
+    pub fn leader(&self, node: &Node) -> Option<CopyId> {
+        let chief = self.chief.as_ref().filter(|it| matches!(it.office, Office::Leader(_)))?;
+        chief.is_trusted(node).then_some(chief.life.copy)
+    }
+
+    /// The leader's last word, even if it seems lost. Requests find that out, or find it back.
+    pub fn moment(&self) -> Option<Moment> {
+        self.following()?.1.moment
+    }
+
+    pub fn lacks_a_request(&self) -> bool {
+        self.following().is_some_and(|(_, it)| it.lacks_a_request)
+    }
+
+    fn following(&self) -> Option<(&Chief, &Following)> {
+        let chief = self.chief.as_ref()?;
+        if let Office::Leader(it) = &chief.office { Some((chief, it)) } else { None }
+    }
+
+    /// The leader's log, if we could join its view with that, or must have the bulk before asking for another.
+    pub fn need(&self, node: &Node) -> Option<Need> {
+        let (chief, following) = self.following().filter(|(it, _)| !node.is_in(it.view))?;
+        let is_wanted = following.start(node).is_some() || !following.has_the_bulk;
+        (is_wanted && chief.is_trusted(node)).then_some((chief.life.copy, chief.view))
+    }
+
+    /// Whether we have promised this view to that copy, which may therefore take our log.
+    pub fn lends_log(&mut self, node: &Node, to: Life, view: View) -> bool {
+        let is_theirs = |it: &&mut Chief| (it.life, it.view) == (to, view);
+        let chief = self.chief.as_mut().filter(is_theirs);
+        chief.map(|chief| chief.trusted_until = node.grace_from_now()).is_some()
+    }
+
+    /// Drops a chief that has restarted, or been superseded.
+    pub fn note_message(&mut self, node: &Node, from: CopyId) {
+        self.chief.take_if(|it| node.peers.has_ended(it.life, it.since));
+        if self.chief.take_if(|it| it.view < node.label.promised).is_some() {
+            self.quiet_until = node.now() + node.peers.courtesy(from);
+        }
+    }
+
+    pub fn take_pre_vote(
+        &mut self,
+        node: &mut Node,
+        from: Life,
+        round: u64,
+        (promised, rank): (View, Rank),
+    ) {
+        // It has given its view up.
+        self.chief.take_if(|it| it.life == from && it.view <= promised);
+        if let Some(chief) = self.chief.as_ref().filter(|it| it.is_trusted(node)) {
+            // Our own link to it decides. That is late only if we ask something.
+            node.peers.ask(chief.life.copy, Body::Ping, Sending::First);
+            return;
+        }
+        // The best log saves a fetch, so its copy has the first try.
+        let has_waited =
+            self.canvass.as_ref().is_some_and(|it| node.now() - it.begun > TERM_OF_GRACE / 2);
+        if rank >= node.rank() || has_waited {
+            support(node, from.copy, round);
+        }
+    }
+
+    pub fn take_support(&mut self, from: CopyId, round: u64, promised: View, standing: Standing) {
+        if let Some(canvass) = self.canvass.as_mut().filter(|it| it.round == round) {
+            canvass.supporters.retain(|(voter, _)| voter.copy != from);
+            canvass.supporters.push((Voter { copy: from, standing, is_synced: true }, promised));
+        }
+    }
+
+    pub fn take_elect(&mut self, node: &mut Node, from: Life, view: View, serial: u64) {
+        if view > node.label.promised {
+            let trusted_until = node.back(view);
+            self.chief = Some(Chief {
+                trusted_until,
+                ..Chief::new(node, from, view, Office::Candidate(None))
+            });
+        }
+        match self.chief.as_mut().filter(|it| (it.life, it.view) == (from, view)) {
+            Some(Chief { office: Office::Candidate(owed), .. }) => {
+                let promise = node.promise();
+                *owed = (*owed).max(Some(serial)).filter(|_| !promise.is_synced);
+                node.peers.send(from.copy, Body::Vote { view, serial, promise: Some(promise) });
+            }
+            Some(_) => {}
+            None => refuse(node, from.copy, view, serial),
+        }
+    }
+
+    pub fn take_append(&mut self, node: &mut Node, from: Life, news: News, append: Append) {
+        let view = append.view;
+        if view < node.label.promised {
+            let wants_view = !self.chief.as_ref().is_some_and(|it| it.is_trusted(node));
+            let membership = Membership::Barred { promised: node.label.promised, wants_view };
+            return node.peers.send(from.copy, Body::Ack(Ack { view, membership }));
+        }
+        node.label.promised = view;
+        let is_known = self.following().is_some_and(|(it, _)| (it.life, it.view) == (from, view));
+        if !is_known {
+            self.chief = Some(Chief::new(node, from, view, Office::Leader(Box::default())));
+        }
+        if let Some(Chief { trusted_until, office: Office::Leader(following), .. }) =
+            &mut self.chief
+        {
+            *trusted_until = node.now() + TERM_OF_GRACE;
+            following.take_append(node, news, append);
+        }
+    }
+
+    /// Takes the log that was [needed](Self::need).
+    pub fn take_log(&mut self, node: &mut Node, run: Run) {
+        if let Some(Chief { view, office: Office::Leader(following), .. }) = &mut self.chief {
+            following.has_the_bulk = true;
+            following.tell.insert(view.leader());
+            following.take_run(node, *view, run);
+        }
+    }
+
+    /// Returns the view to stand above, once enough copies would promise one.
+    pub fn advance(&mut self, node: &mut Node) -> Option<View> {
+        if let Some(chief) = &mut self.chief {
+            chief.advance(node);
+            if chief.is_trusted(node) {
+                self.canvass = None;
+                return None;
+            }
+        }
+        if !node.timer.has_come(self.quiet_until) {
+            return None;
+        }
+        self.canvass.get_or_insert_with(|| Canvass::new(node)).advance(node)
+    }
+}
+
+pub(super) fn support(node: &mut Node, candidate: CopyId, round: u64) {
+    let (promised, standing) = (node.label.promised, node.standing());
+    node.peers.send(candidate, Body::Support { round, promised, standing });
+}
+
+pub(super) fn refuse(node: &mut Node, candidate: CopyId, view: View, serial: u64) {
+    node.peers.send(candidate, Body::Vote { view, serial, promise: None });
+}
+
+impl Chief {
+    fn new(node: &Node, life: Life, view: View, office: Office) -> Self {
+        let (since, trusted_until) = (node.now(), node.now() + TERM_OF_GRACE);
+        Self { life, view, since, trusted_until, probe: Repeat::default(), office }
+    }
+
+    fn is_trusted(&self, node: &Node) -> bool {
+        !node.timer.has_come(self.trusted_until) && !node.peers.is_lost(&node.timer, self.life.copy)
+    }
+
+    fn advance(&mut self, node: &mut Node) {
+        let (to, view) = (self.life.copy, self.view);
+        match &mut self.office {
+            Office::Leader(following) => following.advance(node, view),
+            Office::Candidate(owed) => {
+                if let Some(serial) = owed.take_if(|_| node.saver.has_promised(view)) {
+                    node.peers.send(to, Body::Vote { view, serial, promise: Some(node.promise()) });
+                }
+                // Nothing else is asked of a candidate, so its death would go unnoticed.
+                if self.probe.poll(&node.timer, node.peers.timeout(to) * 2) == Some(Sending::Again)
+                {
+                    node.peers.ask(to, Body::Ping, Sending::Again);
+                }
+            }
+        }
+    }
+}
+
+impl Following {
+    /// How long a log we need to join, if we may. A life that has joined no view may have forgotten a promise,
+    /// unless the election came after its start.
+    fn start(&self, node: &Node) -> Option<u64> {
+        let admits = |it: &Invitation| node.life.is_some() || it.boot == Some(node.me.boot);
+        self.invitation.filter(admits).map(|it| it.start)
+    }
+
+    fn take_append(&mut self, node: &mut Node, news: News, append: Append) {
+        let Append { view, invitation, after, entries, moment, tell } = append;
+        self.invitation = invitation.or(self.invitation);
+        self.tell = self.tell.iter().chain(tell.iter()).collect();
+        if let Some((number, stamp)) = moment.filter(|it| {
+            self.moment.is_none_or(|known| known.stamp.precedes(it.1) || known.number < it.0)
+        }) {
+            self.moment = Some(Moment { view, number, stamp, heard_at: node.now() });
+        }
+        let whole = entries.iter().map_while(|it| it.map(|id, sent| node.large.fill(id, sent)));
+        let run = Run::new(after, whole);
+        self.lacks_a_request = run.end().index() - after.index() < entries.len() as u64;
+        self.take_run(node, view, run);
+        node.learn(news);
+        self.has_the_bulk |= node.history.contains(news.committed);
+        if !node.is_in(view) {
+            self.tell.insert(view.leader());
+        }
+    }
+
+    fn take_run(&mut self, node: &mut Node, view: View, run: Run) {
+        let end = run.end();
+        if !node.is_in(view) {
+            // Until we can join, our own log must stay as we have said it is.
+            if self.start(node).is_some_and(|start| end.index() >= start)
+                && node.history.splice(run)
+            {
+                node.join(view, end);
+            }
+            return;
+        }
+        if self.early.len() == MOST_EARLY {
+            self.early.pop_front();
+        }
+        self.early.push_back(run);
+        while let Some(next) =
+            self.early.iter().position(|it| it.after().index() <= node.history.tip().index())
+        {
+            node.history.splice(self.early.remove(next).expect("it has just been found"));
+        }
+    }
+
+    fn advance(&mut self, node: &mut Node, view: View) {
+        let membership = if node.is_in(view) {
+            let synced = node.saver.synced_in(view);
+            if std::mem::replace(&mut self.acknowledged, synced) != synced {
+                self.tell.insert(view.leader());
+            }
+            Membership::Joined { held: node.history.tip().index(), synced }
+        } else if self.start(node).is_some() {
+            Membership::Joining
+        } else {
+            Membership::Barred {
+                promised: view,
+                wants_view: self.has_the_bulk && self.invitation.is_some(),
+            }
+        };
+        let tell = std::mem::take(&mut self.tell);
+        for copy in node.peers.others().filter(|&copy| tell.contains(copy)) {
+            let is_leader = copy == view.leader();
+            node.peers.send(
+                copy,
+                if is_leader { Body::Ack(Ack { view, membership }) } else { Body::Ping },
+            );
+        }
+    }
+}
+
+impl Canvass {
+    fn new(node: &Node) -> Self {
+        let round = (node.now() - LocalTime::default()).as_millis() as u64;
+        Self { round, begun: node.now(), supporters: Vec::new(), repeat: Repeat::default() }
+    }
+
+    fn advance(&mut self, node: &mut Node) -> Option<View> {
+        let me = Voter { is_synced: true, ..node.promise().of(node.me.copy) };
+        let voters: Vec<_> = self.supporters.iter().map(|it| it.0).chain([me]).collect();
+        if node.in_sync().can_elect(node.roster(), &voters, node.trust) {
+            let floor = if let Trust::Reseed(number) = node.trust {
+                View::of_reseed(number)
+            } else {
+                View::default()
+            };
+            return self.supporters.iter().map(|it| it.1).chain([floor]).max();
+        }
+        let quickest = node.peers.others().map(|copy| node.peers.timeout(copy)).min()?;
+        let sending = self.repeat.poll(&node.timer, quickest.min(ELECTION_TIMEOUT))?;
+        let pre_vote =
+            Body::PreVote { round: self.round, promised: node.label.promised, rank: node.rank() };
+        node.peers.others().for_each(|copy| node.peers.ask(copy, pre_vote.clone(), sending));
+        None
+    }
+}

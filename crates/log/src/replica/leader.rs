@@ -1,0 +1,271 @@
+//! The copy that appends entries, and alone counts their acknowledgements.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use baton_model::{Copies, CopyId, LocalTime, PatientTime, Stamp};
+
+use super::candidate::Mandate;
+use super::progress::{Progress, Urgency};
+use super::sequencer::{Admission, Sequencer};
+use crate::entry::{Content, Entry, RequestId};
+use crate::message::{Ack, Body, Ending, Invitation, LARGE, Membership, Proposal};
+use crate::node::{Node, TERM_OF_GRACE};
+use crate::peers::Life;
+use crate::writes::Moment;
+use crate::{Event, InSync, Request, View};
+
+/// While so many bytes are uncommitted, requests are ignored. Their copies send them again.
+const MOST_UNCOMMITTED: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub(super) struct Leader {
+    pub view: View,
+    /// The length of the log with which the view began.
+    start: u64,
+    /// When it began, and then when it opened.
+    since: LocalTime,
+    /// The log's time when it began, and our own.
+    epoch: (u64, PatientTime),
+    followers: Vec<Progress>,
+    sequencer: Sequencer,
+    /// Until then every follower gets entries at once, because one was late.
+    spreads_until: LocalTime,
+    /// A copy that cannot join this view wants one above this.
+    successor: Option<View>,
+}
+
+/// Why a leader ends its view.
+pub(super) enum End {
+    /// No quorum hears it.
+    Alone,
+    /// A copy needs a view above this one.
+    Renewal(View),
+}
+
+impl Leader {
+    pub fn new(node: &mut Node, Mandate { view, start, lives }: Mandate) -> Self {
+        assert_eq!((view, view.leader()), (node.label.promised, node.me.copy), "it is our view");
+        node.join(view, start);
+        let invitation =
+            |copy: CopyId| Invitation { start: start.index(), boot: lives[copy.index()] };
+        Self {
+            view,
+            start: start.index(),
+            since: node.now(),
+            epoch: (node.history.time(), node.timer.now.patient),
+            followers: node
+                .peers
+                .others()
+                .map(|it| Progress::new(node, it, invitation(it)))
+                .collect(),
+            sequencer: Sequencer::default(),
+            spreads_until: node.now(),
+            successor: None,
+        }
+    }
+
+    /// Our sequence number and clock, once the view is open.
+    pub fn moment(&self, node: &Node) -> Option<Moment> {
+        let (stamp, heard_at) = (Stamp::new(node.me.boot, node.now()), node.now());
+        let moment = Moment { view: self.view, number: self.sequencer.number(), stamp, heard_at };
+        (node.open == self.view).then_some(moment)
+    }
+
+    fn follower(&mut self, copy: CopyId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|it| it.copy == copy)
+    }
+
+    /// A copy seems to know less than we have told it.
+    pub fn remind(&mut self, copy: CopyId) {
+        self.follower(copy).into_iter().for_each(Progress::remind);
+    }
+
+    pub fn take_ack(&mut self, node: &Node, from: Life, Ack { view, membership }: Ack) {
+        if view != self.view {
+            return;
+        }
+        if let Membership::Barred { promised, wants_view: true } = membership {
+            self.successor = self.successor.max(Some(promised));
+        }
+        if let Some(follower) = self.follower(from.copy) {
+            follower.take_ack(node, from.boot, membership);
+        }
+    }
+
+    /// Takes requests that a copy has forwarded, or our own.
+    pub fn propose(
+        &mut self,
+        node: &mut Node,
+        from: CopyId,
+        oldest_open: u64,
+        proposals: Vec<Proposal>,
+    ) {
+        if node.open != self.view {
+            return;
+        }
+        let mut uncommitted: usize = node.history.uncommitted().map(|it| it.size).sum();
+        let mut overtaken = Vec::new();
+        for Proposal { id, request, seen, own, deadline } in proposals {
+            if node.history.state().is_over(id) || self.sequencer.has_appended(id) {
+                self.remind(from);
+                continue;
+            }
+            let request = node.large.fill(id, &request);
+            let Some(request) =
+                request.filter(|_| id.copy == from && uncommitted < MOST_UNCOMMITTED)
+            else {
+                continue;
+            };
+            if !Stamp::new(node.me.boot, node.now()).precedes(deadline) {
+                // Its copy errs early, and less so with a fresh stamp.
+                self.remind(from);
+                continue;
+            }
+            match self.sequencer.admit(node, id, &request, seen, own) {
+                Admission::Append => {
+                    uncommitted += self.append_request(node, id, oldest_open, request)
+                }
+                Admission::Retry => overtaken.push(id),
+                Admission::Wait => {}
+            }
+        }
+        if !overtaken.is_empty() && from != node.me.copy {
+            let number = self.sequencer.draw();
+            node.peers.send(from, Body::Retry { view: self.view, number, ids: overtaken });
+        }
+    }
+
+    fn append_request(
+        &mut self,
+        node: &mut Node,
+        id: RequestId,
+        oldest_open: u64,
+        request: Arc<Request>,
+    ) -> usize {
+        let size = self.append(node, Content::Request { id, oldest_open, request });
+        if let Some(origin) = self.follower(id.copy) {
+            origin.awaits = node.history.tip().index();
+        }
+        if size > LARGE {
+            // Only its copy knows who has it.
+            self.spreads_until = node.now() + TERM_OF_GRACE;
+        }
+        size
+    }
+
+    fn append(&mut self, node: &mut Node, content: Content) -> usize {
+        assert!(
+            node.open == self.view && node.is_in(self.view),
+            "only an open view is appended to"
+        );
+        let time = self.epoch.0 + (node.timer.now.patient - self.epoch.1).as_millis() as u64;
+        node.history.append(Entry { view: self.view, time, content }).size
+    }
+
+    /// Commits what a quorum has synced, and opens the view with the first such quorum.
+    pub fn count(&mut self, node: &mut Node) {
+        let ours = (node.me.copy, node.saver.synced_in(self.view).map(|it| it.index()));
+        let synced = self.followers.iter().map(|it| (it.copy, it.synced())).chain([ours]);
+        let in_sync = node.in_sync();
+        let has_quorum = |&index: &u64| {
+            let holders = synced.clone().filter(|it| it.1 >= Some(index)).map(|it| it.0);
+            in_sync.is_quorum(node.roster(), holders.collect())
+        };
+        let Some(index) = synced.clone().filter_map(|it| it.1).filter(has_quorum).max() else {
+            return;
+        };
+        assert!(index >= self.start, "a copy joins with the whole log");
+        let opens = node.open < self.view;
+        node.commit(index, self.view);
+        self.sequencer.forget_committed(node);
+        if opens {
+            self.since = node.now();
+            self.followers.iter_mut().for_each(Progress::remind);
+            node.report(Event::Opened(self.view));
+            if node.is_freshly_reseeded() {
+                self.append(node, Content::InSync(node.in_sync()));
+            }
+        }
+    }
+
+    /// Sends what is due, unless the view must end.
+    pub fn advance(&mut self, node: &mut Node) -> Option<End> {
+        let is_heard = |it: &&Progress| !node.timer.has_come(it.heard_at() + TERM_OF_GRACE);
+        let heard = self.followers.iter().filter(is_heard).map(|it| it.copy).chain([node.me.copy]);
+        let has_quorum = node.in_sync().is_quorum(node.roster(), heard.collect());
+        // So a copy that keeps restarting costs an election a second at most.
+        let is_ripe = || node.timer.has_come(self.since + TERM_OF_GRACE);
+        match self.successor {
+            Some(above) if is_ripe() => return Some(End::Renewal(above)),
+            _ if !has_quorum => return Some(End::Alone),
+            _ => {}
+        }
+        if let Some(in_sync) = self.next_in_sync(node) {
+            self.append(node, Content::InSync(in_sync));
+        }
+        let (eager, moment) = (self.eager(node), self.moment(node));
+        for follower in &mut self.followers {
+            let urgency =
+                if eager.contains(follower.copy) { Urgency::AtOnce } else { Urgency::EachCycle };
+            if follower.advance(node, self.view, moment, urgency) {
+                self.spreads_until = node.now() + TERM_OF_GRACE;
+            }
+        }
+        None
+    }
+
+    /// Who gets entries at once: those whose clients or control wait for them, and enough more for a quorum.
+    fn eager(&self, node: &Node) -> Copies {
+        let heard = self.followers.iter().filter(|it| !node.peers.is_lost(&node.timer, it.copy));
+        if node.now() < self.spreads_until {
+            return heard.map(|it| it.copy).collect();
+        }
+        let is_waiting = |it: &&Progress| it.is_waiting() || node.holder == Some(it.copy);
+        let mut eager: Copies = heard.clone().filter(is_waiting).map(|it| it.copy).collect();
+        eager.insert(node.me.copy);
+        let in_sync = node.in_sync();
+        while !in_sync.is_quorum(node.roster(), eager) {
+            let rest =
+                heard.clone().filter(|it| !eager.contains(it.copy) && in_sync.contains(it.copy));
+            let Some(best) = rest.min_by_key(|it| Reverse(it.rank())) else { break };
+            eager.insert(best.copy);
+        }
+        eager
+    }
+
+    /// The next step toward a set with every copy that has caught up, and none that has long been silent.
+    /// Each step waits until the one before is committed.
+    fn next_in_sync(&self, node: &Node) -> Option<InSync> {
+        let InSync { old, new } = node.in_sync();
+        if node.open != self.view || node.history.open_change().is_some() {
+            return None;
+        }
+        if old != new {
+            return Some(InSync::of(new));
+        }
+        let is_gone = |copy| {
+            let heard_at = node.peers.heard_at(copy).unwrap_or_default();
+            node.options.removes_after.is_some_and(|span| node.now() - heard_at >= span)
+        };
+        let belongs = |it: &&Progress| match old.contains(it.copy) {
+            true => !is_gone(it.copy),
+            false => !is_gone(it.copy) && it.is_level(node),
+        };
+        let members = self.followers.iter().filter(belongs).map(|it| it.copy);
+        let new: Copies = members.chain([node.me.copy]).collect();
+        (new != old && new.len() >= node.roster().majority()).then_some(InSync { old, new })
+    }
+
+    /// Ends the view for good, and drops what it appended and did not commit.
+    pub fn end(self, node: &mut Node) {
+        if node.open != self.view {
+            return;
+        }
+        // Quorums have already been counted by a change of the set, so that stays.
+        let last = node.history.open_change().map_or(node.history.committed(), |(mark, _)| mark);
+        node.history.truncate(last.index());
+        node.label.ending = Some(Ending { view: self.view, last });
+        node.report(Event::Ended(self.view));
+    }
+}

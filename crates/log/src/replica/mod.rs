@@ -1,0 +1,454 @@
+//! One copy's log. [`Replica`] takes the inputs, hands each message to the part that it is for, and changes roles:
+//!
+//! ```text
+//!             enough support              a log, and enough promises
+//!  Follower ─────────────────▶ Candidate ────────────────────────────▶ Leader
+//!     ▲                          │   ▲     a restarted copy asks         │
+//!     │       a later view       │   └───────────────────────────────────┤
+//!     └──────────────────────────┴───────────────────────────────────────┘
+//!                                       a later view, or no quorum
+//! ```
+
+mod candidate;
+mod follower;
+mod leader;
+mod progress;
+mod sequencer;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use std::{io, mem};
+
+use baton_model::{BootId, CopyId, LocalTime, Now};
+use baton_wire::LinkTable;
+
+use self::candidate::Candidate;
+use self::follower::Follower;
+use self::leader::{End, Leader};
+use crate::fetch::{self, Fetcher, Need};
+use crate::message::{Body, Entries, News};
+use crate::node::Node;
+use crate::peers::{Life, Peers};
+use crate::saver::Saver;
+use crate::survey::Surveys;
+use crate::timer::Timer;
+use crate::writes::{Large, Moment, Requests, Unsaved};
+use crate::{
+    Effect, Error, Event, InSync, Loss, Mark, Merge, Message, Options, Position, Recovered,
+    Register, Request, State, Ticket, Trust, View,
+};
+
+/// An election's messages are small and everything waits for them, so they are repeated at least this often.
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// One copy's log.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    node: Node,
+    role: Role,
+    requests: Requests,
+    unsaved: Unsaved,
+    fetcher: Fetcher,
+    surveys: Surveys,
+    was_serving: bool,
+    /// Whether there has been an input since every part last looked at its work.
+    has_input: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Role {
+    Follower(Follower),
+    Candidate(Candidate),
+    Leader(Leader),
+}
+
+/// How a replica stands.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Status {
+    /// Whether it has every write that was saved before it started, and takes requests.
+    pub is_serving: bool,
+    /// The leader that it hears, which may be itself.
+    pub leader: Option<CopyId>,
+    /// The highest view that it has promised.
+    pub promised: View,
+    /// The last view that it joined.
+    pub joined: View,
+    /// Its last entry.
+    pub tip: Position,
+    /// Its last entry that has been applied.
+    pub committed: Position,
+    /// Its last entry that is on its own disk. Readers wait for that, so that a survivor has all that it has shown.
+    pub synced: Option<Position>,
+    /// The copies from which quorums are drawn.
+    pub in_sync: InSync,
+    /// What is wrong with its disk, until it has joined a view.
+    pub loss: Option<Loss>,
+}
+
+impl Replica {
+    /// A replica that begins to catch up, from whatever its disk held.
+    pub fn new(options: Options, me: CopyId, boot: BootId, recovered: Recovered, now: Now) -> Self {
+        let Recovered { label, mut history, open, unsaved } = recovered;
+        history.take_unchanged();
+        let me = Life { copy: me, boot };
+        let node = Node {
+            me,
+            options,
+            timer: Timer::new(now),
+            label,
+            history,
+            open,
+            life: None,
+            trust: Trust::Strict,
+            elections: 0,
+            holder: None,
+            large: Large::default(),
+            saver: Saver::default(),
+            peers: Peers::new(me, options.roster),
+            effects: VecDeque::new(),
+        };
+        Self {
+            role: Role::Follower(Follower::new(&node, Duration::ZERO)),
+            node,
+            requests: Requests::default(),
+            unsaved: Unsaved::new(unsaved),
+            fetcher: Fetcher::default(),
+            surveys: Surveys::default(),
+            was_serving: false,
+            has_input: true,
+        }
+    }
+
+    /// Begins to save a request. Its [`Effect::Answer`] comes by the deadline, and within [`LONGEST_WAIT`](crate::LONGEST_WAIT).
+    pub fn submit(
+        &mut self,
+        now: Now,
+        request: Request,
+        deadline: LocalTime,
+    ) -> Result<Ticket, Error> {
+        self.handle_timeout(now);
+        self.requests.begin(&self.node, request, deadline)
+    }
+
+    /// A request's client has gone, and gets no answer. Look for that after the last other input, and before polling:
+    /// then the request cannot replace anything that its client writes later.
+    pub fn handle_hang_up(&mut self, ticket: Ticket) {
+        self.requests.abandon(ticket);
+    }
+
+    /// Takes a message from another copy.
+    pub fn handle_message(&mut self, now: Now, from: CopyId, message: Message) {
+        self.handle_timeout(now);
+        let Some((from, news, body)) = self.node.peers.receive(now.local, from, message) else {
+            return;
+        };
+        // A leader first ends its view, since its last word on that must not depend on what a later one did.
+        let view = match &body {
+            Body::Elect { view, .. } => *view,
+            Body::Append(append) => append.view,
+            _ => news.open,
+        };
+        if matches!(body, Body::Elect { .. } | Body::Append(_)) && view.leader() != from.copy {
+            return;
+        }
+        if view.max(news.open) > self.node.label.promised && !matches!(self.role, Role::Follower(_))
+        {
+            self.follow(self.node.peers.courtesy(from.copy));
+        }
+        self.node.learn(news);
+        if let Role::Follower(follower) = &mut self.role {
+            follower.note_message(&self.node, from.copy);
+        }
+        self.dispatch(from, news, body);
+    }
+
+    fn dispatch(&mut self, from: Life, news: News, body: Body) {
+        let Self { node, role, .. } = self;
+        match (body, role) {
+            (Body::PreVote { round, promised, rank }, Role::Follower(it)) => {
+                it.take_pre_vote(node, from, round, (promised, rank));
+            }
+            (Body::PreVote { round, .. }, Role::Candidate(it))
+                if node.now() >= it.undisturbed_until =>
+            {
+                follower::support(node, from.copy, round);
+            }
+            (Body::PreVote { .. }, Role::Leader(it)) => it.remind(from.copy),
+            (Body::Support { round, promised, standing }, Role::Follower(it)) => {
+                it.take_support(from.copy, round, promised, standing);
+            }
+            (Body::Elect { view, serial }, Role::Follower(it)) => {
+                it.take_elect(node, from, view, serial)
+            }
+            (Body::Elect { view, serial }, _) => follower::refuse(node, from.copy, view, serial),
+            (Body::Vote { view, serial, promise }, Role::Candidate(it)) if view == it.view => {
+                match promise {
+                    Some(promise) => it.take_promise(from, serial, promise),
+                    None => self.follow(self.node.peers.courtesy(from.copy)),
+                }
+            }
+
+            (Body::Append(append), Role::Follower(it)) => it.take_append(node, from, news, append),
+            (Body::Ack(ack), Role::Leader(it)) => it.take_ack(node, from, ack),
+            (Body::Fetch { tip, for_view }, _) => self.serve(from, (tip, news.committed), for_view),
+            (Body::Entries(entries), _) => self.take_entries(from.copy, news, entries),
+
+            (Body::Forward { view, oldest_open, proposals }, Role::Leader(it))
+                if view == it.view =>
+            {
+                it.propose(node, from.copy, oldest_open, proposals);
+            }
+            (Body::Forward { .. }, Role::Leader(it)) => it.remind(from.copy),
+            (Body::Retry { view, number, ids }, _) => self.requests.retry(view, number, &ids),
+            (Body::Large(id, request), _) => {
+                if node.large.keep(node.timer.now.local, id, request) {
+                    node.peers.send(from.copy, Body::Holding(id));
+                }
+            }
+            (Body::Holding(id), _) => self.requests.note_holder(id, from.copy),
+
+            (Body::Ask(question), _) if node.is_serving() => {
+                node.peers.send(from.copy, Body::Tell(question))
+            }
+            (Body::Tell(question), _) => self.surveys.take_answer(node, from.copy, question, news),
+
+            // These are late, or for a role that we do not have. Their news has been taken.
+            (
+                Body::Ping
+                | Body::PreVote { .. }
+                | Body::Support { .. }
+                | Body::Vote { .. }
+                | Body::Append(_)
+                | Body::Ack(_)
+                | Body::Forward { .. }
+                | Body::Ask(_),
+                _,
+            ) => {}
+        }
+    }
+
+    fn serve(&mut self, to: Life, theirs: (Mark, Mark), for_view: Option<View>) {
+        let for_view = for_view.filter(|&view| match &mut self.role {
+            Role::Follower(follower) => follower.lends_log(&self.node, to, view),
+            Role::Candidate(_) => false,
+            Role::Leader(leader) => leader.view == view,
+        });
+        fetch::serve(&mut self.node, to.copy, theirs, for_view);
+    }
+
+    fn take_entries(&mut self, from: CopyId, news: News, entries: Entries) {
+        if matches!(self.role, Role::Leader(_)) {
+            return;
+        }
+        let is_needed = entries.for_view.is_some_and(|view| self.need() == Some((from, view)));
+        match (fetch::take(&mut self.node, news, entries, is_needed), &mut self.role) {
+            (Some(run), Role::Follower(follower)) => follower.take_log(&mut self.node, run),
+            (Some(run), Role::Candidate(candidate)) => candidate.take_log(run),
+            _ => {}
+        }
+    }
+
+    fn need(&self) -> Option<Need> {
+        match &self.role {
+            Role::Follower(follower) => follower.need(&self.node),
+            Role::Candidate(candidate) => candidate.need(),
+            Role::Leader(_) => None,
+        }
+    }
+
+    /// Takes the result of the last [`Effect::Save`].
+    pub fn handle_saved(&mut self, now: Now, result: io::Result<()>) {
+        self.handle_timeout(now);
+        if let Some(event) = self.node.saver.finish(now.local, result) {
+            self.node.report(event);
+        }
+    }
+
+    /// Call this at the [deadline](Self::deadline). An early call does no harm.
+    pub fn handle_timeout(&mut self, now: Now) {
+        (self.node.timer.now, self.has_input) = (now, true);
+    }
+
+    /// When to call [`Self::handle_timeout`] next, once every effect has been polled.
+    pub fn deadline(&self) -> LocalTime {
+        self.node.timer.deadline()
+    }
+
+    /// Begins to make sure of every write that has been saved by now. That needs a majority, but no leader and
+    /// no disk. It ends with an [`Effect::Level`] of this time, or of a later survey's.
+    pub fn survey(&mut self, now: Now) {
+        self.handle_timeout(now);
+        self.surveys.begin(&self.node);
+    }
+
+    /// Names the copy that drives, which is then sent every commit at once.
+    pub fn set_holder(&mut self, holder: Option<CopyId>) {
+        self.node.holder = holder;
+    }
+
+    /// Lets an election of ours ask less of its voters. It lasts only until we have a leader.
+    pub fn relax(&mut self, now: Now, trust: Trust) {
+        self.handle_timeout(now);
+        self.node.trust = trust;
+    }
+
+    /// Another node remembers that our disk once held more. That matters only until we have joined a view.
+    pub fn handle_old_disk(&mut self, now: Now) {
+        self.handle_timeout(now);
+        if self.node.life.is_none() {
+            self.node.label.loss.get_or_insert(Loss::Old);
+        }
+    }
+
+    /// Takes a write as the survivor of the token of this number. Its [`Effect::Kept`] comes when our own disk has it.
+    /// It is merged as soon as there is a leader.
+    pub fn write_alone(
+        &mut self,
+        now: Now,
+        token: u32,
+        values: &[(Register, f64)],
+    ) -> Result<Ticket, Error> {
+        self.handle_timeout(now);
+        let ticket = self.requests.ticket();
+        self.unsaved.write(&self.node, ticket, token, values).map(|()| ticket)
+    }
+
+    /// Takes over a survivor's writes, which came with its state, so as to merge them even if it is dead.
+    pub fn adopt(&mut self, now: Now, merges: impl IntoIterator<Item = Merge>) {
+        self.handle_timeout(now);
+        merges.into_iter().for_each(|merge| self.unsaved.keep(merge));
+    }
+
+    /// The survivors' writes that this copy holds and that are not yet judged, oldest first.
+    pub fn unsaved(&self) -> &[Merge] {
+        self.unsaved.contents().1
+    }
+
+    /// The entries that may or may not be committed, with what each asks for. A survivor runs on their writes,
+    /// and a reader should doubt the registers that they name.
+    pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Request)> {
+        self.node
+            .history
+            .uncommitted()
+            .filter_map(|it| Some((it.mark.position, it.entry.request()?)))
+    }
+
+    /// What the committed entries add up to.
+    pub fn state(&self) -> &State {
+        self.node.history.state()
+    }
+
+    /// How the links to the other copies stand.
+    pub fn links(&self) -> &LinkTable {
+        self.node.peers.links()
+    }
+
+    /// How this replica stands.
+    pub fn status(&self) -> Status {
+        let node = &self.node;
+        Status {
+            is_serving: node.is_serving(),
+            leader: match &self.role {
+                Role::Follower(follower) => follower.leader(node),
+                Role::Candidate(_) => None,
+                Role::Leader(_) => Some(node.me.copy),
+            },
+            promised: node.label.promised,
+            joined: node.label.joined,
+            tip: node.history.tip().position,
+            committed: node.history.committed().position,
+            synced: node.saver.synced().map(|it| it.tip.position),
+            in_sync: node.in_sync(),
+            loss: node.label.loss,
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        if mem::take(&mut self.has_input) {
+            self.advance();
+        }
+        self.node.effects.pop_front()
+    }
+
+    /// Every part looks at its work, in the order in which they feed each other.
+    fn advance(&mut self) {
+        self.node.timer.clear();
+        if let Role::Leader(leader) = &mut self.role {
+            leader.count(&mut self.node);
+        }
+        self.unsaved.advance(&mut self.node, &mut self.requests);
+        self.requests.answer(&mut self.node);
+        self.forward();
+        while self.advance_role() {}
+
+        let lacks_a_request = matches!(&self.role, Role::Follower(it) if it.lacks_a_request());
+        let is_urgent = lacks_a_request || self.surveys.is_behind(&self.node);
+        let need = self.need();
+        self.fetcher.advance(&mut self.node, need, is_urgent);
+        self.surveys.advance(&mut self.node);
+
+        let Self { node, unsaved, was_serving, .. } = self;
+        if !mem::replace(was_serving, node.is_serving()) && *was_serving {
+            node.report(Event::Serving);
+        }
+        let news = node.news();
+        node.peers.flush(&node.timer, news, &mut node.effects);
+        let save = node.saver.poll(
+            &node.timer,
+            (node.label, node.open),
+            &mut node.history,
+            unsaved.contents(),
+        );
+        node.effects.extend(save.map(Effect::Save));
+    }
+
+    fn forward(&mut self) {
+        let Self { node, role, requests, .. } = self;
+        let moment: Option<Moment> = match role {
+            Role::Follower(follower) => follower.moment(),
+            Role::Candidate(_) => None,
+            Role::Leader(leader) => leader.moment(node),
+        };
+        let Some(moment) = moment else { return };
+        node.trust = Trust::Strict;
+        let (oldest_open, own) = requests.forward(node, moment);
+        if let (Role::Leader(leader), false) = (role, own.is_empty()) {
+            leader.propose(node, node.me.copy, oldest_open, own);
+        }
+    }
+
+    /// Returns whether the role has changed.
+    fn advance_role(&mut self) -> bool {
+        let node = &mut self.node;
+        match &mut self.role {
+            Role::Follower(follower) => match follower.advance(node) {
+                Some(above) => self.role = Role::Candidate(Candidate::new(node, above)),
+                None => return false,
+            },
+            Role::Candidate(candidate) => match candidate.advance(node) {
+                Some(mandate) => self.role = Role::Leader(Leader::new(node, mandate)),
+                None => return false,
+            },
+            Role::Leader(leader) => match leader.advance(node) {
+                Some(End::Alone) => self.follow(Duration::ZERO),
+                // Its followers trust it, so it needs no pre-vote.
+                Some(End::Renewal(above)) => {
+                    self.follow(Duration::ZERO);
+                    self.role = Role::Candidate(Candidate::new(&mut self.node, above));
+                }
+                None => return false,
+            },
+        }
+        true
+    }
+
+    /// Gives up a view, and waits so long for another's.
+    fn follow(&mut self, wait: Duration) {
+        match mem::replace(&mut self.role, Role::Follower(Follower::new(&self.node, wait))) {
+            Role::Follower(_) => unreachable!("a follower has no view to give up"),
+            Role::Candidate(_) => {}
+            Role::Leader(leader) => leader.end(&mut self.node),
+        }
+    }
+}

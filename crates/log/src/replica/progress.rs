@@ -1,0 +1,240 @@
+//! What a leader knows of one follower, and what it sends it next.
+
+use baton_model::{BootId, Copies, CopyId, LocalTime};
+use baton_wire::HEARTBEAT;
+
+use crate::View;
+use crate::history::Chained;
+use crate::message::{Append, Body, Invitation, Membership, ROOM};
+use crate::node::{CYCLE, Node};
+use crate::timer::{Repeat, Sending};
+use crate::writes::Moment;
+
+/// The bytes of entries that may be on their way to one follower.
+const WINDOW: usize = 16 * ROOM;
+
+/// What an entry takes in a message, if its request has gone ahead.
+const HOLLOW: usize = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urgency {
+    AtOnce,
+    EachCycle,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Progress {
+    pub copy: CopyId,
+    /// The last entry for whose commit a client of its own waits.
+    pub awaits: u64,
+    invitation: Invitation,
+    /// Its life that has joined the view.
+    member: Option<BootId>,
+    /// Whether it has said that it cannot join.
+    is_barred: bool,
+    /// How many entries it is known to have, to have synced in this view, and how many were sent to it.
+    held: u64,
+    synced: Option<u64>,
+    sent: u64,
+    /// The last commit that was sent to it.
+    told: u64,
+    sent_at: LocalTime,
+    /// When it last showed that it can be part of a quorum.
+    heard_at: LocalTime,
+    /// While it owes an answer.
+    repeat: Option<Repeat>,
+    needs_reminder: bool,
+}
+
+impl Progress {
+    pub fn new(node: &Node, copy: CopyId, invitation: Invitation) -> Self {
+        Self {
+            copy,
+            awaits: 0,
+            invitation,
+            member: None,
+            is_barred: false,
+            held: 0,
+            synced: None,
+            sent: 0,
+            told: 0,
+            sent_at: node.now(),
+            heard_at: node.now(),
+            repeat: None,
+            needs_reminder: true,
+        }
+    }
+
+    pub fn synced(&self) -> Option<u64> {
+        self.synced
+    }
+
+    pub fn heard_at(&self) -> LocalTime {
+        self.heard_at
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.told < self.awaits
+    }
+
+    /// The best follower to complete a quorum is the one that has come furthest.
+    pub fn rank(&self) -> (bool, Option<u64>) {
+        (self.member.is_some(), self.synced)
+    }
+
+    /// Whether it has synced all that it was last told to be committed.
+    pub fn is_level(&self, node: &Node) -> bool {
+        self.member.is_some()
+            && self.synced >= Some(self.told)
+            && node.now() - self.heard_at < HEARTBEAT
+    }
+
+    pub fn remind(&mut self) {
+        self.needs_reminder = true;
+    }
+
+    pub fn take_ack(&mut self, node: &Node, boot: BootId, membership: Membership) {
+        let Membership::Joined { held, synced } = membership else {
+            self.needs_reminder |= self.member.take_if(|member| *member != boot).is_some();
+            self.is_barred = membership != Membership::Joining;
+            if self.is_barred {
+                self.repeat = None;
+            } else {
+                self.heard_at = node.now();
+            }
+            return;
+        };
+        let before = (self.member.replace(boot), self.held, self.synced);
+        (self.is_barred, self.heard_at) = (false, node.now());
+        self.held = self.held.max(held.min(node.history.tip().index()));
+        self.sent = self.sent.max(self.held);
+        // An acknowledgement counts for good, even if its copy has since lost its disk.
+        let synced = synced.filter(|&it| node.history.contains(it)).map(|it| it.index());
+        self.synced = self.synced.max(synced.filter(|&it| it >= self.invitation.start));
+        if self.synced >= Some(self.sent) {
+            self.repeat = None;
+        } else if before != (self.member, self.held, self.synced) {
+            self.repeat = Some(Repeat::begun(&node.timer));
+        }
+    }
+
+    /// Sends whatever is due. Returns whether an answer that was wanted at once is late.
+    pub fn advance(
+        &mut self,
+        node: &mut Node,
+        view: View,
+        moment: Option<Moment>,
+        urgency: Urgency,
+    ) -> bool {
+        let timeout = node.peers.timeout(self.copy) + node.saver.allowance();
+        let is_late =
+            self.repeat.as_mut().is_some_and(|it| it.poll(&node.timer, timeout).is_some());
+        let is_idle = node.timer.has_come(self.sent_at.min(self.heard_at) + HEARTBEAT)
+            && (self.repeat.is_none() && !self.is_barred
+                || node.timer.has_come(self.sent_at + HEARTBEAT));
+        let has_news = self.member.is_some()
+            && (self.told < node.history.committed().index() || self.has_more(node));
+        let is_due = || urgency == Urgency::AtOnce || node.timer.has_come(self.sent_at + CYCLE);
+        if is_late || is_idle {
+            self.sent = self.held;
+            self.send(
+                node,
+                view,
+                moment,
+                urgency,
+                Some(if is_late { Sending::Again } else { Sending::First }),
+            );
+        } else if self.needs_reminder || has_news && is_due() {
+            self.send(node, view, moment, urgency, None);
+            while self.member.is_some() && self.has_more(node) {
+                self.send(node, view, moment, urgency, None);
+            }
+        }
+        self.repeat.as_mut().map(|it| it.poll(&node.timer, timeout));
+        node.timer.has_come(self.sent_at + HEARTBEAT);
+        is_late && urgency == Urgency::AtOnce
+    }
+
+    /// Whether there are entries to send, and room for them.
+    fn has_more(&self, node: &Node) -> bool {
+        let in_flight = node.history.after(self.held).take((self.sent - self.held) as usize);
+        !self.is_barred
+            && self.sent < node.history.tip().index()
+            && node.history.mark_at(self.held).is_some()
+            && in_flight.map(size_as_sent).sum::<usize>() < WINDOW
+    }
+
+    /// Sends one datagram. If there is room, it repeats every entry that is not acknowledged, which
+    /// makes up for loss and overtaking at no cost in time.
+    fn send(
+        &mut self,
+        node: &mut Node,
+        view: View,
+        moment: Option<Moment>,
+        urgency: Urgency,
+        question: Option<Sending>,
+    ) {
+        let history = &node.history;
+        if self.member.is_none() {
+            self.held =
+                node.peers.news(self.copy).committed.index().min(history.committed().index());
+            self.sent = self.held;
+        }
+        let reach = |from: u64| {
+            let sums = history.after(from).scan(0, |sum, it| {
+                *sum += size_as_sent(it);
+                Some(*sum)
+            });
+            from + sums.take_while(|&sum| sum <= ROOM).count() as u64
+        };
+        let from = if reach(self.held) == history.tip().index() { self.held } else { self.sent };
+        // One that is further behind than we keep entries, or that cannot join, fetches what it needs.
+        let (after, end) = match history.mark_at(from).filter(|_| !self.is_barred) {
+            Some(after) => (after, reach(from)),
+            None => (history.tip(), history.tip().index()),
+        };
+        let entries = history.after(after.index()).take((end - after.index()) as usize);
+        let hollow =
+            |it: &Chained| it.entry.map(|_, request| Some((!it.is_large).then(|| request.clone())));
+        let mut tell =
+            if urgency == Urgency::AtOnce { self.waiting(node) } else { Copies::default() };
+        if question.is_some() {
+            tell.insert(node.me.copy);
+        }
+        let append = Append {
+            view,
+            invitation: self.member.is_none().then_some(self.invitation),
+            after,
+            entries: entries.filter_map(hollow).collect(),
+            moment: moment.map(|it| (it.number, it.stamp)),
+            tell,
+        };
+        if !self.is_barred
+            && (!append.entries.is_empty() || question.is_some() || self.synced.is_none())
+        {
+            self.repeat.get_or_insert(Repeat::begun(&node.timer));
+        }
+        if !append.entries.is_empty() {
+            self.sent = self.sent.max(end);
+        }
+        (self.told, self.sent_at, self.needs_reminder) =
+            (history.committed().index(), node.now(), false);
+        match question {
+            Some(sending) => node.peers.ask(self.copy, Body::Append(append), sending),
+            None => node.peers.send(self.copy, Body::Append(append)),
+        }
+    }
+
+    /// The copies whose clients wait to hear that this follower knows of the commits that are news to it.
+    /// Where two are a majority, a follower's client needs only its own copy and the leader.
+    fn waiting(&self, node: &Node) -> Copies {
+        let committed = node.history.committed().index();
+        let news = node.history.after(self.told).take_while(|it| it.mark.index() <= committed);
+        let is_counting = |&copy: &CopyId| copy == node.me.copy || node.roster().majority() > 2;
+        news.filter_map(|it| Some(it.entry.id()?.copy)).filter(is_counting).collect()
+    }
+}
+
+fn size_as_sent(chained: &Chained) -> usize {
+    if chained.is_large { HOLLOW } else { chained.size + 1 }
+}

@@ -1,0 +1,108 @@
+//! What is on the disk, and what to save next. One save is in flight at a time, and takes all that has changed.
+
+use std::io;
+use std::time::Duration;
+
+use baton_model::LocalTime;
+
+use crate::history::{History, SPARE_BYTES};
+use crate::store::Label;
+use crate::timer::Timer;
+use crate::{Event, Mark, Merge, Save, View};
+
+/// The file is rewritten when it has grown about so many times.
+const GROWTH: usize = 8;
+/// What a frame adds to its entries, roughly.
+const FRAME_BYTES: usize = 50;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A disk that takes longer is not waited for: the others are asked too.
+const LONGEST_USUAL_SYNC: Duration = Duration::from_millis(25);
+
+/// What a save leaves on the disk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Contents {
+    pub label: Label,
+    pub tip: Mark,
+    /// How often a survivor's writes had changed.
+    pub unsaved: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Saver {
+    /// Nothing is known until this life's first save, since the last life may not have synced what we read.
+    synced: Option<Contents>,
+    in_flight: Option<(Contents, LocalTime)>,
+    /// The bytes since the last image, unless the next save must be one.
+    appended: Option<usize>,
+    failed_at: Option<LocalTime>,
+    usual_sync: Duration,
+}
+
+impl Saver {
+    pub fn synced(&self) -> Option<Contents> {
+        self.synced
+    }
+
+    pub fn has_promised(&self, view: View) -> bool {
+        self.synced.is_some_and(|it| it.label.promised >= view)
+    }
+
+    /// How much of this view's log is on the disk, once our joining is.
+    pub fn synced_in(&self, view: View) -> Option<Mark> {
+        self.synced.filter(|it| it.label.joined == view).map(|it| it.tip)
+    }
+
+    /// How much longer than a round trip an answer may take that waits for a disk like ours.
+    pub fn allowance(&self) -> Duration {
+        self.usual_sync * 2
+    }
+
+    pub fn poll(
+        &mut self,
+        timer: &Timer,
+        (label, open): (Label, View),
+        history: &mut History,
+        (changes, unsaved): (u64, &[Merge]),
+    ) -> Option<Save> {
+        let contents = Contents { label, tip: history.tip(), unsaved: changes };
+        let is_resting = || self.failed_at.is_some_and(|at| !timer.has_come(at + RETRY_AFTER));
+        let is_done = self.synced == Some(contents) && self.failed_at.is_none();
+        if self.in_flight.is_some() || is_done || is_resting() {
+            return None;
+        }
+        self.in_flight = Some((contents, timer.now.local));
+        let most = (history.state().weight() + SPARE_BYTES) * GROWTH;
+        let appended = self.appended.filter(|&bytes| bytes < most);
+        let unchanged = history.take_unchanged().filter(|_| appended.is_some());
+        let after = unchanged.and_then(|it| history.mark_at(it)).unwrap_or(history.committed());
+        let entries = history.after(after.index());
+        let bytes = FRAME_BYTES + entries.clone().map(|it| it.size).sum::<usize>();
+        self.appended = Some(unchanged.and(appended).map_or(0, |before| before + bytes));
+        let has_unsaved =
+            unchanged.is_some() && self.synced.is_some_and(|it| it.unsaved == changes);
+        Some(Save {
+            label,
+            snapshot: unchanged.is_none().then(|| history.state().clone()),
+            after,
+            entries: entries.map(|it| it.entry.clone()).collect(),
+            committed: history.committed().index(),
+            open,
+            unsaved: (!has_unsaved).then(|| unsaved.to_vec()),
+        })
+    }
+
+    pub fn finish(&mut self, now: LocalTime, result: io::Result<()>) -> Option<Event> {
+        let (contents, begun) = self.in_flight.take().expect("a save was in flight");
+        match result {
+            Ok(()) => {
+                self.synced = Some(contents);
+                self.usual_sync = (self.usual_sync * 7 + (now - begun).min(LONGEST_USUAL_SYNC)) / 8;
+                self.failed_at.take().map(|_| Event::DiskRecovered)
+            }
+            Err(error) => {
+                self.appended = None;
+                self.failed_at.replace(now).is_none().then(|| Event::DiskFailing(error.to_string()))
+            }
+        }
+    }
+}

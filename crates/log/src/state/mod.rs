@@ -1,0 +1,352 @@
+//! What the committed entries add up to. [`State::apply`] is a pure function, so every copy reaches the same
+//! values and the same verdicts.
+
+mod recent;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{ActionId, Outcome, Roster};
+use serde::{Deserialize, Serialize};
+
+use self::recent::Recent;
+use crate::entry::{Content, Entry, RequestId, checksum_after};
+use crate::{Dose, InSync, Mark, Merge, Operation, Position, Register, Request, Version, View};
+
+/// For how long a key is remembered while the line has a leader. This is an hour even on a clock that is a
+/// quarter fast. An action's id is kept as long after the action must have ended.
+pub const RETENTION: Duration = Duration::from_secs(75 * 60);
+
+/// Only the newest keys are kept. To refuse new ones instead would refuse a stop.
+pub const MOST_KEYS: usize = 16_384;
+
+/// New actions are refused while this many ids are remembered.
+pub const MOST_ACTIONS: usize = 65_536;
+
+/// The registers and ledgers after some entry. It is also the snapshot that is sent and stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    mark: Mark,
+    time: u64,
+    in_sync: InSync,
+    names: BTreeMap<String, Register>,
+    cells: Vec<Cell>,
+    /// The last merge that was judged for each register that has had one, and the version of the last that won.
+    merges: BTreeMap<Register, ((u32, u64), Option<Version>)>,
+    /// Each key, with a checksum of its operation.
+    keys: Recent<(u32, Verdict)>,
+    actions: Recent<(Dose, Option<Outcome>)>,
+    /// By copy.
+    sessions: Vec<Session>,
+}
+
+/// A register's value. Until it is first written its version is [`Version::INITIAL`], and its value means nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    /// That of the entry that wrote it.
+    pub version: Version,
+    /// Its value.
+    pub value: f64,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The entry that judged it. What it wrote has this position's [version](Version::of).
+    pub position: Position,
+    /// Why it changed nothing, if it was refused.
+    pub refusal: Option<Refusal>,
+    /// Whether an earlier request had its key or its action's id, so that this one changed nothing.
+    pub is_repeat: bool,
+}
+
+/// Why a committed request changed nothing. Disks hold these by number, so a new one goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// A register is not at the version that a condition names.
+    #[error("the point has been written since the version given; nothing was changed")]
+    Condition(Register),
+    /// A register has not been declared.
+    #[error("the line has no such point; nothing was changed")]
+    Undeclared(Register),
+    /// The key belongs to a different request.
+    #[error("this key already names a different write; nothing was changed, use a new key")]
+    KeyReused,
+    /// The id belongs to a different action.
+    #[error("this id already names a different action; use a new id")]
+    IdReused,
+    /// Too many ids of actions are remembered.
+    #[error("too many actions are remembered; nothing was started, try again later")]
+    TooManyActions,
+}
+
+/// What one entry changed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    /// The entry's.
+    pub position: Position,
+    /// The values that it wrote, to take effect together.
+    pub values: Vec<(Register, f64)>,
+    /// Whether those are a survivor's, and so are no new order to start anything.
+    pub is_merge: bool,
+    /// A survivor's values that gave way to a later write.
+    pub lost: Vec<(Register, f64)>,
+    /// The action that it recorded, or whose outcome it changed.
+    pub action: Option<ActionId>,
+}
+
+/// What one life of a copy may still ask about. No clock decides when a request is forgotten, so none lands twice.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Session {
+    life: View,
+    oldest_open: u64,
+    verdicts: BTreeMap<u64, Verdict>,
+}
+
+impl State {
+    /// What a line begins with. Every copy must be given the same, or they will take each other for forks.
+    pub fn first(roster: Roster, registers: impl IntoIterator<Item = (String, Cell)>) -> Self {
+        let mut state = Self {
+            mark: Mark::default(),
+            time: 0,
+            in_sync: InSync::of(roster.copy_ids().collect()),
+            names: BTreeMap::new(),
+            cells: Vec::new(),
+            merges: BTreeMap::new(),
+            keys: Recent::new(),
+            actions: Recent::new(),
+            sessions: vec![Session::default(); roster.copies.into()],
+        };
+        registers.into_iter().for_each(|(name, cell)| state.declare(&name, cell));
+        state.mark.checksum = checksum_after(0, &state);
+        state
+    }
+
+    /// The last entry that has been applied.
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    /// The register of this name, if it has been declared.
+    pub fn register(&self, name: &str) -> Option<Register> {
+        self.names.get(name).copied()
+    }
+
+    /// How many registers there are.
+    pub fn registers(&self) -> usize {
+        self.cells.len()
+    }
+
+    /// A register's value, if it has been declared.
+    pub fn cell(&self, register: Register) -> Option<Cell> {
+        self.cells.get(register.0 as usize).copied()
+    }
+
+    /// The action of this id, and what its gateway has said of it.
+    pub fn action(&self, id: &ActionId) -> Option<(Dose, Option<Outcome>)> {
+        self.actions.get(&id.0).copied()
+    }
+
+    /// Every action that is remembered.
+    pub fn actions(&self) -> impl Iterator<Item = (&str, Dose, Option<Outcome>)> {
+        self.actions.iter().map(|(id, &(dose, outcome))| (id, dose, outcome))
+    }
+
+    /// Whether every value of this merge has been judged, or that of a later one.
+    pub fn has_judged(&self, merge: &Merge) -> bool {
+        merge.values.iter().all(|&(register, ..)| self.has_judged_at(register, merge))
+    }
+
+    /// The copies from which quorums were drawn after the last entry.
+    pub fn in_sync(&self) -> InSync {
+        self.in_sync
+    }
+
+    pub(crate) fn time(&self) -> u64 {
+        self.time
+    }
+
+    /// Roughly its size in bytes.
+    pub(crate) fn weight(&self) -> usize {
+        self.cells.len() * 40 + (self.keys.len() + self.actions.len()) * 60
+    }
+
+    /// Whether it can be a state of a line of this size.
+    pub(crate) fn fits(&self, roster: Roster) -> bool {
+        self.sessions.len() == usize::from(roster.copies)
+    }
+
+    /// The verdict on a request that its copy may still wait for.
+    pub(crate) fn verdict(&self, id: RequestId) -> Option<Verdict> {
+        self.session(id)?.verdicts.get(&id.serial).copied()
+    }
+
+    /// Whether a request has been applied, or its copy has given it up.
+    pub(crate) fn is_over(&self, id: RequestId) -> bool {
+        self.session(id).is_some_and(|it| id.serial < it.oldest_open) || self.verdict(id).is_some()
+    }
+
+    fn session(&self, id: RequestId) -> Option<&Session> {
+        self.sessions.get(id.copy.index()).filter(|session| session.life == id.life)
+    }
+
+    /// Takes the next entry, whose mark is given.
+    pub(crate) fn apply(&mut self, mark: Mark, entry: &Entry) -> Change {
+        assert_eq!(mark.index(), self.mark.index() + 1, "entries are applied in order");
+        (self.mark, self.time) = (mark, entry.time);
+        let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
+        self.keys.expire(expired(RETENTION), MOST_KEYS);
+        self.actions.expire(expired(RETENTION + baton_model::Action::LONGEST), usize::MAX);
+        let mut change = Change {
+            position: mark.position,
+            values: Vec::new(),
+            is_merge: false,
+            lost: Vec::new(),
+            action: None,
+        };
+        match &entry.content {
+            Content::InSync(in_sync) => self.in_sync = *in_sync,
+            Content::Request { id, oldest_open, request } => {
+                let verdict = self.judge(request, &mut change);
+                self.remember(*id, *oldest_open, verdict);
+            }
+        }
+        change
+    }
+
+    fn remember(&mut self, id: RequestId, oldest_open: u64, verdict: Verdict) {
+        let Some(session) = self.sessions.get_mut(id.copy.index()) else { return };
+        // A copy's next life serves only in a later view, which takes nothing from its last.
+        if session.life != id.life {
+            *session = Session { life: id.life, ..Session::default() };
+        }
+        session.oldest_open = session.oldest_open.max(oldest_open);
+        session.verdicts.insert(id.serial, verdict);
+        while let Some(first) = session.verdicts.first_entry()
+            && *first.key() < session.oldest_open
+        {
+            first.remove();
+        }
+    }
+
+    /// The verdict on the first request with this one's key, if that was the same request.
+    pub(crate) fn repeat_of(&self, request: &Request) -> Option<Verdict> {
+        let &(checksum, first) = self.keys.get(request.key.as_ref()?)?;
+        (checksum == checksum_after(0, &request.operation))
+            .then_some(Verdict { is_repeat: true, ..first })
+    }
+
+    fn judge(&mut self, request: &Request, change: &mut Change) -> Verdict {
+        let Request { key, operation } = request;
+        let fresh = Verdict { position: change.position, refusal: None, is_repeat: false };
+        if key.as_ref().is_some_and(|key| self.keys.get(key).is_some()) {
+            return self
+                .repeat_of(request)
+                .unwrap_or(Verdict { refusal: Some(Refusal::KeyReused), ..fresh });
+        }
+        let verdict = match self.perform(operation, change) {
+            Ok(()) => {
+                let is_repeat = matches!(operation, Operation::Act(..)) && change.action.is_none();
+                Verdict { is_repeat, ..fresh }
+            }
+            Err(refusal) => Verdict { refusal: Some(refusal), ..fresh },
+        };
+        if let Some(key) = key {
+            self.keys.insert(self.time, key, (checksum_after(0, operation), verdict));
+        }
+        verdict
+    }
+
+    fn perform(&mut self, operation: &Operation, change: &mut Change) -> Result<(), Refusal> {
+        if let Some(register) = operation.registers().find(|&it| self.cell(it).is_none()) {
+            return Err(Refusal::Undeclared(register));
+        }
+        match operation {
+            Operation::Write { values, conditions } => {
+                let fails = |&&(register, seen): &&_| self[register].version != seen;
+                if let Some(&(register, _)) = conditions.iter().find(fails) {
+                    return Err(Refusal::Condition(register));
+                }
+                values.iter().for_each(|&(register, value)| self.write(register, value, change));
+            }
+            Operation::Confirm(_) => {}
+            Operation::Merge(merge) => self.merge(merge, change),
+            Operation::Declare(names) => {
+                names.iter().for_each(|name| self.declare(name, Cell::default()));
+            }
+            &Operation::Raise(register, era) => {
+                if era > self[register].value {
+                    self.write(register, era, change);
+                }
+            }
+            Operation::Act(id, dose) => change.action = self.act(id, *dose)?.then(|| id.clone()),
+            Operation::Report(id, outcome) => {
+                let known = self.actions.get_mut(&id.0).map(|(_, known)| known);
+                if let Some(known) =
+                    known.filter(|known| known.map(Outcome::rank) < Some(outcome.rank()))
+                {
+                    (*known, change.action) = (Some(*outcome), Some(id.clone()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn declare(&mut self, name: &str, cell: Cell) {
+        if !self.names.contains_key(name) {
+            self.names.insert(name.into(), Register(self.cells.len() as u32));
+            self.cells.push(cell);
+        }
+    }
+
+    fn write(&mut self, register: Register, value: f64, change: &mut Change) {
+        self.cells[register.0 as usize] = Cell { version: Version::of(change.position), value };
+        change.values.push((register, value));
+    }
+
+    /// A refusal is remembered too. Otherwise an older write of the survivor could land after it.
+    fn merge(&mut self, merge: &Merge, change: &mut Change) {
+        change.is_merge = true;
+        for &(register, value, replaced) in &merge.values {
+            if self.has_judged_at(register, merge) {
+                continue;
+            }
+            let mut merged = self.merges.get(&register).and_then(|&(_, merged)| merged);
+            let present = self[register].version;
+            if present <= replaced || merged == Some(present) {
+                self.write(register, value, change);
+                merged = Some(Version::of(change.position));
+            } else {
+                change.lost.push((register, value));
+            }
+            self.merges.insert(register, (merge.serial, merged));
+        }
+    }
+
+    fn has_judged_at(&self, register: Register, merge: &Merge) -> bool {
+        self.merges.get(&register).is_some_and(|&(judged, _)| judged >= merge.serial)
+    }
+
+    /// Returns whether the action is new.
+    fn act(&mut self, id: &ActionId, dose: Dose) -> Result<bool, Refusal> {
+        match self.action(id) {
+            Some((first, _)) if first == (Dose { stamp: first.stamp, ..dose }) => Ok(false),
+            Some(_) => Err(Refusal::IdReused),
+            None if self.actions.len() >= MOST_ACTIONS => Err(Refusal::TooManyActions),
+            None => {
+                self.actions.insert(self.time, &id.0, (dose, None));
+                Ok(true)
+            }
+        }
+    }
+}
+
+/// Panics unless the register has been declared.
+impl std::ops::Index<Register> for State {
+    type Output = Cell;
+    fn index(&self, register: Register) -> &Cell {
+        &self.cells[register.0 as usize]
+    }
+}

@@ -1,0 +1,216 @@
+//! The log on disk, in one [file of frames](crate::disk). A save is one frame, so it is there whole or not at all.
+//! That is what makes joining a view atomic.
+
+use std::io;
+use std::sync::Arc;
+
+use baton_model::{Foreign, Owner, Roster};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Disk, Extent, Provenance, Writer, frames, is_old};
+use crate::entry::Entry;
+use crate::history::{History, Run};
+use crate::message::Ending;
+use crate::{Mark, Merge, State, View};
+
+/// Formats 1 to 6 are those of the points before they had a log.
+const FORMAT: u32 = 7;
+
+/// How a disk came to lose data. It stays marked until its copy joins a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// It held nothing, not even what `init` leaves.
+    Empty,
+    /// Something that had been synced failed its checksum, or was cut off.
+    Corrupt,
+    /// It was put back from a backup, or it holds a history that the line has given up.
+    Old,
+}
+
+/// What a copy has bound itself to. Every save carries it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    /// It acknowledges nothing in any earlier view.
+    pub promised: View,
+    /// The last view that it joined. Its log has all that this one began with.
+    pub joined: View,
+    pub loss: Option<Loss>,
+    /// How it ended the last view that it opened.
+    pub ending: Option<Ending>,
+}
+
+/// One write to the disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Save {
+    pub(crate) label: Label,
+    /// With this, the save replaces the file.
+    pub(crate) snapshot: Option<Arc<State>>,
+    /// The entries replace all that follow this mark.
+    pub(crate) after: Mark,
+    pub(crate) entries: Vec<Entry>,
+    /// As in [`News`](crate::message::News). A commit alone is worth no save.
+    pub(crate) committed: u64,
+    pub(crate) open: View,
+    /// A survivor's writes that are not yet merged, if they have changed.
+    pub(crate) unsaved: Option<Vec<Merge>>,
+}
+
+/// What a disk held when it was opened.
+#[derive(Clone, Debug)]
+pub struct Recovered {
+    pub(crate) label: Label,
+    pub(crate) history: History,
+    pub(crate) open: View,
+    pub(crate) unsaved: Vec<Merge>,
+}
+
+impl Recovered {
+    fn of(state: Arc<State>) -> Self {
+        let (label, open, unsaved) = Default::default();
+        Self { label, history: History::new(state), open, unsaved }
+    }
+
+    /// Whether the disk is known to have lost data.
+    pub fn loss(&self) -> Option<Loss> {
+        self.label.loss
+    }
+
+    /// The last view that its copy joined, and the last entry. A node that remembers more knows the disk to be old.
+    pub fn extent(&self) -> (View, Mark) {
+        (self.label.joined, self.history.tip())
+    }
+
+    /// Returns false if the save does not follow from those before it.
+    fn replay(&mut self, save: Save) -> bool {
+        let (history, run) = (&mut self.history, Run::new(save.after, save.entries));
+        let end = run.end().index();
+        if !(history.committed().index()..=end).contains(&save.committed) || !history.splice(run) {
+            return false;
+        }
+        history.truncate(end);
+        while history.commit_toward(save.committed).is_some() {}
+        (self.label, self.open) = (save.label, save.open);
+        self.unsaved = save.unsaved.unwrap_or(std::mem::take(&mut self.unsaved));
+        true
+    }
+}
+
+/// Why a disk cannot be used at all. One that is empty or corrupt can: it has merely lost data.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// It could not be read.
+    #[error("cannot read the log: {0}")]
+    Io(#[from] io::Error),
+    /// It is another node's, or another plant's.
+    #[error(transparent)]
+    Foreign(#[from] Foreign),
+    /// Another version of Baton wrote it.
+    #[error("the log has format {0}, and this version of Baton reads format {FORMAT}")]
+    Format(u32),
+    /// It is of a line with more copies, or fewer.
+    #[error("the log is of a line with another number of copies")]
+    Roster,
+    /// A frame passes its checksum, so it is what was written, and yet it means nothing to us.
+    #[error("the log is undamaged, but this version of Baton cannot read it")]
+    Unreadable,
+}
+
+/// Performs a replica's saves.
+#[derive(Debug)]
+pub struct Store<D> {
+    disk: D,
+    writer: Writer,
+    owner: Owner,
+    /// When the file was [born](Provenance), or zero.
+    born: u64,
+}
+
+impl<D: Disk> Store<D> {
+    /// Gives a new disk the line's [first state](State::first). From then on, an empty disk means lost data.
+    pub fn init(mut disk: D, owner: &Owner, first: State) -> io::Result<()> {
+        if !disk.read()?.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a log"));
+        }
+        let (label, entries, open, unsaved) = Default::default();
+        let (after, committed) = (first.mark(), first.mark().index());
+        let snapshot = Some(Arc::new(first));
+        let image = Save { label, snapshot, after, entries, committed, open, unsaved };
+        // It names no birth, since it has yet to be carried to its host.
+        Writer::default().write_image(&mut disk, &(FORMAT, owner, 0_u64), &image).map(drop)
+    }
+
+    /// Reads what the disk holds.
+    pub fn open(mut disk: D, owner: Owner, roster: Roster) -> Result<(Self, Recovered), OpenError> {
+        let mut recovered = Recovered::of(Arc::new(State::first(roster, [])));
+        let loss = recover(&disk.read()?, disk.provenance(), &owner, &mut recovered)?;
+        recovered.label.loss = loss.or(recovered.label.loss);
+        if !recovered.history.state().fits(roster) {
+            return Err(OpenError::Roster);
+        }
+        Ok((Self { disk, writer: Writer::default(), owner, born: 0 }, recovered))
+    }
+
+    /// Writes a save, and returns `Ok` only once it is synced.
+    pub fn save(&mut self, save: &Save) -> io::Result<()> {
+        let length = if save.snapshot.is_some() {
+            self.born = self.disk.draft()?;
+            self.writer.write_image(&mut self.disk, &(FORMAT, &self.owner, self.born), save)?
+        } else {
+            let length = self.writer.append(&mut self.disk, save)?;
+            self.disk.note_synced(length - frames::SEAL);
+            length
+        };
+        // A life on a lost disk, as when the volume is not mounted, says nothing against the real one.
+        let extent = Extent { born: self.born, length };
+        self.disk.note_elsewhere(save.label.loss.is_none().then_some(extent));
+        Ok(())
+    }
+
+    /// The disk, for a simulator to break.
+    pub fn disk_mut(&mut self) -> &mut D {
+        &mut self.disk
+    }
+}
+
+/// Whatever precedes damage is still true, so it is kept for a survivor's sake.
+fn recover(
+    file: &[u8],
+    provenance: Provenance,
+    owner: &Owner,
+    recovered: &mut Recovered,
+) -> Result<Option<Loss>, OpenError> {
+    let mut reader = frames::Reader::new(file);
+    let Some(heading) = reader.frame() else {
+        return Ok(Some(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }));
+    };
+    let (found, born): (Owner, u64) = match postcard::take_from_bytes(heading) {
+        Ok((FORMAT, rest)) => decode(rest)?,
+        Ok((other, _)) => return Err(OpenError::Format(other)),
+        Err(_) => return Err(OpenError::Unreadable),
+    };
+    owner.accept(&found)?;
+    let mut has_image = false;
+    while let Some(payload) = reader.frame() {
+        let mut save: Save = decode(payload)?;
+        if let Some(state) = save.snapshot.take() {
+            (*recovered, has_image) = (Recovered::of(state), true);
+        }
+        if !has_image || !recovered.replay(save) {
+            return Ok(Some(Loss::Corrupt));
+        }
+        reader.skip_seal();
+    }
+    if !has_image || reader.is_cut_short() || reader.is_sealed_ahead() {
+        return Ok(Some(Loss::Corrupt));
+    }
+    Ok(is_old(Extent { born, length: reader.offset() }, provenance).then_some(Loss::Old))
+}
+
+/// To take a failure here for damage would let our first save replace a file that another version can read.
+fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, OpenError> {
+    match postcard::take_from_bytes(payload) {
+        Ok((contents, [])) => Ok(contents),
+        _ => Err(OpenError::Unreadable),
+    }
+}

@@ -1,0 +1,79 @@
+//! Making sure of every saved write, with no leader and no disk.
+//!
+//! A saved write is known to be committed at a majority, so one of any majority's fresh answers covers it.
+
+use std::collections::VecDeque;
+
+use baton_model::{CopyId, LocalTime};
+
+use crate::Effect;
+use crate::message::{Body, News, Question};
+use crate::node::Node;
+use crate::timer::Repeat;
+
+/// Older surveys give way to newer ones, which answer them too.
+const MOST_OPEN: usize = 8;
+
+#[derive(Clone, Debug)]
+struct Survey {
+    number: u64,
+    begun: LocalTime,
+    /// By copy: its first answer to this survey or a later one.
+    answers: Vec<Option<News>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Surveys {
+    begun: u64,
+    open: VecDeque<Survey>,
+    repeat: Repeat,
+}
+
+impl Surveys {
+    pub fn begin(&mut self, node: &Node) {
+        if self.open.len() == MOST_OPEN {
+            self.open.remove(1);
+        }
+        self.begun += 1;
+        let answers = vec![None; node.roster().copies.into()];
+        self.open.push_back(Survey { number: self.begun, begun: node.now(), answers });
+        self.repeat = Repeat::default();
+    }
+
+    pub fn take_answer(&mut self, node: &Node, from: CopyId, question: Question, news: News) {
+        let Question(boot, number) = question;
+        for survey in self.open.iter_mut().filter(|it| boot == node.me.boot && it.number <= number)
+        {
+            survey.answers[from.index()].get_or_insert(news);
+        }
+    }
+
+    /// Whether an answer has shown commits that we lack.
+    pub fn is_behind(&self, node: &Node) -> bool {
+        self.open.iter().flat_map(|it| it.answers.iter().flatten()).any(|news| !covers(node, news))
+    }
+
+    pub fn advance(&mut self, node: &mut Node) {
+        // Any majority will do, so an answer that we have yet to reach holds nothing up.
+        let is_done = |survey: &Survey| {
+            let covered = survey.answers.iter().flatten().filter(|news| covers(node, news));
+            covered.count() + usize::from(node.is_serving()) >= node.roster().majority()
+        };
+        if let Some(done) = self.open.iter().rposition(is_done) {
+            node.effects.push_back(Effect::Level(self.open[done].begun));
+            self.open.drain(..=done);
+        }
+        let Some(newest) = self.open.back() else { return };
+        let silent = node.peers.others().filter(|copy| newest.answers[copy.index()].is_none());
+        let timeout = silent.clone().map(|copy| node.peers.timeout(copy)).min();
+        if let Some(sending) = timeout.and_then(|it| self.repeat.poll(&node.timer, it)) {
+            let question = Question(node.me.boot, newest.number);
+            silent.for_each(|copy| node.peers.ask(copy, Body::Ask(question), sending));
+        }
+    }
+}
+
+fn covers(node: &Node, news: &News) -> bool {
+    let ours = node.news();
+    (ours.open.reseed(), ours.committed.index()) >= (news.open.reseed(), news.committed.index())
+}

@@ -1,0 +1,66 @@
+//! A request that does not fit a datagram travels first, and gets its entry once the leader and a quorum have it.
+//! So a stop seldom waits in the log behind a recipe.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use baton_model::{Copies, CopyId, LocalTime};
+
+use super::LONGEST_WAIT;
+use crate::Request;
+use crate::entry::RequestId;
+use crate::message::Body;
+use crate::node::Node;
+use crate::timer::Sending;
+
+/// Beyond so many the oldest is dropped. A copy that lacks one fetches its whole entry.
+const MOST_KEPT: usize = 128;
+
+/// The large requests that may soon have entries, oldest first.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Large(VecDeque<(RequestId, Arc<Request>, LocalTime)>);
+
+impl Large {
+    /// Keeps the request, if one is given. Returns whether we hold it.
+    pub fn keep(&mut self, now: LocalTime, id: RequestId, request: Option<Arc<Request>>) -> bool {
+        self.0.retain(|&(.., kept_at)| now - kept_at < LONGEST_WAIT * 2);
+        if let Some(request) = request.filter(|_| self.fill(id, &None).is_none()) {
+            if self.0.len() == MOST_KEPT {
+                self.0.pop_front();
+            }
+            self.0.push_back((id, request, now));
+        }
+        self.fill(id, &None).is_some()
+    }
+
+    /// The request that was `sent`, or else the one that has come ahead.
+    pub fn fill(&self, id: RequestId, sent: &Option<Arc<Request>>) -> Option<Arc<Request>> {
+        sent.as_ref().or_else(|| self.0.iter().find(|it| it.0 == id).map(|it| &it.1)).cloned()
+    }
+}
+
+/// Sends a request of ours to as few copies as make a quorum with the leader. Returns whether those have it.
+pub(super) fn spread(
+    node: &mut Node,
+    (id, request): (RequestId, &Arc<Request>),
+    leader: CopyId,
+    mut holders: Copies,
+    sending: Sending,
+) -> bool {
+    node.large.keep(node.timer.now.local, id, Some(request.clone()));
+    holders.insert(node.me.copy);
+    let (in_sync, mut chosen) = (node.in_sync(), holders);
+    chosen.insert(leader);
+    for copy in node.peers.others().filter(|&it| in_sync.contains(it)) {
+        if !in_sync.is_quorum(node.roster(), chosen) && !node.peers.is_lost(&node.timer, copy) {
+            chosen.insert(copy);
+        }
+    }
+    for copy in chosen.without(holders).iter() {
+        node.peers.send(copy, Body::Large(id, Some(request.clone())));
+        if sending == Sending::Again {
+            node.peers.ask(copy, Body::Large(id, None), Sending::First);
+        }
+    }
+    chosen == holders && in_sync.is_quorum(node.roster(), holders)
+}

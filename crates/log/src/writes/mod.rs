@@ -1,0 +1,270 @@
+//! A request's way from the copy that takes it to the leader, and back to its answer.
+
+mod large;
+mod unsaved;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{Copies, CopyId, LocalTime, Stamp};
+
+pub(crate) use self::large::Large;
+pub(crate) use self::unsaved::Unsaved;
+use crate::entry::{RequestId, size_of};
+use crate::message::{Body, LARGE, Proposal, ROOM};
+use crate::node::Node;
+use crate::timer::{Repeat, Sending};
+use crate::{Effect, Error, Operation, Request, Ticket, Verdict, View};
+
+/// Every request is answered within this, which leaves its client 2 s even on a slow clock.
+pub const LONGEST_WAIT: Duration = Duration::from_millis(1_750);
+
+/// The longest key or id of an action, in bytes.
+pub const LONGEST_KEY: usize = 128;
+
+/// One request may have so many bytes. That is some 5,000 values, each with a condition.
+const LARGEST_REQUEST: usize = 256 << 10;
+const MOST_BYTES: usize = 2 * LARGEST_REQUEST;
+const MOST_REQUESTS: usize = 1_024;
+
+/// What a proposal adds to its request, at most.
+const PROPOSAL_BYTES: usize = 56;
+
+/// The latest word of the leader of an open view.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Moment {
+    pub view: View,
+    /// Its sequence number.
+    pub number: u64,
+    pub stamp: Stamp,
+    pub heard_at: LocalTime,
+}
+
+impl Moment {
+    /// A reading of the leader's clock that comes no later than this time of ours, if both run within 10%.
+    fn stamp_before(self, time: LocalTime) -> Stamp {
+        self.stamp.later_by((time - self.heard_at) * 4 / 5)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Requests {
+    serial: u64,
+    open: BTreeMap<u64, Open>,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Open {
+    id: RequestId,
+    request: Arc<Request>,
+    size: usize,
+    deadline: LocalTime,
+    /// The last reseed before it. A later one may give up its entry.
+    reseed: u32,
+    was_forwarded: bool,
+    stage: Stage,
+    repeat: Repeat,
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    Proposing(Attempt),
+    /// It is applied here, and waits until a majority knows that.
+    Committed(Verdict),
+}
+
+/// All of it starts afresh in each view.
+#[derive(Clone, Debug, Default)]
+struct Attempt {
+    view: View,
+    /// Who has a large request.
+    holders: Copies,
+    /// The number that the leader drew for this request.
+    own: Option<u64>,
+    is_in_our_log: bool,
+}
+
+impl Requests {
+    pub fn ticket(&mut self) -> Ticket {
+        self.serial += 1;
+        Ticket(self.serial)
+    }
+
+    pub fn begin(
+        &mut self,
+        node: &Node,
+        request: Request,
+        deadline: LocalTime,
+    ) -> Result<Ticket, Error> {
+        let life = node.life.filter(|_| node.is_serving()).ok_or(Error::CatchingUp)?;
+        let action =
+            if let Operation::Act(id, _) = &request.operation { Some(&id.0) } else { None };
+        let size = size_of(&request);
+        if size > LARGEST_REQUEST
+            || request.key.iter().chain(action).any(|it| it.len() > LONGEST_KEY)
+        {
+            return Err(Error::TooLarge);
+        }
+        // Large requests leave room for small ones, such as a stop.
+        if self.open.len() >= MOST_REQUESTS || size > LARGE && self.bytes + size > MOST_BYTES {
+            return Err(Error::Busy);
+        }
+        let known = node.history.state().repeat_of(&request);
+        if deadline <= node.now() && known.is_none() {
+            return Err(Error::TooLate);
+        }
+        let ticket = self.ticket();
+        let longest = node.now() + LONGEST_WAIT;
+        self.bytes += size;
+        let open = Open {
+            id: RequestId { copy: node.me.copy, life, serial: ticket.0 },
+            request: Arc::new(request),
+            size,
+            deadline: if known.is_some() { longest } else { deadline.min(longest) },
+            reseed: node.open.reseed(),
+            was_forwarded: known.is_some(),
+            stage: known.map_or(Stage::Proposing(Attempt::default()), Stage::Committed),
+            repeat: Repeat::default(),
+        };
+        self.open.insert(ticket.0, open);
+        Ok(ticket)
+    }
+
+    pub fn is_open(&self, ticket: Ticket) -> bool {
+        self.open.contains_key(&ticket.0)
+    }
+
+    pub fn abandon(&mut self, ticket: Ticket) {
+        self.bytes -= self.open.remove(&ticket.0).map_or(0, |open| open.size);
+    }
+
+    fn attempt(&mut self, id: RequestId) -> Option<(&mut Attempt, &mut Repeat)> {
+        match self.open.get_mut(&id.serial).filter(|it| it.id == id)? {
+            Open { stage: Stage::Proposing(attempt), repeat, .. } => Some((attempt, repeat)),
+            Open { stage: Stage::Committed(_), .. } => None,
+        }
+    }
+
+    pub fn retry(&mut self, view: View, number: u64, ids: &[RequestId]) {
+        for &id in ids {
+            let is_news = |it: &Attempt| it.view == view && it.own < Some(number);
+            if let Some((attempt, repeat)) = self.attempt(id).filter(|it| is_news(it.0)) {
+                (attempt.own, *repeat) = (Some(number), Repeat::default());
+            }
+        }
+    }
+
+    pub fn note_holder(&mut self, id: RequestId, holder: CopyId) {
+        if let Some((attempt, repeat)) =
+            self.attempt(id).filter(|it| !it.0.holders.contains(holder))
+        {
+            attempt.holders.insert(holder);
+            *repeat = Repeat::default();
+        }
+    }
+
+    /// Answers what is saved, or out of time.
+    pub fn answer(&mut self, node: &mut Node) {
+        let mut doubters = Copies::default();
+        self.open.retain(|&serial, open| {
+            let Some(answer) = open.answer(node, &mut doubters) else { return true };
+            self.bytes -= open.size;
+            if !matches!(open.request.operation, Operation::Merge(_)) {
+                node.effects.push_back(Effect::Answer(Ticket(serial), answer));
+            }
+            false
+        });
+        // Any message tells them of the commit, and any answer tells us that they know.
+        doubters.iter().for_each(|copy| node.peers.ask(copy, Body::Ping, Sending::First));
+    }
+
+    /// Sends the leader what is due. If that is ourselves, returns it instead, after our oldest open serial.
+    pub fn forward(&mut self, node: &mut Node, moment: Moment) -> (u64, Vec<Proposal>) {
+        let (leader, view) = (moment.view.leader(), moment.view);
+        let Some(&oldest_open) = self.open.keys().next() else { return Default::default() };
+        for id in node.history.uncommitted().filter_map(|it| it.entry.id()) {
+            if let Some((attempt, repeat)) = self.attempt(id).filter(|it| !it.0.is_in_our_log) {
+                (attempt.is_in_our_log, *repeat) = (true, Repeat::begun(&node.timer));
+            }
+        }
+        let due = self.open.values_mut().filter_map(|open| open.propose(node, moment));
+        let due: Vec<_> = due.collect();
+        if leader == node.me.copy {
+            return (oldest_open, due.into_iter().map(|it| it.0).collect());
+        }
+        let mut due = due.into_iter().peekable();
+        while due.peek().is_some() {
+            let (mut proposals, mut bytes, mut sending) = (Vec::new(), 0, Sending::First);
+            while let Some((proposal, size, how)) = due.next_if(|it| bytes + it.1 <= ROOM) {
+                proposals.push(proposal);
+                (bytes, sending) = (bytes + size, sending.max(how));
+            }
+            node.peers.ask(leader, Body::Forward { view, oldest_open, proposals }, sending);
+        }
+        Default::default()
+    }
+}
+
+impl Open {
+    fn answer(&mut self, node: &Node, doubters: &mut Copies) -> Option<Result<Verdict, Error>> {
+        let is_ours = |copy| node.peers.news(copy).open.reseed() == self.reseed;
+        let is_given_up = node.label.promised.reseed() != self.reseed || node.label.loss.is_some();
+        if let (Stage::Proposing(_), Some(verdict)) =
+            (&self.stage, node.history.state().verdict(self.id))
+        {
+            (self.stage, self.repeat) = (Stage::Committed(verdict), Repeat::begun(&node.timer));
+        }
+        if let (Stage::Committed(verdict), false) = (&self.stage, is_given_up) {
+            let knows = |copy| {
+                is_ours(copy) && node.peers.news(copy).committed.index() >= verdict.position.index
+            };
+            let unaware = node.peers.others().filter(|&copy| !knows(copy));
+            if usize::from(node.roster().copies) - unaware.clone().count()
+                >= node.roster().majority()
+            {
+                return Some(Ok(*verdict));
+            }
+            let timeout = unaware.clone().map(|copy| node.peers.timeout(copy)).min()?;
+            if self.repeat.poll(&node.timer, timeout).is_some() {
+                unaware.for_each(|copy| doubters.insert(copy));
+            }
+        }
+        let error = if self.was_forwarded { Error::NoMajority } else { Error::TooLate };
+        (is_given_up || node.timer.has_come(self.deadline)).then_some(Err(error))
+    }
+
+    /// Its proposal and that one's size, if it is due.
+    fn propose(&mut self, node: &mut Node, moment: Moment) -> Option<(Proposal, usize, Sending)> {
+        let Stage::Proposing(attempt) = &mut self.stage else { return None };
+        let leader = moment.view.leader();
+        if attempt.view != moment.view {
+            *attempt = Attempt { view: moment.view, ..Attempt::default() };
+            self.repeat = Repeat::default();
+        }
+        let timeout = node
+            .peers
+            .others()
+            .filter(|&it| it == leader || leader == node.me.copy)
+            .map(|it| node.peers.timeout(it))
+            .min()?;
+        let wait = if attempt.is_in_our_log { timeout + node.saver.allowance() } else { timeout };
+        let sending = self.repeat.poll(&node.timer, wait)?;
+        let is_large = self.size > LARGE;
+        if is_large
+            && !large::spread(node, (self.id, &self.request), leader, attempt.holders, sending)
+        {
+            return None;
+        }
+        self.was_forwarded = true;
+        let proposal = Proposal {
+            id: self.id,
+            request: (!is_large).then(|| self.request.clone()),
+            seen: moment.number.max(attempt.own.unwrap_or(0)),
+            own: attempt.own,
+            deadline: moment.stamp_before(self.deadline),
+        };
+        Some((proposal, PROPOSAL_BYTES + if is_large { 0 } else { self.size }, sending))
+    }
+}
