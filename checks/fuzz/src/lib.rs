@@ -12,6 +12,7 @@ pub mod modbus;
 pub mod mqtt;
 pub mod opc_ua_channel;
 pub mod opc_ua_services;
+pub mod programs;
 pub mod tokens;
 
 mod edit;

@@ -128,6 +128,7 @@ async fn open_adapter() -> Client {
     };
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
     let point = CatalogPoint {
+        steers_program: false,
         name,
         kind: Kind::Written,
         unit,

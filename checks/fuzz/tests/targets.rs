@@ -22,6 +22,7 @@ const TARGETS: &[(&str, Target)] = &[
     ("opc_ua_channel", opc_ua_channel::run),
     ("opc_ua_services", opc_ua_services::run),
     ("point_messages", messages::on_the_point_plane),
+    ("programs", programs::run),
     ("tokens", tokens::run),
 ];
 

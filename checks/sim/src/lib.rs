@@ -30,7 +30,7 @@ pub use judge::{Accepted, Answer, CallId, Compared, Verdict};
 pub use network::{Conditions, Queue, Traffic, datagram_sizes};
 pub use path::{Path, Tally};
 pub use search::{Summary, search};
-pub use setup::{MOTOR, PUMP, STATION, Setup, VALVE};
+pub use setup::{DOSING_VALVE, MOTOR, PUMP, SAWTOOTH, STATION, Setup, VALVE};
 pub use swarm::{Hazard, run};
 pub use world::{Detail, Moment, World};
 

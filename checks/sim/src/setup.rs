@@ -16,6 +16,17 @@ pub const STATION: usize = 1;
 pub const PUMP: usize = 2;
 /// The position of the motor, on a line that [has logic](Setup::has_logic).
 pub const MOTOR: usize = 3;
+/// The positions of the two valves that a program drives, on a line that [has programs](Setup::has_programs) but no logic.
+pub const SAWTOOTH: usize = 3;
+/// See [`SAWTOOTH`].
+pub const DOSING_VALVE: usize = 4;
+
+/// What [`Setup::has_programs`] adds to each tank's points, actuators and blocks.
+const PROGRAM: [&str; 3] = [
+    r#", { name = "GO", span = [0, 1] }"#,
+    r#", { name = "SAW", safe = 0 }, { name = "DV", safe = 0 }"#,
+    "\nprograms = [{ name = 'TANK', file = 'tank.st', max_instructions = 2000 }]",
+];
 
 /// What [`Setup::has_logic`] adds to each tank: a block of every kind that remembers something. `T1-TE`
 /// counts from 0 to 99, so the conditions on it come and go, and for all tanks but one it is remote.
@@ -63,6 +74,10 @@ pub struct Setup {
     pub has_more_meters: bool,
     /// Whether each tank also has a P-only loop, a cascade, a motor and alarms.
     pub has_logic: bool,
+    /// Whether each tank runs a program.
+    pub has_programs: bool,
+    /// Its source.
+    pub program: &'static str,
     /// Changes to the line's file, each a text in it and what replaces that.
     pub amendments: &'static [(&'static str, &'static str)],
     /// The longest that a healthy disk takes to sync.
@@ -91,6 +106,8 @@ impl Default for Setup {
             more_loops: 0,
             has_more_meters: false,
             has_logic: false,
+            has_programs: false,
+            program: include_str!("tank.st"),
             amendments: &[],
             sync_time: Duration::from_millis(2),
             encodes: true,
@@ -147,6 +164,7 @@ impl Setup {
         ));
         let [actuators, logic, blocks] =
             if self.has_logic { [MORE_ACTUATORS, MORE_LOOPS, MORE_BLOCKS] } else { [""; 3] };
+        let [go, driven, program] = if self.has_programs { PROGRAM } else { [""; 3] };
         let names: Vec<_> = (1..=*gateways).map(|number| format!("g{number}")).collect();
         let mut text = format!(
             r#"name = "sim"
@@ -154,13 +172,13 @@ impl Setup {
             name = "T{{1..{gateways}}}"
             gateways = {names:?}
             points = [{{ name = "HS", span = [0, {SPAN}], initial = 0 }},
-                      {{ name = "RCP{{0001..{recipe_points:04}}}", span = [0, {SPAN}], initial = 0 }}]
+                      {{ name = "RCP{{0001..{recipe_points:04}}}", span = [0, {SPAN}], initial = 0 }}{go}]
             sensors = [{{ name = "FT", span = [0, 100] }},
                        {{ name = "TE", span = [0, 100], simulate = {{ start = 0 }} }}{meters}{displayed}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
-                         {{ name = "DP", safe = 0, actions = true }}{actuators}{valves}]
-            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{logic}{loops}]{blocks}
+                         {{ name = "DP", safe = 0, actions = true }}{actuators}{driven}{valves}]
+            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{logic}{loops}]{blocks}{program}
             "#
         );
         let copies = ('a'..).take(self.copies.into()).map(|name| ("copy", name.to_string()));
@@ -173,7 +191,9 @@ impl Setup {
             assert!(text.contains(old), "the line's file has no {old}");
             text = text.replacen(old, new, 1);
         }
-        let line = Line::parse("simulated line", &text).unwrap_or_else(|error| panic!("{error}"));
+        let sources = [("tank.st".into(), self.program.into())].into();
+        let line = Line::parse_with("simulated line", &text, &sources)
+            .unwrap_or_else(|error| panic!("{error}"));
         let Self { takeover, restart, catch_up_rate, display_rate, .. } = *self;
         Line { takeover, restart, catch_up_rate, display_rate, ..line }
     }

@@ -6,6 +6,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use baton_files::layout::LineDir;
+use baton_model::Line;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -18,6 +20,13 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
 /// Like [`write_private`], for a file that holds no secret.
 pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
     write_as(path, bytes, 0o644)
+}
+
+/// Puts a line's programs where its file names them.
+pub fn write_sources(dir: &LineDir, line: &Line) -> Result<()> {
+    line.sources
+        .iter()
+        .try_for_each(|(name, text)| write_public(&dir.path().join(name), text.as_bytes()))
 }
 
 fn write_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {

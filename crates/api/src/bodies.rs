@@ -195,6 +195,9 @@ pub struct CatalogPoint {
     /// The name of each of its values from 0, if it stands for a choice.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub choices: Vec<String>,
+    /// Whether it is a written point that a program goes by, and may start anything for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub steers_program: bool,
     /// The least role that may write it, if it is a written point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<Role>,

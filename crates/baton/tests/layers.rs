@@ -7,6 +7,7 @@ use std::process::Command;
 /// From the bottom up. A part may use only those in earlier rows.
 const LAYERS: &[&[&str]] = &[
     &["audit", "known", "modelcheck", "preload"],
+    &["logic"],
     &["model"],
     &["wire", "plant", "os"],
     &["log"],
@@ -24,7 +25,7 @@ const NODE: &[&[&str]] =
     &[&["node", "queue"], &["access", "transport"], &["copy", "gateway"], &["lib"]];
 
 /// Parts that the simulator runs, and that must therefore bring no world of their own.
-const PURE: &[&str] = &["lease", "log", "points", "control", "line"];
+const PURE: &[&str] = &["lease", "log", "logic", "points", "control", "line"];
 const WORLDLY: &[&str] = &["std::net::Udp", "std::thread", "Instant::now", "SystemTime", "tokio"];
 
 fn crates() -> &'static Path {

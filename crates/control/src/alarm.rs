@@ -93,12 +93,14 @@ pub struct AlarmBlock {
 
 impl AlarmBlock {
     pub fn new(layout: &mut Layout<'_>, number: u16, config: &Alarm) -> Self {
+        let mut when = Watch::new(layout, &config.when);
+        when.test.movable_limit = config.limit.map(|point| layout.slot(point));
         Self {
             number,
             deadband: config.deadband,
             on_delay_s: config.on_delay_s,
             off_delay_s: config.off_delay_s,
-            when: Watch::new(layout, &config.when),
+            when,
             unless: config.unless.as_ref().map(|unless| Watch::new(layout, unless)),
             active: layout.slot(config.active),
             acknowledged: layout.slot(config.acknowledged),
@@ -173,9 +175,10 @@ impl AlarmBlock {
 
     /// Whether it is clear, and has cause to be raised, unless that is in doubt.
     pub fn is_rising(&self, scan: &Scan<'_>) -> Option<bool> {
-        let is_suppressed = self.unless.as_ref().is_some_and(|it| it.peek(scan) == Some(true));
+        let is_suppressed =
+            self.unless.as_ref().is_some_and(|it| it.test.holds(scan) == Some(true));
         let is_clear = scan.setting(self.active) == CLEAR && !is_suppressed;
-        if is_clear { self.when.peek(scan) } else { Some(false) }
+        if is_clear { self.when.test.holds(scan) } else { Some(false) }
     }
 
     /// Whether a rise has lasted for its delay, by its own timer or else since then.
@@ -203,7 +206,7 @@ impl AlarmBlock {
         let taken = if awaits { Alarm::AWAITS_ACKNOWLEDGEMENT } else { scan.setting(self.shelve) };
         scan.reply(self.taken, taken);
         if self.state(&scan.next.state) != self.state(scan.before) {
-            scan.set(self.watched, self.when.value(scan).map(|value| value as f32));
+            scan.set(self.watched, self.when.test.value(scan).map(|value| value as f32));
         }
     }
 

@@ -4,15 +4,20 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
 
+use baton_logic::Role;
 use baton_model::{
     ActuatorId, GatewayId, Line, PointId, PointKind, Rank, Serial, Setting, Target, as_shown,
+    value_of,
 };
 
+use crate::program::{Memory, Variable};
 use crate::state::Cell;
 use crate::{State, scan};
 
 /// The most words of one loop that change in every cycle, apart from its actuators'.
 const BUSY_WORDS_OF_A_LOOP: usize = 6;
+/// Its value, when that was last good, a sample and its number, and the two halves of a filter and of a total.
+const BUSY_WORDS_OF_A_CALCULATION: usize = 8;
 
 /// Where a block reads a point.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +29,8 @@ pub enum Source {
     /// A computed point of this section, or what it last learned of another section's point.
     Kept(Cell<Option<f32>>),
     Setting(Slot),
+    /// In a program's memory.
+    Variable(Variable),
 }
 
 /// A point as a condition, another section or a display reads it. The block that computes it goes on
@@ -31,7 +38,7 @@ pub enum Source {
 #[derive(Clone, Copy, Debug)]
 pub struct Signal {
     pub source: Source,
-    /// If the point says what an actuator is doing: whether its block can vouch for that.
+    /// If the point says what an actuator is doing, or is a program's: whether its block can vouch for that.
     pub is_sound: Option<Cell<bool>>,
 }
 
@@ -58,7 +65,11 @@ impl Signal {
     /// Its value to compare with, if that is good.
     pub fn read(self, state: &State, inputs: &[f32]) -> Option<f64> {
         let value = self.raw(state, inputs)?;
-        Some(if matches!(self.source, Source::Setting(_)) { value } else { as_shown(value as f32) })
+        Some(match self.source {
+            Source::Setting(_) => value,
+            Source::Variable(variable) => value_of(variable.scalar, value),
+            Source::Input(_) | Source::Output(_) | Source::Kept(_) => as_shown(value as f32),
+        })
     }
 
     /// The same but for its rounding, which is quicker and does for arithmetic.
@@ -109,6 +120,8 @@ pub struct Layout<'a> {
     sources: BTreeMap<PointId, Source>,
     /// The [`Signal::is_sound`] of each point that has one.
     soundness: BTreeMap<PointId, Cell<bool>>,
+    /// By the programs' positions among the line's.
+    pub memories: BTreeMap<usize, Memory>,
     pub settings: Vec<(PointId, Slot)>,
     pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
 }
@@ -116,7 +129,7 @@ pub struct Layout<'a> {
 impl<'a> Layout<'a> {
     pub fn new(line: &'a Line, gateway: GatewayId) -> Self {
         let outputs = line.gateways[gateway.index()].actuators.len() as u32;
-        let loops = line.loops.iter().filter(|block| behind(line, block.actuator) == gateway);
+        let loops = line.loops.iter().filter(|block| block.gateway == gateway);
         let busy = outputs..outputs + (loops.clone().count() * BUSY_WORDS_OF_A_LOOP) as u32;
         let mut layout = Self {
             line,
@@ -126,6 +139,7 @@ impl<'a> Layout<'a> {
             busy,
             sources: BTreeMap::new(),
             soundness: BTreeMap::new(),
+            memories: BTreeMap::new(),
             settings: Vec::new(),
             mirrors: Vec::new(),
         };
@@ -143,7 +157,27 @@ impl<'a> Layout<'a> {
         let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
         let doings = loops.map(|block| block.points.output).chain(motors.map(|block| block.state));
         layout.soundness = doings.map(|point| (point, layout.cell())).collect();
+        let programs = (0..line.programs.len()).filter(|&at| line.programs[at].gateway == gateway);
+        programs.for_each(|at| layout.place_program(at));
         layout
+    }
+
+    /// Other blocks may read its variables before its own is made.
+    fn place_program(&mut self, number: usize) {
+        let program = &self.line.programs[number];
+        let memory = Memory::new(&program.code, self.cell());
+        self.words += program.code.words() as u32;
+        for (variable, point) in program.variables().filter(|(it, _)| it.role != Role::Input) {
+            let variable = memory.variable(variable).expect("a point is a number");
+            self.sources.insert(point, Source::Variable(variable));
+            self.soundness.insert(point, memory.has_run);
+        }
+        for &(actuator, point) in &program.positions {
+            let is_sound = self.cell();
+            self.sources.insert(point, Source::Output(self.output(actuator)));
+            self.soundness.insert(point, is_sound);
+        }
+        self.memories.insert(number, memory);
     }
 
     pub fn cell<T>(&mut self) -> Cell<T> {
@@ -157,11 +191,14 @@ impl<'a> Layout<'a> {
         busy.map_or_else(|| self.cell(), |word| Cell(word, PhantomData))
     }
 
-    /// How many words change in every cycle: the loops' own, their actuators', and what is read from afar.
+    /// How many words change in every cycle: the loops' own, their actuators', the calculations', and what is read from afar.
     pub fn busy_words(&self) -> usize {
         let motors =
             self.line.motors.iter().filter(|it| behind(self.line, it.actuator) == self.gateway);
-        self.busy.start as usize - motors.count() + 2 * self.mirrors.len()
+        let calculations = self.line.calculations.iter().filter(|it| it.gateway == self.gateway);
+        self.busy.start as usize - motors.count()
+            + 2 * self.mirrors.len()
+            + BUSY_WORDS_OF_A_CALCULATION * calculations.count()
     }
 
     pub fn position(&self, actuator: ActuatorId) -> u16 {
@@ -196,11 +233,6 @@ impl<'a> Layout<'a> {
         };
         self.sources.insert(point, source);
         source
-    }
-
-    /// Whether one of this gateway's blocks computes a point, or replies to it.
-    pub fn keeps(&self, point: PointId) -> bool {
-        self.keepers.get(&point) == Some(&self.gateway)
     }
 
     pub fn signal(&mut self, point: PointId) -> Signal {
@@ -245,6 +277,6 @@ impl<'a> Layout<'a> {
     }
 }
 
-pub fn behind(line: &Line, actuator: ActuatorId) -> GatewayId {
+fn behind(line: &Line, actuator: ActuatorId) -> GatewayId {
     line.actuators[actuator.index()].gateway
 }

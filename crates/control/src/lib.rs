@@ -9,6 +9,9 @@
 
 mod alarm;
 mod alarm_queue;
+mod blocks;
+mod calculation;
+mod dynamics;
 mod journal;
 mod layout;
 mod motor;
@@ -16,6 +19,7 @@ mod order;
 pub mod panel;
 mod pid;
 mod pid_loop;
+mod program;
 mod scan;
 mod section;
 mod settings;

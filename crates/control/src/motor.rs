@@ -86,12 +86,13 @@ impl Trip {
 pub struct MotorBlock {
     point: PointId,
     actuator: Cell<f32>,
+    fails_open: bool,
     stops_when_safe: bool,
     auto: Option<(Signal, OnOff)>,
     permissives: Guards,
     interlocks: Guards,
-    /// Whether any of those is on a block that runs in the same step.
-    reads_blocks: bool,
+    /// Whether it reads a circle of blocks, which may take more than one step to settle.
+    follows_a_circle: bool,
     /// What shows that it runs, and how long that may disagree.
     feedback: Option<(Watch, f64)>,
     command: Halt,
@@ -115,17 +116,17 @@ pub struct MotorBlock {
 }
 
 impl MotorBlock {
-    pub fn new(layout: &mut Layout<'_>, config: &Motor) -> Self {
+    pub fn new(layout: &mut Layout<'_>, config: &Motor, follows_a_circle: bool) -> Self {
         let confirmation = config.confirmation.as_ref();
         Self {
             point: config.state,
             actuator: layout.output(config.actuator),
+            fails_open: config.fails_open,
             stops_when_safe: layout.line.actuators[config.actuator.index()].safe.is_some(),
             auto: config.auto.map(|auto| (layout.signal(auto.pv), auto)),
             permissives: Guards::permissives(layout, &config.permissives),
             interlocks: Guards::interlocks(layout, &config.interlocks),
-            reads_blocks: (config.permissives.iter().chain(&config.interlocks))
-                .any(|it| layout.keeps(it.point)),
+            follows_a_circle,
             feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
             command: Halt::new(layout, config.command, config.held),
             trip: Halt::new(layout, config.trip, config.locked),
@@ -167,7 +168,30 @@ impl MotorBlock {
         }
     }
 
+    /// A program's order is given in this very step, so it is never late. A halt of the same step outranks it.
+    fn take_programs_order(&self, scan: &mut Scan<'_>) {
+        let asked = scan.asked(self.command.point).map(Command::of);
+        match asked.filter(|&asked| asked != self.command(scan)) {
+            Some(Command::Stop) => {
+                scan.reply(self.command.point, Command::Stop.value());
+                self.command.cutoff.move_to_now(scan);
+            }
+            Some(start) if !self.is_tripped(scan) && !self.has_just_been_halted(scan) => {
+                scan.reply(self.command.point, start.value());
+                scan.set(self.ordered_at, scan.now);
+                scan.set(self.is_unexplained, false);
+            }
+            _ => {}
+        }
+    }
+
+    /// At a start, even the file's own command to stop is news.
+    fn has_just_been_halted(&self, scan: &Scan<'_>) -> bool {
+        [&self.command, &self.trip].iter().any(|it| it.is_news(scan) && scan.is_written(it.mark))
+    }
+
     pub fn run(&self, scan: &mut Scan<'_>) {
+        self.take_programs_order(scan);
         let (upset, is_known) = (scan.upset(self.actuator), scan.get(self.state).is_some());
         let is_long_lost = self.lost.has_lasted(scan, upset.is_lost, GRACE_S);
         scan.set(self.is_sound, !upset.is_lost);
@@ -184,10 +208,10 @@ impl MotorBlock {
             // The gateway tells of the safe state only once.
             let cause = self.is_stopped_by_safe_state(scan).then_some(Trip::SafeState);
             self.latch(scan, cause);
-            return scan.drive(self.actuator, 0.0);
+            return self.switch(scan, false);
         }
-        let was_left_on = !is_known || scan.before.get(self.actuator) >= 50.0;
-        let was_on = was_left_on && scan.output(self.actuator) >= 50.0;
+        let was_left_on = !is_known || self.is_on(scan.before);
+        let was_on = was_left_on && self.is_on(&scan.next.state);
         let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
         let is_found_off = self.is_found_off(scan, is_known, was_left_on && !was_on);
         let runs_on = was_on && !self.begins_anew(scan);
@@ -205,7 +229,7 @@ impl MotorBlock {
             scan.reply(self.command.point, Command::Stop.value());
         }
         let on = self.is_wanted(scan, runs_on) && (runs_on || free && !is_early);
-        scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
+        self.switch(scan, on);
         scan.set(self.was_switched_on, on && (self.is_carried_out(scan) || !runs_on));
         if on && !runs_on && self.command(scan) == Command::Run {
             scan.note_order(self.actuator, scan.get(self.ordered_at));
@@ -233,7 +257,7 @@ impl MotorBlock {
         scan.reply(self.command.mark, u8::from(self.command(scan) == Command::Stop).into());
         scan.reply(self.trip.mark, scan.setting(self.trip.point));
         if let Some(on) = self.on.filter(|_| scan.get(self.state).is_some()) {
-            scan.reply(on, u8::from(scan.output(self.actuator) >= 50.0).into());
+            scan.reply(on, u8::from(self.is_on(&scan.next.state)).into());
         }
     }
 
@@ -254,7 +278,7 @@ impl MotorBlock {
         }
         let Some(Latches { trips, .. }) = scan.step.sample.readback.as_ref()?.latches.as_deref()
         else {
-            let is_idle = scan.setting(self.on?) == 0.0 && scan.output(self.actuator) < 50.0;
+            let is_idle = scan.setting(self.on?) == 0.0 && !self.is_on(&scan.next.state);
             let is_in_doubt =
                 is_idle && self.command(scan) == Command::Auto && !self.is_ordered(scan);
             return is_in_doubt.then_some(Trip::FoundStopped);
@@ -327,6 +351,14 @@ impl MotorBlock {
         self.is_tripped(scan)
     }
 
+    fn is_on(&self, state: &State) -> bool {
+        (state.get(self.actuator) >= 50.0) != self.fails_open
+    }
+
+    fn switch(&self, scan: &mut Scan<'_>, on: bool) {
+        scan.drive(self.actuator, if on != self.fails_open { 100.0 } else { 0.0 });
+    }
+
     fn is_tripped(&self, scan: &Scan<'_>) -> bool {
         Trip::of(scan.setting(self.trip.point)).is_some()
     }
@@ -353,7 +385,7 @@ impl MotorBlock {
     }
 
     /// Whether its command has just come together with other writes, or in automatic its freedom to start has.
-    /// The blocks that it reads may show those only at the end of this step, so it is judged in the next.
+    /// A circle of blocks may show those only at the end of this step, so it is judged in the next.
     fn is_early(&self, scan: &Scan<'_>, is_free: bool) -> bool {
         let was_blocked = scan.get(self.state) == Some((MotorState::Blocked as u8).into());
         let is_freed = is_free && was_blocked && self.command(scan) == Command::Auto;
@@ -362,7 +394,7 @@ impl MotorBlock {
         let is_repeat =
             was_ordered && Command::of(self.command.point.value(scan.before)) == self.command(scan);
         let own = [&self.command, &self.trip].map(|it| [it.point.index, it.mark.index]);
-        self.reads_blocks
+        self.follows_a_circle
             && (self.is_ordered(scan) && !is_repeat || is_freed)
             && scan.written.keys().any(|index| !own.as_flattened().contains(index))
     }

@@ -4,10 +4,12 @@
 //! a point's value or `None`. A written point that has none counts as having its initial value.
 //! To act, write the points that a view names; `docs/control.md` lists what each write does.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use baton_model::{
-    Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Remote, Target, as_shown,
+    Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Program, Stop, Target,
+    as_shown,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -61,9 +63,9 @@ pub struct LoopPlate<'a> {
     /// The mode that it is in. It is abnormal for this to differ from the target.
     #[schema(value_type = Option<String>)]
     pub actual_mode: Option<Mode>,
-    /// Its gain, and whichever it has of integral time, derivative time, ramp and ratio.
+    /// Its gain, and whichever it has of integral time, derivative time, ramp, feedforward and ratio.
     pub tuning: Vec<Field<'a>>,
-    /// The tags of what its output moves: actuators, or an inner loop.
+    /// The tags of what its output moves: actuators, or other loops.
     pub drives: Vec<&'a str>,
 }
 
@@ -93,14 +95,18 @@ pub struct AlarmRow<'a> {
     /// The alarm's tag.
     pub name: &'a str,
     /// What it tells the operator.
-    pub text: &'a str,
+    #[schema(value_type = String)]
+    pub text: Cow<'a, str>,
     /// How urgent it is.
     #[schema(value_type = String)]
     pub priority: Priority,
     /// Its state.
     pub state: AlarmState,
-    /// What raises it, as written in the line's file.
-    pub condition: &'a str,
+    /// What raises it, as written in the line's file, but with the limit that it has now.
+    #[schema(value_type = String)]
+    pub condition: Cow<'a, str>,
+    /// Write this to move that limit.
+    pub limit: Option<Field<'a>>,
     /// The point that it watches.
     pub watched: Field<'a>,
     /// Write 1 here to acknowledge it.
@@ -121,7 +127,8 @@ pub struct JournalRow<'a> {
     /// The alarm's tag.
     pub name: &'a str,
     /// What the alarm tells the operator.
-    pub text: &'a str,
+    #[schema(value_type = String)]
+    pub text: Cow<'a, str>,
     /// How urgent it is.
     #[schema(value_type = String)]
     pub priority: Priority,
@@ -140,16 +147,11 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
     /// The faceplate of one of [`Line::loops`].
     pub fn pid_loop(&self, block: &'a Loop) -> LoopPlate<'a> {
         let (line, points) = (self.line, block.points);
-        let ratio = match block.remote {
-            Some(Remote::Ratio { ratio, .. }) => Some(ratio),
-            _ => None,
-        };
-        let tuning = [Some(points.gain), points.integral, points.derivative, points.ramp, ratio];
         let drives = match &block.target {
             Target::Legs(legs) => {
                 legs.iter().map(|leg| &*line.actuators[leg.actuator.index()].name).collect()
             }
-            Target::Inner(at) => vec![&*line.loops[*at].name],
+            target => target.loops().iter().map(|&at| &*line.loops[at].name).collect(),
         };
         LoopPlate {
             name: &block.name,
@@ -161,7 +163,11 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
             mode: self.field(points.mode),
             target_mode: Mode::of(self.setting(points.mode)),
             actual_mode: self.value(points.actual_mode).map(Mode::of),
-            tuning: tuning.into_iter().flatten().map(|id| self.field(id)).collect(),
+            tuning: block
+                .settings()
+                .filter(|&id| id != points.setpoint)
+                .map(|id| self.field(id))
+                .collect(),
             drives,
         }
     }
@@ -171,7 +177,7 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
         let interlocks = motor.interlocks.iter().map(|condition| (condition, true));
         let permissives = motor.permissives.iter().map(|condition| (condition, false));
         let obstacles = interlocks.chain(permissives).filter(|(condition, adverse)| {
-            self.value(condition.point).is_none_or(|value| condition.holds(value, 0.0) == *adverse)
+            condition.value(|id| self.value(id)).is_none_or(|it| condition.holds(it) == *adverse)
         });
         MotorPlate {
             name: &motor.name,
@@ -188,10 +194,11 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
     pub fn alarm(&self, alarm: &'a Alarm) -> AlarmRow<'a> {
         AlarmRow {
             name: &alarm.name,
-            text: &alarm.text,
+            text: self.text(alarm, self.value(alarm.when.point)),
             priority: alarm.priority,
             state: self.state(alarm),
-            condition: &alarm.when.text,
+            condition: self.condition(alarm),
+            limit: alarm.limit.map(|id| self.field(id)),
             watched: self.field(alarm.when.point),
             acknowledge: self.field(alarm.acknowledged),
             shelve: self.field(alarm.shelve),
@@ -219,7 +226,9 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
                 sequence: entry.sequence,
                 unix_ms: entry.unix_ms,
                 name: alarm.map_or("(removed)", |it| &it.name),
-                text: alarm.map_or("An alarm that the line's file no longer has", |it| &it.text),
+                text: alarm.map_or("An alarm that the line's file no longer has".into(), |it| {
+                    self.text(it, Some(entry.value.into()))
+                }),
                 priority: alarm.map_or(Priority::Low, |it| it.priority),
                 state: entry.state,
                 value: Some(entry.value).filter(|value| value.is_finite()),
@@ -231,6 +240,27 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
     /// The state of one of [`Line::alarms`].
     pub fn state(&self, alarm: &Alarm) -> AlarmState {
         AlarmState::of(alarm, |id| self.setting(id))
+    }
+
+    /// Why one of [`Line::programs`] is not running, if it is not.
+    pub fn stop(&self, program: &Program) -> Option<Stop> {
+        Stop::of(self.setting(program.fault))
+    }
+
+    /// An alarm that watches a program says why that has stopped, and at which line.
+    fn text(&self, alarm: &'a Alarm, watched: Option<f64>) -> Cow<'a, str> {
+        let program = self.line.programs.iter().find(|it| it.fault == alarm.when.point);
+        let why = program.zip(watched).and_then(|(program, code)| program.explain(code));
+        why.map_or(Cow::Borrowed(&alarm.text), Cow::Owned)
+    }
+
+    fn condition(&self, Alarm { when, limit, .. }: &'a Alarm) -> Cow<'a, str> {
+        match limit.map(|id| self.setting(id)).zip(when.text.rfind(['<', '>', '='])) {
+            Some((limit, sign)) if limit != when.limit => {
+                format!("{} {limit}", &when.text[..=sign]).into()
+            }
+            _ => Cow::Borrowed(&when.text),
+        }
     }
 
     fn field(&self, id: PointId) -> Field<'a> {

@@ -106,6 +106,13 @@ impl Pid {
         self.stuck = stuck;
     }
 
+    /// Draws the integral toward an output that was chosen in place of ours, and is `by` higher.
+    /// A controller that is passed over so comes to rest just its proportional term away from it.
+    pub(crate) fn follow(&mut self, by: f64, elapsed_s: f64) {
+        let share = self.tuning.integral_s.map_or(0.0, |time| (elapsed_s / time).min(1.0));
+        self.memory.integral += by * share;
+    }
+
     /// The output, `elapsed_s` after the last one, between the low and the high limit.
     pub fn step(
         &mut self,

@@ -85,6 +85,8 @@ pub struct Scan<'a> {
     pub upsets: Vec<Upset>,
     /// By [`Slot::index`]. At a start it has every setting that has ever been written.
     pub written: BTreeMap<u32, Written>,
+    /// By [`Slot::index`]: the orders that programs have given in this step.
+    pub asked: BTreeMap<u32, f64>,
     pub last_serial: Cell<Serial>,
     /// By position: when the order was given that put an actuator where it is, if one did.
     pub orders: &'a [Cell<Millis>],
@@ -106,12 +108,17 @@ impl Scan<'_> {
         Room { until: self.changed_words + ROOM_WORDS }
     }
 
-    /// The value of any point, if it has a good one.
+    /// The value of one of a block's own points, if it has one.
     pub fn read(&self, source: Source) -> Option<f64> {
         read(source, &self.next.state, &self.step.sample.inputs)
     }
 
-    /// The same for a condition: see [`Signal::read`].
+    /// The value of any point, if it has a good one.
+    pub fn raw(&self, signal: Signal) -> Option<f64> {
+        signal.raw(&self.next.state, &self.step.sample.inputs)
+    }
+
+    /// The same, to compare with: see [`Signal::read`].
     pub fn value(&self, signal: Signal) -> Option<f64> {
         signal.read(&self.next.state, &self.step.sample.inputs)
     }
@@ -188,6 +195,16 @@ impl Scan<'_> {
         }
     }
 
+    /// A program gives an order to the block that has this point, which runs later in the step.
+    pub fn ask(&mut self, slot: Slot, value: f64) {
+        self.asked.insert(slot.index, value);
+    }
+
+    /// What a program has asked of this point.
+    pub fn asked(&self, slot: Slot) -> Option<f64> {
+        self.asked.get(&slot.index).copied()
+    }
+
     /// Puts a point back as it was, if a client has just written it too late.
     pub fn refuse_if_late(&mut self, slot: Slot, event: Millis) -> Order {
         let order = self.order(slot, event);
@@ -232,6 +249,7 @@ pub fn read(source: Source, state: &State, inputs: &[f32]) -> Option<f64> {
         Source::Output(cell) => state.get(cell).into(),
         Source::Kept(cell) => state.get(cell)?.into(),
         Source::Setting(slot) => slot.value(state),
+        Source::Variable(variable) => variable.read(state),
     };
     value.is_finite().then_some(value)
 }

@@ -4,19 +4,15 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use baton_model::{
-    ActuatorId, BootId, GatewayId, Line, LocalTime, PointId, ROUNDING, Remote, Serial, Stamp,
-    Timing,
-};
+use baton_model::{BootId, GatewayId, Line, LocalTime, PointId, ROUNDING, Serial, Stamp, Timing};
 
-use crate::alarm::{AlarmBlock, Wait};
+use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
-use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind};
+use crate::blocks::Block;
+use crate::layout::{Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
-use crate::pid_loop::LoopBlock;
 use crate::scan::{Millis, Scan, Upset, Written};
 use crate::state::Cell;
-use crate::station::Station;
 use crate::{AlarmState, Latches, Offer, State, Step, Stepped};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
@@ -45,8 +41,7 @@ pub struct Section {
     gateway: GatewayId,
     timing: Timing,
     words: usize,
-    /// How many of those can change in every cycle.
-    busy_words: usize,
+    ordinary_patch: usize,
     rests: Vec<f32>,
     header: Header,
     /// By point.
@@ -54,11 +49,7 @@ pub struct Section {
     pub(crate) settings: Box<[(PointId, Slot)]>,
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
     /// These run in the order in which they stand here.
-    motors: Box<[MotorBlock]>,
-    loops: Box<[LoopBlock]>,
-    stations: Box<[Station]>,
-    /// Interlocks may rest on these, so they never wait. The line's file limits their number.
-    watched_alarms: Box<[AlarmBlock]>,
+    blocks: Box<[Block]>,
     other_alarms: AlarmQueue,
     /// See [`Scan::orders`].
     orders: Box<[Cell<Millis>]>,
@@ -81,7 +72,7 @@ struct Header {
 }
 
 impl Section {
-    /// The blocks whose actuators lie behind a gateway, and the alarms of its units.
+    /// The blocks whose actuators lie behind a gateway, and the other blocks of its units.
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
         let layout = &mut Layout::new(line, gateway);
         let header = Header {
@@ -94,32 +85,21 @@ impl Section {
             lost_at: layout.cell(),
             confirmed_at: layout.cell(),
         };
-        let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
-        let outermost = (0..line.loops.len()).filter(|&at| {
-            let block = &line.loops[at];
-            behind(line, block.actuator) == gateway && !matches!(block.remote, Some(Remote::Outer))
-        });
-        let actuators = line.gateways[gateway.index()].actuators.clone();
-        let watched = line.watched_alarms();
-        let alarms = |layout: &mut Layout<'_>, is_watched: bool| {
-            let ours = line.alarms.iter().zip(0..).filter(|&(alarm, at)| {
-                alarm.gateway == gateway && watched[usize::from(at)] == is_watched
-            });
-            Vec::from_iter(ours.map(|(config, at)| AlarmBlock::new(layout, at, config)))
-        };
+        let blocks = Block::all(layout, &line.schedule());
+        let alarms = line.alarms.iter().zip(0..).zip(line.watched_alarms());
+        let others =
+            alarms.filter(|&((alarm, _), is_watched)| alarm.gateway == gateway && !is_watched);
+        let others = others.map(|((config, at), _)| AlarmBlock::new(layout, at, config)).collect();
         Self {
             gateway,
             timing: line.timing,
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             header,
-            motors: motors.map(|config| MotorBlock::new(layout, config)).collect(),
-            loops: outermost.map(|at| LoopBlock::new(layout, at)).collect(),
-            stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
-            watched_alarms: alarms(layout, true).into(),
-            other_alarms: AlarmQueue::new(alarms(layout, false), layout),
+            blocks,
+            other_alarms: AlarmQueue::new(others, layout),
             orders: line.actuators_of(gateway).iter().map(|_| layout.cell()).collect(),
             words: layout.words as usize,
-            busy_words: layout.busy_words(),
+            ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
             signals: layout.signals().collect(),
             settings: std::mem::take(&mut layout.settings).into(),
             mirrors: std::mem::take(&mut layout.mirrors),
@@ -140,23 +120,19 @@ impl Section {
         self.note_confirmation(&mut scan);
 
         // Every late order is refused before any block can read it.
-        self.motors.iter().for_each(|block| block.take_orders(&mut scan));
-        self.loops.iter().for_each(|block| block.take_orders(&mut scan));
-        self.alarm_blocks().for_each(|block| block.take_orders(&mut scan));
+        self.blocks.iter().for_each(|block| block.take_orders(&mut scan));
+        self.other_alarms.blocks.iter().for_each(|block| block.take_orders(&mut scan));
 
-        self.motors.iter().for_each(|block| block.run(&mut scan));
-        self.loops.iter().for_each(|block| block.run(&mut scan));
-        self.stations.iter().for_each(|block| block.run(&mut scan));
-        self.watched_alarms.iter().for_each(|block| block.run(&mut scan, Wait::default()));
+        self.blocks.iter().for_each(|block| block.run(&mut scan));
         self.other_alarms.run(&mut scan);
         let room = scan.room();
-        self.motors.iter().for_each(|block| block.save_marks(&mut scan, room));
+        self.motors().for_each(|block| block.save_marks(&mut scan, room));
         scan.next
     }
 
-    /// No patch has more bytes than this while nothing happens but noise and the work of its loops.
+    /// No patch has more bytes than this while nothing happens but noise and the work of its loops and programs.
     pub fn ordinary_patch(&self) -> usize {
-        self.busy_words * BUSY_WORD_BYTES
+        self.ordinary_patch
     }
 
     /// How many actuators it drives.
@@ -184,7 +160,7 @@ impl Section {
         let mut alarms: Vec<_> = alarms.collect();
         alarms.sort_by_key(|&(number, _)| number);
         Latches {
-            trips: self.motors.iter().filter_map(|block| block.trip_to_log(state)).collect(),
+            trips: self.motors().filter_map(|block| block.trip_to_log(state)).collect(),
             alarms: Some(alarms),
         }
     }
@@ -216,8 +192,8 @@ impl Section {
 
     /// Its computed points, always in the same order.
     pub fn shown(&self, state: &State) -> Vec<Shown> {
-        let mut shown: Vec<_> = self.motors.iter().map(|block| block.shown(state)).collect();
-        self.loops.iter().for_each(|block| block.show(state, &mut shown));
+        let mut shown = Vec::new();
+        self.blocks.iter().for_each(|block| block.show(state, &mut shown));
         shown
     }
 
@@ -261,7 +237,11 @@ impl Section {
     }
 
     fn alarm_blocks(&self) -> impl Iterator<Item = &AlarmBlock> {
-        self.watched_alarms.iter().chain(&self.other_alarms.blocks)
+        self.blocks.iter().filter_map(Block::alarm).chain(&self.other_alarms.blocks)
+    }
+
+    fn motors(&self) -> impl Iterator<Item = &MotorBlock> {
+        self.blocks.iter().filter_map(Block::motor)
     }
 
     fn signal_of(&self, point: PointId) -> Option<Signal> {
@@ -303,6 +283,7 @@ impl Section {
             is_start,
             upsets: vec![Upset::default(); self.rests.len()],
             written: BTreeMap::new(),
+            asked: BTreeMap::new(),
             last_serial: self.header.last_serial,
             orders: &self.orders,
             changed_words: 0,

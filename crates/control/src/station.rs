@@ -1,11 +1,11 @@
 //! Actuators that have no loop or motor.
 
-use baton_model::ActuatorId;
+use baton_model::{ActuatorId, PointKind};
 
-use crate::layout::{Layout, Source};
+use crate::layout::{Layout, Signal};
 use crate::scan::Scan;
 use crate::state::Cell;
-use crate::watch::{Guards, Verdict};
+use crate::watch::{GRACE_S, Guards, Timer, Verdict};
 
 #[derive(Debug)]
 pub struct Station {
@@ -17,24 +17,27 @@ pub struct Station {
 enum Duty {
     /// It stands at rest, and the gateway moves it away for the length of an action.
     Actions { rest: f32, safe: f32, interlocks: Guards },
-    /// It follows a written point, across that point's span.
-    Follow { point: Source, span: (f64, f64) },
+    /// It follows a point, across that point's span. If a computed one stays bad, it goes to its safe state.
+    Follow { point: Signal, span: (f64, f64), fallback: Option<(f32, Timer)> },
 }
 
 impl Station {
-    pub fn of(layout: &mut Layout<'_>, id: ActuatorId) -> Option<Self> {
+    pub fn new(layout: &mut Layout<'_>, id: ActuatorId) -> Self {
         let line = layout.line;
         let actuator = &line.actuators[id.index()];
         let duty = match actuator.follows {
-            Some(id) => Duty::Follow { point: layout.source(id), span: line.catalog.span(id) },
-            None if actuator.actions => Duty::Actions {
+            Some(id) => {
+                let safe = actuator.safe.filter(|_| line.catalog.kind(id) == PointKind::Computed);
+                let fallback = safe.map(|safe| (safe, Timer::new(layout)));
+                Duty::Follow { point: layout.signal(id), span: line.catalog.span(id), fallback }
+            }
+            None => Duty::Actions {
                 rest: actuator.rest,
                 safe: actuator.safe.unwrap_or(actuator.rest),
                 interlocks: Guards::interlocks(layout, &actuator.interlocks),
             },
-            None => return None,
         };
-        Some(Self { actuator: layout.output(id), duty })
+        Self { actuator: layout.output(id), duty }
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
@@ -49,9 +52,12 @@ impl Station {
                     f64::from(*safe)
                 }
             },
-            Duty::Follow { point, span: (min, max) } => {
-                let Some(value) = scan.read(*point) else { return };
-                100.0 * (value - min) / (max - min)
+            &Duty::Follow { point, span: (min, max), fallback } => {
+                let wanted = scan.raw(point).map(|value| 100.0 * (value - min) / (max - min));
+                let safe =
+                    fallback.filter(|(_, bad)| bad.has_lasted(scan, wanted.is_none(), GRACE_S));
+                let Some(output) = wanted.or(safe.map(|(safe, _)| safe.into())) else { return };
+                output
             }
         };
         scan.drive(self.actuator, output);

@@ -1,9 +1,9 @@
 //! Conditions and timers, as they unfold from cycle to cycle.
 
-use baton_model::Condition;
+use baton_model::{Comparison, Condition, Formula};
 
 use crate::State;
-use crate::layout::{Layout, Signal};
+use crate::layout::{Layout, Signal, Slot};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 
@@ -47,35 +47,75 @@ impl Timer {
     }
 }
 
-/// A condition, which must be checked in every cycle.
+/// A formula, and where its inputs are read.
+#[derive(Debug)]
+pub struct Evaluator {
+    formula: Formula,
+    inputs: Box<[Signal]>,
+}
+
+impl Evaluator {
+    pub fn new(layout: &mut Layout<'_>, formula: &Formula) -> Self {
+        let inputs = formula.inputs.iter().map(|&point| layout.signal(point)).collect();
+        Self { formula: formula.clone(), inputs }
+    }
+
+    pub fn value(&self, scan: &Scan<'_>) -> Option<f64> {
+        self.formula.value(self.inputs.iter().map(|&signal| scan.value(signal)))
+    }
+}
+
+/// A condition. It has no words of its own.
+#[derive(Debug)]
+pub struct Test {
+    signal: Signal,
+    formula: Option<Box<Evaluator>>,
+    comparison: Comparison,
+    limit: f64,
+    /// The written point that takes the place of that.
+    pub movable_limit: Option<Slot>,
+}
+
+impl Test {
+    pub fn new(layout: &mut Layout<'_>, condition: &Condition) -> Self {
+        let &Condition { point, ref formula, comparison, limit, .. } = condition;
+        let formula = formula.as_ref().map(|it| Evaluator::new(layout, it).into());
+        Self { signal: layout.signal(point), formula, comparison, limit, movable_limit: None }
+    }
+
+    /// What it compares, if that is good.
+    pub fn value(&self, scan: &Scan<'_>) -> Option<f64> {
+        self.formula.as_ref().map_or_else(|| scan.value(self.signal), |it| it.value(scan))
+    }
+
+    /// Whether it holds, if that is known.
+    pub fn holds(&self, scan: &Scan<'_>) -> Option<bool> {
+        self.holds_within(scan, 0.0)
+    }
+
+    fn holds_within(&self, scan: &Scan<'_>, deadband: f64) -> Option<bool> {
+        let limit = self.movable_limit.map_or(self.limit, |slot| scan.setting(slot));
+        Some(self.comparison.holds(self.value(scan)?, limit, deadband))
+    }
+}
+
+/// A condition that is not left in doubt for long. It must be checked in every cycle.
 #[derive(Debug)]
 pub struct Watch {
-    condition: Condition,
-    signal: Signal,
+    pub test: Test,
     bad: Timer,
 }
 
 impl Watch {
     pub fn new(layout: &mut Layout<'_>, condition: &Condition) -> Self {
-        let signal = layout.signal(condition.point);
-        Self { condition: condition.clone(), signal, bad: Timer::new(layout) }
-    }
-
-    /// The value of its point, if that is good.
-    pub fn value(&self, scan: &Scan<'_>) -> Option<f64> {
-        scan.value(self.signal)
-    }
-
-    /// Whether it holds, if its point is good. Unlike a check, this changes nothing.
-    pub fn peek(&self, scan: &Scan<'_>) -> Option<bool> {
-        self.value(scan).map(|value| self.condition.holds(value, 0.0))
+        Self { test: Test::new(layout, condition), bad: Timer::new(layout) }
     }
 
     /// Whether it holds. Without a good value that is unknown at first, and then it is `worst`.
     pub fn check(&self, scan: &mut Scan<'_>, deadband: f64, worst: bool) -> Option<bool> {
-        let value = self.value(scan);
-        let given_up = self.bad.has_lasted(scan, value.is_none(), GRACE_S);
-        value.map(|value| self.condition.holds(value, deadband)).or(given_up.then_some(worst))
+        let holds = self.test.holds_within(scan, deadband);
+        let given_up = self.bad.has_lasted(scan, holds.is_none(), GRACE_S);
+        holds.or(given_up.then_some(worst))
     }
 }
 

@@ -4,7 +4,7 @@
 //! on one machine may each hold a catalog. So a family is kept as its first name and a count, and
 //! its other names are spelled out only when someone asks for one.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt::Write;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -141,6 +141,11 @@ impl Catalog {
         self.traits_of(self.family_of(id)).span
     }
 
+    /// This point's engineering unit.
+    pub fn unit(&self, id: PointId) -> &str {
+        &self.traits_of(self.family_of(id)).unit
+    }
+
     /// The values that this point takes.
     pub fn domain(&self, id: PointId) -> Domain<'static> {
         let traits = self.traits_of(self.family_of(id));
@@ -186,9 +191,10 @@ impl Catalog {
         fingerprint(&families.map(|f| (self.first_name(f), f.ids.end)).collect::<Vec<_>>())
     }
 
-    /// Each family's unit, span and first value.
-    pub(crate) fn scales(&self) -> impl serde::Serialize {
-        let traits = self.families.iter().map(|family| self.traits_of(family));
+    /// Each family's unit, span and first value, but for some single points.
+    pub(crate) fn scales(&self, left_out: &BTreeSet<PointId>) -> impl serde::Serialize {
+        let families = self.families.iter().filter(|it| !left_out.contains(&PointId(it.ids.start)));
+        let traits = families.map(|family| self.traits_of(family));
         Vec::from_iter(traits.map(|it| (&it.unit, it.span, it.initial)))
     }
 

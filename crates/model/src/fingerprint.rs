@@ -23,7 +23,11 @@ impl Line {
             catalog,
             loops,
             motors,
+            calculations,
+            programs,
             alarms,
+            // Each program has a digest of its own.
+            sources: _,
             // Nodes of two lines have no keys in common.
             identity: _,
             predates_identities: _,
@@ -42,12 +46,14 @@ impl Line {
         let gateways: Vec<_> = gateways.iter().map(shared_by_gateway).collect();
         let names = (catalog.fingerprint(), catalog.fingerprint_of(0..catalog.len() as u32));
 
-        let blocks = (actuators, loops, motors);
-        let mut used = points_in(&blocks);
+        let mut used = points_in(&(actuators, loops, motors, calculations));
+        used.extend(programs.iter().flat_map(|it| points_in(&(&it.bindings, &it.points))));
+        let blocks = (actuators, loops, motors, calculations, programs);
         // Every alarm has words in its section's state, and so does each point that it reads.
-        let watched =
-            |it: &Alarm| (it.gateway, it.when.point, it.unless.as_ref().map(|it| it.point));
-        let layout: Vec<_> = alarms.iter().map(watched).collect();
+        let layout =
+            Vec::from_iter(alarms.iter().map(|it| {
+                (it.gateway, it.when.points(), it.unless.as_ref().map(|it| it.points()))
+            }));
         let alarms = alarms_that_feed(&mut used, alarms);
         used.extend(points_in(&layout));
         let scales: Vec<_> =
@@ -59,7 +65,9 @@ impl Line {
     /// take it up one at a time. Until they all have, the line is not healthy.
     pub fn digests(&self) -> Digests {
         let Self { takeover, restart, display_rate, catch_up_rate, mqtt, .. } = self;
-        let of_gateway = fingerprint(&(takeover, restart, display_rate, self.catalog.scales()));
+        // Only copies run alarms.
+        let scales = self.catalog.scales(&self.alarms.iter().filter_map(|it| it.limit).collect());
+        let of_gateway = fingerprint(&(takeover, restart, display_rate, scales));
         let alarms = Vec::from_iter(self.alarms.iter().map(|it| (it, &it.text, it.priority)));
         Digests { of_gateway, of_copy: fingerprint(&(of_gateway, catch_up_rate, mqtt, alarms)) }
     }

@@ -33,8 +33,10 @@ mod timing;
 pub use action::{Action, ActionId, Cut, Outcome};
 pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa};
 pub use blocks::{
-    Alarm, Command, Comparison, Condition, Confirmation, Feedforward, Journal, Leg, Loop,
-    LoopPoints, Mode, Motor, OnOff, Priority, Remote, Target, Tracking,
+    Alarm, Binding, BlockId, Calculation, Command, Comparison, Condition, Confirmation, Described,
+    Feedforward, Formula, Input, Journal, Leg, Link, Loop, LoopPoints, Mode, Motor, OnOff,
+    Priority, Program, Purpose, Reading, Remote, Schedule, Select, Sources, Stop, Target, Test,
+    Total, Tracking, value_of,
 };
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, device_addresses, example};

@@ -1,14 +1,13 @@
 //! A line's configuration, checked and with every name resolved.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::modbus::Device;
 use crate::{
-    ActuatorId, Alarm, Catalog, Condition, GatewayId, Identity, Journal, Loop, Motor, Mqtt, NodeId,
-    OpcUa, PointId, Roster, Simulation, Sockets, Timing,
+    ActuatorId, Alarm, Calculation, Catalog, Condition, GatewayId, Identity, Journal, Loop, Motor,
+    Mqtt, NodeId, OpcUa, PointId, Program, Roster, Simulation, Sockets, Sources, Timing,
 };
 
 /// Everything that the nodes of one line agree on.
@@ -42,6 +41,12 @@ pub struct Line {
     pub loops: Vec<Loop>,
     /// Its motors and on/off valves.
     pub motors: Vec<Motor>,
+    /// Its computed points that are worked out from others.
+    pub calculations: Vec<Calculation>,
+    /// Its programs.
+    pub programs: Vec<Program>,
+    /// Their files.
+    pub sources: Sources,
     /// Its process alarms.
     pub alarms: Vec<Alarm>,
     /// Their journal, if there are any.
@@ -126,7 +131,7 @@ pub struct Actuator {
     pub actions: bool,
     /// Where it stands between actions. A simulated actuator starts here.
     pub rest: f32,
-    /// The written point that positions it, across that point's span: a hand station.
+    /// The point that positions it, across that point's span: a hand station.
     pub follows: Option<PointId>,
     /// While any of these holds it takes no action, and stands in its safe state.
     pub interlocks: Vec<Condition>,
@@ -207,30 +212,19 @@ impl Line {
         self.actuators.iter().position(|a| a.name == name).map(|i| ActuatorId(i as u16))
     }
 
-    /// For each alarm, whether some block tests or follows it, behind any gateway.
-    pub fn watched_alarms(&self) -> Vec<bool> {
-        let motors = self.motors.iter().flat_map(|block| {
-            let feedback = block.confirmation.iter().map(|it| &it.when);
-            block.interlocks.iter().chain(&block.permissives).chain(feedback)
-        });
-        let loops = self.loops.iter().flat_map(|block| &block.tracking).flat_map(|it| &it.when);
-        let stations = self.actuators.iter().flat_map(|actuator| &actuator.interlocks);
-        let alarms = self.alarms.iter().flat_map(|block| block.unless.iter().chain([&block.when]));
-        let tested = motors.chain(loops).chain(stations).chain(alarms).map(|it| it.point);
-        let followed = self.actuators.iter().filter_map(|actuator| actuator.follows);
-        let watched: BTreeSet<_> = tested.chain(followed).collect();
-        self.alarms.iter().map(|it| it.points().iter().any(|at| watched.contains(at))).collect()
-    }
-
     /// The gateway whose blocks keep each point that control computes or replies to.
     pub fn keepers(&self) -> impl Iterator<Item = (PointId, GatewayId)> {
         let behind = |actuator: ActuatorId| self.actuators[actuator.index()].gateway;
-        let loops = (self.loops.iter())
-            .flat_map(move |it| it.kept_points().map(move |point| (point, behind(it.actuator))));
+        let loops =
+            self.loops.iter().flat_map(|it| it.kept_points().map(|point| (point, it.gateway)));
         let motors = (self.motors.iter())
             .flat_map(move |it| it.kept_points().map(move |point| (point, behind(it.actuator))));
         let alarms = self.alarms.iter().flat_map(|it| it.points().map(|point| (point, it.gateway)));
-        loops.chain(motors).chain(alarms)
+        let programs = self.programs.iter().flat_map(|it| {
+            it.kept_points().chain(it.assigned_points()).map(|point| (point, it.gateway))
+        });
+        let calculations = self.calculations.iter().map(|it| (it.point, it.gateway));
+        loops.chain(motors).chain(alarms).chain(programs).chain(calculations)
     }
 
     /// The actuators behind one gateway.

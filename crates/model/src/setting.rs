@@ -145,13 +145,13 @@ impl Line {
     /// orders, and the [marks](Self::marks) that motors' orders are judged against.
     pub fn orders(&self) -> Vec<(PointId, GatewayId)> {
         let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
-        let loops =
-            self.loops.iter().map(|b| ([b.points.mode, b.points.manual], behind(b.actuator)));
+        let loops = self.loops.iter().map(|b| ([b.points.mode, b.points.manual], b.gateway));
         let motors = self.motors.iter().flat_map(|b| {
             [[b.command, b.held], [b.trip, b.locked]].map(|points| (points, behind(b.actuator)))
         });
         let alarms = self.alarms.iter().map(|b| ([b.acknowledged, b.shelve], b.gateway));
-        let blocks = loops.chain(motors).chain(alarms);
+        let programs = self.programs.iter().map(|b| ([b.fault, b.locked], b.gateway));
+        let blocks = loops.chain(motors).chain(alarms).chain(programs);
         let mut orders: Vec<_> =
             blocks.flat_map(|(points, gateway)| points.map(|point| (point, gateway))).collect();
         orders.sort_unstable();
@@ -166,14 +166,21 @@ impl Line {
             let lock_out = written(b.trip).filter(|&value| value != 0.0);
             [stop.map(|_| (b.held, 1.0)), lock_out.map(|trip| (b.locked, trip))]
         });
+        let programs = (self.programs.iter())
+            .filter_map(|b| Some((b.locked, written(b.fault).filter(|&value| value != 0.0)?)));
         let unshelved = self.alarms.iter().filter(|b| written(b.shelve) == Some(0.0));
-        motors.flatten().chain(unshelved.map(|b| (b.shelved, Alarm::LONGEST_SHELF_H))).collect()
+        motors
+            .flatten()
+            .chain(programs)
+            .chain(unshelved.map(|b| (b.shelved, Alarm::LONGEST_SHELF_H)))
+            .collect()
     }
 
     /// The gateway that is to carry out this write, if it is an order whatever state its block is in.
     pub fn gateway_ordered_by(&self, point: PointId, value: f64) -> Option<GatewayId> {
         let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
-        let moved = self.loops.iter().find(|b| point == b.points.manual).map(|b| b.actuator);
+        let moved = self.loops.iter().find(|b| point == b.points.manual).map(|b| b.gateway);
+        let reset = self.programs.iter().find(|b| point == b.fault && value == 0.0);
         let started = self.motors.iter().find(|b| {
             point == b.command && Command::of(value) != Command::Stop
                 || point == b.trip && value == 0.0
@@ -182,7 +189,8 @@ impl Line {
             .alarms
             .iter()
             .find(|b| point == b.acknowledged && value >= 0.5 || point == b.shelve && value > 0.0);
-        moved.or(started.map(|b| b.actuator)).map(behind).or(silenced.map(|b| b.gateway))
+        let others = silenced.map(|b| b.gateway).or(reset.map(|b| b.gateway));
+        moved.or(started.map(|b| behind(b.actuator))).or(others)
     }
 }
 

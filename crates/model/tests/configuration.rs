@@ -135,7 +135,6 @@ fn a_file_is_read_with_a_byte_order_mark_and_refused_in_another_encoding() {
 #[test]
 fn dangling_and_repeated_names_are_refused() {
     check_refused("pv = \"FT1\"", "pv = \"FT9\"", 17, "unit T1 has no sensor `FT9`");
-    check_refused("pv = \"FT1\"", "pv = \"P08\"", 17, "no sensor `P08`");
     check_refused("actuator = \"FV2\"", "actuator = \"FV3\"", 18, "no actuator `FV3`");
     check_refused("[\"g1\", \"g2\"]", "[\"a\"]", 12, "write one of g1, g2");
     check_refused(
@@ -230,7 +229,7 @@ fn a_condition_that_could_never_work_is_refused() {
     let alarm =
         |when| format!("alarms = [{{ name = 'A', text = '', when = '{when}' }}]\nloops = [");
     assert!(edited("loops = [", &alarm("FIC1.MODE != 1")).is_ok());
-    check_refused("loops = [", &alarm("FT1 >= 5"), 16, "not a condition");
+    check_refused("loops = [", &alarm("FT1 => 5"), 16, "at character 5");
     check_refused("loops = [", &alarm("FIC1.MODE = 0.5"), 16, "0 (manual) or 1 (auto)");
     check_refused("loops = [", &alarm("FT1 > 7,5"), 16, "a point for decimals");
     assert!(edited("loops = [", &alarm("FIC1.MODE > 0.5")).is_ok());

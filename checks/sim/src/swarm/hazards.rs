@@ -31,6 +31,16 @@ const ORDERS: &[&[(&str, f64)]] = &[
     &[("TAH.SHELVE", 0.001)],
 ];
 
+/// The same for a tank that has a program.
+const PROGRAM_ORDERS: &[&[(&str, f64)]] = &[
+    &[("GO", 1.0)],
+    &[("GO", 1.0), ("TANK-FAULT.ACKED", 1.0)],
+    &[("TANK.Mischief", 0.0), ("TANK-FAULT.CODE", 0.0)],
+    &[("TANK.Mischief", 0.0), ("TANK-FAULT.CODE", 0.0), ("GO", 1.0)],
+    &[("TANK.Mischief", 1.0)],
+    &[("TANK.Mischief", 2.0)],
+];
+
 /// Something that some seeds have, if it is switched on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hazard {
@@ -52,6 +62,8 @@ pub enum Hazard {
     LateWrites,
     /// The line has a link of its own, with a deep buffer and a quarter more than it needs in health.
     OwnLink,
+    /// Each tank has a program, which operators start, upset and reset.
+    Programs,
 }
 
 impl Hazard {
@@ -67,7 +79,8 @@ impl Hazard {
 
     /// A seed has these only if they are asked for, and then always. They would tell every recorded
     /// seed's story anew.
-    pub const ON_REQUEST: &[Self] = &[Self::Watchdogs, Self::LateWrites, Self::OwnLink];
+    pub const ON_REQUEST: &[Self] =
+        &[Self::Watchdogs, Self::LateWrites, Self::OwnLink, Self::Programs];
 
     /// Whether a seed has it, when it is switched on.
     pub fn is_in(self, seed: u64) -> bool {
@@ -81,7 +94,7 @@ impl Hazard {
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
-            Self::Watchdogs | Self::LateWrites | Self::OwnLink => 1,
+            Self::Watchdogs | Self::LateWrites | Self::OwnLink | Self::Programs => 1,
         }
     }
 }
@@ -128,9 +141,11 @@ impl Hazards {
             setup.noise_percent = NOISE_PERCENT;
         }
         setup.has_logic = self.drawn.contains(&Hazard::Logic);
+        setup.has_programs = self.drawn.contains(&Hazard::Programs);
+        let has_journal = setup.has_logic || setup.has_programs;
         // The alarm journal alone is fifty times the points of a line without logic.
         setup.catch_up_rate =
-            setup.catch_up_rate.map(|rate| rate * if setup.has_logic { 50 } else { 1 });
+            setup.catch_up_rate.map(|rate| rate * if has_journal { 50 } else { 1 });
         if self.drawn.contains(&Hazard::RealState) {
             (setup.more_loops, setup.has_more_meters, setup.noise_percent) =
                 (90, true, NOISE_PERCENT);
@@ -160,7 +175,8 @@ impl Hazards {
                         Hazard::NamedNetworks => self.spoil_network(world),
                         Hazard::Flapping => self.lose_device(world),
                         Hazard::LargeBatches => self.write_recipe(world),
-                        Hazard::Logic => self.give_order(world),
+                        Hazard::Logic => self.give_order(world, ORDERS),
+                        Hazard::Programs => self.give_order(world, PROGRAM_ORDERS),
                         Hazard::LateWrites => self.delay_write(world),
                         Hazard::Noise | Hazard::RealState | Hazard::Watchdogs | Hazard::OwnLink => {
                             unreachable!("it stays")
@@ -225,10 +241,10 @@ impl Hazards {
         self.dice.up_to(ms(4_000))
     }
 
-    fn give_order(&mut self, world: &mut World) -> Duration {
+    fn give_order(&mut self, world: &mut World, orders: &[&[(&str, f64)]]) -> Duration {
         let copies: Vec<CopyId> = world.line.roster().copy_ids().collect();
         let tank = self.dice.between(1, world.tanks.len() as i32);
-        let order = self.dice.pick(ORDERS).iter();
+        let order = self.dice.pick(orders).iter();
         let batch: Vec<_> =
             order.map(|(tag, value)| (world.point(&format!("T{tank}-{tag}")), *value)).collect();
         world.write_values(self.dice.pick(&copies), &batch);

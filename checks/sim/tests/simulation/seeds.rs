@@ -18,6 +18,13 @@ fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
 }
 
 #[test]
+fn programs_agree_with_the_reference_controller_through_any_storm() {
+    let summary = run_all(0..300, &[Hazard::ALL, &[Hazard::Programs]].concat());
+    let Compared { takeovers, approximate_starts, .. } = summary.compared;
+    assert!(takeovers > summary.runs && approximate_starts > summary.runs / 20, "{summary}");
+}
+
+#[test]
 fn machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to() {
     run_all(0..300, &[Hazard::Flapping, Hazard::Logic, Hazard::Watchdogs, Hazard::LateWrites]);
 }

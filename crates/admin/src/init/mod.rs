@@ -103,10 +103,23 @@ pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> 
 }
 
 impl LineFile {
+    /// Checks that the plant in `dir` runs this very file, and its programs.
+    pub fn check_against(&self, dir: &Path) -> Result<()> {
+        let path = PlantDir::new(dir).line(&self.line.name).config();
+        let is_same = |it: Self| it.text == self.text && it.line.sources == self.line.sources;
+        ensure!(
+            Self::load(&path).is_ok_and(is_same),
+            "{} was made from other files: edit {} and its programs, or name a new directory",
+            dir.display(),
+            path.display()
+        );
+        Ok(())
+    }
+
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = baton_model::read_text(path)?;
-        Ok(Self { line: Line::parse(&path.display().to_string(), &text)?, text })
+        Ok(Self { line: Line::parse_at(path, &text)?, text })
     }
 }
 
@@ -160,6 +173,7 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     lines.par_iter().try_for_each(|LineFile { text, line }| {
         let line_dir = plant.line(&line.name);
         files::write_public(&line_dir.config(), text.as_bytes())?;
+        files::write_sources(&line_dir, line)?;
         provision::line(&line_dir, line, arbiter, &token)
     })?;
 

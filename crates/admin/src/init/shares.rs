@@ -12,7 +12,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::PlantDir;
+use baton_model::Line;
 
+use crate::files;
 use crate::manifest::{Manifest, Process};
 
 const SHARES: &str = "hosts";
@@ -64,6 +66,7 @@ fn move_node(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
     rename(&process.data, &first_disk(&first_start_dir(dir, process.address), process))?;
     rename(from.node(&process.id).path(), to.node(&process.id).path())?;
     fs::copy(from.config(), to.config())?;
+    files::write_sources(&to, &Line::load(from.config())?)?;
     fs::copy(from.public_keys(), to.public_keys())?;
     fs::copy(from.api_tokens(), to.api_tokens())?;
     Ok(())

@@ -8,7 +8,7 @@
 use baton_model::Loop;
 
 use crate::State;
-use crate::layout::{Layout, Slot, Source};
+use crate::layout::{Layout, Signal, Slot};
 use crate::pid::{Memory, Pid, Stuck, Tuning, glide};
 use crate::scan::{Millis, Scan};
 use crate::state::{Cell, Fixed};
@@ -25,6 +25,10 @@ pub struct Demand {
     pub last_output: f64,
     pub stuck: Option<Stuck>,
     pub was_paused: bool,
+    /// What its rivals leave of its output's range.
+    pub room: (f64, f64),
+    /// How far the output of the selector that it feeds was above its own.
+    pub passed_over_by: f64,
 }
 
 #[derive(Debug)]
@@ -35,6 +39,7 @@ pub struct Controller {
     integral_s: Option<Slot>,
     derivative: Option<Derivative>,
     feedforward: Option<Feedforward>,
+    sampler: Option<Sampler>,
 
     /// When it last started from an output, while its memory still fits the output.
     in_step_since: Cell<Millis>,
@@ -55,12 +60,21 @@ struct Derivative {
 
 #[derive(Debug)]
 struct Feedforward {
-    sensor: Source,
+    sensor: Signal,
     span: (f64, f64),
-    gain: f64,
+    gain: Slot,
     /// Its first good reading since the controller started, and its last.
     first_good: Cell<Option<f32>>,
     last_good: Cell<Option<f32>>,
+}
+
+/// Holds the measurement until a point changes.
+#[derive(Debug)]
+struct Sampler {
+    trigger: Signal,
+    seen: Cell<Option<f32>>,
+    seen_at: Cell<Millis>,
+    measurement: Cell<f32>,
 }
 
 impl Controller {
@@ -77,11 +91,17 @@ impl Controller {
                 measurement: layout.busy_cell(true),
             }),
             feedforward: config.feedforward.map(|feedforward| Feedforward {
-                sensor: layout.source(feedforward.from),
+                sensor: layout.signal(feedforward.from),
                 span: catalog.span(feedforward.from),
-                gain: feedforward.gain,
+                gain: layout.slot(feedforward.gain),
                 first_good: layout.cell(),
                 last_good: layout.busy_cell(true),
+            }),
+            sampler: config.sample.map(|point| Sampler {
+                trigger: layout.signal(point),
+                seen: layout.cell(),
+                seen_at: layout.cell(),
+                measurement: layout.cell(),
             }),
             in_step_since: layout.cell(),
             has_bias: layout.cell(),
@@ -93,6 +113,11 @@ impl Controller {
 
     pub fn is_in_step(&self, scan: &Scan<'_>) -> bool {
         scan.get(self.in_step_since) != 0
+    }
+
+    /// Whether it can tell when a sample comes, if it waits for them.
+    pub fn is_good(&self, scan: &Scan<'_>) -> bool {
+        self.sampler.as_ref().is_none_or(|sampler| scan.raw(sampler.trigger).is_some())
     }
 
     /// Something other than an operator has taken the output out of its hands.
@@ -123,6 +148,8 @@ impl Controller {
         let (tuning, is_in_step) = (self.tuning(&scan.next.state), self.is_in_step(scan));
         let keeps_bias = self.integral_s.is_none() && scan.get(self.has_bias);
         let (disturbance, shift) = self.disturbance(scan, is_in_step || keeps_bias);
+        let (measurement, elapsed_s) = self.sample(scan, demand.measurement, tuning);
+        let demand = &Demand { measurement, ..*demand };
         let (mut pid, mut offset) = if is_in_step {
             self.resume(scan, demand, shift)
         } else {
@@ -133,10 +160,12 @@ impl Controller {
         pid.retune(tuning, limits);
         pid.set_stuck(demand.stuck);
         let retuned = pid.memory().integral;
-        let output = pid.step(demand.setpoint, demand.measurement, scan.elapsed_s, limits);
+        let own = pid.step(demand.setpoint, measurement, elapsed_s, limits);
+        let output = own.max(demand.room.0).min(demand.room.1);
+        pid.follow(output - own + demand.passed_over_by, elapsed_s);
 
         let Memory { integral, slope, .. } = pid.memory();
-        if ![output, integral, offset, slope].iter().all(|number| number.abs() < Fixed::LARGEST) {
+        if ![own, integral, offset, slope].iter().all(|number| number.abs() < Fixed::LARGEST) {
             return Err(Fault);
         }
         if !is_in_step {
@@ -158,6 +187,22 @@ impl Controller {
             scan.set(derivative.measurement, demand.measurement as f32);
         }
         Ok(output)
+    }
+
+    /// The measurement to work on, and the time to integrate it over.
+    fn sample(&self, scan: &mut Scan<'_>, measurement: f64, tuning: Tuning) -> (f64, f64) {
+        let Some(sampler) = &self.sampler else { return (measurement, scan.elapsed_s) };
+        let (trigger, goes_on) =
+            (scan.raw(sampler.trigger).map(|it| it as f32), self.is_in_step(scan));
+        if goes_on && trigger == scan.get(sampler.seen) {
+            return (scan.get(sampler.measurement).into(), 0.0);
+        }
+        let waited_s = if goes_on { scan.seconds_since(scan.get(sampler.seen_at)) } else { 0.0 };
+        scan.set(sampler.seen, trigger);
+        scan.set(sampler.seen_at, scan.now);
+        scan.set(sampler.measurement, measurement as f32);
+        // However late a sample is, it repeats the proportional action only once.
+        ((measurement as f32).into(), waited_s.min(tuning.integral_s.unwrap_or_default()))
     }
 
     /// The controller as the last cycle left it, moved on by the feedforward and the glide.
@@ -187,9 +232,9 @@ impl Controller {
             return (None, 0.0);
         };
         let before = scan.get(last_good).filter(|_| goes_on);
-        let now = scan.read(sensor).map(|reading| reading.clamp(min, max) as f32).or(before);
+        let now = scan.raw(sensor).map(|reading| reading.clamp(min, max) as f32).or(before);
         let change = now.zip(before).map(|(now, before)| f64::from(now) - f64::from(before));
-        (now, gain * change.unwrap_or_default())
+        (now, scan.setting(gain) * change.unwrap_or_default())
     }
 
     /// Returns how far the disturbance has moved the output since the controller started.
@@ -200,7 +245,7 @@ impl Controller {
         let first = scan.get(first_good).filter(|_| goes_on).or(reading);
         scan.set(first_good, first);
         scan.set(last_good, reading);
-        reading.zip(first).map_or(0.0, |(now, first)| gain * f64::from(now - first))
+        reading.zip(first).map_or(0.0, |(now, first)| scan.setting(gain) * f64::from(now - first))
     }
 
     /// The tuning with which its memory was made.

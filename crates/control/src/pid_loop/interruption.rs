@@ -2,7 +2,7 @@
 
 use baton_model::Mode;
 
-use super::{Downstream, LoopBlock};
+use super::{Downstream, HANDSHAKE_S, LoopBlock, Others};
 use crate::scan::{Scan, Upset};
 use crate::watch::GRACE_S;
 
@@ -39,6 +39,15 @@ impl LoopBlock {
                 self.note_output(scan, output);
             }
             Downstream::Legs(_) => {}
+            // A limit that an operator has set by hand is not to become the valve's position.
+            Downstream::Others(Others::Selector { .. }) if is_held => {}
+            Downstream::Others(others) => {
+                let follows = self.is_adrift(scan) || scan.read(self.output).is_none();
+                if let Some(output) = others.standing(scan).filter(|_| follows) {
+                    scan.set(self.is_placed, false);
+                    self.note_output(scan, output);
+                }
+            }
             Downstream::Inner(_) if is_manual && is_parked => {
                 // What tracking asked for must not undo the safe state.
                 scan.set(self.is_suspended, scan.get(self.is_suspended) || upset.was_safe);
@@ -56,13 +65,26 @@ impl LoopBlock {
         }
     }
 
-    /// Whether it has an inner loop that will start again.
+    /// Loops that feed it from outside see no upset. They see that it is not listening, and follow it meanwhile.
+    pub(super) fn awaits_feeders(&self, scan: &mut Scan<'_>, upset: Upset) -> bool {
+        let Some(moved_at) = self.moved_at else { return false };
+        if upset.is_moved || upset.was_safe {
+            scan.set(moved_at, scan.now);
+        }
+        scan.seconds_since(scan.get(moved_at)) < HANDSHAKE_S
+    }
+
+    /// Whether what it feeds will start again.
     fn is_adrift(&self, scan: &Scan<'_>) -> bool {
-        self.inner().is_some_and(|inner| !inner.controller.is_in_step(scan))
+        match &self.downstream {
+            Downstream::Legs(_) => false,
+            Downstream::Inner(inner) => !inner.controller.is_in_step(scan),
+            Downstream::Others(_) => self.mode(&scan.next.state) == Mode::Initializing,
+        }
     }
 
     fn follow_measurement(&self, scan: &mut Scan<'_>) {
-        let measurement = scan.read(self.measurement);
+        let measurement = scan.raw(self.measurement);
         measurement.into_iter().for_each(|value| self.setpoint.follow(scan, value));
     }
 

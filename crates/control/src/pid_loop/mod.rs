@@ -5,13 +5,15 @@
 
 mod controller;
 mod interruption;
+mod others;
 mod setpoint;
 
-use baton_model::{LoopPoints, Mode, Target};
+use baton_model::{LoopPoints, Mode, Remote, Target};
 
 use self::controller::{Controller, Fault};
+use self::others::{Limits, Others};
 use self::setpoint::Setpoint;
-use crate::layout::{Layout, Slot, Source};
+use crate::layout::{Layout, Signal, Slot, Source};
 use crate::order::Cutoff;
 use crate::pid::Stuck;
 use crate::scan::{self, Millis, Order, Scan, Upset};
@@ -22,6 +24,8 @@ use crate::{Shown, State};
 
 /// In percent of span.
 const DEADBAND: f32 = 0.05;
+/// After its actuator has been moved, a loop waits this long for the loops that feed it to start again from there.
+const HANDSHAKE_S: f64 = 1.0;
 /// The earliest time that there is.
 const LONG_AGO: Millis = 1;
 
@@ -30,12 +34,11 @@ pub struct LoopBlock {
     /// Its position among the line's loops.
     number: usize,
     points: LoopPoints,
-    direct: bool,
     latches: bool,
-    output_limits: (f64, f64),
+    limits: Limits,
     /// The width of the measurement's span.
     span: f64,
-    measurement: Source,
+    measurement: Signal,
     target_mode: Slot,
     manual: Slot,
     /// `.HELD`, if it latches: whether only an order may let it move by itself again.
@@ -55,6 +58,8 @@ pub struct LoopBlock {
     latched_at: Cell<Millis>,
     /// When it last latched, or was put in manual. A move from before that was not meant for now.
     manual_since: Cutoff,
+    /// When something else last moved its actuators, if it has a master or a selector.
+    moved_at: Option<Cell<Millis>>,
     /// Whether tracking placed the output, and nothing has been told to move it since.
     is_parked: Cell<bool>,
     /// Whether the output was placed at all, and not just found from what lies downstream.
@@ -71,6 +76,7 @@ pub struct LoopBlock {
 enum Downstream {
     Legs(Legs),
     Inner(Box<LoopBlock>),
+    Others(Others),
 }
 
 impl LoopBlock {
@@ -78,14 +84,15 @@ impl LoopBlock {
         let config = &layout.line.loops[number];
         let (min, max) = layout.line.catalog.span(config.pv);
         let tracking = config.tracking.as_ref();
+        let is_fed =
+            matches!(config.remote, Some(Remote::Master { .. })) || !config.rivals.is_empty();
         Self {
             number,
             points: config.points,
-            direct: config.direct,
             latches: config.latch,
-            output_limits: config.output_limits,
+            limits: Limits::new(layout, config),
             span: max - min,
-            measurement: layout.source(config.pv),
+            measurement: layout.signal(config.pv),
             target_mode: layout.slot(config.points.mode),
             manual: layout.slot(config.points.manual),
             held: config.points.held.map(|point| layout.slot(point)),
@@ -99,6 +106,7 @@ impl LoopBlock {
             paused: Timer::new(layout),
             latched_at: layout.cell(),
             manual_since: Cutoff::new(layout),
+            moved_at: is_fed.then(|| layout.cell()),
             is_parked: layout.cell(),
             is_placed: layout.cell(),
             is_suspended: layout.cell(),
@@ -107,6 +115,8 @@ impl LoopBlock {
             downstream: match &config.target {
                 Target::Legs(legs) => Downstream::Legs(Legs::new(layout, legs)),
                 Target::Inner(at) => Downstream::Inner(Box::new(Self::new(layout, *at))),
+                Target::Followers(all) => Downstream::Others(Others::followers(layout, all)),
+                Target::Selector(at) => Downstream::Others(Others::selector(layout, *at)),
             },
         }
     }
@@ -164,13 +174,25 @@ impl LoopBlock {
         }
     }
 
+    /// A client's write of the same step outranks it, and only an operator releases a loop that has faulted.
+    fn take_programs_mode(&self, scan: &mut Scan<'_>) {
+        let is_free = scan.get(self.latched_at) == 0 && !scan.is_written(self.target_mode);
+        let asked = scan.asked(self.target_mode).map(Mode::of);
+        if let Some(mode) = asked.filter(|&mode| is_free && mode != self.target(scan)) {
+            scan.reply(self.target_mode, mode.value());
+            self.manual_since.move_to_now(scan);
+        }
+    }
+
     /// Decides the actual mode, and whether the controller's memory still fits the output.
     /// Returns what has happened to the actuators at the end of the cascade.
     fn settle(&self, scan: &mut Scan<'_>) -> Upset {
         let upset = match &self.downstream {
             Downstream::Legs(legs) => legs.upset(scan),
             Downstream::Inner(inner) => inner.settle(scan),
+            Downstream::Others(_) => Upset::default(),
         };
+        self.take_programs_mode(scan);
         let mode = self.actual_mode(scan, upset);
         scan.set(self.mode, Some(mode.value() as f32));
         scan.set(self.is_sound, !upset.is_lost && !scan.get(self.is_faulted));
@@ -183,22 +205,32 @@ impl LoopBlock {
     fn actual_mode(&self, scan: &mut Scan<'_>, upset: Upset) -> Mode {
         let target = self.target(scan);
         let tracking = self.tracking.check(scan);
-        let good = scan.read(self.measurement).is_some() && self.setpoint.is_good(scan, target);
+        let good = scan.raw(self.measurement).is_some()
+            && self.setpoint.is_good(scan, target)
+            && self.controller.is_good(scan)
+            && self.limits.room(scan).is_some();
         let long_bad = self.bad_input.has_lasted(scan, !good, GRACE_S);
         let forced = matches!(tracking, Verdict::Obstacle(_));
         // A gateway that has restarted does not know whether its last life went safe.
-        let was_safe =
-            upset.was_safe || upset.is_moved && !scan.is_start && self.legs().stand_safe(scan);
+        let was_safe = upset.was_safe
+            || upset.is_moved
+                && !scan.is_start
+                && self.legs().is_some_and(|it| it.stand_safe(scan));
         let latched = self.latches && (long_bad || forced || was_safe);
         // A sensor that stays bad does not latch it again, or no operator could move the output.
         if latched && (forced || was_safe || target != Mode::Manual) {
             self.latch(scan);
             scan.set(self.is_suspended, scan.get(self.is_suspended) || was_safe);
         }
-        let is_unheard = self.inner().is_some_and(|it| it.mode(&scan.next.state) != Mode::Cascade);
+        let is_unheard = match &self.downstream {
+            Downstream::Legs(_) => false,
+            Downstream::Inner(inner) => inner.mode(&scan.next.state) != Mode::Cascade,
+            Downstream::Others(others) => !others.are_listening(scan),
+        };
+        let waits = self.awaits_feeders(scan, upset) && target != Mode::Manual;
         match () {
             _ if forced => Mode::Tracking,
-            _ if is_unheard || upset.is_lost => Mode::Initializing,
+            _ if is_unheard || upset.is_lost || waits => Mode::Initializing,
             _ if latched || !good || tracking == Verdict::Unknown => Mode::Manual,
             _ => target,
         }
@@ -254,10 +286,12 @@ impl LoopBlock {
     /// A write to `.MAN` is an order to move, and not a standing position: otherwise a change to
     /// manual would jump to whatever was written last week.
     fn manual_move(&self, scan: &mut Scan<'_>) -> Option<f64> {
-        (self.manual_since.judge(scan, self.manual) == Order::Timely).then(|| {
-            self.controller.forget(scan);
-            scan.setting(self.manual)
-        })
+        let is_ordered = self.manual_since.judge(scan, self.manual) == Order::Timely;
+        let asked = scan.asked(self.manual).filter(|_| !scan.get(self.is_faulted));
+        is_ordered
+            .then(|| scan.setting(self.manual))
+            .or(asked)
+            .inspect(|_| self.controller.forget(scan))
     }
 
     /// A fault leaves the output where it is, and the loop in manual until an operator says otherwise.
@@ -276,15 +310,19 @@ impl LoopBlock {
         mode: Mode,
         outer: Option<f64>,
     ) -> Result<f64, Fault> {
+        let last_output = scan.read(self.output).ok_or(Fault)?;
+        let passed_over_by = self.others().and_then(|it| it.passed_over_by(scan, last_output));
         let demand = controller::Demand {
             setpoint: self.setpoint.next(scan, mode, outer).ok_or(Fault)?,
             last_setpoint: self.setpoint.working(&scan.next.state),
-            measurement: scan.read(self.measurement).ok_or(Fault)?,
-            last_output: scan.read(self.output).ok_or(Fault)?,
+            measurement: scan.raw(self.measurement).ok_or(Fault)?,
+            last_output,
+            room: self.limits.room(scan).ok_or(Fault)?,
+            passed_over_by: passed_over_by.unwrap_or_default(),
             stuck: self.stuck_downstream(scan),
             was_paused: self.paused.since(scan.before).is_some(),
         };
-        let output = self.controller.run(scan, &demand, self.output_limits)?;
+        let output = self.controller.run(scan, &demand, self.limits.fixed)?;
         self.setpoint.follow(scan, demand.setpoint);
         Ok(output)
     }
@@ -313,14 +351,8 @@ impl LoopBlock {
 
     /// The way in which a change of our output would be in vain.
     fn stuck_downstream(&self, scan: &Scan<'_>) -> Option<Stuck> {
-        let inner = self.inner()?;
-        let (output, (low, high)) = (scan.read(inner.output)? as f32, inner.output_limits);
-        let stuck = match () {
-            _ if output <= low as f32 => Stuck::Low,
-            _ if output >= high as f32 => Stuck::High,
-            _ => inner.stuck_downstream(scan)?,
-        };
-        Some(if inner.direct { stuck.opposite() } else { stuck })
+        let Some(inner) = self.inner() else { return self.others()?.stuck(scan) };
+        inner.limits.stuck(scan, scan.read(inner.output)?, || inner.stuck_downstream(scan))
     }
 
     fn target(&self, scan: &Scan<'_>) -> Mode {
@@ -332,17 +364,19 @@ impl LoopBlock {
     }
 
     /// The actuators at the end of the cascade.
-    fn legs(&self) -> &Legs {
-        match &self.downstream {
-            Downstream::Inner(inner) => inner.legs(),
-            Downstream::Legs(legs) => legs,
+    fn legs(&self) -> Option<&Legs> {
+        if let Downstream::Legs(legs) = &self.downstream {
+            Some(legs)
+        } else {
+            self.inner()?.legs()
         }
     }
 
     fn inner(&self) -> Option<&Self> {
-        match &self.downstream {
-            Downstream::Inner(inner) => Some(inner),
-            Downstream::Legs(_) => None,
-        }
+        if let Downstream::Inner(inner) = &self.downstream { Some(inner) } else { None }
+    }
+
+    fn others(&self) -> Option<&Others> {
+        if let Downstream::Others(others) = &self.downstream { Some(others) } else { None }
     }
 }

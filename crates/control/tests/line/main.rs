@@ -1,8 +1,10 @@
 //! The program driving the simulated resin line, in virtual time.
 
 mod alarms;
+mod connections;
 mod control_law;
 mod dead_devices;
+mod expressions;
 mod floods;
 mod generated;
 mod loops;
@@ -10,6 +12,7 @@ mod memory;
 mod motors;
 mod orders;
 mod outages;
+mod programs;
 mod reactor;
 mod rig;
 mod strategies;

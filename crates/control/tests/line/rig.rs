@@ -143,7 +143,7 @@ impl Rig {
             PointKind::Written => {
                 self.saved.get(&id).map_or(self.line.catalog.initial(id), |it| it.0.value)
             }
-            PointKind::Computed => self.computed[&id].into(),
+            PointKind::Computed => self.computed.get(&id).map_or(f64::NAN, |&it| it.into()),
             PointKind::Measured(_) => {
                 (*self.forced.get(&id).unwrap_or(&self.readings[id.index()])).into()
             }

@@ -1,5 +1,6 @@
 //! The catalog's JSON. It runs to megabytes, so it is made piece by piece as the client reads it.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::iter::once;
 
@@ -23,18 +24,19 @@ pub fn body(service: Service) -> Body {
     let (loops, actuators) = (json(&loops(line)), json(&actuators(line)));
     let head = format!(r#"{{"loops":{loops},"actuators":{actuators},"points":["#);
     let starts = (0..line.catalog.ids().len()).step_by(POINTS_PER_PIECE);
-    let points = starts.map(move |start| piece(&service, start));
+    let steering = line.programs.iter().flat_map(|it| it.settings(&line.catalog)).collect();
+    let points = starts.map(move |start| piece(&service, start, &steering));
     let pieces = once(head).chain(points).chain(once("]}".to_owned()));
     Body::from_stream(futures_util::stream::iter(pieces.map(Ok::<_, Infallible>)))
 }
 
-fn piece(service: &Service, start: usize) -> String {
+fn piece(service: &Service, start: usize, steering: &BTreeSet<PointId>) -> String {
     let ids = service.line().catalog.ids().skip(start).take(POINTS_PER_PIECE);
-    let points: Vec<_> = ids.map(|id| json(&point(service, id))).collect();
+    let points: Vec<_> = ids.map(|id| json(&point(service, id, steering.contains(&id)))).collect();
     format!("{}{}", if start == 0 { "" } else { "," }, points.join(","))
 }
 
-fn point(service: &Service, id: PointId) -> CatalogPoint {
+fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
     let point = service.line().catalog.point(id);
     let kind = match point.kind {
         PointKind::Written => Kind::Written,
@@ -45,7 +47,7 @@ fn point(service: &Service, id: PointId) -> CatalogPoint {
     let role = (kind == Kind::Written).then(|| service.access().role_to_write(id));
     let Domain { min, max, is_whole: whole, choices } = service.line().catalog.domain(id);
     let choices = choices.iter().map(|&name| name.to_owned()).collect();
-    CatalogPoint { name, kind, unit, min, max, whole, choices, role }
+    CatalogPoint { name, kind, unit, min, max, whole, choices, steers_program, role }
 }
 
 fn loops(line: &Line) -> Vec<CatalogLoop> {

@@ -173,7 +173,7 @@ async fn pass_on_orders(wakeups: Wakeups, mailboxes: Vec<Arc<Mailbox>>) {
 fn legs(of: &Loop) -> &[Leg] {
     match &of.target {
         Target::Legs(legs) => legs,
-        Target::Inner(_) => &[],
+        Target::Inner(_) | Target::Followers(_) | Target::Selector(_) => &[],
     }
 }
 

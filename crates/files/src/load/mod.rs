@@ -48,14 +48,14 @@ pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<(
     if ours.is_empty() {
         return Ok(());
     }
-    let may_clash = |text: &String| {
+    let may_clash = |text: &str| {
         device_addresses(text).iter().any(|&address| ours.iter().any(|it| it.address == address))
     };
     let lines = fs::read_dir(dir.plant().lines()).into_iter().flatten().flatten();
-    let texts =
-        lines.filter_map(|it| baton_model::read_text(&LineDir::new(it.path()).config()).ok());
+    let paths = lines.map(|it| LineDir::new(it.path()).config());
+    let near = paths.filter(|path| baton_model::read_text(path).is_ok_and(|text| may_clash(&text)));
     // No node starts on a file that does not parse.
-    let others = texts.filter(may_clash).filter_map(|text| Line::parse("", &text).ok());
+    let others = near.filter_map(|path| Line::load(path).ok());
     let mut others = others.filter(|other| other.name != line.name);
     Ok(others.try_for_each(|other| line.check_devices_apart(gateway, &other))?)
 }

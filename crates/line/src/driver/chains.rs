@@ -1,5 +1,5 @@
-//! A write moves along a *chain* of [links](super::links) by about one in each step. So a start or an action
-//! waits until its chain is *at rest*: each block in it has taken the earlier writes, and what its links show.
+//! One step carries a write along a *chain* of [links](super::links), but for those that lag: between gateways, and
+//! round a circle. So a start or an action that has such a link in its chain waits until its chain is *at rest*: each block in it has taken the earlier writes, and what its links show.
 //!
 //! That is read off the committed states, so a chain in which nothing is happening holds nothing up.
 
@@ -9,10 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{GRACE_S, MotorState, State};
-use baton_model::{ActuatorId, Command, GatewayId, Line, LocalTime, PointId, as_shown};
+use baton_model::{
+    ActuatorId, Command, GatewayId, Line, Link, LocalTime, PointId, Schedule, as_shown,
+};
 
 use super::lineage::Named;
-use super::links::{Block, Blocks, Link, Links};
+use super::links::{Block, Blocks, Links};
 use super::task::Task;
 
 /// Counts the writes that control has been given. Unlike a time, it tells whether a step came after one.
@@ -28,9 +30,17 @@ pub(super) struct Chains {
     /// By gateway.
     progress: Vec<Progress>,
     /// The blocks that have yet to take what a link shows. It stands until the next commit.
-    restless: OnceCell<Blocks>,
+    restless: OnceCell<Restless>,
     /// By then, whatever reads a silent gateway's block has assumed the worst of it.
     gone_after: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Restless {
+    /// A condition of theirs will come out otherwise.
+    undecided: Blocks,
+    /// A value that goes into their arithmetic has changed. Noise alone may keep that so for ever.
+    behind: Blocks,
 }
 
 /// What a gateway has committed since we have held the line.
@@ -59,6 +69,9 @@ pub(super) struct Wait {
     gateways: BTreeMap<GatewayId, (Moment, bool)>,
     /// The motors among them that may put a start off to the step after its write.
     motors: Vec<(usize, Moment)>,
+    /// After so many more rounds, in which each of those gateways commits a step, the writes have passed every lag.
+    rounds: usize,
+    round_began: Option<LocalTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,8 +84,8 @@ pub(super) enum Chain {
 
 /// What happens to the blocks.
 impl Chains {
-    pub fn new(line: &Line) -> Self {
-        let (links, timing) = (Links::new(line), line.timing);
+    pub fn new(line: &Line, schedule: &Schedule) -> Self {
+        let (links, timing) = (Links::new(line, schedule), line.timing);
         let doubted_for = timing.max_input_age + Duration::from_secs_f64(GRACE_S) + timing.cycle;
         Self {
             moment: Moment::default(),
@@ -121,29 +134,33 @@ impl Chains {
 /// What orders wait for.
 impl Chains {
     pub fn reach_of_writes(&self, points: impl Iterator<Item = PointId>) -> Reach {
-        self.reach(points.flat_map(|point| self.links.takers(point)))
+        self.reach(
+            points.flat_map(|point| self.links.takers(point).chain(self.links.starters(point))),
+        )
     }
 
     pub fn reach_of_action(&self, actuator: ActuatorId) -> Reach {
         self.reach(self.links.dosers.get(&actuator).copied().into_iter())
     }
 
-    /// A motor sees for itself what a write does to a block of its own gateway's, if that reads no other.
-    pub fn wait_of_writes(&self, points: impl Iterator<Item = PointId>) -> Wait {
-        let blocks = &self.links.blocks;
-        let has_chain = |&at: &usize| {
-            let mut sources = blocks[at].links.iter().map(|link| &blocks[link.source]);
-            sources.any(|it| it.gateway != blocks[at].gateway || !it.links.is_empty())
-        };
-        self.wait(points.filter_map(|it| self.links.motors.get(&it).copied()).filter(has_chain))
+    /// Whether a write of this point waits for some chain.
+    pub fn starts(&self, point: PointId) -> bool {
+        self.links.starters(point).next().is_some()
     }
 
+    pub fn wait_of_writes(&self, points: impl Iterator<Item = PointId>) -> Wait {
+        self.wait(points.flat_map(|point| self.links.starters(point)), |it| &it.distant)
+    }
+
+    /// A dose is no part of a step, so all that it reads must have taken their writes.
     pub fn wait_of_action(&self, actuator: ActuatorId) -> Wait {
         let doser = self.links.dosers.get(&actuator).copied();
-        self.wait(doser.into_iter().filter(|&at| !self.links.blocks[at].links.is_empty()))
+        self.wait(doser.into_iter().filter(|&at| !self.links.blocks[at].links.is_empty()), |it| {
+            &it.upstream
+        })
     }
 
-    pub fn judge(&self, now: LocalTime, tasks: &[Task], wait: &Wait) -> Chain {
+    pub fn judge(&self, now: LocalTime, tasks: &[Task], wait: &mut Wait) -> Chain {
         let mut is_taken = true;
         for (&gateway, &(written, is_own)) in &wait.gateways {
             match self.is_gone(now, gateway) {
@@ -152,12 +169,25 @@ impl Chains {
                 false => is_taken &= self.progress[gateway.index()].moments[1] >= Some(written),
             }
         }
+        if is_taken {
+            self.count_round(now, wait);
+        }
         let restless = || self.restless.get_or_init(|| self.find_restless(now, tasks));
         let is_at_rest = wait.gateways.is_empty()
             || is_taken
                 && !wait.motors.iter().any(|&it| self.may_yet_start(now, tasks, it))
-                && !wait.blocks.meets(restless());
+                && !wait.blocks.meets(&restless().undecided)
+                && (wait.rounds == 0 || !wait.blocks.meets(&restless().behind));
         if is_at_rest { Chain::AtRest } else { Chain::Moving }
+    }
+
+    fn count_round(&self, now: LocalTime, wait: &mut Wait) {
+        let began = *wait.round_began.get_or_insert(now);
+        let has_stepped =
+            |&it: &GatewayId| self.progress[it.index()].stepped_at > began || self.is_gone(now, it);
+        if wait.gateways.keys().all(has_stepped) {
+            (wait.rounds, wait.round_began) = (wait.rounds.saturating_sub(1), Some(now));
+        }
     }
 
     fn is_gone(&self, now: LocalTime, gateway: GatewayId) -> bool {
@@ -170,8 +200,9 @@ impl Chains {
         tasks: &[Task],
         (at, written): (usize, Moment),
     ) -> bool {
-        let (gateway, (command, state)) =
-            (self.links.blocks[at].gateway, self.links.motor_points[at]);
+        let Block { gateway, hesitant: Some((command, state)), .. } = self.links.blocks[at] else {
+            return false;
+        };
         let Progress { states: [_, last], moments, .. } = &self.progress[gateway.index()];
         let read = |point| tasks[gateway.index()].section.read(last.as_ref()?, point);
         let state = read(state).and_then(MotorState::of);
@@ -191,33 +222,42 @@ impl Chains {
         reach
     }
 
-    fn wait(&self, ordered: impl Iterator<Item = usize>) -> Wait {
-        let (mut wait, mut own) = (Wait::default(), Blocks::default());
+    fn wait(
+        &self,
+        ordered: impl Iterator<Item = usize>,
+        awaited_by: fn(&Block) -> &Blocks,
+    ) -> Wait {
+        let (mut wait, mut awaited) = (Wait::default(), Blocks::default());
         for at in ordered {
-            own.insert(at);
+            awaited.join(awaited_by(&self.links.blocks[at]));
+            wait.blocks.insert(at);
             wait.blocks.join(&self.links.blocks[at].upstream);
             wait.gateways.insert(self.links.blocks[at].gateway, (Moment::default(), true));
         }
-        for at in wait.blocks.iter() {
-            let Block { gateway, links, .. } = &self.links.blocks[at];
+        for at in awaited.iter() {
+            let Block { gateway, hesitant, .. } = &self.links.blocks[at];
             let (written, _) = wait.gateways.entry(*gateway).or_default();
             *written = self.written[at].max(*written);
             let has_had_two = self.progress[gateway.index()].moments[0] >= Some(self.written[at]);
-            if at < self.links.motor_points.len() && !links.is_empty() && !has_had_two {
+            if hesitant.is_some() && !has_had_two {
                 wait.motors.push((at, self.written[at]));
             }
         }
-        wait.blocks.join(&own);
+        let lags = |&at: &usize| self.links.blocks[at].links.iter().any(|it| it.lags);
+        wait.rounds = wait.blocks.iter().filter(lags).count();
         wait
     }
 
-    fn find_restless(&self, now: LocalTime, tasks: &[Task]) -> Blocks {
-        let mut restless = Blocks::default();
-        for (at, block) in self.links.blocks.iter().enumerate() {
-            if !self.is_gone(now, block.gateway)
-                && !block.links.iter().all(|link| self.has_taken(tasks, block, link))
+    fn find_restless(&self, now: LocalTime, tasks: &[Task]) -> Restless {
+        let mut restless = Restless::default();
+        let blocks = self.links.blocks.iter().enumerate();
+        for (at, block) in blocks.filter(|(_, it)| !self.is_gone(now, it.gateway)) {
+            for link in block.links.iter().filter(|it| it.lags && !self.has_taken(tasks, block, it))
             {
-                restless.insert(at);
+                match link.reading.test {
+                    Some(_) => restless.undecided.insert(at),
+                    None => restless.behind.insert(at),
+                }
             }
         }
         restless
@@ -229,9 +269,12 @@ impl Chains {
             [reader, &self.links.blocks[link.source]].map(|block| block.gateway.index());
         let read = |gateway: usize, position: usize| {
             let state = self.progress[gateway].states[position].as_ref()?;
-            Some(tasks[gateway].section.read(state, link.point()))
+            Some(tasks[gateway].section.read(state, link.reading.point))
         };
-        let verdict = |read: Option<Option<f64>>| read.map(|it| it.map(|it| link.verdict(it)));
+        let setting =
+            |point| tasks[ours].section.read(self.progress[ours].states[1].as_ref()?, point);
+        let made_of = |value| link.reading.test.map(|it| it.verdict(value, setting)).ok_or(value);
+        let verdict = |read: Option<Option<f64>>| read.map(|it| it.map(made_of));
         if ours == theirs {
             return verdict(read(ours, 0)) == verdict(read(ours, 1));
         }

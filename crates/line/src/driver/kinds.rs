@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_model::{Command, Condition, Line, Mode, PointId, PointKind};
+use baton_model::{
+    BlockId, Command, Line, Mode, PointId, PointKind, Purpose, Reading, Schedule, Test,
+};
 
 /// What a client's write can do.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,37 +32,46 @@ pub(super) struct Kinds {
     roles: BTreeMap<PointId, Role>,
     /// The loops' setpoints and tuning.
     adjusting: BTreeSet<PointId>,
-    /// The conditions on each written point.
-    guards: BTreeMap<PointId, Vec<Guard>>,
-    /// What control has been given of those points, and of each loop's `.MODE`.
+    /// The conditions on each written point. An alarm that a block reads is taken to stand in that
+    /// block's way while it is raised.
+    guards: BTreeMap<PointId, Vec<Test>>,
+    /// The written points that go into an expression or a program, which may make anything of them.
+    opaque: BTreeSet<PointId>,
+    /// What control has been given of the points that conditions read, and of each loop's `.MODE`.
     given: BTreeMap<PointId, f64>,
 }
 
-#[derive(Debug)]
-struct Guard {
-    condition: Condition,
-    /// Whether it stands in the way when it holds, or when it does not.
-    adverse: bool,
-    deadband: f64,
-    /// Whether it stops what is running.
-    is_interlock: bool,
-}
-
 impl Kinds {
-    pub fn new(line: &Line) -> Self {
+    pub fn new(line: &Line, schedule: &Schedule) -> Self {
         let motors = line.motors.iter().flat_map(|it| {
             let marks = [it.held, it.locked].map(|mark| (mark, Role::Mark));
             [(it.command, Role::Command), (it.trip, Role::Trip)].into_iter().chain(marks)
         });
         let loops = (line.loops.iter())
             .flat_map(|it| [(it.points.mode, Role::Mode), (it.points.manual, Role::Manual)]);
-        let guards = guards(line);
-        let watched = guards.keys().copied().chain(line.loops.iter().map(|it| it.points.mode));
+        let programs =
+            line.programs.iter().flat_map(|it| [(it.fault, Role::Trip), (it.locked, Role::Mark)]);
+        let (mut guards, mut opaque) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for block in &schedule.blocks {
+            let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
+            for &Reading { point, test } in block.readings.iter().filter(is_written) {
+                match (test, block.id) {
+                    (Some(Test { purpose: Purpose::Feedback, .. }), _) => {}
+                    (Some(test), _) => guards.entry(point).or_default().push(test),
+                    (None, BlockId::Station(id))
+                        if line.actuators[id.index()].follows.is_some() => {}
+                    (None, _) => _ = opaque.insert(point),
+                }
+            }
+        }
+        let watched =
+            guards.keys().chain(&opaque).copied().chain(line.loops.iter().map(|it| it.points.mode));
         Self {
-            roles: motors.chain(loops).collect(),
+            roles: motors.chain(loops).chain(programs).collect(),
             adjusting: line.loops.iter().flat_map(|it| it.settings()).collect(),
             given: watched.map(|point| (point, line.catalog.initial(point))).collect(),
             guards,
+            opaque,
         }
     }
 
@@ -77,11 +88,16 @@ impl Kinds {
             return if role.releases(value) { Kind::Release } else { Kind::Halt };
         }
         let guards = self.guards.get(&point).map_or(&[][..], Vec::as_slice);
-        let lifts =
-            guards.iter().any(|it| it.bars(given, it.deadband) && !it.bars(value, it.deadband));
-        let forbids = guards.iter().any(|it| !it.bars(given, 0.0) && it.bars(value, 0.0));
-        let mut interlocks = guards.iter().filter(|it| it.is_interlock).peekable();
-        let sets_all = interlocks.peek().is_some() && interlocks.all(|it| it.bars(value, 0.0));
+        // Whether it stands in the way: as it is, and eased by its deadband.
+        let bars = |test: &Test, value| {
+            let holds = test.verdict(value, |limit| self.given.get(&limit).copied());
+            holds.map(|holds| holds != (test.purpose == Purpose::Permissive))
+        };
+        let lifts = self.opaque.contains(&point)
+            || guards.iter().any(|it| bars(it, given)[1] && !bars(it, value)[1]);
+        let forbids = guards.iter().any(|it| !bars(it, given)[0] && bars(it, value)[0]);
+        let mut interlocks = guards.iter().filter(|it| it.purpose == Purpose::Interlock).peekable();
+        let sets_all = interlocks.peek().is_some() && interlocks.all(|it| bars(it, value)[0]);
         match () {
             _ if sets_all || forbids && !lifts => Kind::Halt,
             _ if lifts || self.adjusting.contains(&point) => Kind::Release,
@@ -109,32 +125,4 @@ impl Role {
             Self::Manual => true,
         }
     }
-}
-
-impl Guard {
-    fn bars(&self, value: f64, deadband: f64) -> bool {
-        self.condition.holds(value, deadband) == self.adverse
-    }
-}
-
-/// An alarm that a block reads is taken to stand in that block's way while it is raised.
-fn guards(line: &Line) -> BTreeMap<PointId, Vec<Guard>> {
-    let of_motors = line.motors.iter().flat_map(|it| &it.interlocks);
-    let of_loops = line.loops.iter().flat_map(|it| &it.tracking).flat_map(|it| &it.when);
-    let of_actions = line.actuators.iter().flat_map(|it| &it.interlocks);
-    let interlocks = of_motors.chain(of_loops).chain(of_actions).map(|it| (it, true, 0.0, true));
-    let alarms =
-        line.alarms.iter().zip(line.watched_alarms()).filter_map(|(it, is)| is.then_some(it));
-    let raising = alarms.clone().map(|it| (&it.when, true, it.deadband, false));
-    let permissives = line.motors.iter().flat_map(|it| &it.permissives);
-    let needed =
-        permissives.chain(alarms.flat_map(|it| &it.unless)).map(|it| (it, false, 0.0, false));
-    let mut guards = BTreeMap::<_, Vec<_>>::new();
-    for (it, adverse, deadband, is_interlock) in interlocks.chain(raising).chain(needed) {
-        if line.catalog.kind(it.point) == PointKind::Written {
-            let guard = Guard { condition: it.clone(), adverse, deadband, is_interlock };
-            guards.entry(it.point).or_default().push(guard);
-        }
-    }
-    guards
 }

@@ -1,8 +1,8 @@
-//! Which blocks read which. A condition on another block's point is a *link*.
+//! Which blocks read which, and take which writes. What one reads of another is a *link*.
 
 use std::collections::BTreeMap;
 
-use baton_model::{ActuatorId, Condition, GatewayId, Line, PointId, PointKind, Remote, Target};
+use baton_model::{ActuatorId, BlockId, GatewayId, Line, Link, PointId, PointKind, Schedule};
 
 /// Some of a line's blocks, by their positions in [`Links::blocks`].
 #[derive(Clone, Debug, Default)]
@@ -10,14 +10,12 @@ pub(super) struct Blocks(Vec<u64>);
 
 #[derive(Debug)]
 pub(super) struct Links {
-    /// Motors, cascades of loops, actuators that take actions, and the alarms that any block reads.
+    /// In the order of the line's [`Schedule`].
     pub blocks: Vec<Block>,
     /// The blocks that take a write of each point.
     takers: BTreeMap<PointId, Vec<usize>>,
-    /// By each motor's `.CMD`.
-    pub motors: BTreeMap<PointId, usize>,
-    /// Each motor's `.CMD` and `.STATE`.
-    pub motor_points: Vec<(PointId, PointId)>,
+    /// The blocks that a write of each point may start, of those that one step need not bring all the news.
+    starters: BTreeMap<PointId, Vec<usize>>,
     pub dosers: BTreeMap<ActuatorId, usize>,
 }
 
@@ -27,72 +25,50 @@ pub(super) struct Block {
     pub links: Vec<Link>,
     /// All that it reads, by way of any number of links.
     pub upstream: Blocks,
+    /// Those of them whose writes it may not see in the step that takes them.
+    pub distant: Blocks,
+    /// Its `.CMD` and `.STATE`, if it is a motor that may put a start off to the step after its write.
+    pub hesitant: Option<(PointId, PointId)>,
 }
-
-#[derive(Debug)]
-pub(super) struct Link {
-    /// The block that is read.
-    pub source: usize,
-    condition: Condition,
-    deadband: f64,
-}
-
-/// A block as the file has it: its gateway, its own points, and its conditions with their deadbands.
-type Described<'a> = (GatewayId, Vec<PointId>, Vec<(&'a Condition, f64)>);
 
 impl Links {
-    pub fn new(line: &Line) -> Self {
-        let dosers = || (0..).map(ActuatorId).zip(&line.actuators).filter(|(_, it)| it.actions);
-        let described: Vec<Described<'_>> = (motors(line))
-            .chain(dosers().map(|(_, it)| (it.gateway, Vec::new(), plain(&it.interlocks))))
-            .chain(cascades(line))
-            .chain(alarms(line))
-            .collect();
-        let owned = described.iter().enumerate();
-        let owned = owned.flat_map(|(at, (_, points, _))| points.iter().map(move |&it| (it, at)));
-        let owners: BTreeMap<_, _> = owned.collect();
-        let keepers: BTreeMap<_, _> = line.keepers().collect();
-        let mut takers: BTreeMap<_, _> = owners.iter().map(|(&it, &at)| (it, vec![at])).collect();
-        let mut blocks = Vec::new();
-        for (at, (gateway, _, conditions)) in described.into_iter().enumerate() {
-            let mut links = Vec::new();
-            for (condition, deadband) in conditions {
-                let point = condition.point;
-                if keepers.contains_key(&point) {
-                    links.push(Link {
-                        source: owners[&point],
-                        condition: condition.clone(),
-                        deadband,
-                    });
-                } else if line.catalog.kind(point) == PointKind::Written {
-                    takers.entry(point).or_default().push(at);
-                }
+    pub fn new(line: &Line, schedule: &Schedule) -> Self {
+        let (mut blocks, mut dosers) = (Vec::new(), BTreeMap::new());
+        let mut takers = BTreeMap::<_, Vec<_>>::new();
+        for (at, (block, follows_a_circle)) in
+            schedule.blocks.iter().zip(schedule.after_circles()).enumerate()
+        {
+            for point in block.points.iter().copied().chain(settings_read(line, schedule, at)) {
+                takers.entry(point).or_default().push(at);
             }
-            blocks.push(Block { gateway, links, upstream: Blocks::default() });
+            let mut hesitant = None;
+            match block.id {
+                BlockId::Station(id) => _ = dosers.insert(id, at),
+                BlockId::Motor(it) if follows_a_circle => {
+                    hesitant = Some((line.motors[it].command, line.motors[it].state))
+                }
+                _ => {}
+            }
+            let links = schedule.links[at].clone();
+            blocks.push(Block {
+                gateway: block.gateway,
+                links,
+                upstream: Blocks::default(),
+                distant: Blocks::default(),
+                hesitant,
+            });
         }
         (0..blocks.len()).for_each(|at| blocks[at].upstream = upstream(&blocks, at));
-        Self {
-            blocks,
-            takers,
-            motors: line.motors.iter().map(|it| it.command).zip(0..).collect(),
-            motor_points: line.motors.iter().map(|it| (it.command, it.state)).collect(),
-            dosers: dosers().map(|(id, _)| id).zip(line.motors.len()..).collect(),
-        }
+        (0..blocks.len()).for_each(|at| blocks[at].distant = distant(&blocks, at));
+        Self { starters: starters(line, schedule, &blocks), blocks, takers, dosers }
     }
 
     pub fn takers(&self, point: PointId) -> impl Iterator<Item = usize> {
         self.takers.get(&point).into_iter().flatten().copied()
     }
-}
 
-impl Link {
-    pub fn point(&self) -> PointId {
-        self.condition.point
-    }
-
-    /// All that its reader makes of a value.
-    pub fn verdict(&self, value: f64) -> [bool; 2] {
-        [0.0, self.deadband].map(|deadband| self.condition.holds(value, deadband))
+    pub fn starters(&self, point: PointId) -> impl Iterator<Item = usize> {
+        self.starters.get(&point).into_iter().flatten().copied()
     }
 }
 
@@ -134,39 +110,55 @@ fn upstream(blocks: &[Block], of: usize) -> Blocks {
     found
 }
 
-fn plain<'a>(conditions: impl IntoIterator<Item = &'a Condition>) -> Vec<(&'a Condition, f64)> {
-    conditions.into_iter().map(|it| (it, 0.0)).collect()
+/// The blocks before `of` have theirs already, and every link that does not lag is from one of those.
+fn distant(blocks: &[Block], of: usize) -> Blocks {
+    let mut found = Blocks::default();
+    for &Link { source, lags, .. } in &blocks[of].links {
+        if lags || blocks[source].hesitant.is_some() {
+            found.insert(source);
+            found.join(&blocks[source].upstream);
+        } else {
+            found.join(&blocks[source].distant);
+        }
+    }
+    found
 }
 
-fn motors(line: &Line) -> impl Iterator<Item = Described<'_>> {
-    line.motors.iter().map(|it| {
-        let feedback = it.confirmation.iter().map(|it| &it.when);
-        let conditions = plain(it.permissives.iter().chain(&it.interlocks).chain(feedback));
-        (line.actuators[it.actuator.index()].gateway, it.kept_points().collect(), conditions)
+/// The written points that a block reads, other than by a link.
+fn settings_read(line: &Line, schedule: &Schedule, at: usize) -> impl Iterator<Item = PointId> {
+    schedule.blocks[at].readings.iter().map(|it| it.point).filter(move |&point| {
+        line.catalog.kind(point) == PointKind::Written
+            && schedule.links[at].iter().all(|link| link.reading.point != point)
     })
 }
 
-/// The loops of a cascade settle together, in one step.
-fn cascades(line: &Line) -> impl Iterator<Item = Described<'_>> {
-    let outermost = line.loops.iter().filter(|it| !matches!(it.remote, Some(Remote::Outer)));
-    outermost.map(|outer| {
-        let loops = std::iter::successors(Some(outer), |it| match it.target {
-            Target::Inner(at) => Some(&line.loops[at]),
-            Target::Legs(_) => None,
-        });
-        let points = loops
-            .clone()
-            .flat_map(|it| it.kept_points().chain(it.settings()).chain([it.points.manual]));
-        let conditions = plain(loops.flat_map(|it| &it.tracking).flat_map(|it| &it.when));
-        (line.actuators[outer.actuator.index()].gateway, points.collect(), conditions)
-    })
-}
-
-fn alarms(line: &Line) -> impl Iterator<Item = Described<'_>> {
-    let watched = line.alarms.iter().zip(line.watched_alarms()).filter(|&(_, is)| is);
-    watched.map(|(it, _)| {
-        let mut conditions = plain(&it.unless);
-        conditions.push((&it.when, it.deadband));
-        (it.gateway, it.points().into(), conditions)
-    })
+/// A command starts a motor. Any setting that reaches it may start one in automatic, or have a program start something.
+///
+/// Nearly every program is in a circle with the motors that it runs, and goes by their last states as its author
+/// expects. So its settings wait only for other gateways.
+fn starters(line: &Line, schedule: &Schedule, blocks: &[Block]) -> BTreeMap<PointId, Vec<usize>> {
+    let mut starters = BTreeMap::<_, Vec<_>>::new();
+    let is_program = |at: usize| matches!(schedule.blocks[at].id, BlockId::Program(_));
+    for (at, _) in schedule.after_lags().into_iter().enumerate().filter(|it| it.1) {
+        let Block { gateway, links, upstream, .. } = &blocks[at];
+        let is_remote = upstream.iter().any(|it| blocks[it].gateway != *gateway);
+        let starts_by_itself = match schedule.blocks[at].id {
+            BlockId::Motor(motor) => {
+                let motor = &line.motors[motor];
+                starters.entry(motor.command).or_default().push(at);
+                let commands =
+                    |it: &Link| is_program(it.source) && it.reading.point == motor.command;
+                motor.auto.is_some() || is_remote && links.iter().any(commands)
+            }
+            _ => is_program(at) && is_remote,
+        };
+        if starts_by_itself {
+            for point in
+                upstream.iter().chain([at]).flat_map(|it| settings_read(line, schedule, it))
+            {
+                starters.entry(point).or_default().push(at);
+            }
+        }
+    }
+    starters
 }

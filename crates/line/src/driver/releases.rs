@@ -9,7 +9,8 @@
 //! whenever they come, and batches go on in the order of their ranks.
 //!
 //! A start or an action then waits for its [chain](super::chains) to come to rest, and expires if it does
-//! not. Meanwhile only those releases wait behind a start that are for its motor, or read that.
+//! not. So does a setting that may start something without an order, which goes on at the deadline.
+//! Meanwhile only those releases wait behind a start that are for its motor, or read that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -80,9 +81,10 @@ enum Stage {
 /// What arrives.
 impl Releases {
     pub fn new(line: &Line) -> Self {
+        let schedule = line.schedule();
         Self {
-            kinds: Kinds::new(line),
-            chains: Chains::new(line),
+            kinds: Kinds::new(line, &schedule),
+            chains: Chains::new(line, &schedule),
             deadline: line.timing.on_another_clock(line.timing.action_deadline),
             batches: BTreeMap::new(),
             places: BTreeSet::new(),
@@ -127,9 +129,9 @@ impl Releases {
         self.batches.is_empty()
     }
 
-    /// Whether anything that had come by then, and is no order, still waits.
+    /// Whether anything that had come by then, and is no order, still waits for its look.
     pub fn withholds_settings(&self, came_by: LocalTime) -> bool {
-        let old = self.batches.values().filter(|batch| batch.came_at <= came_by);
+        let old = self.batches.values().filter(|it| it.came_at <= came_by && it.reach.is_none());
         old.flat_map(|batch| batch.values.keys()).any(|&point| self.kinds.role(point).is_none())
     }
 
@@ -287,7 +289,7 @@ impl Releases {
                 return false;
             }
             let begin = || (now, chains.wait_of_action(action.actuator));
-            chains.judge(now, tasks, &action.wait.get_or_insert_with(begin).1) == Chain::AtRest
+            chains.judge(now, tasks, &mut action.wait.get_or_insert_with(begin).1) == Chain::AtRest
         };
         let free = actions.extract_if(.., goes_on);
         free.filter_map(|(id, action)| Some((id, action.wait?.0))).collect()
@@ -324,12 +326,13 @@ impl Releases {
         let Some(Batch { values, came_at, reach, wait }) = batches.get_mut(&rank) else {
             return;
         };
-        let releases = || values.keys().copied().filter(|&point| kinds.role(point).is_some());
+        let releases =
+            || values.keys().copied().filter(|&it| kinds.role(it).is_some() || chains.starts(it));
         let (is_new, waited) = (reach.is_none(), now - *came_at);
         let is_next =
             !reach.get_or_insert_with(|| chains.reach_of_writes(releases())).all.meets(held);
         *wait = is_next.then(|| wait.take().unwrap_or_else(|| chains.wait_of_writes(releases())));
-        let chain = wait.as_ref().map_or(Chain::Moving, |wait| chains.judge(now, tasks, wait));
+        let chain = wait.as_mut().map_or(Chain::Moving, |wait| chains.judge(now, tasks, wait));
         let has_expired = is_next && waited > self.deadline;
         // The batch's other releases must not expire with a start whose gateway stays away.
         let is_stuck = chain == Chain::Stuck && waited > self.deadline / 2;
@@ -338,10 +341,11 @@ impl Releases {
         }
         for point in Vec::from_iter(values.keys().copied()) {
             let alone = || self.chains.wait_of_writes([point].into_iter());
-            if chain == Chain::AtRest || self.kinds.role(point).is_none() {
+            let waits = self.kinds.role(point).is_some() || self.chains.starts(point);
+            if chain == Chain::AtRest || !waits {
                 self.remove(point, rank).into_iter().for_each(|it| self.make_ready(point, it));
             } else if has_expired
-                || is_stuck && self.chains.judge(now, tasks, &alone()) == Chain::Stuck
+                || is_stuck && self.chains.judge(now, tasks, &mut alone()) == Chain::Stuck
             {
                 self.give_as_record(point, rank);
             }

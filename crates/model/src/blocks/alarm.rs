@@ -20,6 +20,8 @@ pub struct Alarm {
     pub gateway: GatewayId,
     /// What raises it.
     pub when: Condition,
+    /// `.LIMIT`, written, if that is a threshold: the number that it compares with.
+    pub limit: Option<PointId>,
     /// How far the point must come back before it clears, in the point's unit.
     pub deadband: f64,
     /// How long the condition must last to raise it.

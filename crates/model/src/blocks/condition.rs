@@ -2,13 +2,15 @@
 
 use serde::Serialize;
 
-use crate::PointId;
+use crate::{Formula, PointId};
 
-/// A comparison of one point with a number, written in the file as `"TT201 > 95"`.
+/// A comparison of one point with a number, written in the file as `"TT201 > 95"`, or any expression.
 #[derive(Clone, Debug, Serialize)]
 pub struct Condition {
-    /// The point, of any kind.
+    /// The point, of any kind. Of an expression, the first that it names.
     pub point: PointId,
+    /// If there is one, its value is compared in place of the point's.
+    pub formula: Option<Box<Formula>>,
     /// How it is compared.
     pub comparison: Comparison,
     /// With what.
@@ -29,16 +31,47 @@ pub enum Comparison {
     Equal,
     /// `!=`
     Unequal,
+    /// `>=`
+    AtLeast,
+    /// `<=`
+    AtMost,
 }
 
 impl Condition {
-    /// Whether it holds for `value`, with the limit eased by `deadband`.
-    pub fn holds(&self, value: f64, deadband: f64) -> bool {
-        match self.comparison {
-            Comparison::Above => value > self.limit - deadband,
-            Comparison::Below => value < self.limit + deadband,
-            Comparison::Equal => value == self.limit,
-            Comparison::Unequal => value != self.limit,
+    /// Every point that it reads.
+    pub fn points(&self) -> &[PointId] {
+        self.formula.as_ref().map_or(std::slice::from_ref(&self.point), |it| &it.inputs)
+    }
+
+    /// What it compares, if that has a good value.
+    pub fn value(&self, read: impl Fn(PointId) -> Option<f64>) -> Option<f64> {
+        match &self.formula {
+            Some(formula) => formula.value(formula.inputs.iter().map(|&point| read(point))),
+            None => read(self.point),
         }
+    }
+
+    /// Whether it holds for `value`.
+    pub fn holds(&self, value: f64) -> bool {
+        self.comparison.holds(value, self.limit, 0.0)
+    }
+}
+
+impl Comparison {
+    /// Whether it holds for `value`, with the limit eased by `deadband`.
+    pub fn holds(self, value: f64, limit: f64, deadband: f64) -> bool {
+        match self {
+            Self::Above => value > limit - deadband,
+            Self::AtLeast => value >= limit - deadband,
+            Self::Below => value < limit + deadband,
+            Self::AtMost => value <= limit + deadband,
+            Self::Equal => value == limit,
+            Self::Unequal => value != limit,
+        }
+    }
+
+    /// Whether its limit is a quantity, and not the code of a state.
+    pub fn is_threshold(self) -> bool {
+        !matches!(self, Self::Equal | Self::Unequal)
     }
 }

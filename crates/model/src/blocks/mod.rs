@@ -1,11 +1,20 @@
 //! The control blocks of a line, as configured. Operators reach a block only through its points.
 
 mod alarm;
+mod calculation;
 mod condition;
 mod motor;
 mod pid_loop;
+mod program;
+mod reading;
+mod schedule;
 
 pub use alarm::{Alarm, Journal, Priority};
+pub use calculation::{Calculation, Formula, Input, Total};
 pub use condition::{Comparison, Condition};
 pub use motor::{Command, Confirmation, Motor, OnOff};
-pub use pid_loop::{Feedforward, Leg, Loop, LoopPoints, Mode, Remote, Target, Tracking};
+pub use pid_loop::{Feedforward, Leg, Loop, LoopPoints, Mode, Remote, Select, Target, Tracking};
+pub use program::{Binding, Program, Sources, Stop, value_of};
+pub use reading::{BlockId, Described, Purpose, Reading, Test};
+pub(crate) use schedule::circles;
+pub use schedule::{Link, Schedule};

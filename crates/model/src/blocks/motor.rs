@@ -4,13 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ActuatorId, Condition, PointId};
 
-/// A motor or an on/off valve. Its output is 100, or 0, which is the passive state.
+/// A motor or an on/off valve. Its output is 0 in the passive state and otherwise 100, unless it fails open.
 #[derive(Clone, Debug, Serialize)]
 pub struct Motor {
     /// Its tag, which is its actuator's.
     pub name: String,
     /// The actuator that it switches.
     pub actuator: ActuatorId,
+    /// Whether its passive state is 100, so that to run is to close it.
+    pub fails_open: bool,
     /// What switches it under [`Command::Auto`].
     pub auto: Option<OnOff>,
     /// All of these must hold for it to start. They do not stop it.
@@ -53,7 +55,7 @@ impl Motor {
 /// On/off control. Between the two thresholds nothing changes.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct OnOff {
-    /// The sensor that it watches.
+    /// The point that it watches.
     pub pv: PointId,
     /// The reading at which it switches on.
     pub start: f64,

@@ -2,16 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActuatorId, Condition, PointId};
+use crate::{ActuatorId, Condition, GatewayId, PointId};
 
 /// A PID loop.
 #[derive(Clone, Debug, Serialize)]
 pub struct Loop {
     /// Its tag.
     pub name: String,
-    /// The sensor that it controls.
+    /// The gateway whose scans run it.
+    pub gateway: GatewayId,
+    /// The measurement that it controls: a sensor, or any other point.
     pub pv: PointId,
-    /// The actuator that it moves in the end, through any inner loop. Of a split range, the first.
+    /// The actuator that it moves in the end, through any other loops. Of several, the first.
     pub actuator: ActuatorId,
     /// Where its output goes.
     pub target: Target,
@@ -23,6 +25,10 @@ pub struct Loop {
     pub direct: bool,
     /// The lowest and highest output, in percent.
     pub output_limits: (f64, f64),
+    /// The points that its output competes with, while it is controlling.
+    pub rivals: Vec<(Select, PointId)>,
+    /// If there is one, it takes a new measurement only when this point changes.
+    pub sample: Option<PointId>,
     /// A disturbance that moves the output before the measurement shows it.
     pub feedforward: Option<Feedforward>,
     /// What overrides the output in any mode.
@@ -76,9 +82,24 @@ impl Loop {
             Some(Remote::Ratio { ratio, .. }) => Some(ratio),
             _ => None,
         };
-        [Some(it.setpoint), Some(it.gain), it.integral, it.derivative, it.ramp, ratio]
-            .into_iter()
-            .flatten()
+        [it.setpoint].into_iter().chain(self.tuning()).chain(ratio)
+    }
+
+    /// Those of them that are an engineer's.
+    pub fn tuning(&self) -> impl Iterator<Item = PointId> {
+        let (it, forward) = (self.points, self.feedforward.map(|it| it.gain));
+        [Some(it.gain), it.integral, it.derivative, it.ramp, forward].into_iter().flatten()
+    }
+
+    /// The points of others that go into its arithmetic.
+    pub fn inputs(&self) -> impl Iterator<Item = PointId> {
+        let remote = match self.remote {
+            Some(Remote::Ratio { of: point, .. } | Remote::Point(point)) => [Some(point), None],
+            Some(Remote::Master { output, ratio }) => [Some(output), ratio.map(|it| it.0)],
+            Some(Remote::Outer) | None => [None; 2],
+        };
+        let others = [Some(self.pv), self.sample, self.feedforward.map(|it| it.from)];
+        others.into_iter().chain(remote).flatten().chain(self.rivals.iter().map(|it| it.1))
     }
 
     /// The points that control computes or replies to.
@@ -95,6 +116,30 @@ pub enum Target {
     Legs(Vec<Leg>),
     /// To the setpoint of the loop at this position in [`Line::loops`](crate::Line::loops).
     Inner(usize),
+    /// To the setpoints of the loops at these positions, which may be behind other gateways.
+    Followers(Vec<usize>),
+    /// To the selector of the loop at this position, as one of its [`Loop::rivals`].
+    Selector(usize),
+}
+
+impl Target {
+    /// The positions of the loops that it goes to.
+    pub fn loops(&self) -> &[usize] {
+        match self {
+            Self::Legs(_) => &[],
+            Self::Inner(at) | Self::Selector(at) => std::slice::from_ref(at),
+            Self::Followers(all) => all,
+        }
+    }
+}
+
+/// Which of two outputs a selector passes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Select {
+    /// The higher, so the rival is a floor.
+    High,
+    /// The lower, so the rival is a ceiling. It wins over a floor.
+    Low,
 }
 
 /// An actuator, and the part of a loop's output that strokes it.
@@ -120,22 +165,31 @@ impl Leg {
 pub enum Remote {
     /// From the loop whose [`Target::Inner`] it is.
     Outer,
-    /// From a multiple of another sensor.
+    /// From a multiple of another point.
     Ratio {
-        /// That sensor: the wild flow.
+        /// That point: the wild flow.
         of: PointId,
         /// `.RATIO`, written: the multiple.
         ratio: PointId,
     },
+    /// From a loop that has this one among its [`Target::Followers`].
+    Master {
+        /// That loop's `.OUT`, which spans the limits of the setpoint.
+        output: PointId,
+        /// Or else the setpoint is a multiple of this wild flow, and the output spans these multiples.
+        ratio: Option<(PointId, (f64, f64))>,
+    },
+    /// From any point, as it is.
+    Point(PointId),
 }
 
 /// A disturbance that is added to a loop's output.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Feedforward {
-    /// The sensor that measures it.
+    /// The point that measures it.
     pub from: PointId,
-    /// Percent of output for each of the sensor's units.
-    pub gain: f64,
+    /// `.FF`, written: percent of output for each of that point's units.
+    pub gain: PointId,
 }
 
 /// An override of a loop's output.
@@ -157,7 +211,7 @@ pub enum Mode {
     Auto = 1,
     /// The loop, from its [`Remote`] setpoint.
     Cascade = 2,
-    /// Nobody: its inner loop is not listening, or its actuator's device is out of reach.
+    /// Nobody: no loop below it is listening, or its actuator's device is out of reach.
     #[serde(skip_deserializing)]
     Initializing = 3,
     /// Its [`Tracking`].

@@ -2,30 +2,33 @@
 
 use std::collections::BTreeMap;
 
-use toml::Spanned;
-
-use super::error::{Checked, Mistake, require};
+use super::error::{Checked, require};
 use super::file::{self, Name};
 use super::names::Pattern;
+use super::programs::{self, Programs};
 use super::scope::Unit;
+use super::{calculations, strategies};
 use crate::{
-    ActuatorId, Alarm, Comparison, Condition, Confirmation, Journal, Line, Motor, OnOff, PointId,
-    PointKind, Priority,
+    ActuatorId, Alarm, Confirmation, Journal, Line, Motor, OnOff, PointId, PointKind, Priority,
 };
 
 /// Every change of an alarm is a saved write, so by default none follows noise cycle by cycle.
 const ON_DELAY_S: f64 = 1.0;
 const OFF_DELAY_S: f64 = 5.0;
 
-pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
+pub fn resolve(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Checked<()> {
     let mut drivers = BTreeMap::new();
     for unit in units {
         let mut resolver = Resolver { unit, line, drivers: &mut drivers };
+        unit.table.calculations.iter().try_for_each(|table| resolver.calculation(table))?;
         resolver.loops()?;
         unit.table.motors.iter().try_for_each(|table| resolver.motor(table))?;
         unit.table.alarms.iter().try_for_each(|table| resolver.alarm(table))?;
         unit.table.actuators.iter().try_for_each(|table| resolver.action_interlocks(table))?;
     }
+    calculations::check_circles(units, line)?;
+    strategies::connect(units, line)?;
+    programs::resolve(units, programs, drivers, line)?;
     for gateway in &mut line.gateways {
         gateway.inputs.sort();
         gateway.inputs.dedup();
@@ -90,16 +93,18 @@ impl Resolver<'_> {
     fn motor(&mut self, table: &file::Motor) -> Checked<()> {
         let (at, name) = (&table.actuator, self.unit.tag(&table.actuator));
         let actuator = self.drive(at, &name)?;
+        let passive = if table.fails_open { 100.0 } else { 0.0 };
         require!(
-            self.line.actuators[actuator.index()].safe.is_none_or(|safe| safe == 0.0),
+            self.line.actuators[actuator.index()].safe.is_none_or(|safe| safe == passive),
             at,
             "the safe state would switch {name} on",
-            "give its actuator safe = 0 or safe = \"hold\""
+            "give its actuator safe = {passive} or safe = \"hold\". A valve with safe = 100 needs fails_open = true"
         );
         let most = Motor::MAX_INTERLOCKS;
         require!(table.interlocks.len() <= most, at, "too many interlocks", "keep to {most}");
         let motor = Motor {
             actuator,
+            fails_open: table.fails_open,
             auto: table.auto.as_ref().map(|auto| self.on_off(auto)).transpose()?,
             permissives: self.conditions(&table.permissives)?,
             interlocks: self.conditions(&table.interlocks)?,
@@ -128,7 +133,7 @@ impl Resolver<'_> {
             "it would chatter at {start}",
             "set `start` and `stop` apart"
         );
-        Ok(OnOff { pv: self.sensor(&table.pv)?, start, stop })
+        Ok(OnOff { pv: self.input(&table.pv)?, start, stop })
     }
 
     fn confirmation(&mut self, table: &file::Confirmation) -> Checked<Confirmation> {
@@ -143,6 +148,7 @@ impl Resolver<'_> {
             priority: table.priority.unwrap_or(Priority::Low),
             gateway: self.unit.gateway,
             when: self.condition(&table.when)?,
+            limit: self.line.catalog.find(&format!("{name}.LIMIT")),
             deadband: table.deadband.0,
             on_delay_s: table.on_delay_s.map_or(ON_DELAY_S, |delay| delay.0),
             off_delay_s: table.off_delay_s.map_or(OFF_DELAY_S, |delay| delay.0),
@@ -154,6 +160,12 @@ impl Resolver<'_> {
             taken: self.own(&name, "TAKEN"),
             name,
         };
+        require!(
+            alarm.when.formula.is_none() || alarm.limit.is_some() || alarm.deadband == 0.0,
+            &table.when,
+            "an expression has no deadband",
+            "use off_delay_s, or end it with `>` or `<` and a number"
+        );
         self.line.alarms.push(alarm);
         Ok(())
     }
@@ -174,36 +186,17 @@ impl Resolver<'_> {
         Ok(())
     }
 
-    pub fn conditions(&mut self, texts: &[file::Condition]) -> Checked<Vec<Condition>> {
-        texts.iter().map(|text| self.condition(text)).collect()
-    }
-
-    fn condition(&mut self, text: &file::Condition) -> Checked<Condition> {
-        let (name, comparison, limit) = split_condition(text.get_ref()).ok_or_else(|| {
-            let remedy = "write a point, one of > < = !=, and a number, as in \"TT201 > 95\"";
-            Mistake::at(text, format!("`{text}` is not a condition"), remedy)
-        })?;
-        let point = self.unit.point(self.line, &Spanned::new(text.span(), name.into()))?;
-        let mut domain = self.line.catalog.domain(point);
-        domain.is_whole &= matches!(comparison, Comparison::Equal | Comparison::Unequal);
-        let limit = domain.parse(limit).map_err(|misfit| {
-            let problem = format!("{name} never reaches {limit}");
-            Mistake::at(text, problem, format!("it {misfit}"))
-        })?;
-        self.need(point);
-        Ok(Condition { point, comparison, limit, text: text.get_ref().as_str().into() })
-    }
-
     pub fn own(&self, block: &str, suffix: &str) -> PointId {
         self.line.catalog.find(&format!("{block}.{suffix}")).expect("the first pass declared it")
     }
 
-    pub fn sensor(&mut self, name: &Name) -> Checked<PointId> {
-        self.unit.sensor(self.line, name).inspect(|&id| self.need(id))
+    /// Any point that a block is to read.
+    pub fn input(&mut self, name: &Name) -> Checked<PointId> {
+        self.unit.point(self.line, name).inspect(|&id| self.need(id))
     }
 
     /// If the point is a sensor, has its gateway send it with every scan.
-    fn need(&mut self, id: PointId) {
+    pub fn need(&mut self, id: PointId) {
         if let PointKind::Measured(gateway) = self.line.catalog.kind(id) {
             self.line.gateways[gateway.index()].inputs.push(id);
         }
@@ -229,14 +222,4 @@ impl Resolver<'_> {
         );
         Ok(id)
     }
-}
-
-fn split_condition(text: &str) -> Option<(&str, Comparison, &str)> {
-    use Comparison::{Above, Below, Equal, Unequal};
-    let (name, rest) = text.split_at(text.find(['>', '<', '!', '='])?);
-    let mut signs = [(">", Above), ("<", Below), ("!=", Unequal), ("=", Equal)].into_iter();
-    signs.find_map(|(sign, comparison)| {
-        let limit = rest.strip_prefix(sign).filter(|it| !it.contains(['>', '<', '=']))?;
-        Some((name.trim(), comparison, limit.trim()))
-    })
 }

@@ -1,12 +1,14 @@
 //! The first pass: every point and actuator gets its id.
 
+use super::conditions::{Threshold, Watched};
 use super::error::{Checked, require};
 use super::families::{self, Family, Scale};
 use super::file::{self, Name, Number, Positive, Safe};
 use super::names::{self, Pattern};
+use super::programs::{self, Programs};
 use super::scope::Unit;
 use crate::strict::Pair;
-use crate::{Actuator, Alarm, Command, Journal, Line, Mode, Motor, PointKind, Steps};
+use crate::{Actuator, Alarm, Catalog, Command, Journal, Line, Mode, Motor, PointKind, Steps};
 
 /// A command for all of a gateway's actuators must fit in one message.
 const MAX_ACTUATORS: usize = 4_000;
@@ -16,18 +18,26 @@ const TUNING_RANGE: f64 = 10.0;
 const LARGEST_WHOLE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 const FLAG: &[&str] = &["no", "yes"];
 
-pub fn declare(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
+pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Checked<()> {
     let mut families = Vec::new();
     for unit in units {
         points(unit, &mut families)?;
+        unit.table.programs.iter().for_each(|table| programs.declare(unit, table, &mut families));
     }
     for unit in units {
         blocks(unit, &mut families)?;
     }
-    if let Some(alarm) = units.iter().find_map(|unit| unit.table.alarms.first()) {
-        families.extend(Journal::FAMILIES.map(|first| journal(&alarm.name, first)));
+    let alarms = units.iter().flat_map(|unit| &unit.table.alarms).map(|it| &it.name);
+    let programs = units.iter().flat_map(|unit| &unit.table.programs).map(|it| &it.name);
+    if let Some(alarm) = { alarms.chain(programs) }.next() {
+        families.extend(Journal::FAMILIES.map(|first| journal(alarm, first)));
     }
-    line.catalog = families::number(families)?;
+    // An alarm's limit takes its scale from the point that it watches, which may be any of those.
+    let others = families::number(&mut families)?;
+    for unit in units {
+        unit.table.alarms.iter().try_for_each(|it| limit(unit, it, &others, &mut families))?;
+    }
+    line.catalog = families::number(&mut families)?;
     for gateway in line.roster().gateway_ids() {
         let start = line.actuators.len() as u16;
         for unit in units.iter().filter(|unit| unit.gateway == gateway) {
@@ -44,9 +54,11 @@ fn actuators(unit: &Unit<'_>, table: &file::Actuator, line: &mut Line) -> Checke
     let at = &table.name;
     let follows = table.follows.as_ref().map(|name| unit.point(line, name)).transpose()?;
     require!(
-        follows.is_none_or(|id| line.catalog.kind(id) == PointKind::Written && !table.actions),
+        follows.is_none_or(
+            |id| !matches!(line.catalog.kind(id), PointKind::Measured(_)) && !table.actions
+        ),
         at,
-        "`{at}` can follow only a written point, and then takes no actions",
+        "`{at}` can follow only a written or computed point, and then takes no actions",
         "change `follows` or `actions`"
     );
     let safe = match table.safe {
@@ -91,6 +103,10 @@ fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
     for file::Point { name, unit, span, initial } in &unit.table.points {
         declare(name, PointKind::Written, Scale::new(name, unit, *span)?, *initial)?;
     }
+    for file::Calculation { name, unit, span, .. } in &unit.table.calculations {
+        names::plain(name)?;
+        declare(name, PointKind::Computed, Scale::new(name, unit, *span)?, None)?;
+    }
     let measured = PointKind::Measured(unit.gateway);
     for file::Sensor { name, unit, span, .. } in &unit.table.sensors {
         declare(name, measured, Scale::new(name, unit, *span)?, None)?;
@@ -100,9 +116,19 @@ fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
 
 fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
     for table in &unit.table.loops {
-        // A loop's points take their scale from its sensor, before any point has an id.
-        let sensor = |tag: &str| families.iter().find(|f| f.has_sensor(tag)).map(|f| f.scale);
-        let measured = unit.look_up(&table.pv, "sensor", sensor)?;
+        // A loop's points take their scale from its measurement, before any point has an id.
+        let scale = |tag: &str| {
+            let declared = families.iter().find(|f| f.has(tag)).map(|f| f.scale);
+            declared.or(tag.ends_with(".OUT").then_some(Scale::PERCENT))
+        };
+        let (pv, measured) = (&table.pv, unit.look_up(&table.pv, "sensor", scale)?);
+        require!(
+            measured.max < file::LARGEST || measured.min > -file::LARGEST,
+            pv,
+            "`{pv}` has no span, which a loop's gain needs",
+            "pass it through a calculation"
+        );
+        let measured = Scale { steps: Steps::Any, ..measured };
         let highest_mode = unit.table.highest_mode(table);
         Block::new(unit, &table.name, families)?.pid_loop(table, measured, highest_mode)?;
     }
@@ -112,6 +138,39 @@ fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
     for table in &unit.table.alarms {
         Block::new(unit, &table.name, families)?.alarm();
     }
+    for table in &unit.table.calculations {
+        Block::new(unit, &table.name, families)?.calculation(table);
+    }
+    for table in &unit.table.programs {
+        let tag = programs::alarm_tag(&unit.tag(&table.name));
+        Block { at: &table.name, tag, families }.alarm();
+    }
+    Ok(())
+}
+
+fn limit<'a>(
+    unit: &Unit<'a>,
+    table: &'a file::Alarm,
+    catalog: &'a Catalog,
+    families: &mut Vec<Family<'a>>,
+) -> Checked<()> {
+    // The second pass reports any mistake.
+    let threshold = Threshold::of(unit, catalog, &table.when).ok().flatten();
+    let Some(Threshold { watched, limit, .. }) =
+        threshold.filter(|it| it.comparison.is_threshold())
+    else {
+        return Ok(());
+    };
+    let scale = match watched {
+        Watched::Point(id) => {
+            let (min, max) = catalog.span(id);
+            Scale { unit: catalog.unit(id), min, max, steps: Steps::Any }
+        }
+        Watched::Expression(_) => {
+            Scale { min: -file::LARGEST, steps: Steps::Any, ..Scale::up_to(file::LARGEST) }
+        }
+    };
+    Block::new(unit, &table.name, families)?.written("LIMIT", scale, limit);
     Ok(())
 }
 
@@ -148,8 +207,25 @@ impl<'a, 'b> Block<'a, 'b> {
         self.tuning("TI", "s", table.integral_s);
         self.tuning("TD", "s", table.derivative_s);
         self.tuning("RAMP", "/min", table.ramp_per_min);
-        if let Some(ratio) = &table.ratio {
-            self.written("RATIO", Scale::new(at, "", ratio.limits)?, ratio.initial.0);
+        if let Some(file::Feedforward { gain: Number(gain), .. }) = table.feedforward {
+            // It can be turned off, but not round.
+            let end = gain * TUNING_RANGE;
+            let (min, max) = if gain == 0.0 {
+                (-TUNING_RANGE, TUNING_RANGE)
+            } else {
+                (end.min(0.0), end.max(0.0))
+            };
+            self.written("FF", Scale { unit: "", min, max, steps: Steps::Any }, gain);
+        }
+        if let Some(file::Ratio { of, initial, limits }) = &table.ratio {
+            let scale = Scale::new(at, "", *limits)?;
+            require!(
+                initial.is_some() != table.master.is_some(),
+                of,
+                "a ratio is set either by operators or by a master",
+                "give it `initial`, or give the loop `master`"
+            );
+            initial.iter().for_each(|initial| self.written("RATIO", scale, initial.0));
         }
         if table.latch {
             self.written("HELD", Scale::choices(FLAG), 0.0);
@@ -158,6 +234,19 @@ impl<'a, 'b> Block<'a, 'b> {
         self.computed("WSP", measured);
         self.computed("ACTUAL", Scale::choices(Mode::NAMES));
         Ok(())
+    }
+
+    fn calculation(mut self, table: &file::Calculation) {
+        self.tuning("LAG", "s", table.lag_s);
+        self.tuning("LEAD", "s", table.lead_s);
+        // Its memory is of a fixed size, so a wider range would cost it detail.
+        if let Some(Positive(delay)) = table.dead_time_s {
+            self.written(
+                "DELAY",
+                Scale { unit: "s", min: 0.0, max: 2.0 * delay, steps: Steps::Any },
+                delay,
+            );
+        }
     }
 
     fn motor(mut self, table: &file::Motor) {

@@ -1,5 +1,7 @@
 //! Mistakes in a line's file, and where they are.
 
+use std::path::Path;
+
 use toml::Spanned;
 
 /// Why a line's file, or another that people edit, was refused.
@@ -25,20 +27,23 @@ pub enum ConfigError {
         /// What to do about it.
         remedy: String,
     },
+    /// Its programs have mistakes.
+    #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("\n"))]
+    InPrograms(Vec<baton_logic::Mistake>),
 }
 
 pub(super) type Checked<T> = Result<T, Mistake>;
 
-/// A mistake at a byte of the file.
-pub(super) struct Mistake {
-    offset: usize,
-    problem: String,
-    remedy: String,
+pub(super) enum Mistake {
+    /// At a byte of the file.
+    Here { offset: usize, problem: String, remedy: String },
+    /// In the files that it names.
+    Elsewhere(ConfigError),
 }
 
 impl Mistake {
     pub fn new(offset: usize, problem: impl Into<String>, remedy: impl Into<String>) -> Self {
-        Self { offset, problem: problem.into(), remedy: remedy.into() }
+        Self::Here { offset, problem: problem.into(), remedy: remedy.into() }
     }
 
     pub fn at<T>(
@@ -49,9 +54,28 @@ impl Mistake {
         Self::new(value.span().start, problem, remedy)
     }
 
+    /// An error, unless there are none. A family of units has each of its program's many times.
+    pub fn in_programs(mut all: Vec<baton_logic::Mistake>) -> Checked<()> {
+        let place = |it: &baton_logic::Mistake| (it.file.clone(), it.line, it.column);
+        all.sort_by_key(place);
+        all.dedup_by_key(|it| place(it));
+        if all.is_empty() { Ok(()) } else { Err(Self::Elsewhere(ConfigError::InPrograms(all))) }
+    }
+
     pub fn locate(self, file: &str, text: &str) -> ConfigError {
-        let line = 1 + text.bytes().take(self.offset).filter(|&byte| byte == b'\n').count();
-        ConfigError::Invalid { file: file.into(), line, problem: self.problem, remedy: self.remedy }
+        match self {
+            Self::Here { offset, problem, remedy } => {
+                let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+                ConfigError::Invalid { file: file.into(), line, problem, remedy }
+            }
+            Self::Elsewhere(ConfigError::InPrograms(mut all)) => {
+                for it in &mut all {
+                    it.file = Path::new(file).with_file_name(&it.file).display().to_string();
+                }
+                ConfigError::InPrograms(all)
+            }
+            Self::Elsewhere(error) => error,
+        }
     }
 }
 

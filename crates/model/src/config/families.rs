@@ -18,9 +18,8 @@ pub struct Family<'a> {
 }
 
 impl Family<'_> {
-    pub fn has_sensor(&self, tag: &str) -> bool {
-        let measured = matches!(self.kind, PointKind::Measured(_));
-        measured && crate::catalog::position_in(&self.first, tag).is_some_and(|at| at < self.count)
+    pub fn has(&self, tag: &str) -> bool {
+        crate::catalog::position_in(&self.first, tag).is_some_and(|at| at < self.count)
     }
 }
 
@@ -53,10 +52,10 @@ impl<'a> Scale<'a> {
     }
 }
 
-pub fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
+pub fn number(families: &mut [Family<'_>]) -> Checked<Catalog> {
     families.sort_by_key(|family| family.kind);
     let (mut total, most_written) = (0, Line::MOST_WRITTEN_POINTS);
-    for &Family { at, ref first, count, kind, scale: Scale { min, max, .. }, initial } in &families
+    for &Family { at, ref first, count, kind, scale: Scale { min, max, .. }, initial } in &*families
     {
         total += u64::from(count);
         require!(total <= MAX_POINTS, at, "too many points", "keep to {MAX_POINTS}");
@@ -79,7 +78,7 @@ pub fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
         (Point { name: &family.first, kind, unit, min, max, steps, initial }, family.count)
     }));
     match catalog.duplicate() {
-        Some(id) => Err(duplicate(&catalog, &families, id)),
+        Some(id) => Err(duplicate(&catalog, families, id)),
         None => Ok(catalog),
     }
 }

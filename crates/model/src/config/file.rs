@@ -146,6 +146,8 @@ tables! {
         #[serde(default)] loops: Vec<Loop>,
         #[serde(default)] motors: Vec<Motor>,
         #[serde(default)] alarms: Vec<Alarm>,
+        #[serde(default)] calculations: Vec<Calculation>,
+        #[serde(default)] programs: Vec<Program>,
         simulate_reactor: Option<Reactor>,
     }
 
@@ -179,6 +181,11 @@ tables! {
         actuator: Option<Name>,
         #[serde(default)] split: Vec<Leg>,
         cascade: Option<Name>,
+        master: Option<Name>,
+        setpoint_from: Option<Name>,
+        #[serde(default)] select_low: Vec<Name>,
+        #[serde(default)] select_high: Vec<Name>,
+        sample: Option<Name>,
         setpoint: Number,
         setpoint_limits: Option<Pair<Number>>,
         output_limits: Option<Pair<Percent>>,
@@ -202,7 +209,7 @@ tables! {
 
     Ratio {
         of: Name,
-        initial: Number,
+        initial: Option<Number>,
         limits: Pair<Number>,
     }
 
@@ -218,6 +225,7 @@ tables! {
 
     Motor {
         actuator: Name,
+        #[serde(default)] fails_open: bool,
         command: Option<Command>,
         auto: Option<OnOff>,
         #[serde(default)] permissives: Vec<Condition>,
@@ -239,6 +247,38 @@ tables! {
         on_delay_s: Option<NotNegative>,
         off_delay_s: Option<NotNegative>,
         unless: Option<Condition>,
+    }
+
+    Calculation {
+        name: Name,
+        value: Option<Spanned<String>>,
+        #[serde(default)] median_of: Vec<Spanned<String>>,
+        #[serde(default)] two_of_three: Vec<Condition>,
+        #[serde(default)] unit: String,
+        span: Pair<Number>,
+        #[serde(default)] curve: Vec<Pair<Number>>,
+        dead_time_s: Option<Positive>,
+        lag_s: Option<Positive>,
+        lead_s: Option<Positive>,
+        rate: Option<Rate>,
+        total: Option<Total>,
+    }
+
+    Rate {
+        per_s: Positive,
+    }
+
+    Total {
+        per_s: Positive,
+        reset: Condition,
+    }
+
+    Program {
+        name: Name,
+        file: Name,
+        #[serde(default)] libraries: Vec<Name>,
+        #[serde(default)] latch: bool,
+        max_instructions: Option<NonZeroU32>,
     }
 
     OnOff {
@@ -271,7 +311,8 @@ impl Unit {
     /// How many sources of a remote setpoint a loop has.
     pub fn remotes_of(&self, inner: &Loop) -> usize {
         let outers = self.loops.iter().filter(|outer| outer.cascade.as_ref() == Some(&inner.name));
-        outers.count() + usize::from(inner.ratio.is_some())
+        let own = [inner.ratio.is_some() || inner.master.is_some(), inner.setpoint_from.is_some()];
+        outers.count() + own.into_iter().filter(|&is_given| is_given).count()
     }
 
     /// The highest mode that a loop can be asked for, which is also its usual one.
@@ -279,6 +320,15 @@ impl Unit {
         if self.remotes_of(table) > 0 { Mode::Cascade } else { Mode::Auto }
     }
 }
+
+impl Program {
+    /// Its own file, and then its libraries.
+    pub fn paths(&self) -> impl Iterator<Item = &Name> {
+        [&self.file].into_iter().chain(&self.libraries)
+    }
+}
+
+pub const LARGEST: f64 = 1e30;
 
 /// A number that is checked as it is read, so that the error points at it.
 macro_rules! numbers {
@@ -298,9 +348,9 @@ macro_rules! numbers {
 }
 
 numbers! {
-    Number: -1e30..=1e30, "a finite number";
-    Positive: 1e-30..=1e30, "a number above 0";
-    NotNegative: 0.0..=1e30, "0 or more";
+    Number: -LARGEST..=LARGEST, "a finite number";
+    Positive: 1e-30..=LARGEST, "a number above 0";
+    NotNegative: 0.0..=LARGEST, "0 or more";
     Percent: 0.0..=100.0, "a percentage from 0 to 100";
 }
 

@@ -2,8 +2,11 @@
 
 use super::blocks::Resolver;
 use super::error::{Checked, Mistake, require};
-use super::file;
-use crate::{ActuatorId, Feedforward, Leg, Loop, LoopPoints, Remote, Target, Tracking};
+use super::file::{self, Name};
+use crate::strict::Pair;
+use crate::{
+    ActuatorId, Feedforward, Leg, Loop, LoopPoints, PointId, Remote, Select, Target, Tracking,
+};
 
 impl Resolver<'_> {
     pub fn loops(&mut self) -> Checked<()> {
@@ -12,14 +15,22 @@ impl Resolver<'_> {
             let name = self.unit.tag(&table.name);
             let points = self.points(table, &name);
             let block = Loop {
-                pv: self.sensor(&table.pv)?,
+                pv: self.input(&table.pv)?,
                 target: self.target(table, &name, first)?,
-                actuator: self.final_actuator(table)?,
+                // These two follow from the loops below it, which may be of later units.
+                actuator: ActuatorId(0),
+                gateway: self.unit.gateway,
+                rivals: self.rivals(table)?,
+                sample: self.sample(table)?,
                 remote: self.remote(table, &name)?,
                 normal_mode: table.mode.unwrap_or(unit.highest_mode(table)),
                 direct: table.direct,
                 output_limits: self.line.catalog.span(points.manual),
-                feedforward: table.feedforward.as_ref().map(|f| self.feedforward(f)).transpose()?,
+                feedforward: table
+                    .feedforward
+                    .as_ref()
+                    .map(|f| self.feedforward(f, &name))
+                    .transpose()?,
                 tracking: table.track.as_ref().map(|track| self.tracking(track)).transpose()?,
                 latch: table.latch,
                 points,
@@ -61,6 +72,7 @@ impl Resolver<'_> {
                     Err(Mistake::at(inner, problem, "name another loop of the same unit"))
                 }
             },
+            (None, [], None) => Ok(Target::Followers(Vec::new())),
             _ => {
                 let remedy = "give it exactly one of `actuator`, `split` and `cascade`";
                 Err(Mistake::at(&table.name, format!("{name} needs one output"), remedy))
@@ -85,18 +97,31 @@ impl Resolver<'_> {
         Ok(legs)
     }
 
-    fn final_actuator(&self, outermost: &file::Loop) -> Checked<ActuatorId> {
-        let unit = self.unit.table;
-        let inner = |outer: &&file::Loop| unit.inner_of(outer).map(|at| &unit.loops[at]);
-        let mut chain = std::iter::successors(Some(outermost), inner).take(unit.loops.len());
-        let name = chain.find_map(|table| {
-            table.actuator.as_ref().or(table.split.first().map(|leg| &leg.actuator))
-        });
-        let name = name.ok_or_else(|| {
-            let remedy = "end it in a loop that has `actuator` or `split`";
-            Mistake::at(&outermost.name, "this cascade never reaches an actuator", remedy)
-        })?;
-        self.unit.actuator(self.line, name)
+    fn rivals(&mut self, table: &file::Loop) -> Checked<Vec<(Select, PointId)>> {
+        let high = table.select_high.iter().map(|name| (Select::High, name));
+        let all = high.chain(table.select_low.iter().map(|name| (Select::Low, name)));
+        all.map(|(select, name)| Ok((select, self.output_of(name).or_else(|_| self.input(name))?)))
+            .collect()
+    }
+
+    fn output_of(&self, name: &Name) -> Checked<PointId> {
+        self.unit.look_up(name, "loop", |tag| {
+            self.line
+                .catalog
+                .find(&format!("{tag}.WSP"))
+                .and(self.line.catalog.find(&format!("{tag}.OUT")))
+        })
+    }
+
+    fn sample(&mut self, table: &file::Loop) -> Checked<Option<PointId>> {
+        let Some(name) = &table.sample else { return Ok(None) };
+        require!(
+            table.derivative_s.is_none(),
+            name,
+            "a measurement that comes in steps has no slope",
+            "leave out `derivative_s`"
+        );
+        self.input(name).map(Some)
     }
 
     fn remote(&mut self, table: &file::Loop, name: &str) -> Checked<Option<Remote>> {
@@ -105,14 +130,22 @@ impl Resolver<'_> {
             sources <= 1,
             &table.name,
             "{name} would take its setpoint from {sources} places",
-            "give it one outer loop, or one `ratio`"
+            "give it one of an outer loop, `master`, `ratio` and `setpoint_from`"
         );
-        let Some(ratio) = &table.ratio else { return Ok((sources == 1).then_some(Remote::Outer)) };
-        Ok(Some(Remote::Ratio { of: self.sensor(&ratio.of)?, ratio: self.own(name, "RATIO") }))
+        let ratio = |file::Ratio { of, limits: Pair([low, high]), .. }: &file::Ratio| {
+            Checked::Ok((self.input(of)?, (low.0, high.0)))
+        };
+        let ratio = table.ratio.as_ref().map(ratio).transpose()?;
+        Ok(match (&table.master, ratio, &table.setpoint_from) {
+            (Some(master), ..) => Some(Remote::Master { output: self.output_of(master)?, ratio }),
+            (_, Some((of, _)), _) => Some(Remote::Ratio { of, ratio: self.own(name, "RATIO") }),
+            (.., Some(point)) => Some(Remote::Point(self.input(point)?)),
+            _ => (sources == 1).then_some(Remote::Outer),
+        })
     }
 
-    fn feedforward(&mut self, table: &file::Feedforward) -> Checked<Feedforward> {
-        Ok(Feedforward { from: self.sensor(&table.from)?, gain: table.gain.0 })
+    fn feedforward(&mut self, table: &file::Feedforward, name: &str) -> Checked<Feedforward> {
+        Ok(Feedforward { from: self.input(&table.from)?, gain: self.own(name, "FF") })
     }
 
     fn tracking(&mut self, table: &file::Tracking) -> Checked<Tracking> {

@@ -4,8 +4,10 @@
 //! ids. The second resolves the names by which blocks and the simulation refer to them.
 
 mod blocks;
+mod calculations;
 mod channels;
 mod commands;
+mod conditions;
 mod declare;
 mod devices;
 mod error;
@@ -15,35 +17,56 @@ mod loops;
 mod mqtt;
 mod names;
 mod nodes;
+mod programs;
 mod scope;
 mod simulation;
 mod slips;
+mod strategies;
 mod timing;
 
 use std::fmt::Write;
+use std::io::ErrorKind;
 use std::path::Path;
 
 pub use devices::device_addresses;
+use error::Checked;
 pub use error::ConfigError;
-use error::{Checked, Mistake};
 
-use crate::{Line, Simulation, read_text};
+use crate::{Line, Simulation, Sources, read_text};
 
 impl Line {
-    /// Reads and checks the file at `path`.
+    /// Reads and checks the file at `path`, and the programs that it names.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        let path = path.as_ref();
-        Self::parse(&path.display().to_string(), &read_text(path)?)
+        Self::parse_at(path.as_ref(), &read_text(path.as_ref())?)
     }
 
-    /// Checks the text of a line's file. Errors speak of it as `file_name`.
+    /// The same, for a file that has been read.
+    pub fn parse_at(path: &Path, text: &str) -> Result<Self, ConfigError> {
+        let read = |name: &str| read_text(&path.with_file_name(name));
+        parse(&path.display().to_string(), text, &read)
+    }
+
+    /// Checks the text of a line's file that has no programs. Errors speak of it as `file_name`.
     pub fn parse(file_name: &str, text: &str) -> Result<Self, ConfigError> {
-        let file = toml::from_str(text).map_err(|error| slips::explain(text, error));
-        file.and_then(|file| resolve(&file)).map_err(|mistake| mistake.locate(file_name, text))
+        Self::parse_with(file_name, text, &Sources::new())
+    }
+
+    /// The same, for one whose programs are among `sources`.
+    pub fn parse_with(file_name: &str, text: &str, sources: &Sources) -> Result<Self, ConfigError> {
+        parse(file_name, text, &|name| {
+            let missing =
+                || ConfigError::Unreadable { file: name.into(), error: ErrorKind::NotFound.into() };
+            sources.get(name).cloned().ok_or_else(missing)
+        })
     }
 }
 
-fn resolve(file: &file::File) -> Checked<Line> {
+fn parse(file_name: &str, text: &str, read: programs::Reader<'_>) -> Result<Line, ConfigError> {
+    let file = toml::from_str(text).map_err(|error| slips::explain(text, error));
+    file.and_then(|file| resolve(&file, read)).map_err(|mistake| mistake.locate(file_name, text))
+}
+
+fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {
     let (copies, gateways) = nodes::resolve(file)?;
     let mut line = Line {
         name: names::plain(&file.name)?.to_owned(),
@@ -60,14 +83,18 @@ fn resolve(file: &file::File) -> Checked<Line> {
         catalog: Default::default(),
         loops: Vec::new(),
         motors: Vec::new(),
+        calculations: Vec::new(),
+        programs: Vec::new(),
+        sources: programs::sources(file, read)?,
         alarms: Vec::new(),
         journal: None,
         mqtt: file.mqtt.as_ref().map(mqtt::resolve).transpose()?,
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
     };
     let units = scope::units(file, &line)?;
-    declare::declare(&units, &mut line)?;
-    blocks::resolve(&units, &mut line)?;
+    let programs = programs::Programs::compile(file, &line.sources)?;
+    declare::declare(&units, &programs, &mut line)?;
+    blocks::resolve(&units, &programs, &mut line)?;
     commands::check_fit(&units, &line)?;
     simulation::resolve(&units, &mut line)?;
     devices::resolve(file, &mut line)?;

@@ -3,7 +3,7 @@
 use super::error::{Checked, Mistake, require};
 use super::file::{self, Name};
 use super::names::Pattern;
-use crate::{ActuatorId, GatewayId, Line, NodeId, PointId, PointKind};
+use crate::{ActuatorId, Catalog, GatewayId, Line, NodeId, PointId, PointKind};
 
 const MAX_UNITS: usize = 10_000;
 
@@ -46,7 +46,11 @@ impl Unit<'_> {
     }
 
     pub fn point(&self, line: &Line, name: &Name) -> Checked<PointId> {
-        self.look_up(name, "point", |tag| line.catalog.find(tag))
+        self.point_in(&line.catalog, name)
+    }
+
+    pub fn point_in(&self, catalog: &Catalog, name: &Name) -> Checked<PointId> {
+        self.look_up(name, "point", |tag| catalog.find(tag))
     }
 
     pub fn sensor(&self, line: &Line, name: &Name) -> Checked<PointId> {

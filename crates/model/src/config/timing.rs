@@ -8,8 +8,7 @@ use toml::Spanned;
 
 use super::error::{Checked, Mistake};
 use super::file;
-use crate::fingerprint::points_in;
-use crate::{ActuatorId, Line, Motor, PointKind, Timing};
+use crate::{Condition, Line, Motor, PointKind, Timing};
 
 /// Time daemons slew a clock by up to 8.3% by default, so no line may assume much less.
 const LEAST_DRIFT_PERCENT: u32 = 10;
@@ -149,13 +148,20 @@ fn check_deadlines(timing: &Timing, keys: &file::Timing) -> Checked<()> {
 /// Checks that an action or a start has the time to wait for its conditions.
 pub fn check_action_deadline(line: &Line, keys: &file::Timing) -> Checked<()> {
     let least = (line.timing.interlocked_order() + longest_queue(line)).as_millis();
-    let mut interlocks =
-        line.actuators.iter().filter(|it| it.actions).flat_map(|it| &it.interlocks);
-    let mut of_starts =
-        line.motors.iter().flat_map(|it| it.interlocks.iter().chain(&it.permissives));
+    let mut interlocks = line
+        .actuators
+        .iter()
+        .filter(|it| it.actions)
+        .flat_map(|it| &it.interlocks)
+        .flat_map(Condition::points);
+    let mut of_starts = line
+        .motors
+        .iter()
+        .flat_map(|it| it.interlocks.iter().chain(&it.permissives))
+        .flat_map(Condition::points);
     if line.timing.action_deadline.as_millis() >= least
-        || interlocks.all(|it| matches!(line.catalog.kind(it.point), PointKind::Measured(_)))
-            && !of_starts.any(|it| line.keepers().any(|(point, _)| point == it.point))
+        || interlocks.all(|&it| matches!(line.catalog.kind(it), PointKind::Measured(_)))
+            && !of_starts.any(|&it| line.keepers().any(|(point, _)| point == it))
     {
         return Ok(());
     }
@@ -170,8 +176,9 @@ fn longest_queue(line: &Line) -> Duration {
     let keepers: BTreeMap<_, _> = line.keepers().collect();
     let reads_across = |motor: &Motor| {
         let own = line.actuators[motor.actuator.index()].gateway;
-        let mut conditions = motor.interlocks.iter().chain(&motor.permissives);
-        conditions.any(|it| keepers.get(&it.point).is_some_and(|&keeper| keeper != own))
+        let mut conditions =
+            motor.interlocks.iter().chain(&motor.permissives).flat_map(Condition::points);
+        conditions.any(|it| keepers.get(it).is_some_and(|&keeper| keeper != own))
     };
     if line.motors.iter().any(reads_across) {
         line.timing.max_input_age * 2
@@ -202,19 +209,13 @@ pub fn check_input_age(line: &Line, keys: &file::Timing) -> Checked<()> {
 
 /// Whether any block reads another gateway's sensor, or a point of a block behind another gateway.
 fn reads_across_gateways(line: &Line) -> bool {
-    let behind = |actuator: ActuatorId| line.actuators[actuator.index()].gateway;
-    let mut blocks = (line.actuators.iter().map(|it| (it.gateway, points_in(it))))
-        .chain(line.loops.iter().map(|it| (behind(it.actuator), points_in(it))))
-        .chain(line.motors.iter().map(|it| (behind(it.actuator), points_in(it))))
-        .chain(line.alarms.iter().map(|it| (it.gateway, points_in(it))));
-    // A block mentions its own points, and only the points of blocks have a dot in their names.
-    let mut first_users = BTreeMap::new();
-    blocks.any(|(gateway, points)| {
-        points.into_iter().any(|point| match line.catalog.kind(point) {
-            PointKind::Measured(source) => source != gateway,
-            _ if !line.catalog.point(point).name.contains('.') => false,
-            _ => *first_users.entry(point).or_insert(gateway) != gateway,
-        })
+    let keepers: BTreeMap<_, _> = line.keepers().collect();
+    let origin = |point| match line.catalog.kind(point) {
+        PointKind::Measured(gateway) => Some(gateway),
+        _ => keepers.get(&point).copied(),
+    };
+    line.every_block().any(|block| {
+        block.readings.iter().filter_map(|it| origin(it.point)).any(|it| it != block.gateway)
     })
 }
 

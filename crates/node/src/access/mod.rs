@@ -128,14 +128,15 @@ impl Accounts {
     }
 }
 
-/// Tuning, and the points in which control keeps its own records.
+/// Tuning, alarms' limits, and the points in which control keeps its own records.
 fn engineers_points(line: &Line) -> Vec<PointId> {
-    let tuning = line.loops.iter().map(|control| control.points);
-    let tuning = tuning.flat_map(|p| [Some(p.gain), p.integral, p.derivative, p.ramp]).flatten();
+    let tuning = line.loops.iter().flat_map(|it| it.tuning());
+    let tuning = tuning.chain(line.calculations.iter().flat_map(|it| it.tuning()));
+    let tuning = tuning.chain(line.alarms.iter().filter_map(|it| it.limit));
     let holds = line.loops.iter().map(|control| control.points.held);
     let holds =
         holds.chain(line.motors.iter().flat_map(|it| [Some(it.held), Some(it.locked), it.on]));
-    let holds = holds.flatten();
+    let holds = holds.flatten().chain(line.programs.iter().map(|it| it.locked));
     let alarms = line.alarms.iter().flat_map(|alarm| [alarm.active, alarm.shelved, alarm.taken]);
     let journal = line.journal.iter().flat_map(|journal| journal.slots().flatten());
     let mut points: Vec<_> = tuning.chain(holds).chain(alarms).chain(journal).collect();

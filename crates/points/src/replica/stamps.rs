@@ -84,11 +84,13 @@ struct Halts(Vec<Seen>);
 impl Stamps {
     pub fn new(line: &Line) -> Self {
         let resets = line.motors.iter().map(|motor| (motor.trip, 0.0));
+        let resets = resets.chain(line.programs.iter().map(|it| (it.fault, 0.0)));
+        let marks = line.motors.iter().flat_map(|motor| [motor.held, motor.locked]);
         let manuals = line.loops.iter().map(|it| (it.points.mode, Mode::Manual.value()));
         Self {
             timing: line.timing,
             orders: line.orders().into_iter().collect(),
-            marks: line.motors.iter().flat_map(|motor| [motor.held, motor.locked]).collect(),
+            marks: marks.chain(line.programs.iter().map(|it| it.locked)).collect(),
             halting: resets.chain(manuals).collect(),
             newest: BTreeMap::new(),
             halts: BTreeMap::new(),

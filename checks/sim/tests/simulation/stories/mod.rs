@@ -43,6 +43,7 @@ mod overtaking;
 mod point_files;
 mod points;
 mod previews;
+mod programs;
 mod pulls;
 mod pumps;
 mod put_back;

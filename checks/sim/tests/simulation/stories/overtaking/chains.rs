@@ -98,7 +98,7 @@ fn a_start_and_a_dose_go_by_a_chain_of_loops() {
         ("feedforward = {", "track = { when = ['FIC.ACTUAL = 4'], output = 0 }, feedforward = {"),
         (
             "integral_s = 10 }",
-            "integral_s = 10, track = { when = ['LIC.ACTUAL = 4'], output = 0 } }",
+            "integral_s = 10, track = { when = ['LIC.ACTUAL = 4'], output = 30 } }",
         ),
         ("actions = true", "actions = true, interlocks = ['TIC.ACTUAL = 3']"),
     ];
@@ -378,10 +378,7 @@ fn a_motor_in_automatic_goes_by_its_chain() {
     };
     for first in ["T1-N", "T2-N"] {
         assert_eq!(ran_if(first, true), [true; 12]);
-        let ran = ran_if(first, false);
-        baton_known::still_fails("an-automatic-motor-waits-for-no-chain", "it runs", || {
-            assert_eq!(ran, [false; 12], "it runs, though P has tripped");
-        });
+        assert_eq!(ran_if(first, false), [false; 12], "it runs, though P has tripped");
     }
 }
 
@@ -427,8 +424,56 @@ fn thirty_motors_start_in_a_row() {
         })
     };
     assert_eq!(running_with(250), [30; 2]);
-    let running = running_with(0);
-    baton_known::still_fails("a-long-row-of-starts-expires", "some stay off", || {
-        assert_eq!(running, [30; 2], "some stay off");
+    assert_eq!(running_with(0), [30; 2], "some stay off");
+}
+
+/// Noise keeps the calculation from ever standing still, and its reader has it a step late.
+#[test]
+fn a_start_and_a_dose_go_by_a_calculation_behind_another_gateway_that_never_stands_still() {
+    const LINE: Amendments = &[
+        CHAINED[0],
+        (
+            MOTORS,
+            r#"motors = [{ actuator = 'M', permissives = ['"T2-SUM" - TE / 1000 < 5'] }, { actuator = 'P' }, { actuator = 'N' }]
+            calculations = [{ name = 'SUM', value = 'RCP0001 + TE / 100', span = [0, 1e6] }]"#,
+        ),
+        ("actions = true", r#"actions = true, interlocks = ['2 * "T2-SUM" > 10']"#),
+    ];
+    for moves in [starts, doses] {
+        goes_by(LINE, "T2-RCP0001", [1.0, 9.0], moves);
+    }
+}
+
+/// How many run, of thirty that are started in a row, each in the tank that its number gives.
+fn running_of_a_row(line: Amendments, tank_of: fn(u32) -> u32, pause: u64) -> usize {
+    let mut story = super::line(3, line, 0);
+    let names = || (1..=30).map(|at| format!("T{}-K{at}", tank_of(at)));
+    for name in names() {
+        story.start_each([name]);
+        story.wait(pause);
+    }
+    story.wait(10_000);
+    names().filter(|name| story.runs(name)).count()
+}
+
+#[test]
+fn a_long_row_starts_though_its_first_motor_reads_another_gateway() {
+    let line = with_motors(30, "interlocks = []", |at| match at {
+        1 => "permissives = ['T2-M.TRIP = 0']".into(),
+        _ => format!("interlocks = ['K{}.STATE != 1']", at - 1),
+    });
+    assert_eq!(running_of_a_row(line, |_| 1, 0), 30);
+}
+
+#[test]
+fn a_long_row_starts_though_each_motor_is_behind_another_gateway_than_the_last() {
+    let tank_of = |at| 1 + at % 2;
+    let line = with_motors(30, "interlocks = []", |at| match at {
+        1 => "interlocks = []".into(),
+        _ => format!("interlocks = ['T{}-K{}.STATE != 1']", tank_of(at - 1), at - 1),
+    });
+    assert_eq!(running_of_a_row(line, tank_of, 350), 30);
+    baton_known::still_fails("a-long-row-across-gateways-expires", "some stay off", || {
+        assert_eq!(running_of_a_row(line, tank_of, 0), 30, "some stay off");
     });
 }

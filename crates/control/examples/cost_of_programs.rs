@@ -1,0 +1,94 @@
+//! Times what a holder does with a generated line's states in each cycle, with and without its programs.
+
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use baton_control::{Aged, Sample, Section, State, Step};
+use baton_model::{BootId, Epoch, GatewayId, Io, Line, LocalTime, Stamp};
+use baton_plant::{Options, Simulator, generate};
+
+/// The file ends in the table of its 20 trains, so this gives each 15 function blocks.
+const PROGRAMS: &str = "programs = [{ name = 'METERS', file = 'meters.st' }]\n";
+const CYCLES: u32 = 5_000;
+
+struct Gateway {
+    id: GatewayId,
+    section: Section,
+    state: State,
+    process: Simulator,
+    inputs: Vec<f32>,
+}
+
+/// The two lines take turns, so that they meet the same noise from the rest of the machine.
+fn main() {
+    let mut lines = [false, true].map(|has_programs| {
+        let text = generate(&Options::default()) + if has_programs { PROGRAMS } else { "" };
+        let sources = [("meters.st".into(), include_str!("meters.st").into())].into();
+        let line = Line::parse_with("line.toml", &text, &sources).unwrap();
+        let gateways: Vec<_> =
+            line.roster().gateway_ids().map(|id| Gateway::new(&line, id)).collect();
+        (line, gateways, Vec::new(), Vec::new())
+    });
+    for number in 1..=CYCLES {
+        for (line, gateways, times, sizes) in &mut lines {
+            let (time, size): (Vec<_>, Vec<_>) =
+                gateways.iter_mut().map(|it| it.cycle(line, number)).unzip();
+            times.push(time.into_iter().sum::<Duration>());
+            sizes.extend(size);
+        }
+    }
+    for (line, _, times, sizes) in &mut lines {
+        times.sort();
+        sizes.sort();
+        let (median, p99, bytes) =
+            (times[times.len() / 2], times[times.len() * 99 / 100], sizes[sizes.len() / 2]);
+        println!(
+            "{} programs: a cycle takes {median:.0?} (p99 {p99:.0?}), and a patch {bytes} bytes",
+            line.programs.len()
+        );
+    }
+}
+
+impl Gateway {
+    fn new(line: &Line, id: GatewayId) -> Self {
+        let (section, inputs) =
+            (Section::new(line, id), vec![f32::NAN; line.gateways[id.index()].inputs.len()]);
+        Self { id, state: section.blank(), section, process: Simulator::new(line, id, 0), inputs }
+    }
+
+    /// Gives the time of the step, its patch and its displayed values, and the size of the patch.
+    fn cycle(&mut self, line: &Line, number: u32) -> (Duration, usize) {
+        let (wanted, mut readings) = (&line.gateways[self.id.index()].inputs, Vec::new());
+        self.process.scan(&mut readings);
+        for (id, reading) in readings {
+            wanted.binary_search(&id).into_iter().for_each(|at| self.inputs[at] = reading);
+        }
+        let taken = Stamp::new(BootId(1), LocalTime::default() + line.timing.cycle * number);
+        let (number, inputs) = (number.into(), self.inputs.clone());
+        let step = Step {
+            sample: Sample {
+                taken,
+                number,
+                inputs,
+                lost: Vec::new(),
+                upsets: 0,
+                readback: None,
+                is_new: true,
+            },
+            sample_age: Duration::ZERO,
+            downtime: Duration::ZERO,
+            remote: vec![None::<Aged>; self.section.remote_points().count()],
+            offers: Vec::new(),
+            is_confirmed: true,
+            epoch: Epoch::NONE,
+        };
+        let began = Instant::now();
+        let next = self.section.step(&self.state, &step).state;
+        let patch = next.since(&self.state);
+        black_box(self.section.shown(&next));
+        let time = began.elapsed();
+        self.process.write(&next.outputs(self.section.actuators()));
+        self.state = next;
+        (time, patch.bytes())
+    }
+}

@@ -1,0 +1,62 @@
+//! A program's variables, as words of the state.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use baton_logic::Scalar;
+
+use crate::State;
+use crate::state::Cell;
+
+/// Where a program's variables lie in a state. Each word holds its difference from the initial value's
+/// bits, so that a blank state has the source's values.
+#[derive(Clone, Debug)]
+pub struct Memory {
+    pub code: Arc<baton_logic::Program>,
+    /// Whether the program ran in the last step, so that others may rely on its variables.
+    pub has_run: Cell<bool>,
+    first: u32,
+    initial: Arc<[u64]>,
+}
+
+/// One of those variables, as a computed point.
+#[derive(Clone, Copy, Debug)]
+pub struct Variable {
+    word: Cell<u64>,
+    pub scalar: Scalar,
+    /// As bytes, which need no padding.
+    initial: [u8; 8],
+}
+
+impl Memory {
+    /// Its words follow `has_run`.
+    pub fn new(code: &Arc<baton_logic::Program>, has_run: Cell<bool>) -> Self {
+        Self { code: code.clone(), has_run, first: has_run.0 + 1, initial: code.initial().into() }
+    }
+
+    pub fn load(&self, state: &State) -> Vec<u64> {
+        self.words().map(|(word, initial)| state.get(word) ^ initial).collect()
+    }
+
+    pub fn store(&self, state: &mut State, kept: &[u64]) {
+        self.words()
+            .zip(kept)
+            .for_each(|((word, initial), new)| _ = state.set(word, new ^ initial));
+    }
+
+    /// One of the program's variables, unless it is a string.
+    pub fn variable(&self, variable: &baton_logic::Variable) -> Option<Variable> {
+        let (word, initial) = self.words().nth(variable.offset as usize)?;
+        Some(Variable { word, scalar: variable.kind.scalar()?, initial: initial.to_ne_bytes() })
+    }
+
+    fn words(&self) -> impl Iterator<Item = (Cell<u64>, u64)> {
+        (self.first..).map(|at| Cell(at, PhantomData)).zip(self.initial.iter().copied())
+    }
+}
+
+impl Variable {
+    pub fn read(self, state: &State) -> f64 {
+        self.scalar.number(state.get(self.word) ^ u64::from_ne_bytes(self.initial))
+    }
+}

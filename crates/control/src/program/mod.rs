@@ -1,0 +1,176 @@
+//! Programs. Their variables are words of the state like any other, so a takeover needs nothing more.
+
+mod clock;
+mod link;
+mod memory;
+
+use baton_logic::{Moment, Role, Scalar};
+use baton_model::{Binding, PointId, Program, Stop};
+
+use self::clock::Clock;
+use self::link::Link;
+pub use self::memory::{Memory, Variable};
+use crate::layout::{Layout, Signal, Slot};
+use crate::order::Halt;
+use crate::scan::Scan;
+use crate::state::Cell;
+use crate::watch::{GRACE_S, Timer};
+use crate::{Shown, State};
+
+#[derive(Debug)]
+pub struct ProgramBlock {
+    memory: Memory,
+    budget: u32,
+    latches: bool,
+    /// By the program's externals.
+    links: Box<[Link]>,
+    /// Each `VAR_INPUT`'s word in the memory.
+    inputs: Box<[(usize, Scalar, Slot)]>,
+    shown: Box<[(PointId, Signal)]>,
+    /// The actuators whose positions it shows, and whether each is within reach.
+    positions: Box<[(Cell<f32>, Cell<bool>)]>,
+    /// The actuators that it moves, by itself or through their motors and loops.
+    moved: Box<[Cell<f32>]>,
+    stop: Halt,
+
+    clock: Clock,
+    /// From an approximate start until it has run again.
+    has_lost_memory: Cell<bool>,
+    bad_input: Timer,
+}
+
+impl ProgramBlock {
+    pub fn new(layout: &mut Layout<'_>, number: usize) -> Self {
+        let (config, memory) = (&layout.line.programs[number], layout.memories[&number].clone());
+        let (mut inputs, mut shown) = (Vec::new(), Vec::new());
+        for (it, point) in config.variables() {
+            match (it.role, it.kind.scalar()) {
+                (Role::Input, Some(ty)) => {
+                    inputs.push((it.offset as usize, ty, layout.slot(point)))
+                }
+                (Role::Output, _) => shown.push((point, layout.signal(point))),
+                // An engineer wants to see its own variables most when it has stopped.
+                _ => shown.push((point, Signal { is_sound: None, ..layout.signal(point) })),
+            }
+        }
+        shown.extend(config.positions.iter().map(|&(_, point)| (point, layout.signal(point))));
+        let positions = config.positions.iter();
+        let externals = config.code.externals().iter().zip(&config.bindings);
+        Self {
+            memory,
+            budget: config.budget,
+            latches: config.latches,
+            links: externals.map(|(it, &binding)| Link::new(layout, it, binding)).collect(),
+            inputs: inputs.into(),
+            shown: shown.into(),
+            positions: positions
+                .map(|&(id, it)| (layout.output(id), layout.soundness(it)))
+                .collect(),
+            moved: moved_by(layout, config),
+            stop: Halt::new(layout, config.fault, config.locked),
+            clock: Clock::new(layout),
+            has_lost_memory: layout.cell(),
+            bad_input: Timer::new(layout),
+        }
+    }
+
+    /// To reset is an order. To stop holds whenever it arrives, as a motor's lock-out does.
+    pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        self.stop.take_news(scan);
+        let stopped = self.stop.is_news(scan).then(|| scan.setting(self.stop.mark));
+        if stopped.is_some() {
+            self.stop.reconsider_release(scan);
+        }
+        if scan.setting(self.stop.point) == 0.0 {
+            self.stop.take_release(scan, stopped);
+        }
+    }
+
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        let has_no_past = scan.is_start && !scan.is_approximate;
+        let is_restart = scan.is_start && scan.is_approximate;
+        scan.set(self.has_lost_memory, scan.get(self.has_lost_memory) || is_restart);
+        for &(actuator, is_sound) in &self.positions {
+            scan.set(is_sound, !scan.upset(actuator).is_lost);
+        }
+        let was_safe = !has_no_past && self.moved.iter().any(|&it| scan.upset(it).was_safe);
+        let was_halted = self.stop.point.value(scan.before) != 0.0;
+        let (clock_ms, elapsed_ms) = self.clock.advance(scan, !was_safe && !was_halted);
+        let moment =
+            Moment { clock_ms, elapsed_ms, has_lost_memory: scan.get(self.has_lost_memory) };
+        let standing = Stop::of(scan.setting(self.stop.point));
+        let outcome = match standing {
+            Some(Stop::BadInput(_)) if !self.latches => self.scan(scan, moment),
+            Some(stop) => Err(stop),
+            None if self.latches && is_restart => Err(Stop::MemoryLost),
+            None if self.latches && was_safe => Err(Stop::SafeState),
+            None => self.scan(scan, moment),
+        };
+        scan.set(self.memory.has_run, outcome.is_ok());
+        // A device that misses an answer and reconnects must not stop a program.
+        let is_skipped = matches!(outcome, Err(Stop::BadInput(_)));
+        let is_given_up =
+            self.bad_input.has_lasted(scan, is_skipped, GRACE_S) || standing.is_some();
+        match outcome {
+            Ok(()) => scan.reply(self.stop.point, 0.0),
+            Err(_) if is_skipped && !is_given_up => {}
+            Err(stop) => {
+                if standing != Some(stop) {
+                    scan.reply(self.stop.point, stop.value());
+                    self.stop.cutoff.move_to_now(scan);
+                }
+                self.links.iter().for_each(|link| link.fall_back(scan, !was_halted));
+            }
+        }
+        scan.reply(self.stop.mark, scan.setting(self.stop.point));
+    }
+
+    pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
+        shown.extend(self.shown.iter().map(|&(point, signal)| {
+            let value = signal.raw(state, &[]).map(|it| it as f32).filter(|it| it.is_finite());
+            Shown { point, value, deadband: 0.0 }
+        }));
+    }
+
+    /// Nothing that it does takes effect until it has finished.
+    fn scan(&self, scan: &mut Scan<'_>, moment: Moment) -> Result<(), Stop> {
+        let (code, mut kept) = (&self.memory.code, self.memory.load(&scan.next.state));
+        for &(word, scalar, slot) in &self.inputs {
+            kept[word] = scalar.word(scan.setting(slot));
+        }
+        let mut run = code.begin(&kept);
+        for ((external, link), position) in code.externals().iter().zip(&self.links).zip(0..) {
+            let (value, is_good) = link.read(scan, external.scalar);
+            // A valve that is out of reach doses nothing, whatever is assigned to it.
+            if !is_good && (external.is_read || external.is_assigned) && !external.is_guarded {
+                return Err(Stop::BadInput(position));
+            }
+            run.set(external, value, is_good);
+        }
+        run.scan(moment, self.budget).map_err(Stop::Fault)?;
+        run.keep(&mut kept);
+        self.memory.store(&mut scan.next.state, &kept);
+        self.clock.note_scan(scan);
+        scan.set(self.has_lost_memory, false);
+        for (external, link) in code.externals().iter().zip(&self.links) {
+            link.write(scan, external.scalar, run.assigned(external), moment.has_lost_memory);
+        }
+        Ok(())
+    }
+}
+
+fn moved_by(layout: &Layout<'_>, config: &Program) -> Box<[Cell<f32>]> {
+    let line = layout.line;
+    let actuators = config.targets().filter_map(|target| match target {
+        Binding::Actuator(id) => Some(id),
+        Binding::Point(point) => {
+            let motor = line.motors.iter().find(|it| it.command == point).map(|it| it.actuator);
+            let has_point = |it: &&baton_model::Loop| {
+                it.settings().chain([it.points.mode, it.points.manual]).any(|it| it == point)
+            };
+            motor.or_else(|| Some(line.loops.iter().find(has_point)?.actuator))
+        }
+    });
+    let ours = actuators.filter(|id| line.actuators[id.index()].gateway == layout.gateway);
+    ours.map(|id| layout.output(id)).collect()
+}

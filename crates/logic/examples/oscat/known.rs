@@ -1,0 +1,108 @@
+//! Results that are known from mathematics, the calendar or a count by hand. None came from Baton.
+
+#[derive(Clone, Copy)]
+pub struct Case {
+    pub variables: &'static str,
+    /// It leaves its result in `R`.
+    pub body: &'static str,
+    /// 100 ms apart.
+    pub scans: u64,
+    pub expected: f64,
+}
+
+const fn once(body: &'static str, expected: f64) -> Case {
+    Case { variables: "", body, scans: 1, expected }
+}
+
+const fn with(variables: &'static str, body: &'static str, scans: u64, expected: f64) -> Case {
+    Case { variables, body, scans, expected }
+}
+
+#[rustfmt::skip]
+#[allow(clippy::approx_constant, reason = "they are written as a table would have them")]
+pub const CASES: &[Case] = &[
+    once("R := SINH(1.5)", 2.12928),
+    once("R := COSH(1.5)", 2.35241),
+    once("R := TANH(0.5)", 0.462117),
+    once("R := ASINH(2.0)", 1.44364),
+    once("R := ACOSH(2.0)", 1.31696),
+    once("R := ATANH(0.5)", 0.549306),
+    once("R := HYPOT(3.0, 4.0)", 5.0),
+    once("R := GCD(1071, 462)", 21.0),
+    once("R := FIB(30)", 832040.0),
+    once("R := FACT(10)", 3628800.0),
+    once("R := BINOM(20, 7)", 77520.0),
+    once("R := EXPN(1.5, 7)", 17.0859),
+    once("R := EXP10(2.5)", 316.228),
+    once("R := SQRTN(27.0, 3)", 3.0),
+    once("R := CEIL(-2.5)", -2.0),
+    once("R := FLOOR(-2.5)", -3.0),
+    once("R := FRACT(3.25)", 0.25),
+    once("R := MODR(5.5, 2.0)", 1.5),
+    once("R := SIGMOID(1.0)", 0.731059),
+    once("R := GAUSS(1.0, 0.0, 1.0)", 0.241971),
+    once("R := DEG(1.0)", 57.2958),
+    once("R := RAD(90.0)", 1.5708),
+    once("R := MID3(7.0, 1.0, 4.0)", 4.0),
+    once("R := C_TO_F(37.0)", 98.6),
+    once("R := F_TO_C(-40.0)", -40.0),
+    once("R := C_TO_K(25.0)", 298.15),
+    once("R := KMH_TO_MS(90.0)", 25.0),
+    once("R := RES_PT(100.0, 100.0)", 138.506),
+    once("R := SPHERE_V(2.0)", 33.5103),
+    once("R := CONE_V(2.0, 3.0)", 12.5664),
+    once("R := BIT_COUNT(16#F0F0_0101)", 10.0),
+    once("R := BYTE_TO_GRAY(200)", 172.0),
+    once("R := GRAY_TO_BYTE(172)", 200.0),
+    once("R := BCDC_TO_INT(16#42)", 42.0),
+    once("R := INT_TO_BCDC(97)", 151.0),
+    once("R := REVERSE(2#1101_0000)", 11.0),
+    once("R := SWAP_BYTE(16#1234)", 13330.0),
+    once("R := SWAP_BYTE2(16#1234_5678)", 2018915346.0),
+    once("R := BIT_LOAD_DW(0, TRUE, 31)", 2147483648.0),
+    once("R := DWORD_OF_BYTE(1, 2, 3, 4)", 16909060.0),
+    once("R := BOOL_TO_INT(PARITY(7) AND NOT PARITY(5))", 1.0),
+    once("R := DAY_OF_WEEK(D#2024-02-29)", 4.0),
+    once("R := DAY_OF_YEAR(D#2024-12-31)", 366.0),
+    once("R := WORK_WEEK(D#2021-01-03)", 53.0),
+    once("R := MONTH_OF_DATE(D#2031-08-15)", 8.0),
+    once("R := DAY_OF_MONTH(D#2031-08-15)", 15.0),
+    once("R := DAYS_DELTA(D#2000-01-01, D#2024-03-01)", 8826.0),
+    once("R := BOOL_TO_INT(EASTER(2025) = D#2025-04-20)", 1.0),
+    once("R := BOOL_TO_INT(SET_DT(2030, 6, 7, 8, 9, 10) = DT#2030-06-07-08:09:10)", 1.0),
+    once("R := BOOL_TO_INT(LEAP_YEAR(2024) AND NOT LEAP_YEAR(2023))", 1.0),
+    once("R := BOOL_TO_INT(DATE_ADD(D#2024-01-31, 30, 0, 0, 0) = D#2024-03-01)", 1.0),
+    once("R := MINUTE(TOD#13:45:10)", 45.0),
+    once("R := BOOL_TO_INT(HOUR_TO_TIME(1.5) = T#90m)", 1.0),
+    once("R := BOOL_TO_INT(DST(DT#2025-07-01-00:00:00) AND NOT DST(DT#2025-12-01-00:00:00))", 1.0),
+    once("R := BOOL_TO_INT(MONTH_TO_STRING(3, 1, 0) = 'March')", 1.0),
+    once("R := BOOL_TO_INT(WEEKDAY_TO_STRING(7, 2, 0) = 'Sonntag')", 1.0),
+    once("R := BOOL_TO_INT(DEG_TO_DIR(90, 3, 1) = 'E')", 1.0),
+    once("R := BOOL_TO_INT(REPLACE_ALL('a-b-c', '-', '+') = 'a+b+c')", 1.0),
+    with("A : COMPLEX := (re := 1, im := 2); B : COMPLEX := (re := 3, im := 4);",
+        "A := CMUL(A, B); R := A.re * 100 + A.im", 1, -490.0),
+    with("A : COMPLEX := (re := 3, im := 4);",
+        "A := CSQRT(A); R := A.re * 10 + A.im", 1, 21.0),
+    with("A : VECTOR_3 := (X := 1, Y := 2, Z := 3); B : VECTOR_3 := (X := 4, Y := 5, Z := 6);",
+        "R := V3_ABS(V3_XPRO(A, B))", 1, 7.34847),
+    with("F : FT_INT;",
+        "F(IN := 2.0); R := F.OUT", 51, 10.0),
+    with("F : FT_PT1; In : REAL;",
+        "F(IN := In, T := T#1s); In := 1.0; R := F.OUT", 11, 0.651322),
+    with("F : FT_DERIV; In : REAL;",
+        "In := In + 0.5; F(IN := In); R := F.OUT", 5, 5.0),
+    with("F : TONOF;",
+        "F(IN := TRUE, T_ON := T#1s); R := R + BOOL_TO_INT(F.Q)", 15, 5.0),
+    with("F : GEN_PULSE;",
+        "F(PTH := T#300ms, PTL := T#700ms); R := R + BOOL_TO_INT(F.Q)", 100, 30.0),
+    with("F : TOGGLE; Clk : BOOL;",
+        "Clk := NOT Clk; F(CLK := Clk); R := R + BOOL_TO_INT(F.Q)", 8, 4.0),
+    with("F : HYST; In : REAL;",
+        "In := In + 1; F(IN := In, ON := 6.5, OFF := 2.0); R := R + BOOL_TO_INT(F.Q)", 10, 4.0),
+    with("F : FIFO_16; N : DWORD;",
+        "N := N + 1; F(Din := N, WD := N <= 5, RD := N > 5); R := F.Dout", 8, 3.0),
+    with("F : STACK_16; N : DWORD;",
+        "N := N + 1; F(Din := N, WD := N <= 5, RD := N > 5); R := F.Dout", 7, 4.0),
+    with("F : FT_AVG; In : REAL;",
+        "In := In + 1; F(IN := In, N := 4); R := F.AVG", 10, 8.5),
+];

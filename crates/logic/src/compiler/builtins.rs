@@ -1,0 +1,290 @@
+//! The standard functions, and Baton's own three.
+
+use super::declarations::USUAL_CAPACITY;
+use super::emit::{Jump, Nature, Value};
+use super::operators::scalar_of;
+use super::places::Access;
+use super::*;
+use crate::Scalar::{self, *};
+use crate::machine::{Binary, Cause, Op, TextFunction, Unary};
+use crate::syntax::{Argument, Expression, Operator};
+
+#[derive(Clone, Copy)]
+enum Builtin {
+    /// One of the machine's own words.
+    Word(Address, Scalar),
+    Good,
+    Move,
+    Math(Unary),
+    Atan2,
+    Shift(Binary),
+    Extreme(Binary),
+    Limit,
+    Choice(Scalar),
+    Operator(Operator),
+    Convert(Option<Scalar>, Option<Scalar>),
+    Text(TextFunction),
+}
+
+/// What a list of parameters ends with if the last may be repeated.
+const MORE: &str = "...";
+
+impl Builtin {
+    /// With the names of its parameters.
+    fn named(key: &str) -> Option<(Self, &'static [&'static str])> {
+        use {Operator as O, TextFunction as T};
+        let (one, two, many) = (&["IN"][..], &["IN1", "IN2"][..], &["IN1", "IN2", MORE][..]);
+        Some(match key {
+            "TIME" => (Self::Word(machine::CLOCK, Time), &[]),
+            "CYCLE_TIME" => (Self::Word(machine::CYCLE, Time), &[]),
+            "MEMORY_LOST" => (Self::Word(machine::MEMORY_LOST, Bool), &[]),
+            "GOOD" => (Self::Good, one),
+            "MOVE" => (Self::Move, one),
+            "ATAN2" => (Self::Atan2, &["Y", "X"]),
+            "SHL" => (Self::Shift(Binary::ShiftLeft), &["IN", "N"]),
+            "SHR" => (Self::Shift(Binary::ShiftRight), &["IN", "N"]),
+            "ROL" => (Self::Shift(Binary::RotateLeft), &["IN", "N"]),
+            "ROR" => (Self::Shift(Binary::RotateRight), &["IN", "N"]),
+            "MIN" => (Self::Extreme(Binary::Min), many),
+            "MAX" => (Self::Extreme(Binary::Max), many),
+            "LIMIT" => (Self::Limit, &["MN", "IN", "MX"]),
+            "SEL" => (Self::Choice(Bool), &["G", "IN0", "IN1"]),
+            "MUX" => (Self::Choice(Lint), &["K", "IN0", "IN1", MORE]),
+            "ADD" => (Self::Operator(O::Add), many),
+            "MUL" => (Self::Operator(O::Multiply), many),
+            "SUB" => (Self::Operator(O::Subtract), two),
+            "DIV" => (Self::Operator(O::Divide), two),
+            "EXPT" => (Self::Operator(O::Power), two),
+            "EQ" => (Self::Operator(O::Equal), two),
+            "NE" => (Self::Operator(O::Unequal), two),
+            "LT" => (Self::Operator(O::Less), two),
+            "LE" => (Self::Operator(O::AtMost), two),
+            "GT" => (Self::Operator(O::Greater), two),
+            "GE" => (Self::Operator(O::AtLeast), two),
+            "LEN" => (Self::Text(T::Len), one),
+            "FIND" => (Self::Text(T::Find), two),
+            "CONCAT" => (Self::Text(T::Concat), many),
+            "LEFT" => (Self::Text(T::Left), &["IN", "L"]),
+            "RIGHT" => (Self::Text(T::Right), &["IN", "L"]),
+            "MID" => (Self::Text(T::Mid), &["IN", "L", "P"]),
+            "DELETE" => (Self::Text(T::Delete), &["IN", "L", "P"]),
+            "INSERT" => (Self::Text(T::Insert), &["IN1", "IN2", "P"]),
+            "REPLACE" => (Self::Text(T::Replace), &["IN1", "IN2", "L", "P"]),
+            _ => (key.parse().map(Self::Math).ok().or_else(|| Self::conversion(key))?, one),
+        })
+    }
+
+    /// `INT_TO_REAL` or `TO_REAL`. A string is `None`.
+    fn conversion(key: &str) -> Option<Self> {
+        let side =
+            |name: &str| if name == "STRING" { Some(None) } else { name.parse().ok().map(Some) };
+        match key.split_once("_TO_") {
+            Some((from, into)) => Some(Self::Convert(side(from)?, side(into)?)),
+            None => Some(Self::Convert(None, side(key.strip_prefix("TO_")?)?)),
+        }
+    }
+}
+
+impl<'a> Compiler<'a> {
+    pub fn builtin(&mut self, name: Name<'a>, arguments: &'a [Argument<'a>]) -> Checked<Value> {
+        let Some((builtin, parameters)) = Builtin::named(&name.key()) else {
+            return self
+                .mistakes
+                .note(name.at, format!("there is no function or instance {name}; declare it"));
+        };
+        let given = self.in_order(name, parameters, arguments)?;
+        match builtin {
+            Builtin::Good => return self.good(given[0]),
+            Builtin::Choice(selector) => return self.choice(name, selector, &given),
+            _ => {}
+        }
+        let values: Vec<_> = given.iter().map(|it| self.expression(it)).collect();
+        let values = values.into_iter().collect::<Checked<Vec<_>>>()?;
+        let result = match builtin {
+            Builtin::Operator(operator) => {
+                return values[1..]
+                    .iter()
+                    .try_fold(values[0].clone(), |a, b| self.operate(name.at, operator, &a, b));
+            }
+            Builtin::Convert(from, into) => self.conversion(given[0].at, &values[0], from, into)?,
+            Builtin::Text(function) => self.text_function(function, parameters, &values)?,
+            _ => self.numeric(builtin, &values),
+        };
+        result.map_or_else(|| self.misapplied(name, &values), Ok)
+    }
+
+    fn misapplied(&mut self, name: Name<'_>, values: &[Value]) -> Checked<Value> {
+        let types: Vec<_> = values.iter().map(|it| self.settled(it).to_string()).collect();
+        self.mistakes.note(name.at, format!("{name} does not apply to {}", types.join(", ")))
+    }
+
+    fn in_order(
+        &mut self,
+        name: Name<'_>,
+        parameters: &[&str],
+        arguments: &'a [Argument<'a>],
+    ) -> Checked<Vec<&'a Expression<'a>>> {
+        let least = parameters.iter().filter(|&&it| it != MORE).count();
+        let is_enough =
+            arguments.len() == least || arguments.len() > least && least < parameters.len();
+        let find = |position: usize| {
+            let is_it = |it: Name<'_>| {
+                parameters.get(position).is_none_or(|&own| own == MORE || own == it.key())
+            };
+            let in_place = Some(&arguments[position]).filter(|it| it.name.is_none_or(is_it));
+            let found = in_place.or_else(|| arguments.iter().find(|it| it.name.is_some_and(is_it)));
+            found.filter(|it| !it.is_output).map(|it| &it.value)
+        };
+        match (0..arguments.len()).map(find).collect() {
+            Some(given) if is_enough => Ok(given),
+            _ => self.mistakes.note(name.at, format!("{name} takes ({})", parameters.join(", "))),
+        }
+    }
+
+    fn good(&mut self, variable: &'a Expression<'a>) -> Checked<Value> {
+        let Access::External(number) = self.place(variable)?.access else {
+            return self.mistakes.note(variable.at, "GOOD applies only to a VAR_EXTERNAL");
+        };
+        self.externals[number].is_guarded = true;
+        Ok(Value {
+            ty: Type::Scalar(Bool),
+            at: self.externals[number].address + External::GOOD,
+            nature: Nature::Variable,
+        })
+    }
+
+    fn numeric(&mut self, builtin: Builtin, values: &[Value]) -> Option<Value> {
+        let first = values.first().and_then(|it| scalar_of(&self.settled(it)));
+        match (builtin, values) {
+            (Builtin::Word(at, scalar), _) => {
+                Some(Value { ty: Type::Scalar(scalar), at, nature: Nature::Variable })
+            }
+            (Builtin::Move, [value]) => Some(value.clone()),
+            (Builtin::Math(Unary::Abs), [value]) => first
+                .filter(|&on| on.is_number() || on == Time)
+                .map(|on| self.unary(Unary::Abs, on, value)),
+            (Builtin::Math(op), [value]) => {
+                let on = first
+                    .filter(|on| on.is_number())
+                    .map(|on| if on.is_real() { on } else { Lreal })?;
+                let value = self.cast(value, first?, on);
+                let result = self.unary(op, on, &value);
+                Some(if op == Unary::Trunc {
+                    self.cast(&result, on, if on == Real { Dint } else { Lint })
+                } else {
+                    result
+                })
+            }
+            (Builtin::Atan2, [y, x]) => self.arithmetic(Binary::Atan2, y, x),
+            (Builtin::Shift(op), [value, count]) if scalar_of(&count.ty)?.is_integer() => {
+                first.filter(|on| on.is_integer()).map(|on| self.binary(op, on, value, count))
+            }
+            (Builtin::Extreme(op), [first, rest @ ..]) => {
+                rest.iter().try_fold(first.clone(), |a, b| self.extreme(op, &a, b))
+            }
+            (Builtin::Limit, [low, value, high]) => self
+                .extreme(Binary::Max, value, low)
+                .and_then(|it| self.extreme(Binary::Min, &it, high)),
+            _ => None,
+        }
+    }
+
+    fn extreme(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
+        self.common(a, b).and_then(|on| self.combine(op, on, a, b))
+    }
+
+    /// `SEL` and `MUX` work out only what they choose. The result's type is known only after all the choices
+    /// have been written, so each jumps on to be converted.
+    fn choice(
+        &mut self,
+        name: Name<'_>,
+        selector: Scalar,
+        given: &[&'a Expression<'a>],
+    ) -> Checked<Value> {
+        let key = self.value_of(given[0], &Type::Scalar(selector))?;
+        let (mut values, mut jumps) = (Vec::new(), Vec::<Jump>::new());
+        for (position, choice) in (0..).zip(&given[1..]) {
+            let position = self.constant(selector, position);
+            let is_chosen = self.binary(Binary::Equal, selector, &key, &position);
+            let other = self.jump_if(&is_chosen, false);
+            values.push(self.expression(choice)?);
+            jumps.push(self.jump());
+            self.land([other]);
+        }
+        self.body.at = name.at;
+        self.emit(Op::Stop(Cause::BadIndex));
+        let Some(ty) = self.type_for_all(&values) else { return self.misapplied(name, &values) };
+        let (result, mut ends) = (self.scratch_for(ty.clone())?, Vec::new());
+        for (value, jump) in values.iter().zip(jumps) {
+            self.land([jump]);
+            let value = self.convert(name.at, value, &ty)?;
+            self.store(&Place::new(ty.clone(), result.at, Access::Free), &value)?;
+            ends.push(self.jump());
+        }
+        self.land(ends);
+        Ok(result)
+    }
+
+    fn type_for_all(&self, values: &[Value]) -> Option<Type> {
+        let widen = |a: Value, b: &Value| match (&a.ty, &b.ty) {
+            (&Type::Text(x), &Type::Text(y)) => Some(Value { ty: Type::Text(x.max(y)), ..a }),
+            (x, y) if x.is_same(y) && b.nature == Nature::Literal => Some(a),
+            (x, y) if x.is_same(y) => Some(b.clone()),
+            _ => self.common(&a, b).map(|it| Value {
+                ty: Type::Scalar(it),
+                nature: Nature::Constant,
+                ..a
+            }),
+        };
+        let widest = values[1..].iter().try_fold(values[0].clone(), widen)?;
+        let is_small = |it| matches!(self.settled(it), Type::Scalar(Dint));
+        Some(if values.iter().all(is_small) { Type::Scalar(Dint) } else { widest.ty })
+    }
+
+    fn conversion(
+        &mut self,
+        at: At,
+        value: &Value,
+        from: Option<Scalar>,
+        into: Option<Scalar>,
+    ) -> Checked<Option<Value>> {
+        let value =
+            from.map_or(Ok(value.clone()), |from| self.convert(at, value, &Type::Scalar(from)))?;
+        let (function, gives) = match (scalar_of(&value.ty), into) {
+            (Some(from), Some(into)) => return Ok(Some(self.cast(&value, from, into))),
+            (Some(from), None) => (TextFunction::Print(from), Type::Text(USUAL_CAPACITY)),
+            (None, Some(into)) if matches!(value.ty, Type::Text(_)) => {
+                (TextFunction::Parse(into), Type::Scalar(into))
+            }
+            (None, _) => return Ok(None),
+        };
+        let result = self.scratch_for(gives)?;
+        self.text_op(function, &result, &[&value]);
+        Ok(Some(result))
+    }
+
+    /// A parameter whose name has one letter is a number, and the others are strings.
+    fn text_function(
+        &mut self,
+        function: TextFunction,
+        parameters: &[&str],
+        values: &[Value],
+    ) -> Checked<Option<Value>> {
+        let mut capacity = 0_u8;
+        for (position, value) in values.iter().enumerate() {
+            match (&value.ty, parameters.get(position).is_some_and(|name| name.len() == 1)) {
+                (&Type::Text(own), false) => capacity = capacity.saturating_add(own),
+                (Type::Scalar(scalar), true) if scalar.is_integer() => {}
+                _ => return Ok(None),
+            }
+        }
+        let is_number = matches!(function, TextFunction::Len | TextFunction::Find);
+        let result =
+            self.scratch_for(if is_number { Type::Scalar(Int) } else { Type::Text(capacity) })?;
+        let (first, rest) =
+            values.split_at(if parameters.contains(&MORE) { 2 } else { values.len() });
+        self.text_op(function, &result, &first.iter().collect::<Vec<_>>());
+        rest.iter().for_each(|more| self.text_op(function, &result, &[&result, more]));
+        Ok(Some(result))
+    }
+}

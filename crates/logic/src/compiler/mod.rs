@@ -1,0 +1,212 @@
+//! From the tree to instructions, checking types on the way.
+//!
+//! Nothing recurses, so each unit has one *frame* at a fixed address. A call copies an instance into the
+//! frame and back, and the same goes for `VAR_IN_OUT`. So the machine needs no pointers either.
+//!
+//! Declarations are resolved when they are first used, and bodies wait in a queue.
+
+mod builtins;
+mod calls;
+mod declarations;
+mod emit;
+mod expressions;
+mod initial;
+mod operators;
+mod places;
+mod statements;
+mod table;
+mod types;
+mod units;
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use crate::machine::{self, Address, Code};
+use crate::source::{At, Checked, Mistakes};
+use crate::syntax::{self, Declaration, Name, Tree, TypeName, UnitKind};
+use crate::{External, Mistake, Program, Scalar, Source};
+use declarations::Cache;
+use places::Place;
+use types::{Declared, Type, Unit};
+
+const STANDARD: &str = include_str!("../standard.st");
+
+type Scope = HashMap<String, Checked<Place>>;
+
+#[derive(Default)]
+struct Compiler<'a> {
+    sources: &'a [Source<'a>],
+    /// How many lines come before each source's.
+    first_lines: Vec<u32>,
+    mistakes: Mistakes,
+    names: Names<'a>,
+
+    types: Cache<Declared>,
+    units: Cache<Rc<Unit>>,
+    globals: Cache<Place>,
+    externals: Vec<External>,
+    /// The units that have been resolved, by number, and the calls that each makes.
+    queue: Vec<(Rc<Unit>, &'a syntax::Unit<'a>)>,
+    calls: Vec<Vec<(usize, At)>>,
+    /// What lasts from scan to scan, apart from the program's own frame.
+    kept_globals: Vec<(&'a str, Place)>,
+
+    image: Vec<u64>,
+    constants: HashMap<u64, Address>,
+    code: Code,
+    /// These two bound the compiler's own stack and memory.
+    depth: u32,
+    words_described: usize,
+
+    scope: Scope,
+    body: emit::Body,
+}
+
+/// What the sources declare at their top level.
+#[derive(Default)]
+struct Names<'a> {
+    units: HashMap<String, &'a syntax::Unit<'a>>,
+    types: HashMap<String, &'a Declaration<'a>>,
+    globals: HashMap<String, (Name<'a>, &'a Declaration<'a>)>,
+    /// The enumerations that have each member.
+    members: HashMap<String, Vec<Name<'a>>>,
+}
+
+pub fn compile(name: &str, sources: &[Source<'_>]) -> Result<Program, Vec<Mistake>> {
+    let (mut tree, mut mistakes) = (Tree::default(), Mistakes::default());
+    for (file, source) in sources.iter().enumerate() {
+        syntax::parse(file, source.text, &mut tree, &mut mistakes);
+    }
+    syntax::parse(sources.len(), STANDARD, &mut tree, &mut mistakes);
+    compile_tree(name, sources, &tree, mistakes)
+}
+
+pub fn compile_expression(text: &str, result: Scalar) -> Result<Program, Vec<Mistake>> {
+    let (sources, mut mistakes) = ([Source { name: "", text }], Mistakes::default());
+    match syntax::program_of(text, result, &mut mistakes) {
+        Ok(unit) => {
+            compile_tree("", &sources, &Tree { units: vec![unit], ..Tree::default() }, mistakes)
+        }
+        Err(_) => Err(mistakes.located(&sources)),
+    }
+}
+
+fn compile_tree(
+    name: &str,
+    sources: &[Source<'_>],
+    tree: &Tree<'_>,
+    mut mistakes: Mistakes,
+) -> Result<Program, Vec<Mistake>> {
+    let files: Vec<_> =
+        sources.iter().map(|it| (it.name.into(), it.text.split('\n').count() as u32)).collect();
+    let lines_before = |file| files[..file].iter().map(|(_, lines)| lines).sum();
+    let mut compiler = Compiler {
+        sources,
+        first_lines: (0..=files.len()).map(lines_before).collect(),
+        names: Names::of(tree, sources.len(), &mut mistakes),
+        mistakes,
+        image: vec![0; machine::RESERVED],
+        ..Compiler::default()
+    };
+    let table = compiler.everything(name, tree).and_then(|main| compiler.table(&main));
+    let Compiler { mistakes, code, image, externals, .. } = compiler;
+    match table {
+        Ok(table::Table { kept, variables }) if mistakes.is_empty() => {
+            Ok(Program { code, image, kept, variables, externals, files })
+        }
+        _ => Err(mistakes.located(sources)),
+    }
+}
+
+impl<'a> Compiler<'a> {
+    /// Whatever the first source declares is checked, even if nothing uses it.
+    fn everything(&mut self, name: &str, tree: &'a Tree<'a>) -> Checked<Rc<Unit>> {
+        let main = self.main(name, tree).and_then(|main| self.unit(main));
+        self.code.entries.extend(main.as_ref().map(|_| 0));
+        for unit in tree.units.iter().filter(|it| it.name.at.file == 0) {
+            if unit.kind != UnitKind::Program {
+                _ = self.unit(unit);
+            }
+        }
+        let own = |declarations: &'a [Declaration<'a>]| {
+            declarations.iter().flat_map(|it| &it.names).filter(|name| name.at.file == 0)
+        };
+        own(&tree.types).for_each(|&name| _ = self.named_type(name));
+        own(&tree.globals).for_each(|name| _ = self.global(name));
+        let mut starts = Vec::new();
+        while let Some((unit, written)) = self.queue.get(starts.len()).cloned() {
+            starts.push(self.code.ops.len() as u32);
+            self.unit_body(&unit, written);
+        }
+        self.code.entries.extend(starts);
+        self.refuse_recursion();
+        if let Ok(main) = &main {
+            self.code.entries[0] = self.code.entries[main.entry() as usize];
+        }
+        main
+    }
+
+    fn main(&mut self, name: &str, tree: &'a Tree<'a>) -> Checked<&'a syntax::Unit<'a>> {
+        let is_candidate =
+            |it: &&syntax::Unit<'_>| it.kind == UnitKind::Program && it.name.at.file == 0;
+        let programs: Vec<_> = tree.units.iter().filter(is_candidate).collect();
+        let named = programs.iter().find(|it| it.name.text.eq_ignore_ascii_case(name));
+        match named.or(programs.first().filter(|_| programs.len() == 1)) {
+            Some(program) => Ok(program),
+            None => self.mistakes.note(
+                At { file: 0, line: 1, column: 1 },
+                format!("there is no program `{name}` here; write PROGRAM {name} ... END_PROGRAM"),
+            ),
+        }
+    }
+
+    /// Every part of the compiler that recurses goes through here.
+    fn nested<T>(&mut self, at: At, work: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
+        if self.depth > 2 * syntax::DEEPEST {
+            return self.mistakes.note(at, "this is nested too deeply; split it up");
+        }
+        self.depth += 1;
+        let result = work(self);
+        self.depth -= 1;
+        result
+    }
+}
+
+impl<'a> Names<'a> {
+    /// A source may have its own version of what the `standard` one declares.
+    fn of(tree: &'a Tree<'a>, standard: usize, mistakes: &mut Mistakes) -> Self {
+        let mut names = Self::default();
+        let mut is_free = |name: Name<'_>, is_taken: bool| {
+            if is_taken && name.at.file != standard {
+                mistakes.add(name.at, format!("{name} is declared twice; rename one"));
+            }
+            !is_taken
+        };
+        let each = |all: &'a [Declaration<'a>]| {
+            all.iter().flat_map(|it| it.names.iter().map(move |&name| (name, it)))
+        };
+        for (name, declaration) in each(&tree.types) {
+            if is_free(name, names.types.contains_key(&name.key())) {
+                names.types.insert(name.key(), declaration);
+            }
+            if let Ok(TypeName::Enumeration(members)) = &declaration.ty {
+                members
+                    .iter()
+                    .for_each(|(it, _)| names.members.entry(it.key()).or_default().push(name));
+            }
+        }
+        for unit in &tree.units {
+            let key = unit.name.key();
+            if is_free(unit.name, names.units.contains_key(&key) || names.types.contains_key(&key))
+            {
+                names.units.insert(key, unit);
+            }
+        }
+        for (name, declaration) in each(&tree.globals) {
+            if is_free(name, names.globals.contains_key(&name.key())) {
+                names.globals.insert(name.key(), (name, declaration));
+            }
+        }
+        names
+    }
+}

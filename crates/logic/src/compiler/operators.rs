@@ -1,0 +1,193 @@
+//! Operators: which type an operation is done in, and what it gives.
+
+use super::emit::{Nature, Value};
+use super::*;
+use crate::Scalar::{self, *};
+use crate::machine::{Binary, TextFunction, Unary};
+use crate::syntax::{Expression, Operator};
+
+impl<'a> Compiler<'a> {
+    pub fn operation(
+        &mut self,
+        at: At,
+        operator: Operator,
+        [left, right]: &'a [Expression<'a>; 2],
+    ) -> Checked<Value> {
+        let a = self.expression(left).inspect_err(|_| _ = self.expression(right))?;
+        let is_logical = matches!(operator, Operator::And | Operator::Or);
+        if is_logical && a.nature == Nature::Variable && matches!(a.ty, Type::Scalar(Bool)) {
+            let result = self.scratch(Bool);
+            self.put(result.at, &a);
+            let decided = self.jump_if(&result, operator == Operator::Or);
+            let b = self.value_of(right, &a.ty)?;
+            self.put(result.at, &b);
+            self.land([decided]);
+            return Ok(result);
+        }
+        let b = self.expecting(right, &a.ty)?;
+        self.operate(at, operator, &a, &b)
+    }
+
+    pub fn operate(&mut self, at: At, operator: Operator, a: &Value, b: &Value) -> Checked<Value> {
+        self.body.at = at;
+        let result = match operator {
+            Operator::Or => self.bitwise(Binary::Or, a, b),
+            Operator::Xor => self.bitwise(Binary::Xor, a, b),
+            Operator::And => self.bitwise(Binary::And, a, b),
+            Operator::Equal => self.compare(Binary::Equal, a, b),
+            Operator::Unequal => self.compare(Binary::Unequal, a, b),
+            Operator::Less => self.compare(Binary::Less, a, b),
+            Operator::AtMost => self.compare(Binary::AtMost, a, b),
+            Operator::Greater => self.compare(Binary::Less, b, a),
+            Operator::AtLeast => self.compare(Binary::AtMost, b, a),
+            Operator::Add => self.arithmetic(Binary::Add, a, b),
+            Operator::Subtract => self.arithmetic(Binary::Subtract, a, b),
+            Operator::Multiply => self.arithmetic(Binary::Multiply, a, b),
+            Operator::Divide => self.arithmetic(Binary::Divide, a, b),
+            Operator::Modulo => self.arithmetic(Binary::Modulo, a, b),
+            Operator::Power => self.arithmetic(Binary::Power, a, b),
+        };
+        let Some(result) = result else {
+            let [a, b] = [a, b].map(|it| self.settled(it));
+            return self
+                .mistakes
+                .note(at, format!("{operator} does not apply to {a} and {b}; convert one"));
+        };
+        let is_plain = matches!(result.ty, Type::Scalar(it) if it.is_number());
+        let stays_literal = is_plain && result.nature == Nature::Constant;
+        Ok(Value {
+            nature: if stays_literal { a.nature.max(b.nature) } else { result.nature },
+            ..result
+        })
+    }
+
+    pub fn negate(&mut self, at: At, value: &Value) -> Checked<Value> {
+        let on = match value.ty {
+            Type::Scalar(Ulint) if value.nature == Nature::Literal => Lint,
+            Type::Scalar(it) if it.is_number() || it == Time => promoted(it),
+            _ => return self.mistakes.note(at, format!("{} cannot be negative", value.ty)),
+        };
+        Ok(Value { nature: value.nature, ..self.unary(Unary::Negate, on, value) })
+    }
+
+    pub fn not(&mut self, at: At, value: &Value) -> Checked<Value> {
+        match self.settled(value) {
+            Type::Scalar(on) if on == Bool || on.is_integer() => {
+                Ok(self.unary(Unary::Not, on, value))
+            }
+            ty => self.mistakes.note(at, format!("NOT does not apply to {ty}")),
+        }
+    }
+
+    /// The type of a value that meets no other.
+    pub fn settled(&self, value: &Value) -> Type {
+        let fitting = |whole| [Dint, Udint, Lint].into_iter().find(|it| it.holds(whole));
+        self.whole_literal(value).and_then(fitting).map_or(value.ty.clone(), Type::Scalar)
+    }
+
+    /// The narrowest type for both, except that a real wins, and so does an unsigned type of 32 bits or more.
+    pub fn common(&self, a: &Value, b: &Value) -> Option<Scalar> {
+        let (x, y) = (self.beside(a, b)?, self.beside(b, a)?);
+        let (narrow, wide) = if x.bits() < y.bits() { (x, y) } else { (y, x) };
+        Some(match (x, y) {
+            _ if x == y => x,
+            _ if !x.is_number() || !y.is_number() => return None,
+            (Lreal, _) | (_, Lreal) => Lreal,
+            (Real, _) | (_, Real) => Real,
+            _ if x.is_signed() == y.is_signed() => wide,
+            _ if wide.bits() < 32 => Dint,
+            _ if wide.bits() == narrow.bits() && wide.is_signed() => narrow,
+            _ => wide,
+        })
+    }
+
+    /// A literal takes the other's type if it can.
+    fn beside(&self, value: &Value, other: &Value) -> Option<Scalar> {
+        let (own, its) = (scalar_of(&value.ty)?, scalar_of(&other.ty)?);
+        if value.nature != Nature::Literal || other.nature == Nature::Literal {
+            return Some(own);
+        }
+        match self.whole_literal(value) {
+            _ if its.is_real() => Some(its),
+            Some(whole) if (its.is_integer() || its == Bool) && its.holds(whole) => Some(its),
+            Some(whole) if its.is_signed() && !Dint.holds(whole) => Some(own),
+            _ => scalar_of(&self.settled(value)),
+        }
+    }
+
+    /// Converts both, and then operates.
+    pub fn combine(&mut self, op: Binary, on: Scalar, a: &Value, b: &Value) -> Option<Value> {
+        let a = self.cast(a, scalar_of(&a.ty)?, on);
+        let b = self.cast(b, scalar_of(&b.ty)?, on);
+        Some(self.binary(op, on, &a, &b))
+    }
+
+    fn bitwise(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
+        let on = self.common(a, b).filter(|&on| on == Bool || on.is_integer())?;
+        self.combine(op, on, a, b)
+    }
+
+    fn compare(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
+        match (&a.ty, &b.ty) {
+            (Type::Text(_), Type::Text(_)) => {
+                let (order, zero) = (self.scratch(Lint), self.constant(Lint, 0));
+                self.text_op(TextFunction::Compare, &order, &[a, b]);
+                Some(self.binary(op, Lint, &order, &zero))
+            }
+            (Type::Enumeration(x), Type::Enumeration(y)) if x != y => None,
+            _ => {
+                let on = self.common(a, b)?;
+                // So that -1 is less than any UDINT.
+                self.combine(op, if on.is_integer() && on.bits() < 64 { Lint } else { on }, a, b)
+            }
+        }
+    }
+
+    pub fn arithmetic(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
+        let Some(on) = self.common(a, b).filter(|on| on.is_number()) else {
+            return self.with_times(op, a, b);
+        };
+        match op {
+            Binary::Modulo if on.is_real() => None,
+            Binary::Power | Binary::Atan2 if !on.is_real() => self.combine(op, Lreal, a, b),
+            _ => self.combine(op, promoted(on), a, b),
+        }
+    }
+
+    fn with_times(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
+        use Binary::{Add, Divide, Modulo, Multiply, Subtract};
+        let thousand = self.constant(Lint, 1000);
+        let (result, gives) = match (op, scalar_of(&a.ty)?, scalar_of(&b.ty)?) {
+            (Add | Subtract | Modulo, Time, Time) | (Subtract, Tod, Tod) => {
+                return self.combine(op, Time, a, b);
+            }
+            (Add | Subtract, Tod, Time) => return self.combine(op, Tod, a, b),
+            (Multiply | Divide, Time, factor) | (Multiply, factor, Time) if factor.is_number() => {
+                (self.combine(op, if factor.is_real() { Lreal } else { Lint }, a, b)?, Time)
+            }
+            (Add | Subtract, Dt, Time) => {
+                let seconds = self.binary(Divide, Lint, b, &thousand);
+                (self.binary(op, Lint, a, &seconds), Dt)
+            }
+            (Subtract, Dt, Dt) | (Subtract, Date, Date) => {
+                let seconds = self.binary(op, Lint, a, b);
+                (self.binary(Multiply, Lint, &seconds, &thousand), Time)
+            }
+            _ => return None,
+        };
+        Some(self.cast(&result, scalar_of(&result.ty)?, gives))
+    }
+}
+
+pub fn scalar_of(ty: &Type) -> Option<Scalar> {
+    match *ty {
+        Type::Scalar(scalar) => Some(scalar),
+        Type::Enumeration(_) => Some(Dint),
+        _ => None,
+    }
+}
+
+/// Arithmetic is done in at least 32 bits, as on most controllers, so `Count * 1000 / 60` is right for an `INT`.
+fn promoted(scalar: Scalar) -> Scalar {
+    if scalar.bits() < 32 { Dint } else { scalar }
+}

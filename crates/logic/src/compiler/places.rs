@@ -1,0 +1,189 @@
+//! Variables and their parts: where they are, and reading and writing them.
+
+use super::emit::{Nature, Value};
+use super::*;
+use crate::Scalar;
+use crate::machine::{Binary, Op, TextFunction};
+use crate::source::Noted;
+use crate::syntax::{Class, Expression, Form};
+
+#[derive(Clone)]
+pub struct Place {
+    pub ty: Type,
+    pub at: Address,
+    /// The word that says how much further on it is, if that depends on an index.
+    offset: Option<Address>,
+    /// For a bit: the type of the whole, and the mask.
+    bit: Option<(Scalar, u64)>,
+    pub access: Access,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Free,
+    Constant,
+    /// It belongs to a function block, and is not one of its inputs.
+    Private,
+    External(usize),
+}
+
+impl Place {
+    pub fn new(ty: Type, at: Address, access: Access) -> Self {
+        Self { ty, at, offset: None, bit: None, access }
+    }
+}
+
+impl<'a> Compiler<'a> {
+    pub fn variable(&mut self, name: &Name<'_>) -> Option<Checked<Place>> {
+        self.scope.get(&name.key()).cloned().or_else(|| self.global(name))
+    }
+
+    pub fn place(&mut self, expression: &'a Expression<'a>) -> Checked<Place> {
+        let at = expression.at;
+        self.nested(at, |it| match &expression.form {
+            Form::Name(name) => it.variable(name).unwrap_or_else(|| it.undeclared(*name)),
+            Form::Member(whole, name) => {
+                let whole = it.place(whole)?;
+                let (ty, offset, is_private) = it.field(&whole.ty, *name)?;
+                let is_private = is_private && whole.access == Access::Free;
+                let access = if is_private { Access::Private } else { whole.access };
+                Ok(Place { ty, at: whole.at + offset, access, ..whole })
+            }
+            Form::Element(array, index) => {
+                let (array, position) = (it.place(array), it.whole(index));
+                it.element(array?, index.at, &position?)
+            }
+            Form::Bit(whole, bit) => it.place(whole).and_then(|whole| it.bit(at, whole, *bit)),
+            Form::Dereference => it.mistakes.note(at, "there are no pointers; use VAR_IN_OUT"),
+            Form::Mistake => Err(Noted),
+            _ => it.mistakes.note(at, "this must be a variable"),
+        })
+    }
+
+    pub fn undeclared<T>(&mut self, name: Name<'_>) -> Checked<T> {
+        let remedy = "declare it, in VAR_EXTERNAL if it is one of the unit's";
+        self.mistakes.note(name.at, format!("there is no variable {name}; {remedy}"))
+    }
+
+    /// A place that is about to be written.
+    pub fn target(&mut self, expression: &'a Expression<'a>) -> Checked<Place> {
+        let place = self.place(expression)?;
+        match place.access {
+            Access::Constant => {
+                self.mistakes.note(expression.at, "this is constant, and cannot be assigned")?
+            }
+            Access::Private => {
+                self.mistakes.note(
+                    expression.at,
+                    "only a function block's inputs can be set from outside it",
+                )?;
+            }
+            Access::External(number) => self.externals[number].is_assigned = true,
+            Access::Free => {}
+        }
+        Ok(place)
+    }
+
+    /// A member's type and offset, and whether it is for its function block alone to write.
+    pub fn field(&mut self, whole: &Type, name: Name<'_>) -> Checked<(Type, u32, bool)> {
+        let Some(field) = whole.fields().find(|it| it.name.eq_ignore_ascii_case(name.text)) else {
+            return self.mistakes.note(name.at, format!("{whole} has no member {name}"));
+        };
+        let is_private = matches!(whole, Type::Block(_)) && field.class != Class::Input;
+        Ok((field.ty.clone().ok_or(Noted)?, field.offset, is_private))
+    }
+
+    fn element(&mut self, whole: Place, at: At, index: &Value) -> Checked<Place> {
+        let Type::Array(array) = whole.ty.clone() else {
+            return self.mistakes.note(at, format!("{} has no elements", whole.ty));
+        };
+        let (ty, low, count, stride) =
+            (array.element.clone(), array.low, array.count, array.stride);
+        if let Some(word) = self.known(index) {
+            let position = word.wrapping_sub(low as u64);
+            if position >= count.into() {
+                return self
+                    .mistakes
+                    .note(at, format!("{} has no element {}", whole.ty, word as i64));
+            }
+            return Ok(Place { ty, at: whole.at + position as u32 * u32::from(stride), ..whole });
+        }
+        let offset = self.scratch(Scalar::Lint).at;
+        self.body.at = at;
+        self.emit(Op::Index { to: offset, index: index.at, low, count, stride });
+        if let Some(b) = whole.offset {
+            self.emit(Op::Binary { op: Binary::Add, on: Scalar::Lint, to: offset, a: offset, b });
+        }
+        Ok(Place { ty, offset: Some(offset), ..whole })
+    }
+
+    fn bit(&mut self, at: At, whole: Place, bit: u64) -> Checked<Place> {
+        match whole.ty {
+            Type::Scalar(scalar) if scalar.is_integer() && bit < scalar.bits().into() => {
+                Ok(Place { ty: Type::Scalar(Scalar::Bool), bit: Some((scalar, 1 << bit)), ..whole })
+            }
+            _ => self.mistakes.note(at, format!("{} has no bit {bit}", whole.ty)),
+        }
+    }
+
+    pub fn load(&mut self, place: &Place) -> Checked<Value> {
+        if let Some((scalar, mask)) = place.bit {
+            let whole = self.load(&Place { ty: Type::Scalar(scalar), bit: None, ..*place })?;
+            let mask = self.constant(scalar, mask);
+            let masked = self.binary(Binary::And, scalar, &whole, &mask);
+            return Ok(self.binary(Binary::Equal, scalar, &masked, &mask));
+        }
+        if let Access::External(number) = place.access {
+            self.externals[number].is_read = true;
+        }
+        if place.offset.is_some() {
+            let value = self.scratch_for(place.ty.clone())?;
+            self.load_into(value.at, place);
+            return Ok(value);
+        }
+        let nature =
+            if place.access == Access::Constant { Nature::Constant } else { Nature::Variable };
+        Ok(Value { ty: place.ty.clone(), at: place.at, nature })
+    }
+
+    /// Not for a bit.
+    pub fn load_into(&mut self, to: Address, place: &Place) {
+        let (from, words) = (place.at, place.ty.words());
+        match place.offset {
+            Some(offset) => self.emit(Op::Load { to, from, offset, words }),
+            None => self.copy(to, from, words),
+        }
+    }
+
+    /// The value has the place's type, or both are strings. It is not needed again.
+    pub fn store(&mut self, place: &Place, value: &Value) -> Checked {
+        if let Some((scalar, mask)) = place.bit {
+            let place = Place { ty: Type::Scalar(scalar), bit: None, ..*place };
+            let (old, others) = (self.load(&place)?, self.constant(scalar, scalar.wrap(!mask)));
+            let (rest, mask) =
+                (self.binary(Binary::And, scalar, &old, &others), self.constant(scalar, mask));
+            let bit = self.binary(Binary::Multiply, scalar, value, &mask);
+            let new = self.binary(Binary::Or, scalar, &rest, &bit);
+            return self.store(&place, &new);
+        }
+        if !place.ty.is_same(&value.ty) {
+            let fitted = self.scratch_for(place.ty.clone())?;
+            self.text_op(TextFunction::Concat, &fitted, &[value]);
+            return self.store(place, &fitted);
+        }
+        match place.offset {
+            Some(offset) => self.emit(Op::Store {
+                to: place.at,
+                from: value.at,
+                offset,
+                words: place.ty.words(),
+            }),
+            None => self.put(place.at, value),
+        }
+        if let Access::External(_) = place.access {
+            let yes = self.constant(Scalar::Bool, 1);
+            self.copy(place.at + External::ASSIGNED, yes.at, 1);
+        }
+        Ok(())
+    }
+}

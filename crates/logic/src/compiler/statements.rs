@@ -1,0 +1,216 @@
+//! Statements. Each goes on after a mistake in one of its parts, so that all are found at once.
+
+use super::emit::{Jump, Value};
+use super::operators::scalar_of;
+use super::*;
+use crate::Scalar::{self, Lint};
+use crate::machine::{Binary, Op};
+use crate::syntax::{Action, Counter, Expression, Span, Statement};
+
+type Statements<'a> = [Statement<'a>];
+
+/// The jumps out of a loop's body.
+#[derive(Default)]
+pub struct Loop {
+    exits: Vec<Jump>,
+    continues: Vec<Jump>,
+}
+
+/// A `FOR` loop's variable, and its numbers in 64 bits, so that it ends even at the top of its type.
+struct Count {
+    variable: Place,
+    scalar: Scalar,
+    next: Value,
+    last: Value,
+    step: Value,
+}
+
+impl<'a> Compiler<'a> {
+    pub fn statements(&mut self, statements: &'a Statements<'a>) {
+        let in_use = self.body.scratch_in_use;
+        for statement in statements {
+            self.body.at = statement.at;
+            _ = self.nested(statement.at, |it| it.statement(statement));
+            self.body.scratch_in_use = in_use;
+        }
+    }
+
+    fn statement(&mut self, &Statement { at, ref action }: &'a Statement<'a>) -> Checked {
+        match action {
+            Action::Assign(target, value) => {
+                let place = self.target(target).inspect_err(|_| _ = self.expression(value))?;
+                let value = self.value_of(value, &place.ty)?;
+                self.store(&place, &value)?;
+            }
+            Action::Call(call) => _ = self.call(call)?,
+            Action::If(branches, otherwise) => {
+                let test = |it: &mut Self, condition| it.branch(condition, false);
+                self.choose(branches, otherwise, test);
+            }
+            Action::Case(selector, cases, otherwise) => self.case(selector, cases, otherwise),
+            Action::For(counter, body) => {
+                let count = counter.as_ref().map_err(|&it| it).and_then(|it| self.count(it));
+                let test = |it: &mut Self| count.iter().map(|count| it.test_count(count)).collect();
+                self.repeat(at, test, body, |it| count.iter().for_each(|count| it.advance(count)));
+            }
+            Action::While(condition, body) => {
+                self.repeat(at, |it| it.branch(condition, false), body, |_| ())
+            }
+            Action::Repeat(body, until) => {
+                let mut exits = Vec::new();
+                self.repeat(at, |_| Vec::new(), body, |it| exits = it.branch(until, true));
+                self.land(exits);
+            }
+            Action::Exit | Action::Continue => {
+                let jump = self.jump();
+                let Some(Loop { exits, continues }) = self.body.loops.last_mut() else {
+                    return self.mistakes.note(at, "this is not inside a loop");
+                };
+                if matches!(action, Action::Exit) { exits } else { continues }.push(jump);
+            }
+            Action::Return => self.emit(Op::Return),
+        }
+        Ok(())
+    }
+
+    /// Runs the first branch whose `test` does not jump.
+    fn choose<T>(
+        &mut self,
+        branches: &'a [(T, Vec<Statement<'a>>)],
+        otherwise: &'a Statements<'a>,
+        mut test: impl FnMut(&mut Self, &'a T) -> Vec<Jump>,
+    ) {
+        let (mut ends, in_use) = (Vec::new(), self.body.scratch_in_use);
+        for (position, (condition, body)) in branches.iter().enumerate() {
+            let misses = test(self, condition);
+            self.body.scratch_in_use = in_use;
+            self.statements(body);
+            if position + 1 < branches.len() || !otherwise.is_empty() {
+                ends.push(self.jump());
+            }
+            self.land(misses);
+        }
+        self.statements(otherwise);
+        self.land(ends);
+    }
+
+    fn case(
+        &mut self,
+        selector: &'a Expression<'a>,
+        cases: &'a [(Vec<Span<'a>>, Vec<Statement<'a>>)],
+        otherwise: &'a Statements<'a>,
+    ) {
+        let value = self.expression(selector).and_then(|value| match scalar_of(&value.ty) {
+            Some(scalar) if scalar.is_integer() => Ok(value),
+            _ => self.mistakes.note(selector.at, "CASE needs a whole number or an enumeration"),
+        });
+        let mut taken = Vec::new();
+        self.choose(cases, otherwise, |it, spans| {
+            let (mut hits, mut misses) = (Vec::new(), Vec::new());
+            for (position, span) in spans.iter().enumerate() {
+                if position > 0 {
+                    hits.push(it.jump());
+                }
+                it.land(std::mem::take(&mut misses));
+                misses.extend(
+                    value.iter().flat_map(|value| it.label_test(value, span, &mut taken)).flatten(),
+                );
+            }
+            it.land(hits);
+            misses
+        });
+    }
+
+    /// Jumps that are taken unless the value lies in the span.
+    fn label_test(
+        &mut self,
+        value: &Value,
+        span: &'a Span<'a>,
+        taken: &mut Vec<[i128; 2]>,
+    ) -> Checked<Vec<Jump>> {
+        let on = scalar_of(&value.ty).unwrap_or(Lint);
+        let low = self.constant_of(&span.low, &value.ty)?;
+        let high =
+            span.high.as_ref().map_or(Ok(low.clone()), |it| self.constant_of(it, &value.ty))?;
+        let [first, last] = [&low, &high].map(|it| on.whole(self.image[it.at as usize]));
+        if taken.iter().any(|&[low, high]| low <= last && first <= high) {
+            return self.mistakes.note(span.low.at, "an earlier case has this value; remove one");
+        }
+        taken.push([first, last]);
+        let tests = match span.high {
+            Some(_) => &[(Binary::AtMost, &low, value), (Binary::AtMost, value, &high)][..],
+            None => &[(Binary::Equal, value, &low)],
+        };
+        let test = |&(op, a, b)| {
+            let holds = self.binary(op, on, a, b);
+            self.jump_if(&holds, false)
+        };
+        Ok(tests.iter().map(test).collect())
+    }
+
+    fn repeat(
+        &mut self,
+        at: At,
+        test: impl FnOnce(&mut Self) -> Vec<Jump>,
+        body: &'a Statements<'a>,
+        advance: impl FnOnce(&mut Self),
+    ) {
+        let top = self.label();
+        let exits = test(self);
+        self.body.loops.push(Loop { exits, continues: Vec::new() });
+        self.statements(body);
+        let Loop { exits, continues } = self.body.loops.pop().unwrap_or_default();
+        self.land(continues);
+        advance(self);
+        self.body.at = at;
+        self.emit(Op::Loop { to: top });
+        self.land(exits);
+    }
+
+    /// The end and the step are worked out once.
+    fn count(&mut self, counter: &'a Counter<'a>) -> Checked<Count> {
+        let variable = self.target(&counter.variable);
+        let (first, last) = (self.held(&counter.from), self.held(&counter.to));
+        let step = counter.by.as_ref().map_or(Ok(self.constant(Lint, 1)), |by| self.held(by));
+        let (variable, first, last, step) = (variable?, first?, last?, step?);
+        let scalar = match variable.ty {
+            Type::Scalar(scalar) if scalar.is_integer() => scalar,
+            _ => return self.mistakes.note(counter.variable.at, "FOR counts with a whole number"),
+        };
+        let next = self.scratch(Lint);
+        self.copy(next.at, first.at, 1);
+        Ok(Count { variable, scalar, next, last, step })
+    }
+
+    fn held(&mut self, expression: &'a Expression<'a>) -> Checked<Value> {
+        let value = self.whole(expression)?;
+        if self.known(&value).is_some() {
+            return Ok(value);
+        }
+        let held = self.scratch(Lint);
+        self.put(held.at, &value);
+        Ok(held)
+    }
+
+    fn test_count(&mut self, Count { variable, scalar, next, last, step }: &Count) -> Jump {
+        let narrowed = self.cast(next, Lint, *scalar);
+        _ = self.store(variable, &narrowed);
+        let is_past = match self.known(step).map(|step| step as i64) {
+            Some(0..) => self.binary(Binary::Less, Lint, last, next),
+            Some(_) => self.binary(Binary::Less, Lint, next, last),
+            None => {
+                let (left, zero) =
+                    (self.binary(Binary::Subtract, Lint, last, next), self.constant(Lint, 0));
+                let ahead = self.binary(Binary::Multiply, Lint, &left, step);
+                self.binary(Binary::Less, Lint, &ahead, &zero)
+            }
+        };
+        self.jump_if(&is_past, true)
+    }
+
+    fn advance(&mut self, Count { variable, next, step, .. }: &Count) {
+        if let Ok(now) = self.load(variable) {
+            self.emit(Op::Binary { op: Binary::Add, on: Lint, to: next.at, a: now.at, b: step.at });
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The table of what lasts from scan to scan.
+
+use std::ops::Range;
+
+use super::*;
+use crate::syntax::Class;
+use crate::{Kind, Role, Variable};
+
+#[derive(Default)]
+pub struct Table {
+    pub kept: Vec<Range<usize>>,
+    pub variables: Vec<Variable>,
+}
+
+impl Compiler<'_> {
+    pub fn table(&mut self, main: &Rc<Unit>) -> Checked<Table> {
+        let written = self.queue[main.number].1;
+        self.refuse_if_large(written.name.at, self.image.len())?;
+        let (mut table, instance) = (Table::default(), Type::Block(main.clone()));
+        table.keep(main.frame, &instance);
+        for field in instance.fields() {
+            let Some(ty) = &field.ty else { continue };
+            let role = match field.class {
+                Class::Input => Role::Input,
+                Class::Output => Role::Output,
+                _ => Role::Visible,
+            };
+            if role != Role::Visible && operators::scalar_of(ty).is_none() {
+                let mut names = written.variables.iter().flat_map(|it| &it.names);
+                let at = names.find(|it| it.text == field.name).unwrap_or(&written.name).at;
+                let problem = format!("`{}` is a point, so it cannot be {ty}", field.name);
+                self.mistakes.add(at, problem + "; move it to VAR");
+            }
+            table.list(&field.name, ty, field.offset, role);
+        }
+        for (name, place) in &self.kept_globals {
+            let offset = table.keep(place.at, &place.ty);
+            table.list(&format!("VAR_GLOBAL.{name}"), &place.ty, offset, Role::Inner);
+        }
+        Ok(table)
+    }
+}
+
+impl Table {
+    /// Gives its offset among the words that are kept.
+    fn keep(&mut self, at: Address, ty: &Type) -> u32 {
+        let offset = self.kept.iter().map(Range::len).sum::<usize>();
+        self.kept.push(at as usize..(at + ty.words()) as usize);
+        offset as u32
+    }
+
+    fn list(&mut self, name: &str, ty: &Type, offset: u32, role: Role) {
+        let kind = match ty {
+            Type::Scalar(scalar) => Kind::Scalar(*scalar),
+            Type::Enumeration(members) => Kind::Enumeration(members.clone()),
+            Type::Text(capacity) => Kind::Text(*capacity),
+            Type::Array(array) => {
+                for position in 0..u32::from(array.count) {
+                    let name = format!("{name}[{}]", i64::from(array.low) + i64::from(position));
+                    let offset = offset + position * u32::from(array.stride);
+                    self.list(&name, &array.element, offset, Role::Inner);
+                }
+                return;
+            }
+            Type::Structure(_) | Type::Block(_) => {
+                for (field, inner) in ty.fields().filter_map(|it| Some((it, it.ty.as_ref()?))) {
+                    let is_hidden = matches!(ty, Type::Block(_)) && field.class != Class::Output;
+                    let role = if is_hidden { Role::Inner } else { role };
+                    self.list(
+                        &format!("{name}.{}", field.name),
+                        inner,
+                        offset + field.offset,
+                        role,
+                    );
+                }
+                return;
+            }
+        };
+        self.variables.push(Variable { name: name.into(), kind, offset, role });
+    }
+}

@@ -1,0 +1,157 @@
+//! Operations on one or two words. The compiler folds constants with the same code.
+//!
+//! `+ - * /` and the square root are exact in IEEE 754, even when a `REAL` goes by way of 64 bits. The
+//! other functions come from `libm`, which is plain Rust, and not from the system.
+
+use std::cmp::Ordering;
+
+use crate::Scalar;
+
+/// What a logarithm or a power costs beyond an addition, in instructions.
+const SLOW: i64 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString)]
+#[strum(serialize_all = "UPPERCASE")]
+pub enum Unary {
+    #[strum(disabled)]
+    Negate,
+    Not,
+    Abs,
+    Trunc,
+    Sqrt,
+    Ln,
+    Log,
+    Exp,
+    Sin,
+    Cos,
+    Tan,
+    Asin,
+    Acos,
+    Atan,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Binary {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Modulo,
+    Power,
+    Atan2,
+    And,
+    Or,
+    Xor,
+    ShiftLeft,
+    ShiftRight,
+    RotateLeft,
+    RotateRight,
+    Equal,
+    Unequal,
+    Less,
+    AtMost,
+    Min,
+    Max,
+}
+
+impl Unary {
+    #[inline]
+    pub fn extra_cost(self) -> i64 {
+        if matches!(self, Self::Negate | Self::Not | Self::Abs) { 0 } else { SLOW }
+    }
+
+    #[inline]
+    pub fn apply(self, on: Scalar, a: u64) -> u64 {
+        let function = match self {
+            Self::Not => return on.wrap(!a),
+            Self::Negate if !on.is_real() => return on.wrap(a.wrapping_neg()),
+            Self::Abs if !on.is_real() => return on.wrap(on.whole(a).unsigned_abs() as u64),
+            Self::Negate => |a: f64| -a,
+            Self::Abs => libm::fabs,
+            Self::Trunc => libm::trunc,
+            Self::Sqrt => libm::sqrt,
+            Self::Ln => libm::log,
+            Self::Log => libm::log10,
+            Self::Exp => libm::exp,
+            Self::Sin => libm::sin,
+            Self::Cos => libm::cos,
+            Self::Tan => libm::tan,
+            Self::Asin => libm::asin,
+            Self::Acos => libm::acos,
+            Self::Atan => libm::atan,
+        };
+        on.word(function(on.number(a)))
+    }
+}
+
+impl Binary {
+    /// Whether its result is a `BOOL`, whatever it is applied to.
+    pub fn is_comparison(self) -> bool {
+        matches!(self, Self::Equal | Self::Unequal | Self::Less | Self::AtMost)
+    }
+
+    /// There is no result for a division by zero. The slow ones take more from what is `left` of the budget.
+    #[inline(always)]
+    pub fn apply(self, on: Scalar, a: u64, b: u64, left: &mut i64) -> Option<u64> {
+        match on {
+            Scalar::Real => self.on_reals(Scalar::Real, a, b, left),
+            Scalar::Lreal => self.on_reals(Scalar::Lreal, a, b, left),
+            _ => self.on_wholes(on, a, b),
+        }
+    }
+
+    #[inline(always)]
+    fn on_reals(self, on: Scalar, a: u64, b: u64, left: &mut i64) -> Option<u64> {
+        let (x, y) = (on.number(a), on.number(b));
+        Some(on.word(match self {
+            Self::Add => x + y,
+            Self::Subtract => x - y,
+            Self::Multiply => x * y,
+            Self::Divide => (y != 0.0).then(|| x / y)?,
+            Self::Power | Self::Atan2 => {
+                *left -= SLOW;
+                if self == Self::Power { libm::pow(x, y) } else { libm::atan2(x, y) }
+            }
+            _ => return Some(self.by_order(x.partial_cmp(&y), a, b)),
+        }))
+    }
+
+    #[inline(always)]
+    fn on_wholes(self, on: Scalar, a: u64, b: u64) -> Option<u64> {
+        Some(on.wrap(match self {
+            Self::Add => a.wrapping_add(b),
+            Self::Subtract => a.wrapping_sub(b),
+            Self::Multiply => a.wrapping_mul(b),
+            Self::Divide => on.whole(a).checked_div(on.whole(b))? as u64,
+            Self::Modulo => on.whole(a).checked_rem(on.whole(b))? as u64,
+            Self::And => return Some(a & b),
+            Self::Or => return Some(a | b),
+            Self::Xor => return Some(a ^ b),
+            Self::Equal => return Some((a == b).into()),
+            Self::ShiftLeft => (u128::from(a) << b.min(64)) as u64,
+            Self::ShiftRight => (on.whole(a) >> b.min(64)) as u64,
+            Self::RotateLeft => rotate_left(on, a, b),
+            Self::RotateRight => rotate_left(on, a, b.wrapping_neg()),
+            _ => return Some(self.by_order(Some(on.whole(a).cmp(&on.whole(b))), a, b)),
+        }))
+    }
+
+    #[inline(always)]
+    fn by_order(self, order: Option<Ordering>, a: u64, b: u64) -> u64 {
+        match self {
+            Self::Equal => (order == Some(Ordering::Equal)).into(),
+            Self::Unequal => (order != Some(Ordering::Equal)).into(),
+            Self::Less => (order == Some(Ordering::Less)).into(),
+            Self::AtMost => order.is_some_and(Ordering::is_le).into(),
+            Self::Min if order == Some(Ordering::Greater) => b,
+            Self::Max if order == Some(Ordering::Less) => b,
+            _ => a,
+        }
+    }
+}
+
+fn rotate_left(on: Scalar, word: u64, count: u64) -> u64 {
+    let bits = on.bits();
+    let shifted = (u128::from(word) & ((1 << bits) - 1)) << (count % u64::from(bits));
+    (shifted | shifted >> bits) as u64
+}

@@ -1,0 +1,116 @@
+//! Strings. One is a word for its length, and then eight bytes to a word, with zeros after the last.
+
+use super::Address;
+use crate::Scalar;
+
+/// What a string function costs before it has touched a byte, in instructions.
+const BASE_COST: usize = 40;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Text {
+    pub at: Address,
+    pub capacity: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum TextFunction {
+    Concat,
+    Left,
+    Right,
+    Mid,
+    Insert,
+    Delete,
+    Replace,
+    Print(Scalar),
+    /// These give a number.
+    Len,
+    Find,
+    Compare,
+    Parse(Scalar),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TextOp {
+    pub function: TextFunction,
+    pub to: Text,
+    pub texts: [Option<Text>; 2],
+    pub numbers: [Address; 2],
+}
+
+impl Text {
+    pub fn words(capacity: u8) -> u32 {
+        1 + u32::from(capacity).div_ceil(8)
+    }
+
+    pub fn read(self, memory: &[u64]) -> Vec<u8> {
+        let (at, words) = (self.at as usize, Self::words(self.capacity) as usize);
+        let bytes = memory[at + 1..at + words].iter().flat_map(|word| word.to_le_bytes());
+        bytes.take(memory[at].min(self.capacity.into()) as usize).collect()
+    }
+
+    /// What does not fit is cut off.
+    pub fn write(self, memory: &mut [u64], bytes: &[u8]) {
+        let bytes = &bytes[..bytes.len().min(self.capacity.into())];
+        let words = &mut memory[self.at as usize..][..Self::words(self.capacity) as usize];
+        words.fill(0);
+        words[0] = bytes.len() as u64;
+        for (position, &byte) in bytes.iter().enumerate() {
+            words[1 + position / 8] |= u64::from(byte) << (position % 8 * 8);
+        }
+    }
+}
+
+impl TextOp {
+    /// Gives its cost. A length or a position that reaches outside a string is brought within it.
+    pub fn apply(&self, memory: &mut [u64]) -> i64 {
+        use TextFunction::*;
+        let [a, b] = self.texts.map(|text| text.map(|it| it.read(memory)).unwrap_or_default());
+        let words = self.numbers.map(|at| memory[at as usize]);
+        let [length, position] = words.map(|word| (word as i64).clamp(0, 256) as usize);
+        let within = |at: usize| at.min(a.len());
+        let start = within(position.saturating_sub(1));
+        let end = within(start + length);
+        let mut text = |parts: &[&[u8]]| self.to.write(memory, &parts.concat());
+        let mut cost = BASE_COST + a.len() + b.len();
+        match self.function {
+            Concat => text(&[&a, &b]),
+            Left => text(&[&a[..within(length)]]),
+            Right => text(&[&a[a.len() - within(length)..]]),
+            Mid => text(&[&a[start..end]]),
+            Insert => text(&[&a[..within(length)], &b, &a[within(length)..]]),
+            Delete | Replace => text(&[&a[..start], &b, &a[end..]]),
+            Print(scalar) => {
+                cost += BASE_COST;
+                text(&[print(scalar, words[0]).as_bytes()]);
+            }
+            Len => memory[self.to.at as usize] = a.len() as u64,
+            Find => {
+                cost += a.len();
+                let found = a.windows(b.len().max(1)).position(|part| part == b);
+                memory[self.to.at as usize] = found.map_or(0, |at| at as u64 + 1);
+            }
+            Compare => memory[self.to.at as usize] = a.cmp(&b) as i64 as u64,
+            Parse(scalar) => memory[self.to.at as usize] = parse(scalar, &a).unwrap_or(0),
+        }
+        cost as i64
+    }
+}
+
+fn print(scalar: Scalar, word: u64) -> String {
+    match scalar {
+        Scalar::Bool => if word == 0 { "FALSE" } else { "TRUE" }.into(),
+        Scalar::Real => format!("{:?}", scalar.number(word) as f32),
+        Scalar::Lreal => format!("{:?}", scalar.number(word)),
+        Scalar::Time => format!("T#{}ms", scalar.whole(word)),
+        _ => scalar.whole(word).to_string(),
+    }
+}
+
+fn parse(scalar: Scalar, bytes: &[u8]) -> Option<u64> {
+    let text = std::str::from_utf8(bytes).ok()?.trim();
+    match scalar {
+        Scalar::Bool => Some((text == "1" || text.eq_ignore_ascii_case("TRUE")).into()),
+        _ if scalar.is_real() => text.parse().ok().map(|number| scalar.word(number)),
+        _ => text.parse().ok().filter(|&whole| scalar.holds(whole)).map(|whole| whole as u64),
+    }
+}

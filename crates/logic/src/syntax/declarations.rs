@@ -1,0 +1,205 @@
+//! Units, types and variables.
+
+use super::lexer::Token;
+use super::*;
+
+pub const STARTS: [&str; 5] = ["PROGRAM", "FUNCTION", "FUNCTION_BLOCK", "TYPE", "VAR_GLOBAL"];
+
+pub const BLOCKS: [(&str, Class); 7] = [
+    ("VAR", Class::Local),
+    ("VAR_INPUT", Class::Input),
+    ("VAR_OUTPUT", Class::Output),
+    ("VAR_IN_OUT", Class::InOut),
+    ("VAR_TEMP", Class::Temporary),
+    ("VAR_EXTERNAL", Class::External),
+    ("VAR_GLOBAL", Class::Global),
+];
+
+const UNITS: [(&str, UnitKind); 3] = [
+    ("PROGRAM", UnitKind::Program),
+    ("FUNCTION", UnitKind::Function),
+    ("FUNCTION_BLOCK", UnitKind::FunctionBlock),
+];
+
+impl<'a> Parser<'a, '_> {
+    pub fn file(&mut self, tree: &mut Tree<'a>) {
+        while !self.is_done() {
+            if let Some(&(keyword, kind)) = UNITS.iter().find(|(keyword, _)| self.sees(keyword)) {
+                self.advance();
+                match self.unit(kind, &format!("END_{keyword}")) {
+                    Ok(unit) => tree.units.push(unit),
+                    Err(Noted) => self.skip_to_a_start(),
+                }
+            } else if self.eats("TYPE") {
+                tree.types.extend(self.declarations(Class::Local, "END_TYPE"));
+            } else if self.eats("VAR_GLOBAL") {
+                tree.globals.extend(self.block(Class::Global));
+            } else if !self.eats(";") {
+                _ = self.unexpected::<()>("PROGRAM, FUNCTION, FUNCTION_BLOCK, TYPE or VAR_GLOBAL");
+                self.skip_to_a_start();
+            }
+        }
+    }
+
+    fn skip_to_a_start(&mut self) {
+        while !self.is_done() && !self.sees_any(&STARTS) {
+            self.advance();
+        }
+    }
+
+    fn unit(&mut self, kind: UnitKind, end: &str) -> Checked<Unit<'a>> {
+        let (name, mut variables) = (self.name()?, Vec::new());
+        if kind == UnitKind::Function && self.eats(":") {
+            let (names, ty) = (vec![name], self.type_name());
+            variables.push(Declaration {
+                names,
+                class: Class::Result,
+                tag: None,
+                ty,
+                initial: None,
+            });
+        }
+        while let Some(class) = self.block_start().filter(|&class| class != Class::Global) {
+            self.advance();
+            variables.extend(self.block(class));
+        }
+        let mut body = self.statements(false);
+        while !self.eats(end) {
+            self.assume(end);
+            if self.is_done() || self.sees_any(&STARTS) {
+                break;
+            }
+            self.advance();
+            body.extend(self.statements(false));
+        }
+        Ok(Unit { kind, name, variables, body })
+    }
+
+    fn block_start(&self) -> Option<Class> {
+        BLOCKS.iter().find(|(keyword, _)| self.sees(keyword)).map(|&(_, class)| class)
+    }
+
+    /// Every variable is retained, so the words that ask for that change nothing.
+    fn block(&mut self, mut class: Class) -> Vec<Declaration<'a>> {
+        while self.sees_any(&["CONSTANT", "RETAIN", "NON_RETAIN", "PERSISTENT"]) {
+            if self.sees("CONSTANT") && matches!(class, Class::Local | Class::Global) {
+                class = Class::Constant;
+            }
+            self.advance();
+        }
+        self.declarations(class, "END_VAR")
+    }
+
+    fn declarations(&mut self, class: Class, end: &str) -> Vec<Declaration<'a>> {
+        let mut declarations = Vec::new();
+        while !self.sees_an_end() && self.block_start().is_none() {
+            let Ok(names) = self.list(Self::name) else {
+                self.skip_declaration();
+                continue;
+            };
+            let mut it = Declaration { names, class, tag: None, ty: Err(Noted), initial: None };
+            match self.complete(&mut it) {
+                Ok(()) if matches!(it.ty, Ok(TypeName::Structure(_))) => _ = self.eats(";"),
+                Ok(()) => self.assume(";"),
+                Err(Noted) => self.skip_declaration(),
+            }
+            declarations.push(it);
+        }
+        self.assume(end);
+        declarations
+    }
+
+    fn skip_declaration(&mut self) {
+        self.skip_to(&[";"]);
+        self.eats(";");
+    }
+
+    fn complete(&mut self, declaration: &mut Declaration<'a>) -> Checked {
+        if self.eats("AT") {
+            let &Token::Tag(tag) = self.ahead(0) else {
+                return self.unexpected("a tag in double quotes, as in AT \"FIC101.SP\"");
+            };
+            declaration.tag = Some(tag);
+            self.advance();
+        }
+        self.expect(":")?;
+        declaration.ty = Ok(self.type_name()?);
+        if self.eats(":=") {
+            declaration.initial = Some(self.initial()?);
+        }
+        Ok(())
+    }
+
+    fn type_name(&mut self) -> Checked<TypeName<'a>> {
+        let at = self.at();
+        self.nested(|it| {
+            if it.eats("ARRAY") {
+                it.expect("[")?;
+                let spans = it.list(|it| it.deepen().and_then(|()| it.span()))?;
+                it.expect("]").and_then(|()| it.expect("OF"))?;
+                Ok(TypeName::Array(at, spans, it.type_name()?.into()))
+            } else if it.eats("STRUCT") {
+                Ok(TypeName::Structure(it.declarations(Class::Local, "END_STRUCT")))
+            } else if it.eats("(") {
+                let value = |it: &mut Self| it.eats(":=").then(|| it.expression()).transpose();
+                let members = it.list(|it| Ok((it.name()?, value(it)?)))?;
+                it.expect(")").map(|()| TypeName::Enumeration(members))
+            } else if it.eats("STRING") {
+                it.capacity().map(TypeName::Text)
+            } else if it.eats("REF_TO")
+                || it.ahead(1).is("TO") && it.eats("POINTER") && it.eats("TO")
+            {
+                it.type_name().map(|_| TypeName::Pointer(at))
+            } else if it.ahead(1).is("(") {
+                it.mistakes.note(at, "subranges are not supported; use the whole type, and LIMIT")
+            } else {
+                it.name().map(TypeName::Named)
+            }
+        })
+    }
+
+    fn capacity(&mut self) -> Checked<Option<Expression<'a>>> {
+        let brackets = [("[", "]"), ("(", ")")];
+        let Some((_, close)) = brackets.iter().find(|(open, _)| self.eats(open)) else {
+            return Ok(None);
+        };
+        let capacity = self.expression()?;
+        self.expect(close).map(|()| Some(capacity))
+    }
+
+    pub fn span(&mut self) -> Checked<Span<'a>> {
+        Ok(Span {
+            low: self.expression()?,
+            high: self.eats("..").then(|| self.expression()).transpose()?,
+        })
+    }
+
+    fn initial(&mut self) -> Checked<Initial<'a>> {
+        let at = self.at();
+        self.nested(|it| {
+            if it.eats("[") {
+                let items = it.list(Self::repeated)?;
+                it.expect("]").map(|()| Initial::List(at, items))
+            } else if it.ahead(2).is(":=") && it.eats("(") {
+                let members =
+                    it.list(|it| Ok((it.name()?, it.expect(":=").and_then(|()| it.initial())?)))?;
+                it.expect(")").map(|()| Initial::Members(at, members))
+            } else {
+                it.expression().map(Initial::Value)
+            }
+        })
+    }
+
+    /// `3(0.5)` stands for three.
+    fn repeated(&mut self) -> Checked<(u64, Initial<'a>)> {
+        match *self.ahead(0) {
+            Token::Literal(Literal::Whole(count)) if self.ahead(1).is("(") => {
+                self.advance();
+                self.advance();
+                let initial = self.initial()?;
+                self.expect(")").map(|()| (count, initial))
+            }
+            _ => Ok((1, self.initial()?)),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! From text to a tree. A mistake costs the statement or declaration that it is in, and no more.
+
+mod declarations;
+mod expressions;
+mod lexer;
+mod literals;
+mod lone;
+mod statements;
+mod tree;
+
+pub use lexer::Literal;
+pub use lone::program_of;
+pub use tree::*;
+
+use crate::source::{At, Checked, Mistakes, Noted};
+use lexer::Token;
+
+/// The parser and the compiler recurse, on a stack of fixed size.
+pub const DEEPEST: u32 = 100;
+
+const KEYWORDS: [&str; 35] = [
+    "AND",
+    "ARRAY",
+    "AT",
+    "BY",
+    "CASE",
+    "CONSTANT",
+    "CONTINUE",
+    "DO",
+    "ELSE",
+    "ELSIF",
+    "EXIT",
+    "FALSE",
+    "FOR",
+    "FUNCTION",
+    "FUNCTION_BLOCK",
+    "IF",
+    "MOD",
+    "NON_RETAIN",
+    "NOT",
+    "OF",
+    "OR",
+    "PERSISTENT",
+    "PROGRAM",
+    "REPEAT",
+    "RETAIN",
+    "RETURN",
+    "STRUCT",
+    "THEN",
+    "TO",
+    "TRUE",
+    "TYPE",
+    "UNTIL",
+    "VAR",
+    "WHILE",
+    "XOR",
+];
+const ENDS: [&str; 11] = [
+    "END_CASE",
+    "END_FOR",
+    "END_FUNCTION",
+    "END_FUNCTION_BLOCK",
+    "END_IF",
+    "END_PROGRAM",
+    "END_REPEAT",
+    "END_STRUCT",
+    "END_TYPE",
+    "END_VAR",
+    "END_WHILE",
+];
+
+/// Adds what one file declares.
+pub fn parse<'a>(file: usize, text: &'a str, into: &mut Tree<'a>, mistakes: &mut Mistakes) {
+    let tokens = lexer::tokens(file, text, lexer::Names::Plain, mistakes);
+    Parser { tokens, next: 0, depth: 0, mistakes }.file(into);
+}
+
+struct Parser<'a, 'm> {
+    /// The last is [`Token::End`].
+    tokens: Vec<(Token<'a>, At)>,
+    next: usize,
+    depth: u32,
+    mistakes: &'m mut Mistakes,
+}
+
+impl<'a> Parser<'a, '_> {
+    fn ahead(&self, count: usize) -> &Token<'a> {
+        &self.tokens[(self.next + count).min(self.tokens.len() - 1)].0
+    }
+
+    fn at(&self) -> At {
+        self.tokens[self.next].1
+    }
+
+    fn advance(&mut self) {
+        self.next = (self.next + 1).min(self.tokens.len() - 1);
+    }
+
+    fn is_done(&self) -> bool {
+        matches!(self.ahead(0), Token::End)
+    }
+
+    fn sees(&self, text: &str) -> bool {
+        self.ahead(0).is(text)
+    }
+
+    fn sees_any(&self, texts: &[&str]) -> bool {
+        texts.iter().any(|text| self.sees(text))
+    }
+
+    fn eats(&mut self, text: &str) -> bool {
+        self.sees(text).then(|| self.advance()).is_some()
+    }
+
+    fn expect(&mut self, text: &str) -> Checked {
+        if self.eats(text) { Ok(()) } else { self.unexpected(&format!("`{text}`")) }
+    }
+
+    /// Goes on as if it were there, since that is the likeliest mistake.
+    fn assume(&mut self, text: &str) {
+        _ = self.expect(text);
+    }
+
+    fn unexpected<T>(&mut self, expected: &str) -> Checked<T> {
+        let found = match self.ahead(0) {
+            Token::Word(text) | Token::Symbol(text) => format!("`{text}`"),
+            Token::Literal(_) | Token::Tag(_) => "a literal".into(),
+            Token::End => "the end of the file".into(),
+            Token::Mistake => return Err(Noted),
+        };
+        self.mistakes.note(self.at(), format!("expected {expected}, found {found}"))
+    }
+
+    fn name_ahead(&self, count: usize) -> Option<&'a str> {
+        let &Token::Word(text) = self.ahead(count) else { return None };
+        let blocks = declarations::BLOCKS.iter().map(|(keyword, _)| keyword);
+        let mut reserved = KEYWORDS.iter().chain(&ENDS).chain(blocks);
+        (!reserved.any(|keyword| keyword.eq_ignore_ascii_case(text))).then_some(text)
+    }
+
+    fn name(&mut self) -> Checked<Name<'a>> {
+        let Some(text) = self.name_ahead(0) else { return self.unexpected("a name") };
+        let name = Name { text, at: self.at() };
+        self.advance();
+        Ok(name)
+    }
+
+    /// One or more, with commas between.
+    fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Checked<T>) -> Checked<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.eats(",") {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// Whatever `parse` adds with [`Self::deepen`] is taken off again.
+    fn nested<T>(&mut self, parse: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
+        let depth = self.depth;
+        let parsed = self.deepen().and_then(|()| parse(self));
+        self.depth = depth;
+        parsed
+    }
+
+    fn deepen(&mut self) -> Checked {
+        self.depth += 1;
+        if self.depth > DEEPEST {
+            return self.mistakes.note(self.at(), "this is nested too deeply; split it up");
+        }
+        Ok(())
+    }
+
+    /// Whether the next token closes something, or cannot be inside a body.
+    fn sees_an_end(&self) -> bool {
+        self.is_done() || self.sees_any(&ENDS) || self.sees_any(&declarations::STARTS)
+    }
+
+    /// Skips what is left of a part that has a mistake, up to one of `stops`.
+    fn skip_to(&mut self, stops: &[&str]) {
+        while !self.sees_an_end() && !self.sees_any(stops) {
+            self.advance();
+        }
+    }
+}

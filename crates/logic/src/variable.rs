@@ -1,0 +1,110 @@
+//! The table of what a program remembers: name, type and offset.
+
+use std::sync::Arc;
+
+use crate::Scalar;
+use crate::machine::Text;
+
+/// One value that a program remembers. Arrays, structures and function blocks are listed by their parts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Variable {
+    /// As it would be written in the program, such as `Valves[2].Delay.ET`.
+    pub name: Box<str>,
+    /// Its type.
+    pub kind: Kind,
+    /// Its first word among those that are kept.
+    pub offset: u32,
+    /// What it is to the outside.
+    pub role: Role,
+}
+
+/// The type of a [`Variable`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// An elementary type.
+    Scalar(Scalar),
+    /// An enumeration, which is kept as a `DINT`.
+    Enumeration(Arc<Enumeration>),
+    /// A `STRING` of at most so many characters.
+    Text(u8),
+}
+
+/// The members of an enumeration, and their values.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Enumeration(pub Vec<(String, i32)>);
+
+/// What a [`Variable`] is to the outside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// The program's `VAR_INPUT`.
+    Input,
+    /// The program's `VAR_OUTPUT`.
+    Output,
+    /// The program's `VAR`, a member of one, or an output of one of its function blocks.
+    Visible,
+    /// Anything deeper, an element of an array, or a `VAR_GLOBAL`.
+    Inner,
+}
+
+impl Enumeration {
+    pub(crate) fn value_of(&self, name: &str) -> Option<i32> {
+        self.0.iter().find(|(own, _)| own.eq_ignore_ascii_case(name)).map(|&(_, value)| value)
+    }
+}
+
+impl Kind {
+    /// The elementary type of its word, unless it is a string.
+    pub fn scalar(&self) -> Option<Scalar> {
+        match *self {
+            Self::Scalar(scalar) => Some(scalar),
+            Self::Enumeration(_) => Some(Scalar::Dint),
+            Self::Text(_) => None,
+        }
+    }
+}
+
+impl Variable {
+    /// Its value among the words that are `kept`, unless it is a string.
+    pub fn number(&self, kept: &[u64]) -> Option<f64> {
+        Some(self.kind.scalar()?.number(kept[self.offset as usize]))
+    }
+
+    /// Its value among the words that are `kept`, if it is a string.
+    pub fn text(&self, kept: &[u64]) -> Option<String> {
+        let Kind::Text(capacity) = self.kind else { return None };
+        Some(Text { at: self.offset, capacity }.read(kept).into_iter().map(char::from).collect())
+    }
+
+    /// For each of its words, how many bits can change.
+    pub fn widths(&self) -> impl Iterator<Item = u32> {
+        let words = if let Kind::Text(capacity) = self.kind { Text::words(capacity) } else { 1 };
+        std::iter::repeat_n(self.kind.scalar().map_or(u64::BITS, Scalar::bits), words as usize)
+    }
+
+    /// Whether it can take the value of a variable of that name in an earlier revision.
+    pub(crate) fn is_like(&self, old: &Self) -> bool {
+        match (&self.kind, &old.kind) {
+            (Kind::Scalar(new), Kind::Scalar(old)) => new == old,
+            (Kind::Text(_), Kind::Text(_)) | (Kind::Enumeration(_), Kind::Enumeration(_)) => true,
+            _ => false,
+        }
+    }
+
+    /// A member of an enumeration goes by its name, since members may have been added before it.
+    pub(crate) fn carry(&self, kept: &mut [u64], old: &Self, old_kept: &[u64]) {
+        let (at, word) = (self.offset, old_kept[old.offset as usize]);
+        match (&self.kind, &old.kind) {
+            (&Kind::Text(capacity), &Kind::Text(was)) => {
+                Text { at, capacity }
+                    .write(kept, &Text { at: old.offset, capacity: was }.read(old_kept));
+            }
+            (Kind::Enumeration(new), Kind::Enumeration(was)) => {
+                let member = was.0.iter().find(|&&(_, value)| value as u64 == word);
+                if let Some(value) = member.and_then(|(name, _)| new.value_of(name)) {
+                    kept[at as usize] = value as u64;
+                }
+            }
+            _ => kept[at as usize] = word,
+        }
+    }
+}

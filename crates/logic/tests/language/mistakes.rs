@@ -1,0 +1,110 @@
+use baton_logic::{Program, Source};
+
+fn mistakes(text: &str) -> Vec<String> {
+    let refused = Program::compile("P", &[Source { name: "p.st", text }]).err();
+    refused.iter().flatten().map(ToString::to_string).collect()
+}
+
+#[test]
+fn every_mistake_is_reported_at_once_and_none_twice() {
+    let text = "\
+PROGRAM P
+VAR
+  I : INT := 40000;
+  Lost : Nothing;
+  X : REAL
+  I2 : INT;
+END_VAR
+  I := X;
+  Lost := Lost + 1;
+  IF I > THEN
+    Y := 1;
+  END_IF;
+  X := (1 + ;
+  I2 := 'é' ? 2;
+  X := SQRT(TRUE) + Z;
+END_PROGRAM";
+    let expected = [
+        "p.st:3:14: 40000 does not fit in INT; use a wider type",
+        "p.st:4:10: there is no type or function block `Nothing`",
+        "p.st:6:3: expected `;`, found `I2`",
+        "p.st:8:8: this is REAL, where INT is needed; convert it with TO_INT",
+        "p.st:10:10: expected a value, found `THEN`",
+        "p.st:11:5: there is no variable `Y`; declare it, in VAR_EXTERNAL if it is one of the unit's",
+        "p.st:13:13: expected a value, found `;`",
+        "p.st:14:9: this is STRING[1], where INT is needed",
+        "p.st:14:13: this character has no meaning here; remove it",
+        "p.st:15:8: `SQRT` does not apply to BOOL",
+        "p.st:15:21: there is no variable `Z`; declare it, in VAR_EXTERNAL if it is one of the unit's",
+    ];
+    assert_eq!(mistakes(text), expected);
+}
+
+#[test]
+fn each_kind_of_mistake_is_refused_in_its_own_words() {
+    let declared = "I : INT; T : TON; A : ARRAY[1..3] OF INT; END_VAR VAR CONSTANT C : INT := 1;";
+    for (before, variables, body, expected) in [
+        ("", "", "C := 2;", "is constant"),
+        ("", "", "T.Q := TRUE;", "only a function block's inputs"),
+        ("", "", "T(PV := 1);", "has no input `PV`"),
+        ("", "", "T(PT := 5);", "a plain number, where TIME is needed"),
+        ("", "", "TON(IN := TRUE);", "call an instance"),
+        ("", "", "I := A[4];", "has no element 4"),
+        ("", "", "I := I.16;", "has no bit 16"),
+        ("", "", "IF I THEN END_IF;", "where BOOL is needed"),
+        ("", "", "EXIT;", "not inside a loop"),
+        ("", "", "CASE I OF 1..3: ; 2: ; END_CASE;", "an earlier case"),
+        ("", "", "CASE I OF I: ; END_CASE;", "must be constant"),
+        ("", "", "IF TRUE THEN", "expected `END_IF`"),
+        ("", "", "I := LIMIT(1, 2);", "takes (MN, IN, MX)"),
+        ("", "", "T.PT := T#5;", "write a TIME as in"),
+        ("", "", "IF GOOD(I) THEN END_IF;", "only to a VAR_EXTERNAL"),
+        ("", "i : REAL;", "", "declared twice"),
+        ("", "P : REF_TO INT;", "", "no pointers"),
+        ("", "S : INT(0..5);", "", "subranges"),
+        ("", "D : DATE := D#2023-02-29;", "", "write a DATE as in"),
+        ("", "B : ARRAY[1..2] OF INT := [1, 2, 3];", "", "more values than elements"),
+        ("", "B : ARRAY[1..9999, 1..9999] OF INT;", "", "too large"),
+        ("", "END_VAR VAR_OUTPUT S : STRING; END_VAR VAR", "", "is a point"),
+        ("FUNCTION F G(); END_FUNCTION FUNCTION G F(); END_FUNCTION", "", "", "would call itself"),
+        ("FUNCTION_BLOCK F VAR Me : F; END_VAR END_FUNCTION_BLOCK", "", "", "made of itself"),
+        (
+            "FUNCTION F VAR_IN_OUT R : REAL; END_VAR END_FUNCTION",
+            "",
+            "F(I);",
+            "must be exactly REAL",
+        ),
+        ("FUNCTION F VAR_IN_OUT R : REAL; END_VAR END_FUNCTION", "", "F();", "needs `R`"),
+        ("TYPE E : (On, Off); F : (On, Up); END_TYPE", "", "I := On;", "several enumerations"),
+    ] {
+        let found = mistakes(&format!(
+            "{before} PROGRAM P VAR {variables} {declared} END_VAR {body} END_PROGRAM"
+        ));
+        assert!(found.len() == 1 && found[0].contains(expected), "{expected}: {found:#?}");
+    }
+}
+
+#[test]
+fn no_depth_of_nesting_overflows_the_stack() {
+    let program = |body: String| format!("PROGRAM P VAR I : INT; END_VAR {body} END_PROGRAM");
+    let chain =
+        |link: fn(u32) -> String| (0..5_000).map(link).collect::<String>() + &program("".into());
+    for text in [
+        program(format!("I := {}1;", "(".repeat(50_000))),
+        program(format!("I := {}1;", "I + ".repeat(50_000))),
+        program(format!("I := {}1;", "-INT#".repeat(50_000))),
+        program(format!("I := I{};", "[1].a".repeat(50_000))),
+        program("IF TRUE THEN ".repeat(5_000)),
+        format!("TYPE T : {} INT; END_TYPE", "ARRAY[1..1] OF ".repeat(50_000)),
+        chain(|n| format!("TYPE T{n} : ARRAY[1..1] OF T{}; END_TYPE\n", n + 1)),
+        chain(|n| {
+            format!("TYPE T{} : ARRAY[1..1] OF T{n}; END_TYPE\n", n + 1).replace("T0;", "INT;")
+        }),
+    ] {
+        assert!(
+            mistakes(&text).iter().any(|it| it.contains("nested too deeply")),
+            "{}",
+            &text[..80]
+        );
+    }
+}

@@ -1,0 +1,180 @@
+//! Programs: their files, and the points that they bring.
+
+mod bind;
+
+use std::collections::BTreeMap;
+use std::path::{Component, Path};
+use std::sync::Arc;
+
+use baton_logic::{External, Kind, Role, Scalar, Source, Variable};
+
+pub use bind::resolve;
+
+use super::error::{Checked, ConfigError, Mistake, require};
+use super::families::{Family, Scale};
+use super::file::{self, LARGEST, Name};
+use super::names::{self, Pattern};
+use super::scope::Unit;
+use crate::fingerprint::fingerprint;
+use crate::{PointKind, Sources, Steps, Stop, value_of};
+
+/// So many of a program's own variables are points, for the console. Each takes a share of the displayed values.
+const MOST_VISIBLE: usize = 64;
+/// Every node compiles every source as it starts.
+const MOST_SOURCE_BYTES: usize = 4 << 20;
+
+/// Gives the text of a file, by its path from the line's.
+pub type Reader<'a> = &'a dyn Fn(&str) -> Result<String, ConfigError>;
+
+/// One `programs` entry of the file, compiled.
+struct Compiled {
+    code: Arc<baton_logic::Program>,
+    digest: u64,
+}
+
+/// By where the entry's name stands in the file.
+pub struct Programs(BTreeMap<usize, Compiled>);
+
+/// The files that a line's programs name.
+pub fn sources(file: &file::File, read: Reader<'_>) -> Checked<Sources> {
+    let mut sources = Sources::new();
+    for path in tables(file).flat_map(file::Program::paths) {
+        let key = key_of(path)?;
+        let text = read(&key).map_err(|error| match error {
+            ConfigError::Unreadable { error, .. } => {
+                let remedy = "write its path from the folder of this file";
+                Mistake::at(path, format!("cannot read `{path}`: {error}"), remedy)
+            }
+            other => Mistake::Elsewhere(other),
+        })?;
+        require!(
+            text.len() <= MOST_SOURCE_BYTES,
+            path,
+            "`{path}` is too long",
+            "keep it to {MOST_SOURCE_BYTES} bytes"
+        );
+        // Hosts whose copies differ only in this must still agree.
+        sources.insert(key, text.replace("\r\n", "\n").replace('\r', "\n"));
+    }
+    Ok(sources)
+}
+
+impl Programs {
+    /// The mistakes in all the programs come together.
+    pub fn compile(file: &file::File, texts: &Sources) -> Checked<Self> {
+        let (mut programs, mut mistakes) = (BTreeMap::new(), Vec::new());
+        for table in tables(file) {
+            let keys = table.paths().map(key_of).collect::<Checked<Vec<_>>>()?;
+            let sources =
+                Vec::from_iter(keys.iter().map(|name| Source { name, text: &texts[name] }));
+            let digest = fingerprint(&Vec::from_iter(sources.iter().map(|it| it.text)));
+            match baton_logic::Program::compile(names::plain(&table.name)?, &sources) {
+                Ok(code) => {
+                    programs
+                        .insert(table.name.span().start, Compiled { code: code.into(), digest });
+                }
+                Err(found) => mistakes.extend(found),
+            }
+        }
+        Mistake::in_programs(mistakes).map(|()| Self(programs))
+    }
+
+    fn get(&self, table: &file::Program) -> &Compiled {
+        &self.0[&table.name.span().start]
+    }
+
+    /// A program's points, apart from those of its alarm.
+    pub fn declare<'a>(
+        &self,
+        unit: &Unit<'a>,
+        table: &'a file::Program,
+        families: &mut Vec<Family<'a>>,
+    ) {
+        let (at, tag, code) = (&table.name, unit.tag(&table.name), &self.get(table).code);
+        let mut declare = |first, kind, scale, initial| {
+            families.push(Family { at, first, count: 1, kind, scale, initial });
+        };
+        let stops = Scale { min: Stop::SPAN.0, ..Scale::up_to(Stop::SPAN.1) };
+        for suffix in ["CODE", "LOCKED"] {
+            declare(format!("{}.{suffix}", alarm_tag(&tag)), PointKind::Written, stops, 0.0);
+        }
+        for external in code.externals().iter().filter(|it| is_own_actuator(unit, it)) {
+            declare(format!("{tag}.{}", external.name), PointKind::Computed, Scale::PERCENT, 0.0);
+        }
+        let initial = code.initial();
+        for (_, variable) in published(code) {
+            let (name, scale) = (format!("{tag}.{}", variable.name), scale_of(&variable.kind));
+            let shown = variable.kind.scalar().zip(variable.number(&initial));
+            match shown.filter(|_| variable.role == Role::Input) {
+                Some((scalar, initial)) => {
+                    declare(name, PointKind::Written, scale, value_of(scalar, initial))
+                }
+                None => declare(name, PointKind::Computed, scale, scale.min),
+            }
+        }
+    }
+}
+
+/// The tag of the alarm that a program raises when it stops.
+pub fn alarm_tag(program: &str) -> String {
+    format!("{program}-FAULT")
+}
+
+fn tables(file: &file::File) -> impl Iterator<Item = &file::Program> {
+    file.unit.iter().flat_map(|unit| &unit.programs)
+}
+
+/// Sources are written out again beside a plant's keys, so none may lie elsewhere or pass for one of those.
+fn key_of(path: &Name) -> Checked<String> {
+    let parts = Path::new(path.get_ref()).components().filter(|&part| part != Component::CurDir);
+    let names = parts.map(|it| if let Component::Normal(name) = it { name.to_str() } else { None });
+    let key = names.collect::<Option<Vec<_>>>().unwrap_or_default().join("/");
+    require!(
+        !key.is_empty(),
+        path,
+        "`{path}` is not in or below the folder of this file",
+        "move it there, or link it"
+    );
+    require!(
+        key.to_ascii_lowercase().ends_with(".st"),
+        path,
+        "`{path}` is not named as Structured Text",
+        "end its name with .st"
+    );
+    Ok(key)
+}
+
+/// No actuator has an id yet when the points are declared.
+fn is_own_actuator(unit: &Unit<'_>, external: &External) -> bool {
+    let is_it = |name: String| name.eq_ignore_ascii_case(external.tag());
+    // A family's size is checked later.
+    let has_it = |it: Pattern<'_>| it.names().take(u16::MAX.into()).any(is_it);
+    unit.table.actuators.iter().any(|it| Pattern::parse(&it.name).is_ok_and(has_it))
+}
+
+/// The variables that are points, by position.
+fn published(code: &baton_logic::Program) -> impl Iterator<Item = (u32, &Variable)> {
+    let numbers = || (0..).zip(code.variables()).filter(|(_, it)| it.kind.scalar().is_some());
+    let visible = numbers().filter(|(_, it)| it.role == Role::Visible).take(MOST_VISIBLE);
+    numbers().filter(|(_, it)| matches!(it.role, Role::Input | Role::Output)).chain(visible)
+}
+
+fn scale_of(kind: &Kind) -> Scale<'static> {
+    let (min, max, steps) = match kind {
+        Kind::Enumeration(members) => {
+            let values = || members.0.iter().map(|&(_, value)| f64::from(value));
+            (values().fold(0.0, f64::min), values().fold(1.0, f64::max), Steps::Whole)
+        }
+        Kind::Scalar(Scalar::Bool) => (0.0, 1.0, Steps::Choices(&["false", "true"])),
+        Kind::Scalar(it) if !it.is_real() => {
+            (it.range().0 as f64, it.range().1 as f64, Steps::Whole)
+        }
+        _ => (-LARGEST, LARGEST, Steps::Any),
+    };
+    let unit = match kind {
+        Kind::Scalar(Scalar::Time | Scalar::Tod) => "ms",
+        Kind::Scalar(Scalar::Date | Scalar::Dt) => "s",
+        _ => "",
+    };
+    Scale { unit, min, max, steps }
+}
