@@ -10,10 +10,11 @@ import { linePage } from "./views/line.js";
 import { loopsPage } from "./views/loops.js";
 import { plantPage } from "./views/plant.js";
 import { pointsPage } from "./views/points.js";
+import { programsPage } from "./views/programs.js";
 import { disarm, link } from "./views/widgets.js";
 
 /** A page takes its line and a signal that ends its work, and returns the function that draws it. */
-const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage };
+const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, programs: programsPage };
 /** Ages and trends move on even when there is no news. */
 const REDRAW_EVERY_MS = 500;
 

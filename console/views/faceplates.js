@@ -11,7 +11,7 @@ import { choice, disarm, entry, flag, guarded, meter, panel, symbol, value } fro
 const MODES = ["MAN", "AUTO", "CAS", "INIT", "TRACK"];
 const [MANUAL, AUTOMATIC] = [0, 1];
 const COMMANDS = ["Stop", "Run", "Auto"];
-const TUNING = { GAIN: "Gain", TI: "Integral", TD: "Derivative", RAMP: "Ramp", RATIO: "Ratio" };
+const TUNING = { GAIN: "Gain", TI: "Integral", TD: "Derivative", RAMP: "Ramp", FF: "Feedforward", RATIO: "Ratio" };
 
 const pens = (loop) => [
   { label: "SP", field: loop.working_setpoint, style: "sp" },

@@ -12,3 +12,4 @@ pub mod manifest;
 pub mod ready;
 pub mod supervisor;
 pub mod survey;
+pub mod trial;

@@ -9,6 +9,7 @@ mod bodies;
 mod networks;
 mod operator;
 mod problem;
+mod programs;
 mod role;
 
 pub use self::adapters::*;
@@ -16,4 +17,5 @@ pub use self::bodies::*;
 pub use self::networks::*;
 pub use self::operator::*;
 pub use self::problem::PROBLEM_JSON;
+pub use self::programs::*;
 pub use self::role::Role;

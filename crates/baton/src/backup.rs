@@ -60,7 +60,7 @@ pub fn names_in(catalog: &Catalog) -> Vec<&str> {
 pub enum Purpose {
     /// A setpoint, a recipe or tuning.
     Setting,
-    /// A loop's mode or manual output, or a motor's command: this can start machinery.
+    /// A loop's mode or manual output, a motor's command or a program's input: this can start machinery.
     Mode,
     /// A trip, an alarm or their journal. An old value would be a lie, and could release a latch.
     Record,
@@ -69,7 +69,9 @@ pub enum Purpose {
 /// Only the points of blocks have a dot in their names.
 pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
     (point.kind == Kind::Written).then(|| match point.name.split_once('.').map(|(_, end)| end) {
-        None | Some("SP" | "RATIO" | "RAMP" | "GAIN" | "TI" | "TD") => Purpose::Setting,
+        _ if point.steers_program => Purpose::Mode,
+        None | Some("SP" | "RATIO" | "RAMP" | "GAIN" | "TI" | "TD" | "FF") => Purpose::Setting,
+        Some("LIMIT" | "LAG" | "LEAD" | "DELAY") => Purpose::Setting,
         Some("MODE" | "MAN" | "CMD") => Purpose::Mode,
         Some(_) => Purpose::Record,
     })

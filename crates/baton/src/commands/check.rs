@@ -44,6 +44,17 @@ struct Summary {
     points: usize,
     /// The most that its displayed values take on the network.
     display_bytes_per_s: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    programs: Option<Programs>,
+}
+
+/// The worst that a line's programs can add to a cycle.
+#[derive(Serialize)]
+struct Programs {
+    count: usize,
+    instructions: u64,
+    /// To the command of one gateway.
+    command_bytes: usize,
 }
 
 pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
@@ -71,7 +82,8 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
         let traffic = format!(
             "Displayed values take up to {megabits:.1} Mbit/s of the network. Leases, commands and writes come on top."
         );
-        format.report(&report, format!("{table}\n{traffic}"))?;
+        let programs: String = report.lines.iter().filter_map(Summary::about_programs).collect();
+        format.report(&report, format!("{table}\n{traffic}{programs}"))?;
     }
     report.warnings.iter().for_each(print::warning);
     report.errors.iter().for_each(print::error);
@@ -145,6 +157,14 @@ impl Report {
 }
 
 impl Summary {
+    fn about_programs(&self) -> Option<String> {
+        let Programs { count, instructions, command_bytes } = self.programs.as_ref()?;
+        Some(format!(
+            "\nThe programs of {} ({count}) take at most {instructions} instructions in a cycle, and add at most {command_bytes} bytes to a command.",
+            self.line
+        ))
+    }
+
     fn of(line: &Line) -> Self {
         Self {
             line: line.name.clone(),
@@ -154,6 +174,17 @@ impl Summary {
             actuators: line.actuators.len(),
             points: line.catalog.len(),
             display_bytes_per_s: line.display_traffic(),
+            programs: line
+                .roster()
+                .gateway_ids()
+                .map(|it| line.program_bytes(it))
+                .max()
+                .filter(|_| !line.programs.is_empty())
+                .map(|command_bytes| Programs {
+                    count: line.programs.len(),
+                    instructions: line.programs.iter().map(|it| u64::from(it.budget)).sum(),
+                    command_bytes,
+                }),
         }
     }
 }

@@ -25,6 +25,7 @@ mod rotate;
 mod set;
 mod status;
 mod token;
+mod trial;
 mod up;
 mod watch;
 
@@ -41,6 +42,8 @@ pub enum Command {
     Init(init::Args),
     /// Check configuration, without running it
     Check(check::Args),
+    /// Run a line's programs and blocks against its simulated process, on virtual time
+    Try(trial::Args),
     /// Show who drives each line, and what anything is waiting for
     Status(status::Args),
     /// Print a link that opens the console, signed in, once
@@ -97,6 +100,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
+            Self::Try(args) => trial::run(args),
             Self::Status(args) => status::run(args),
             Self::Console(args) => console::run(args),
             Self::Get(args) => get::run(args),

@@ -13,6 +13,7 @@ use std::{env, future, io};
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::client::LineClient;
 use baton_admin::credentials::Credentials;
+use baton_admin::init::LineFile;
 use baton_admin::manifest::{Manifest, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
 use baton_admin::{init, ready};
@@ -48,6 +49,9 @@ pub struct Args {
     /// The plant's directory, which is made if need be, or one host's share
     #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
     dir: PathBuf,
+    /// Make the plant of these line files, unless it has been made
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "PlantOptions")]
+    from: Vec<PathBuf>,
     /// Start a node again a second after it ends, as an adapter always is [default: leave it down, and say so]
     #[arg(long)]
     respawn: bool,
@@ -70,14 +74,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (dir, binary) = (&args.dir, env::current_exe()?);
     ensure!(
         !dir.is_file(),
-        "{0} is a file, not a plant: if it describes a line, run `baton init plant --from {0}` first",
+        "{0} is a file, not a plant: if it describes a line, run `baton up --from {0}`",
         dir.display()
     );
+    let lines = args.from.iter().map(|path| LineFile::load(path)).collect::<Result<Vec<_>, _>>()?;
     if Manifest::exists_in(dir) || args.first_start.is_some() {
         Manifest::load(dir)?;
         args.flags.check_against(dir)?;
+        lines.iter().try_for_each(|file| file.check_against(dir))?;
     } else {
-        init::init(dir, &args.flags.options, &binary)?;
+        match lines.is_empty() {
+            true => init::init(dir, &args.flags.options, &binary)?,
+            false => init::init_lines(dir, &lines, &binary)?,
+        };
         output.say(format!("Wrote a new plant to {}.", dir.display()));
     }
     ensure!(

@@ -16,12 +16,17 @@ const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console");
 
 /// Plays a story of one of the scripts, on a plant that is made with these flags.
 pub fn in_a_browser(script: &str, story: &str, flags: &str) {
+    in_a_browser_at(script, story, |site| format!("{SMALL} {flags} {}", site.base()));
+}
+
+/// The same, with all of `init`'s flags from a function that may write files at the site.
+pub fn in_a_browser_at(script: &str, story: &str, flags: impl FnOnce(&Site) -> String) {
     // A browser takes as much of a small machine as several plants do.
     static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
         Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(12))
     });
     let (_turn, site) = (block_on(TURNS.acquire()), Site::new());
-    site.ok(&format!("init plant {SMALL} {flags} {}", site.base()));
+    site.ok(&format!("init plant {}", flags(&site)));
     let script = format!("{SCRIPTS}/{script}");
     let output = peer("python").args(["-B", &script, story]).arg(site.path("plant")).output();
     let output = output.expect("scripts/install-peers provides Python");

@@ -37,6 +37,7 @@ mod opc_ua_subscriptions;
 mod operate;
 mod output;
 mod own_files;
+mod programs;
 mod reactor;
 mod repeated_orders;
 mod replays;

@@ -23,13 +23,14 @@ macro_rules! embedded {
 
 const FILES: &[(&str, &str)] = &embedded! {
     "dom.js" "format.js" "icon.svg" "index.html" "main.js" "worker.js"
-    "style/base.css" "style/line.css" "style/loops.css" "style/plant.css"
+    "style/base.css" "style/line.css" "style/loops.css" "style/plant.css" "style/programs.css"
     "model/alarms.js" "model/api.js" "model/binding.js" "model/line.js" "model/live.js"
     "model/orders.js" "model/outcomes.js" "model/plant.js" "model/roles.js" "model/tasks.js"
     "model/typing.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
     "views/line.js" "views/loops.js" "views/outage.js" "views/plant.js"
-    "views/places.js" "views/points.js" "views/receipts.js" "views/trend.js" "views/widgets.js"
+    "views/places.js" "views/points.js" "views/programs.js" "views/receipts.js"
+    "views/trend.js" "views/widgets.js"
 };
 
 /// The page holds a token, so it runs no script but its own, and shows in nobody's frame.

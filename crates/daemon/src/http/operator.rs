@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use baton_api::{Alarms, Directory, Faceplates, Overview, Problem, Tenure, WatchRequest};
+use baton_api::{
+    Alarms, Directory, Faceplates, Listing, Overview, Problem, ProgramState, Tenure, WatchRequest,
+};
 use baton_node::access::Caller;
 use baton_node::copy::Service;
 use baton_os::sockets;
@@ -29,6 +31,8 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(holders))
         .routes(routes!(alarms))
         .routes(routes!(faceplates))
+        .routes(routes!(programs))
+        .routes(routes!(listing))
 }
 
 /// Streams points as server-sent events, until the client hangs up or the copy answers no reads.
@@ -116,4 +120,30 @@ async fn faceplates(
     service.await_own_disk().await;
     let plates = service.faceplates(&selection.prefix)?;
     Ok(Json(plates).into_response())
+}
+
+/// The line's programs, and why each that has stopped has.
+#[utoipa::path(
+    get, path = "/v1/programs",
+    responses((status = OK, body = [ProgramState], description = "In the order of the line's file.")),
+)]
+async fn programs(State(service): State<Service>) -> Result<Json<Vec<ProgramState>>, Problem> {
+    service.await_own_disk().await;
+    Ok(Json(service.programs()?))
+}
+
+/// A program's source, and the points that show its variables. It answers in every state.
+#[utoipa::path(
+    get, path = "/v1/programs/{name}", params(("name" = String, Path, description = "The program's tag.")),
+    responses((status = OK, body = Listing, description = "The program.")),
+)]
+async fn listing(
+    State(service): State<Service>,
+    name: Result<Path<String>, PathRejection>,
+) -> Result<Json<Listing>, Problem> {
+    let Path(name) = name.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    service.listing(&name).map(Json).ok_or_else(|| {
+        let detail = format!("there is no program `{name:.80}`; GET /v1/programs lists them");
+        Problem::new(StatusCode::NOT_FOUND, detail)
+    })
 }

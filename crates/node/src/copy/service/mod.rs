@@ -6,6 +6,7 @@ mod confirm;
 mod operator;
 mod orders;
 mod points;
+mod programs;
 mod roles;
 mod watch;
 

@@ -84,7 +84,7 @@ impl Service {
     }
 
     /// `show` may also ask how far the alarms' states can be trusted at that moment.
-    fn at_panel<'a, T>(
+    pub(super) fn at_panel<'a, T>(
         &'a self,
         show: impl FnOnce(&Panel<'a, Reader>, &dyn Fn() -> Quality) -> T,
     ) -> Result<T, Refusal> {

@@ -1,0 +1,184 @@
+//! A line's blocks against its simulated process, on virtual time, with no nodes.
+//!
+//! It takes the very steps that a holder would, so what a program does here it does on the line.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use baton_control::{Aged, Readback, Sample, Section, Settings, State, Step};
+use baton_model::{
+    Binding, BootId, Epoch, GatewayId, Io, Issued, Line, LocalTime, PointId, PointKind, Rank,
+    Reply, Serial, Setting, Stamp, Update, as_shown,
+};
+use baton_plant::Simulator;
+
+/// One run. The same line and the same calls always give the same values.
+pub struct Trial<'a> {
+    line: &'a Line,
+    parts: Vec<Part>,
+    /// The last value of each point. A bad one is NaN.
+    values: HashMap<PointId, f64>,
+    /// Sensors that read a given value, whatever the process does.
+    forced: HashMap<PointId, f64>,
+    cycles: u32,
+    writes: u64,
+    /// How often control has started from nothing, and in which cycle it last did.
+    life: u64,
+    born: u32,
+}
+
+/// What lies behind one gateway, and its blocks.
+struct Part {
+    gateway: GatewayId,
+    process: Simulator,
+    section: Section,
+    settings: Settings,
+    state: State,
+}
+
+impl<'a> Trial<'a> {
+    /// Before its first cycle. A gateway that has real devices is simulated too.
+    pub fn new(line: &'a Line) -> Self {
+        let part = |gateway: GatewayId| {
+            let (section, process) =
+                (Section::new(line, gateway), Simulator::new(line, gateway, gateway.0.into()));
+            Part {
+                gateway,
+                process,
+                settings: Settings::new(&section),
+                state: section.blank(),
+                section,
+            }
+        };
+        let (values, forced) = Default::default();
+        Self {
+            line,
+            parts: line.roster().gateway_ids().map(part).collect(),
+            values,
+            forced,
+            cycles: 0,
+            writes: 0,
+            life: 1,
+            born: 0,
+        }
+    }
+
+    /// The time of the next cycle. The first is at zero.
+    pub fn time(&self) -> Duration {
+        self.line.timing.cycle * self.cycles
+    }
+
+    /// A point's value if it is good, or an actuator's position.
+    pub fn read(&self, what: Binding) -> Option<f64> {
+        match what {
+            Binding::Point(id) => {
+                let initial = || {
+                    (self.line.catalog.kind(id) == PointKind::Written)
+                        .then(|| self.line.catalog.initial(id))
+                };
+                self.forced
+                    .get(&id)
+                    .or(self.values.get(&id))
+                    .copied()
+                    .or_else(initial)
+                    .filter(|it| it.is_finite())
+            }
+            Binding::Actuator(id) => {
+                let gateway = self.line.actuators[id.index()].gateway;
+                let position = id.0 - self.line.gateways[gateway.index()].actuators.start;
+                let part = self.parts.iter().find(|part| part.gateway == gateway)?;
+                Some(as_shown(part.process.outputs()[usize::from(position)]))
+            }
+        }
+    }
+
+    /// Writes a written point, as an operator would.
+    pub fn write(&mut self, id: PointId, value: f64) {
+        self.writes += 1;
+        let rank = Rank::new(self.writes, 0);
+        let marks = self.line.marks(|point| (point == id).then_some(value));
+        for (id, value) in marks.into_iter().chain([(id, value)]) {
+            self.tell(Update::Value(id, Setting { rank, value, ..Setting::default() }));
+            self.tell(Update::Issued(id, rank, Issued::after(self.stamp())));
+        }
+    }
+
+    /// Has a sensor read this from now on, or with `None`, what the process gives again. NaN is bad.
+    pub fn force(&mut self, sensor: PointId, reading: Option<f64>) {
+        self.forced.remove(&sensor);
+        self.forced.extend(reading.map(|reading| (sensor, reading)));
+    }
+
+    /// Control forgets all but the written points, and the actuators go to their safe states.
+    pub fn black_out(&mut self) {
+        (self.life, self.born) = (self.life + 1, self.cycles);
+        for Part { gateway, process, section, state, .. } in &mut self.parts {
+            let stands = self.line.actuators_of(*gateway).iter().zip(process.outputs());
+            process
+                .write(&stands.map(|(it, &now)| it.fallback().unwrap_or(now)).collect::<Vec<_>>());
+            *state = section.blank();
+        }
+    }
+
+    /// Reads the sensors, runs the blocks and moves the actuators, behind each gateway in turn.
+    pub fn cycle(&mut self) {
+        for at in 0..self.parts.len() {
+            let mut readings = Vec::new();
+            self.parts[at].process.scan(&mut readings);
+            self.values.extend(readings.into_iter().map(|(id, reading)| (id, as_shown(reading))));
+            let step = self.step(&self.parts[at]);
+            let Part { process, section, settings, state, .. } = &mut self.parts[at];
+            *state = section.step(state, &step).state;
+            process.write(&state.outputs(section.actuators()));
+            let shown = section.shown(state).into_iter();
+            self.values.extend(shown.map(|it| (it.point, it.value.map_or(f64::NAN, as_shown))));
+            let replies = settings.unsaved(section, state, Serial::default());
+            for Reply { rank, serial, values } in replies {
+                values.into_iter().for_each(|(id, value)| {
+                    self.tell(Update::Value(id, Setting { rank, serial, value }))
+                });
+            }
+        }
+        self.cycles += 1;
+    }
+
+    fn tell(&mut self, update: Update) {
+        if let Update::Value(id, setting) = update {
+            self.values.insert(id, setting.value);
+        }
+        self.parts
+            .iter_mut()
+            .for_each(|it| it.settings.update(&it.section, &self.line.catalog, update));
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp::new(BootId(self.life), LocalTime::default() + self.time())
+    }
+
+    fn step(&self, Part { gateway, process, section, settings, state }: &Part) -> Step {
+        let read = |id| self.read(Binding::Point(id)).map(|value| value as f32);
+        let inputs = self.line.gateways[gateway.index()].inputs.iter();
+        let safe = (0..section.actuators() as u16).filter(|_| self.life > 1).collect();
+        let readback = Readback { outputs: process.outputs().to_vec(), safe, latches: None };
+        Step {
+            sample: Sample {
+                taken: self.stamp(),
+                number: (self.cycles - self.born + 1).into(),
+                inputs: inputs.map(|&id| read(id).unwrap_or(f32::NAN)).collect(),
+                lost: Vec::new(),
+                upsets: 1,
+                readback: (self.cycles == self.born).then_some(readback),
+                is_new: self.life == 1,
+            },
+            sample_age: Duration::ZERO,
+            downtime: Duration::ZERO,
+            remote: section
+                .remote_points()
+                .map(|(id, _)| Some(Aged { value: read(id), age: Duration::ZERO }))
+                .collect(),
+            offers: settings.offers(section, state, false),
+            is_confirmed: true,
+            epoch: Epoch::NONE,
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Programs in Structured Text, as the console shows them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Whether a program runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProgramState {
+    /// Its tag.
+    pub name: String,
+    /// The point to write: 1 stops the program, and 0 lets it go on.
+    pub fault: String,
+    /// Why it has stopped, if it has.
+    pub stopped: Option<String>,
+    /// The line of its own file at which it faulted.
+    pub line: Option<u32>,
+}
+
+/// A program's source, and the points that show its variables.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Listing {
+    /// The path of its file, from the line's.
+    pub file: String,
+    /// That file's text.
+    pub source: String,
+    /// Its variables and externals that are points.
+    pub variables: Vec<ListedVariable>,
+}
+
+/// One of a program's variables.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ListedVariable {
+    /// As the program writes it.
+    pub name: String,
+    /// The point to read or to watch.
+    pub point: String,
+    /// Its elementary type, such as `BOOL` or `TIME`.
+    #[serde(rename = "type")]
+    pub scalar: String,
+    /// For an enumeration, the name of each value.
+    pub members: BTreeMap<i32, String>,
+}

@@ -1,0 +1,139 @@
+//! Follows `docs/programs.md`, on addresses of its own.
+
+use std::fs;
+use std::path::Path;
+
+use baton_audit::LogEvent;
+use serde_json::Value;
+
+use crate::console::in_a_browser_at;
+use crate::control::kill_the_holder;
+use crate::guide;
+use crate::harness::{Plant, Site, block_on, copy_tree, eventually};
+
+const GUIDE: &str = include_str!("../../../../docs/programs.md");
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// It has the guide's two files.
+fn mixer() -> Site {
+    let site = Site::new();
+    fs::write(site.path("mixer.toml"), guide::line_file(GUIDE, &site)).unwrap();
+    edit(&site, &[]);
+    site
+}
+
+fn edit(site: &Site, edits: &[(&str, &str)]) {
+    let source = guide::blocks(GUIDE, "iecst\n").next().unwrap().to_owned();
+    let edited = edits.iter().fold(source, |text, (from, to)| text.replace(from, to));
+    fs::write(site.path("mix.st"), edited).unwrap();
+}
+
+#[test]
+fn the_guides_commands_print_what_it_shows() {
+    let site = mixer();
+    for (command, shown) in guide::steps(GUIDE) {
+        guide::check(site.ok(&command.strip_prefix("baton ").unwrap().replace('\'', "")), shown)
+            .unwrap();
+    }
+    site.ok("try mixer.toml --set 1s:START=1 --blackout 9s --expect 8s:FILL=100 --expect 9s:MIX.FILL+FILL=0 --expect 1m:FILL=0");
+}
+
+#[test]
+fn a_trial_fails_for_an_expectation_or_a_fault_and_a_check_for_each_mistake() {
+    let site = mixer();
+    site.fails(
+        "try mixer.toml --set 5s:START=1 --expect FILL=0",
+        "at 5s: `FILL=0` does not hold, FILL is 100",
+    );
+    site.fails("try mixer.toml --expect 2m:FILL=0", "after the end");
+    edit(&site, &[("Batches + 1", "1 / Batches")]);
+    site.fails("try mixer.toml --set START=1", "division by zero at mix.st:23");
+    edit(&site, &[("LEVEL >= Full", "LEVL >= Full"), ("T#20s", "20")]);
+    site.fails("check mixer.toml", "mix.st:18:41: this is a plain number");
+    site.fails("check mixer.toml", "mix.st:21:22: there is no variable `LEVL`");
+}
+
+#[test]
+fn a_program_saved_by_notepad_goes_on_through_a_kill_and_is_served_with_its_fault() {
+    let site = mixer();
+    // The harness knows a plant's first line by this name.
+    fs::write(site.path("mixer.toml"), guide::line_file(GUIDE, &site).replace("mixer", "line-01"))
+        .unwrap();
+    edit(&site, &[("T#20s", "T#3s"), ("    FILL :=", "    WHILE Full = 0 DO END_WHILE; FILL :=")]);
+    let source = fs::read_to_string(site.path("mix.st")).unwrap();
+    fs::write(site.path("mix.st"), format!("\u{feff}{}", source.replace('\n', "\r\n"))).unwrap();
+    site.ok("init plant --from mixer.toml");
+    edit(&site, &[]);
+    site.fails("up --from mixer.toml", "was made from other files");
+    fs::remove_file(site.path("mix.st")).unwrap();
+    let plant = Plant::run(site);
+    let site = &plant.site;
+    let reaches = |point: &str, wanted: f64| {
+        eventually(|| {
+            Some(site.value(point))
+                .filter(|it| *it != wanted)
+                .map_or(Ok(()), |it| Err(format!("{point} is {it}")))
+        });
+    };
+    site.ok("set M1-MIX.Full=20 M1-START=1");
+    reaches("M1-MIX.Now", 2.0);
+    kill_the_holder(&plant);
+    reaches("M1-MIX.Batches", 1.0);
+    assert_eq!(moves(&plant), [[0, 0, 0], [100, 0, 0], [0, 100, 0], [0, 0, 100], [0, 0, 0]]);
+
+    site.ok("set M1-MIX.Full=0");
+    reaches("M1-MIX-FAULT.ACTIVE", 1.0);
+    let get = |path| {
+        eventually(|| block_on(plant.client("a").get::<Value>(path)).map_err(|it| it.to_string()))
+    };
+    let text = "Program M1-MIX has stopped: too many instructions in one scan at mix.st:25";
+    eventually(|| {
+        Some(get("/v1/programs")).filter(|it| it[0]["stopped"] == text).ok_or(text.into())
+    });
+    assert_eq!(get("/v1/programs/M1-MIX")["source"], source);
+    site.ok("set M1-MIX.Full=20 M1-MIX-FAULT.CODE=0 M1-START=1");
+    reaches("M1-MIX.Now", 2.0);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn the_examples_trials_print_what_their_guides_show() {
+    let site = Site::new();
+    copy_tree(&Path::new(ROOT).join("examples"), &site.path("examples"));
+    for page in ["docs/strategies.md", "examples/resin-kettle/README.md"] {
+        let page = fs::read_to_string(Path::new(ROOT).join(page)).unwrap();
+        for (command, shown) in guide::steps(&page) {
+            let printed = site.ok(&command.strip_prefix("baton ").unwrap().replace('\'', ""));
+            guide::check(printed, shown).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_console_follows_the_kettles_batch_through_a_takeover_and_stops_and_resets_it() {
+    in_a_browser_at("programs.py", "kettle", |site| {
+        copy_tree(&Path::new(ROOT).join("examples/resin-kettle"), &site.path("kettle"));
+        let file = site.path("kettle/kettle.toml");
+        let text = fs::read_to_string(&file).unwrap().replace("\"kettle\"", "\"line-01\"");
+        fs::write(file, guide::on_site(&text, site)).unwrap();
+        "--from kettle/kettle.toml".into()
+    });
+}
+
+#[test]
+fn one_command_makes_and_starts_a_line_that_has_programs() {
+    let site = mixer();
+    site.spawn("up --from mixer.toml").wait_for("Under control");
+}
+
+/// Each position that the three actuators have had, in turn.
+fn moves(plant: &Plant) -> Vec<[u8; 3]> {
+    let positions = plant.log("g1").into_iter().filter_map(|event| match event {
+        LogEvent::Cycle { values, .. } => Some([0, 1, 2].map(|at| values[at] as u8)),
+        _ => None,
+    });
+    let mut moves: Vec<_> = positions.collect();
+    moves.dedup();
+    moves
+}
