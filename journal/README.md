@@ -67,6 +67,9 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Standbys that run every step](standbys-that-run-every-step.md): the rival design, its shorter gap on bad networks, and why sending the state twice does harm.
 - [Replies and orders](replies-and-orders.md): how a deposed holder never has the last word, and a late order starts nothing.
 - [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
+- [Structured Text](structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state and its orders judged by the block that takes them.
+- [Blocks that connect](blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten.
+- [Blocks run in the order of their dependencies](blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for other gateways.
 
 ## Running it
 

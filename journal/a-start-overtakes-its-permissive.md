@@ -58,7 +58,7 @@ A recent change from manual needs no date to take effect, so it waits on, and it
 
 ## What remains
 
-The stories are in `stories/overtaking/chains.rs`. The first two are expected to fail, and **no fix was tried for either.**
+The stories are in `stories/overtaking/chains.rs`. The first two were open until [blocks ran in the order of their dependencies](blocks-run-in-order.md).
 
 - **`an-automatic-motor-waits-for-no-chain`.** M is in automatic, and needs P running and a written permissive. A stop of N, which trips P, is saved, and then the permissive. M starts and runs on, 12 times of 12, with no fault, whether N is behind its gateway or another.
   Only orders wait for a chain, and the permissive is none. It could be made to wait for the chains of the motors that read it. The story is `a_motor_in_automatic_goes_by_its_chain`.
