@@ -16,8 +16,6 @@ use crate::{State, scan};
 
 /// The most words of one loop that change in every cycle, apart from its actuators'.
 const BUSY_WORDS_OF_A_LOOP: usize = 6;
-/// Its value, when that was last good, a sample and its number, and the two halves of a filter and of a total.
-const BUSY_WORDS_OF_A_CALCULATION: usize = 8;
 
 /// Where a block reads a point.
 #[derive(Clone, Copy, Debug)]
@@ -198,7 +196,7 @@ impl<'a> Layout<'a> {
         let calculations = self.line.calculations.iter().filter(|it| it.gateway == self.gateway);
         self.busy.start as usize - motors.count()
             + 2 * self.mirrors.len()
-            + BUSY_WORDS_OF_A_CALCULATION * calculations.count()
+            + calculations.map(|it| it.busy_words()).sum::<usize>()
     }
 
     pub fn position(&self, actuator: ActuatorId) -> u16 {

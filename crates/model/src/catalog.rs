@@ -192,7 +192,7 @@ impl Catalog {
     }
 
     /// Each family's unit, span and first value, but for some single points.
-    pub(crate) fn scales(&self, left_out: &BTreeSet<PointId>) -> impl serde::Serialize {
+    pub(crate) fn scales(&self, left_out: BTreeSet<PointId>) -> impl serde::Serialize {
         let families = self.families.iter().filter(|it| !left_out.contains(&PointId(it.ids.start)));
         let traits = families.map(|family| self.traits_of(family));
         Vec::from_iter(traits.map(|it| (&it.unit, it.span, it.initial)))

@@ -88,6 +88,13 @@ impl Calculation {
         points
     }
 
+    /// How many words of 32 bits it can change in every cycle: its value, and two for each thing that it remembers.
+    pub fn busy_words(&self) -> usize {
+        let parts = self.delay.iter().chain(&self.lag).count() + usize::from(self.total.is_some());
+        // Any of those also needs the time at which its input was last good.
+        1 + 2 * parts + parts.min(1)
+    }
+
     /// The written points that tune it.
     pub fn tuning(&self) -> impl Iterator<Item = PointId> {
         [self.delay, self.lag, self.lead].into_iter().flatten()

@@ -2,7 +2,7 @@
 
 use super::error::{Checked, require};
 use super::scope::Unit;
-use crate::{GatewayId, Line};
+use crate::{Calculation, GatewayId, Line};
 
 /// The most by which a reading, an output or an integral moves in a command.
 const WORD_BYTES: usize = 5;
@@ -14,12 +14,16 @@ pub fn check_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
         let Some(unit) = units.iter().rfind(|unit| unit.gateway == gateway) else { continue };
         let (name, loops) = (line.name_of(gateway), loops_behind(line, gateway));
         let actuators = line.gateways[gateway.index()].actuators.len();
-        let bytes = (actuators + loops * WORDS_OF_A_LOOP) * WORD_BYTES;
+        let calculations = line.calculations.iter().filter(|it| it.gateway == gateway);
+        let words = actuators
+            + loops * WORDS_OF_A_LOOP
+            + calculations.map(Calculation::busy_words).sum::<usize>();
+        let bytes = words * WORD_BYTES + line.program_bytes(gateway);
         let most = Line::MOST_CYCLE_BYTES;
         require!(
             bytes <= most,
             &unit.table.name,
-            "the {loops} loops and {actuators} actuators behind {name} can change {bytes} bytes in a cycle, which do not fit in one command",
+            "the {loops} loops and {actuators} actuators behind {name} can change {bytes} bytes in a cycle, with its other blocks, which do not fit in one command",
             "keep them to {most}, by spreading the units over more `gateways`"
         );
     }
@@ -27,5 +31,5 @@ pub fn check_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
 }
 
 fn loops_behind(line: &Line, gateway: GatewayId) -> usize {
-    line.loops.iter().filter(|it| line.actuators[it.actuator.index()].gateway == gateway).count()
+    line.loops.iter().filter(|it| it.gateway == gateway).count()
 }

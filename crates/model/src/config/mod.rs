@@ -29,8 +29,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 pub use devices::device_addresses;
-use error::Checked;
 pub use error::ConfigError;
+use error::{Checked, Mistake};
 
 use crate::{Line, Simulation, Sources, read_text};
 
