@@ -53,9 +53,24 @@ pub fn since(moment: Deadline) -> Duration {
     moment.overdue(readings())
 }
 
+/// A thread that is held up between its two readings sees that time pass first on one clock and then on the
+/// other, and a [`Clock`] would count it twice. So it reads them again.
 fn readings() -> [Duration; 2] {
-    [ClockId::CLOCK_MONOTONIC_RAW, ClockId::CLOCK_BOOTTIME]
-        .map(|clock| clock_gettime(clock).expect("Linux has had both clocks since 2.6.39").into())
+    const AT_ONCE: Duration = Duration::from_micros(200);
+    const MOST_TRIES: usize = 3;
+    let read = |clock| {
+        Duration::from(clock_gettime(clock).expect("Linux has had both clocks since 2.6.39"))
+    };
+    let mut both = [read(ClockId::CLOCK_MONOTONIC_RAW), Duration::ZERO];
+    for tries in 1..=MOST_TRIES {
+        both[1] = read(ClockId::CLOCK_BOOTTIME);
+        let after = read(ClockId::CLOCK_MONOTONIC_RAW);
+        if after.abs_diff(both[0]) <= AT_ONCE || tries == MOST_TRIES {
+            break;
+        }
+        both[0] = after;
+    }
+    both
 }
 
 /// The wall clock, as a span since 1970 or zero before. Nothing that must be right rests on it.

@@ -23,7 +23,6 @@ use baton_os::threads::Timer;
 use futures_util::{StreamExt, TryFutureExt};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
@@ -64,8 +63,7 @@ impl Listener {
             report_lapses(node, path)?;
         }
         let socket = Listeners::open(addresses)?;
-        let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
+        let files = baton_os::raise_file_limit()?;
         let most_connections =
             MAX_CONNECTIONS.min((files / SHARE_OF_FILES.1 * SHARE_OF_FILES.0) as usize);
         Ok(Self { socket, tls, most_connections })
