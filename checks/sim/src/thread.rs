@@ -179,7 +179,7 @@ impl Machine {
             Self::Gateway { gateway, inputs } => {
                 // As in a real gateway, a move leaves before the devices are next read back.
                 outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));
-                if outbox.iter().any(|it| matches!(it, Output::Gateway(GatewayEffect::Move(_)))) {
+                if outbox.iter().any(|it| matches!(it, Output::Gateway(GatewayEffect::Move(..)))) {
                     return;
                 }
                 let field = field.filter(|_| gateway.scan_is_due(now));

@@ -31,6 +31,11 @@ pub trait Io {
     /// Moves the actuators for the holder, as far as the permit allows.
     fn write(&mut self, outputs: &[f32]);
 
+    /// The same, when only one has changed since. Devices that do not have it need not be written.
+    fn write_one(&mut self, outputs: &[f32], _position: usize) {
+        self.write(outputs);
+    }
+
     /// Says by when the holder's writes must have left. `None` withdraws those that have not.
     fn permit(&mut self, _until: Option<Deadline>) {}
 

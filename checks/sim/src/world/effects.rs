@@ -200,7 +200,7 @@ impl World {
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }
             GatewayEffect::SaveFence(fence) => self.save_epoch(at, fence),
-            GatewayEffect::Move(outputs) => {
+            GatewayEffect::Move(outputs, _) => {
                 let now = self.hosts[at].drive_time(self.now);
                 self.field(gateway).devices.write(now, outputs);
             }

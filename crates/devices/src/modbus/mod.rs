@@ -17,7 +17,9 @@ mod server;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +59,8 @@ pub struct Modbus {
     permit: Option<Deadline>,
     /// The number of the last command or retreat.
     last_order: u64,
+    /// So many of the devices have been seen settled since the last command, and so still are.
+    settled: Cell<usize>,
     timing: Timing,
     has_scanned: bool,
     findings: Vec<Finding>,
@@ -118,6 +122,7 @@ impl Modbus {
             outputs: actuators.iter().map(|actuator| actuator.rest).collect(),
             permit: None,
             last_order: 0,
+            settled: Cell::new(0),
             timing: line.timing,
             has_scanned: false,
             waker,
@@ -147,6 +152,22 @@ impl Modbus {
             on_end();
         });
         Ok(())
+    }
+
+    fn command(&mut self, devices: Range<usize>, outputs: &[f32]) {
+        let Some(until) = self.permit else { return };
+        self.last_order += 1;
+        self.settled.set(self.settled.get().min(devices.start));
+        let (number, outputs) = (self.last_order, Arc::<[f32]>::from(outputs));
+        for Remote { mailbox, orders, report, .. } in &mut self.devices[devices] {
+            // The command may be withdrawn, and a retreat that it agrees with must not go with it.
+            orders.retreats.retain(|&position, retreat| outputs[position] == retreat.value);
+            let (outputs, read_back) = (outputs.clone(), report.read_backs);
+            orders.command =
+                (read_back > 0).then_some(Command { number, outputs, until, read_back });
+            mailbox.order(orders);
+        }
+        self.waker.wake();
     }
 }
 
@@ -207,18 +228,13 @@ impl Io for Modbus {
     }
 
     fn write(&mut self, outputs: &[f32]) {
-        let Some(until) = self.permit else { return };
-        self.last_order += 1;
-        let (number, outputs) = (self.last_order, Arc::<[f32]>::from(outputs));
-        for Remote { mailbox, orders, report, .. } in &mut self.devices {
-            // The command may be withdrawn, and a retreat that it agrees with must not go with it.
-            orders.retreats.retain(|&position, retreat| outputs[position] == retreat.value);
-            let (outputs, read_back) = (outputs.clone(), report.read_backs);
-            orders.command =
-                (read_back > 0).then_some(Command { number, outputs, until, read_back });
-            mailbox.order(orders);
+        self.command(0..self.devices.len(), outputs);
+    }
+
+    fn write_one(&mut self, outputs: &[f32], position: usize) {
+        if let Some(&owner) = self.owners.get(&position) {
+            self.command(owner..owner + 1, outputs);
         }
-        self.waker.wake();
     }
 
     fn permit(&mut self, until: Option<Deadline>) {
@@ -252,7 +268,10 @@ impl Io for Modbus {
     }
 
     fn is_settled(&self) -> bool {
-        self.devices.iter().all(|device| device.mailbox.is_settled(&device.orders))
+        let others = self.devices[self.settled.get()..].iter();
+        let more = others.take_while(|device| device.mailbox.is_settled(&device.orders)).count();
+        self.settled.set(self.settled.get() + more);
+        self.settled.get() == self.devices.len()
     }
 
     fn take_findings(&mut self) -> Vec<Finding> {

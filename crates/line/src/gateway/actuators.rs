@@ -1,6 +1,7 @@
 //! Where a gateway's actuators stand, and the three things that move them: commands, one-shot
 //! actions and the safe state.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_control::{Latches, Readback, State};
@@ -10,6 +11,7 @@ use baton_model::{
 };
 
 use super::dose::{Dose, Ended};
+use super::sweeps::Sweeps;
 use super::timekeepers::Testimony;
 
 /// A restart puts the safe state off by up to this much. It is longer than an ordinary takeover, which so logs nothing.
@@ -27,6 +29,7 @@ pub(super) struct Actuators {
     /// If control has had its say in the open window: when the inputs of its last command were read.
     controlled_from: Option<LocalTime>,
     doses: Vec<Dose>,
+    sweeps: Sweeps,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
     /// The last command, or the last time since that the want of one was logged.
@@ -95,6 +98,7 @@ impl Actuators {
             forced: Vec::new(),
             controlled_from: None,
             doses: Vec::new(),
+            sweeps: Sweeps::default(),
             hold_until: Some(now + line.timing.hold),
             wait_noted_at: None,
             upsets: 1,
@@ -163,7 +167,8 @@ impl Actuators {
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
             actuator.is_retold = false;
         }
-        let is_forced = |dose: &Dose| forced.contains(&(dose.position as u16));
+        let positions: BTreeSet<_> = forced.iter().map(|&it| usize::from(it)).collect();
+        let is_forced = |dose: &Dose| positions.contains(&dose.position);
         let moves = self.end(now, Some(Cut::Interlock), is_forced);
         (self.interlocked, self.forced) = (interlocked, forced.into());
         (self.controlled_from, self.latches) = (Some(read_at), None);
@@ -183,6 +188,10 @@ impl Actuators {
             actuator.is_lost = true;
             actuator.is_untold |= actuator.is_upset && !actuator.was_safe && !actuator.is_retold;
         }
+        self.lose_doses(&positions.iter().copied().collect());
+    }
+
+    fn lose_doses(&mut self, positions: &BTreeSet<usize>) {
         self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
     }
 
@@ -209,9 +218,7 @@ impl Actuators {
             actuator.was_safe |= has_tripped;
             actuator.is_lost = false;
         }
-        for dose in &mut self.doses {
-            dose.is_lost |= found.iter().any(|it| it.position == dose.position && it.has_moved);
-        }
+        self.lose_doses(&found.iter().filter(|it| it.has_moved).map(|it| it.position).collect());
         self.upsets = self.upsets.wrapping_add(is_upset.into());
         self.controlled_from.take_if(|_| is_upset);
         found.iter().filter_map(|found| self.correction(found)).collect()
@@ -268,10 +275,26 @@ impl Actuators {
     }
 
     pub fn hear_the_time(&mut self, now: LocalTime, boot: BootId, said: Testimony) {
+        // Questions come with sweeps, but there is a request for each dose. One may just have started the last.
+        let is_for_all = said.is_answer || !self.sweeps.rest(now);
+        let doses = self.doses.iter_mut().rev().take(if is_for_all { usize::MAX } else { 1 });
         // What is older than a dose says nothing of the time that it has run.
-        for dose in self.doses.iter_mut().filter(|dose| !said.ours.precedes(dose.action.stamp)) {
+        for dose in doses.filter(|dose| !said.ours.precedes(dose.action.stamp)) {
             dose.timekeepers.hear(now, boot, said, &self.timing);
         }
+    }
+
+    /// Whether to look at every dose now. If so, [`Self::doses_rest`] is false for the rest of this instant.
+    pub fn begin_sweep(&mut self, now: LocalTime) -> bool {
+        self.sweeps.begin(now, self.doses.len())
+    }
+
+    pub fn doses_are_many(&self) -> bool {
+        self.sweeps.next().is_some()
+    }
+
+    pub fn doses_rest(&self, now: LocalTime) -> bool {
+        self.sweeps.rest(now)
     }
 
     pub fn note_moves(&mut self, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
@@ -284,6 +307,9 @@ impl Actuators {
     /// Returns the moves back from the actions whose device is lost, or whose time is up. After a
     /// stall, one that was to outlast the hold is left for the safe state, which was due first.
     pub fn end_actions(&mut self, now: LocalTime) -> Vec<(usize, f32)> {
+        if self.sweeps.rest(now) {
+            return Vec::new();
+        }
         let due = self.hold_until.map_or(now, |until| until.min(now));
         let broken = self.end(now, Some(Cut::DeviceLost), Dose::is_broken);
         [broken, self.end(now, None, |dose| dose.until().is_some_and(|until| until <= due))]
@@ -326,7 +352,8 @@ impl Actuators {
 
     pub fn deadline(&self) -> Option<LocalTime> {
         let questions = self.doses.iter().map(|dose| dose.timekeepers.ask_at);
-        self.doses.iter().filter_map(Dose::until).chain(questions).chain(self.hold_until).min()
+        let soonest = || self.doses.iter().filter_map(Dose::until).chain(questions).min();
+        self.sweeps.next().or_else(soonest).into_iter().chain(self.hold_until).min()
     }
 
     /// Orders the actuators of some doses back, and returns those moves.
@@ -346,8 +373,8 @@ impl Actuators {
     /// An ordinary position is never corrected: a retreat is repeated, and would outlive its reason.
     fn correction(&self, &Found { position, value, .. }: &Found) -> Option<(usize, f32)> {
         let actuator = &self.each[position];
-        let is_dosing = self.held_doses().any(|dose| dose.position == position);
-        let is_astray = actuator.is_pinned() && !is_dosing && value != actuator.commanded;
+        let is_dosing = || self.held_doses().any(|dose| dose.position == position);
+        let is_astray = actuator.is_pinned() && value != actuator.commanded && !is_dosing();
         is_astray.then_some((position, actuator.commanded))
     }
 

@@ -11,6 +11,7 @@ mod refill;
 mod round_trip;
 mod scan_timer;
 mod states;
+mod sweeps;
 mod timekeepers;
 mod verdicts;
 
@@ -60,7 +61,8 @@ pub enum GatewayEffect {
     /// The holder's moves must have left by this time. With `None`, drop those that have not.
     Permit(Option<LocalTime>),
     /// Give the actuators these outputs, for the holder.
-    Move(Vec<f32>),
+    /// With a position, only that one has changed since the last, for an action.
+    Move(Vec<f32>, Option<usize>),
     /// Move the actuators at these positions, on the gateway's own account.
     Retreat(Vec<(usize, f32)>),
     /// The gateway has learned the newest epoch, and takes commands from now on.
@@ -283,11 +285,19 @@ impl Gateway {
     /// Takes the I/O's word on each actuator's last move, by position. Call this before every other
     /// input but that, and when an actuator that takes actions has moved.
     pub fn handle_moves(&mut self, now: Now, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
+        if !self.actuators.begin_sweep(now.local) {
+            return;
+        }
         if self.is_settled {
             self.actuators.give_up_overdue(now.local, &last_move);
         }
         self.actuators.note_moves(last_move);
-        self.report_ended_actions(now.local);
+        // The next tick has become the deadline, so no timeout will follow for what is due now.
+        if self.actuators.doses_are_many() {
+            self.catch_up(now.local);
+        } else {
+            self.report_ended_actions(now.local);
+        }
     }
 
     /// Takes news of a device, just before the scan that brought it.
@@ -379,7 +389,7 @@ impl Gateway {
         });
         let Some((computed, state, outputs)) = next else {
             let values = self.actuators.outputs();
-            return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
+            return self.log_and_move(Record::Hold { epoch, cycle, input_age, values }, None);
         };
         let is_approximate = computed.is_approximate && self.states.current().is_none();
         self.history_keeper.obeyed(now, epoch, cause);
@@ -395,7 +405,7 @@ impl Gateway {
         self.states.commit(id, state, computed.base);
         let values = self.actuators.outputs();
         let record = Record::Cycle { epoch, cycle, input_age, values, latches, is_approximate };
-        self.log_and_move(record);
+        self.log_and_move(record, None);
         self.retreat(now, moves);
     }
 
@@ -429,10 +439,11 @@ impl Gateway {
         action: Action,
         epoch: Option<Epoch>,
     ) {
-        let ours = self.line.gateways[self.me.index()].actuators.clone();
-        let Some(position) = ours.into_iter().position(|id| id == action.actuator.0) else {
+        let ours = &self.line.gateways[self.me.index()].actuators;
+        if !ours.contains(&action.actuator.0) {
             return;
-        };
+        }
+        let position = usize::from(action.actuator.0 - ours.start);
         if let Some(outcome) = self.verdicts.outcome(now, &action) {
             self.log_verdicts();
             return self.send(from, Message::Outcome(action.id, outcome));
@@ -448,7 +459,7 @@ impl Gateway {
         self.verdicts.decide(now, &action, outcome);
         if outcome == Outcome::Running {
             self.actuators.start_action(now, position, action.clone());
-            self.log_and_move(Record::Action { epoch, action: action.clone() });
+            self.log_and_move(Record::Action { epoch, action: action.clone() }, Some(position));
         }
         self.log_verdicts();
         self.tell_outcome(&action.id, outcome);
@@ -495,6 +506,9 @@ impl Gateway {
 
     /// Logs and tells the verdicts that have been reached, and asks for what the rest need.
     fn report_ended_actions(&mut self, now: LocalTime) {
+        if self.actuators.doses_rest(now) {
+            return;
+        }
         for ended in self.actuators.take_ended(now) {
             let outcome = ended.outcome();
             self.log_end(&ended);
@@ -652,10 +666,10 @@ impl Gateway {
         }
     }
 
-    fn log_and_move(&mut self, record: Record) {
+    fn log_and_move(&mut self, record: Record, only: Option<usize>) {
         self.effects.push_back(GatewayEffect::Log(record));
         self.effects.push_back(GatewayEffect::Permit(self.gate.open_until()));
-        self.effects.push_back(GatewayEffect::Move(self.actuators.outputs()));
+        self.effects.push_back(GatewayEffect::Move(self.actuators.outputs(), only));
     }
 
     /// Only these actuators move: the others' values may be a command that never left.

@@ -156,7 +156,8 @@ impl DriveThread {
                 GatewayEffect::Permit(until) => {
                     self.io.permit(until.map(|until| self.clock.deadline(until)));
                 }
-                GatewayEffect::Move(outputs) => self.io.write(&outputs),
+                GatewayEffect::Move(outputs, None) => self.io.write(&outputs),
+                GatewayEffect::Move(outputs, Some(only)) => self.io.write_one(&outputs, only),
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
                 GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
