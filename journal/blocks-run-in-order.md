@@ -39,4 +39,4 @@ One story had a loop that tracks at the end of a chain. It now does so in the li
 ## What remains
 
 - **`a-long-row-across-gateways-expires`.** If each motor of a row is behind another gateway than the last, each start still waits two or three cycles for the one before, and its 5 s count from when it was given.
-- The `release` model still lets every link lag, which is the harder case for starts. It has no motor in automatic and no arithmetic, so only the stories check those waits.
+- The `release` model now has links that run in order, and noisy ones, and breaks without the rounds. Its links are all of one kind, and it has no motor in automatic, so only the stories check those.

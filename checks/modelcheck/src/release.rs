@@ -18,8 +18,21 @@ pub struct Release {
     pub copies: usize,
     /// Which of two gateways has each block.
     pub gateways: [usize; MOTOR + 1],
+    /// What the links between them are like.
+    pub links: Links,
     /// The rule to leave out.
     pub without: Option<Rule>,
+}
+
+/// What the links of the chain are like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Links {
+    /// Each block runs before the one that it reads, as the first of a circle does.
+    Lagging,
+    /// Each runs after the one that it reads, so only a link between gateways lags.
+    InOrder,
+    /// The same, but noise keeps the two ends of such a link from ever showing the same.
+    Noisy,
 }
 
 /// What keeps a start behind the write.
@@ -39,6 +52,8 @@ pub enum Rule {
     NearLinksAreAtRest,
     /// Both ends of a link between gateways show the same.
     FarLinksAgree,
+    /// Or else each gateway has committed a new step, once for each such link.
+    RoundForEachLag,
     /// A start that can wait no longer, for its deadline or a step from the blank state, loses its date.
     GivesUpItsDate,
 }
@@ -72,6 +87,8 @@ pub enum Step {
     Compute(usize, bool),
     /// The gateway commits that.
     Commit(usize),
+    /// The holder ends a round of the start's wait, if one is over, and begins the next.
+    Round,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -109,6 +126,10 @@ pub struct State {
     /// By gateway: the last two committed states, the older first, and a step in flight.
     committed: [[Blocks; 2]; 2],
     in_flight: [Option<Blocks>; 2],
+    /// How many rounds have begun, and the gateways that have made a step in the last, and committed one.
+    rounds: usize,
+    made: Set,
+    stepped: Set,
 }
 
 const STARTED: &str = "a start that follows no write is carried out";
@@ -116,7 +137,8 @@ const REFUSED: &str = "a start is judged after the write has gone along the whol
 
 impl Release {
     /// The smallest line, with links of both kinds.
-    pub const BASE: Self = Self { copies: 3, gateways: [0, 0, 1, 1], without: None };
+    pub const BASE: Self =
+        Self { copies: 3, gateways: [0, 0, 1, 1], links: Links::Lagging, without: None };
 
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
@@ -149,35 +171,68 @@ impl Release {
         Some(())
     }
 
+    fn lags(&self, reader: usize) -> bool {
+        self.links == Links::Lagging || self.gateways[reader] != self.gateways[reader - 1]
+    }
+
+    /// Whether the write, if the holder has it, is as far as a start needs it to be before its chain is looked at.
+    fn is_taken(&self, state: &State) -> bool {
+        let first = state.committed[self.gateways[0]][1];
+        let is_held = state.know_it_saved.contains(0_usize) && !state.is_given;
+        let is_put_off =
+            !first.forbidding.contains(0_usize) && self.keeps(Rule::SecondStepIfPutOff);
+        let is_distant = (1..=MOTOR).any(|it| self.lags(it));
+        (!is_held || !self.keeps(Rule::PassesNoneThatItReads))
+            && (!state.is_given || !is_distant || first.steps > u8::from(is_put_off))
+    }
+
     fn may_pass(&self, state: &State) -> bool {
         let forbids = |block: usize, at: usize| {
             state.committed[self.gateways[block]][at].forbidding.contains(block)
         };
-        let has_taken = |reader: usize| match self.gateways[reader] == self.gateways[reader - 1] {
-            true => {
+        let lagging = || (1..=MOTOR).filter(|&it| self.lags(it));
+        let has_taken = |reader: usize| match self.links {
+            Links::Noisy => state.rounds > lagging().count() || !self.keeps(Rule::RoundForEachLag),
+            _ if self.gateways[reader] == self.gateways[reader - 1] => {
                 forbids(reader - 1, 0) == forbids(reader - 1, 1)
                     || !self.keeps(Rule::NearLinksAreAtRest)
             }
-            false => {
-                forbids(reader, 1) == forbids(reader - 1, 1) || !self.keeps(Rule::FarLinksAgree)
-            }
+            _ => forbids(reader, 1) == forbids(reader - 1, 1) || !self.keeps(Rule::FarLinksAgree),
         };
-        let is_held = state.know_it_saved.contains(0_usize) && !state.is_given;
-        let steps = if !forbids(0, 1) && self.keeps(Rule::SecondStepIfPutOff) { 2 } else { 1 };
-        (!is_held || !self.keeps(Rule::PassesNoneThatItReads))
-            && (!state.is_given || state.committed[self.gateways[0]][1].steps >= steps)
-            && (1..=MOTOR).all(has_taken)
+        self.is_taken(state) && lagging().all(has_taken)
     }
 
-    /// Each block reads the committed state, as one does that runs before the block that it reads.
+    fn next_round(&self, state: &mut State) -> Option<()> {
+        let is_over =
+            state.rounds == 0 || self.gateways.iter().all(|&it| state.stepped.contains(it));
+        let counts = self.links == Links::Noisy && state.start == Start::Cleared;
+        require(counts && is_over && self.is_taken(state) && state.rounds <= MOTOR)?;
+        (state.rounds, state.made, state.stepped) =
+            (state.rounds + 1, Set::default(), Set::default());
+        Some(())
+    }
+
+    /// Over a link that lags, a block reads the committed state. Only a block that follows a circle puts a write off.
     fn compute(&self, state: &mut State, gateway: usize, puts_off: bool, seen: &mut Observer) {
-        let before = state.committed[gateway][1];
-        let forbids = |block: usize| match block.checked_sub(1) {
-            None => state.is_given && (before.steps > 0 || !puts_off),
-            Some(read) => state.committed[self.gateways[read]][1].forbidding.contains(read),
-        };
-        let forbidding: Set =
-            (0..=MOTOR).filter(|&it| self.gateways[it] == gateway && forbids(it)).collect();
+        let (before, mut forbidding) = (state.committed[gateway][1], Set::default());
+        for block in (0..=MOTOR).filter(|&it| self.gateways[it] == gateway) {
+            let forbids = match block.checked_sub(1) {
+                None => {
+                    state.is_given
+                        && (before.steps > 0 || !puts_off || self.links != Links::Lagging)
+                }
+                Some(read) if self.lags(block) => {
+                    state.committed[self.gateways[read]][1].forbidding.contains(read)
+                }
+                Some(read) => forbidding.contains(read),
+            };
+            if forbids {
+                forbidding.insert(block);
+            }
+        }
+        if state.rounds > 0 {
+            state.made.insert(gateway);
+        }
         if state.start == Start::Given && self.gateways[MOTOR] == gateway {
             let runs = !forbidding.contains(MOTOR);
             seen.check(Guarantee::ReleaseOvertakesNothing, !(runs && state.follows));
@@ -201,7 +256,7 @@ impl Specification for Release {
         use Step::*;
         let of_copies = (0..self.copies).flat_map(|it| [Store(it), Learn(it), Answer(it)]);
         let of_gateways = (0..2).flat_map(|it| [Compute(it, false), Compute(it, true), Commit(it)]);
-        let others = [Save, PassWrite, Begin, Come, Look, EndLook, PassStart, GiveUp];
+        let others = [Save, PassWrite, Begin, Come, Look, EndLook, PassStart, GiveUp, Round];
         of_copies.chain(of_gateways).chain(others).collect()
     }
 
@@ -240,7 +295,11 @@ impl Specification for Release {
             Step::Commit(gateway) => {
                 let next = state.in_flight[gateway].take()?;
                 state.committed[gateway] = [state.committed[gateway][1], next];
+                if state.made.contains(gateway) {
+                    state.stepped.insert(gateway);
+                }
             }
+            Step::Round => self.next_round(state)?,
         }
         Some(())
     }

@@ -2,14 +2,17 @@
 
 mod common;
 
-use baton_modelcheck::release::{Release, Rule};
+use baton_modelcheck::release::{Links, Release, Rule};
 
 const LINE: Release = Release::BASE;
 
 #[test]
 fn a_start_goes_by_the_write_before_it_wherever_the_blocks_of_its_chain_are() {
     for places in 0..8 {
-        common::holds(Release { gateways: [0, places & 1, places >> 1 & 1, places >> 2], ..LINE });
+        let gateways = [0, places & 1, places >> 1 & 1, places >> 2];
+        for links in [Links::Lagging, Links::InOrder, Links::Noisy] {
+            common::holds(Release { gateways, links, ..LINE });
+        }
     }
 }
 
@@ -28,5 +31,7 @@ common::each_rule_is_needed! {
         in Release { gateways: [0; 4], ..LINE };
     without_agreement_between_gateways: FarLinksAgree keeps ReleaseOvertakesNothing
         in Release { gateways: [0, 1, 0, 1], ..LINE };
+    without_a_round_for_each_lag: RoundForEachLag keeps ReleaseOvertakesNothing
+        in Release { gateways: [0, 1, 0, 1], links: Links::Noisy, ..LINE };
     without_giving_up_its_date: GivesUpItsDate keeps ReleaseOvertakesNothing in LINE;
 }

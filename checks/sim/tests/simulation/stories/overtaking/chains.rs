@@ -477,3 +477,37 @@ fn a_long_row_starts_though_each_motor_is_behind_another_gateway_than_the_last()
         assert_eq!(running_of_a_row(line, tank_of, 0), 30, "some stay off");
     });
 }
+
+/// A program starts Q for `GO`, unless a written point forbids that. Q needs P, which a stop of N trips.
+#[test]
+fn a_programs_start_goes_by_the_writes_that_were_saved_before_its_input() {
+    let program = r#"PROGRAM Tank VAR_EXTERNAL GO, RCP0001 : BOOL; Q AT "Q.CMD" : BOOL; END_VAR
+        IF GO AND NOT RCP0001 THEN Q := TRUE; END_IF; GO := FALSE; END_PROGRAM"#;
+    const LINE: Amendments = &[
+        CHAINED[0],
+        (
+            MOTORS,
+            "motors = [{ actuator = 'M' }, { actuator = 'Q', permissives = ['P.STATE = 1'] },
+                { actuator = 'P', interlocks = ['T2-N.STATE = 0'] }, { actuator = 'N' }]",
+        ),
+    ];
+    let earlier = [("T2-N.CMD", 1.0, true), ("T2-N.CMD", 0.0, false), ("T1-RCP0001", 1.0, false)];
+    for (point, value, expected) in earlier {
+        let ran = over_seeds(12, |seed| {
+            let setup = Setup { has_logic: true, has_programs: true, program, ..Setup::default() };
+            let mut story = Story::steady(Setup { amendments: LINE, ..setup }, seed);
+            story.plane = Some(Plane::Points);
+            for motor in ["T2-N", "T1-P"] {
+                story.start_each([motor]);
+                story.wait(1_000 + seed * 9);
+            }
+            story.save_unheard_by_the_holder(&[(point, value)]);
+            story.save_at([A, B, C][seed as usize % 3], &[("T1-GO", 1.0)]);
+            story.wait(2_000);
+            let outcome = (story.runs("T1-Q"), story.value_at(A, "T1-GO"));
+            story.end();
+            outcome
+        });
+        assert_eq!(ran, [(expected, Some(0.0)); 12], "{point} = {value}");
+    }
+}
