@@ -74,7 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (dir, binary) = (&args.dir, env::current_exe()?);
     ensure!(
         !dir.is_file(),
-        "{0} is a file, not a plant: if it describes a line, run `baton up --from {0}`",
+        "{0} is a file, not a plant: if it describes a line, run `baton init plant --from {0}` first",
         dir.display()
     );
     let lines = args.from.iter().map(|path| LineFile::load(path)).collect::<Result<Vec<_>, _>>()?;
