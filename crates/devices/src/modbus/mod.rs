@@ -177,7 +177,7 @@ fn reserve_files(devices: usize) -> Result<()> {
         (devices * FILES_FOR_A_DEVICE + OTHER_FILES, baton_os::raise_file_limit()?);
     ensure!(
         needed as u64 <= allowed,
-        "{devices} devices take up to {needed} open files, and this process may have {allowed}; \
+        "its devices take up to {needed} open files, and this process may have {allowed}; \
          raise its hard limit (`ulimit -Hn`, or LimitNOFILE in its unit)"
     );
     Ok(())

@@ -96,8 +96,6 @@ impl Server {
 impl Wire {
     /// Connects if need be, and returns when a request can leave at once.
     pub async fn prepare(&mut self, timeout: Duration, timer: &mut Timer) -> Result<()> {
-        // A write that met the hang-up might have been carried out or not, and could not be repeated.
-        self.client.take_if(|_| Some(self.answers) == self.most_answers);
         wait_until(self.free_at, timer).await;
         if self.client.is_none() {
             self.attach(connect(self.address, timeout, timer).await?);
@@ -130,10 +128,12 @@ impl Wire {
             }
             _ => Ok(answer),
         });
-        let least_pause = if result.is_ok() { Duration::ZERO } else { PAUSE_AFTER_RESET };
+        self.answers = self.answers.saturating_add(1);
+        // A write that met the hang-up might have been carried out or not, and could not be repeated.
+        let is_kept = result.is_ok() && Some(self.answers) != self.most_answers;
+        let least_pause = if is_kept { Duration::ZERO } else { PAUSE_AFTER_RESET };
         self.free_at = deadline_in(self.request_pause.max(least_pause));
-        (self.client, self.answers) =
-            (result.is_ok().then_some(client), self.answers.saturating_add(1));
+        self.client = is_kept.then_some(client);
         result
     }
 

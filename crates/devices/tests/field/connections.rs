@@ -126,3 +126,15 @@ fn a_device_whose_readings_grow_too_old_between_its_answers_is_faulty() {
     server.take_up(|_| Reply::ServeAfter(Duration::from_millis(120)));
     gateway.until("it is slow", |it| format!("{:?}", it.io.faults()).contains("Slow"));
 }
+
+#[test]
+fn the_opening_of_a_dose_is_no_command_for_other_devices() {
+    let (rack, dose) = SKID.split_once("{ tag = 'T-DOSE'").unwrap();
+    let devices = [format!("{rack}]"), format!("outputs = [{{ tag = 'T-DOSE'{dose}")];
+    let server = Server::start();
+    let mut gateway = Gateway::start(line(&server, 1, &[&devices[0], &devices[1]]));
+    gateway.until("both are found", |it| it.read_backs > 1);
+    gateway.dosed = Some([40.0, 0.0, 80.0]);
+    gateway.until("the dose opens", |_| server.state().words.get(&(2, HOLDING, 4)) == Some(&8000));
+    assert_eq!(server.moves(HOLDING, 0), []);
+}

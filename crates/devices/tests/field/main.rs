@@ -39,6 +39,8 @@ struct Gateway {
     wanted: Vec<f32>,
     found: Vec<Found>,
     read_backs: usize,
+    /// Outputs that it gives in place of a command, for the dose alone.
+    dosed: Option<[f32; 3]>,
 }
 
 /// A line with the sensors `T-S01` and on. Each of `devices` is the rest of a table for that server.
@@ -71,7 +73,15 @@ impl Gateway {
     fn start(line: Line) -> Self {
         let io = Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap();
         let wanted = io.outputs().to_vec();
-        Self { io, line, readings: BTreeMap::new(), wanted, found: Vec::new(), read_backs: 0 }
+        Self {
+            io,
+            line,
+            readings: BTreeMap::new(),
+            wanted,
+            found: Vec::new(),
+            read_backs: 0,
+            dosed: None,
+        }
     }
 
     /// Returns once it has found the outputs of a [`SKID`] with these further keys.
@@ -95,7 +105,10 @@ impl Gateway {
             (self.found, self.read_backs) = (found, self.read_backs + 1);
         }
         self.io.permit(Some(deadline_in(PATIENCE)));
-        self.io.write(&self.wanted);
+        match self.dosed {
+            Some(outputs) => self.io.write_one(&outputs, DOSE),
+            None => self.io.write(&self.wanted),
+        }
         std::thread::sleep(self.line.timing.cycle);
     }
 

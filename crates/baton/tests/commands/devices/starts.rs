@@ -60,3 +60,15 @@ fn a_gateway_is_not_held_to_a_soft_limit_of_open_files() {
     let files: Vec<_> = files.split_whitespace().collect();
     assert_eq!(files[0], files[1]);
 }
+
+#[test]
+fn a_gateway_that_could_run_out_of_open_files_refuses_to_start() {
+    let rig = Rig::idle();
+    rig.plant.kill(&["g1"]);
+    let mut shell = std::process::Command::new("sh");
+    shell
+        .args(["-c", r#"ulimit -n 100; exec timeout 20 "$0" "$@""#])
+        .args(&rig.plant.process("g1").argv);
+    let said = String::from_utf8(shell.output().unwrap().stderr).unwrap();
+    assert!(said.contains("open files, and this process may have 100"), "{said}");
+}
