@@ -78,6 +78,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Two networks](two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure.
 - [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
 - [A status that is true](a-status-that-is-true.md): health follows the outputs that gateways accept, files are compared by a second digest, and reads share control's clamp.
+- [A new plant starts from a backup](a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it.
 - [An hour under load](an-hour-under-load.md): what levels off, and late cycles that came every five minutes.
 - [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
 - [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.

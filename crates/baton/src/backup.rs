@@ -32,7 +32,8 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub fn now(line: &str, points: BTreeMap<String, f64>) -> Self {
+    pub fn now(line: &str, mut points: BTreeMap<String, f64>) -> Self {
+        points.retain(|name, value| *value != 0.0 || !name.ends_with(".TRIP"));
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         Self { line: line.into(), taken, last_known: false, points }
     }
@@ -62,7 +63,9 @@ pub enum Purpose {
     Setting,
     /// A loop's mode or manual output, a motor's command or a program's input: this can start machinery.
     Mode,
-    /// A trip, an alarm or their journal. An old value would be a lie, and could release a latch.
+    /// A motor's trip or lock-out. A backup has only those that stand, so it can never release one.
+    Trip,
+    /// An alarm, its journal, or control's own notes. An old value would be a lie.
     Record,
 }
 
@@ -73,6 +76,7 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
         None | Some("SP" | "RATIO" | "RAMP" | "GAIN" | "TI" | "TD" | "FF") => Purpose::Setting,
         Some("LIMIT" | "LAG" | "LEAD" | "DELAY") => Purpose::Setting,
         Some("MODE" | "MAN" | "CMD") => Purpose::Mode,
+        Some("TRIP") => Purpose::Trip,
         Some(_) => Purpose::Record,
     })
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use baton_api::binding::BINDABLE_LENGTH;
-use baton_model::{Founding, Identity, Line};
+use baton_model::{Founding, Identity, Line, PointId};
 use baton_os::random;
+use baton_points::{FileDisk, Store};
 use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
 
 use crate::disk::{DataDir, PUBLIC, SECRET, create, read_text};
@@ -64,6 +65,15 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
     create(&dir.public_keys(), &keys.to_text(), PUBLIC)?;
     let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
+}
+
+/// Gives the copies of a line that [has just been made](line) these values as saved, so that it never drives without them.
+pub fn saved_values(dir: &LineDir, values: &[(PointId, f64)]) -> Result<()> {
+    let line = crate::load::line(dir)?;
+    for copy in line.roster().copy_ids() {
+        Store::seed(FileDisk::new(dir.node(line.name_of(copy)).data()), &line, copy, values)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

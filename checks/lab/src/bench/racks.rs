@@ -62,7 +62,7 @@ impl Racks {
         let mut racks = Self { runtime, racks: Vec::new() };
         for name in manifest.lines() {
             let path = PlantDir::new(dir).line(name).config();
-            let LineFile { mut text, line } = LineFile::load(&path)?;
+            let LineFile { mut text, line, .. } = LineFile::load(&path)?;
             let line = Arc::new(line);
             for gateway in (0..line.roster().gateways).map(GatewayId) {
                 let socket = racks.serve(Registers::new(line.clone(), gateway)?)?;

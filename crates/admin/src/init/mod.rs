@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_api::AdapterKind;
 use baton_files::layout::PlantDir;
 use baton_files::provision;
-use baton_model::{ConfigError, Line, Sockets};
+use baton_model::{ConfigError, Line, PointId, Sockets};
 use rayon::prelude::*;
 
 pub use baton_model::{Restart, Takeover};
@@ -34,6 +34,8 @@ pub struct LineFile {
     pub text: String,
     /// What it means.
     pub line: Line,
+    /// The values that it is to start with as saved ones, if it takes the place of an earlier line.
+    pub saved: Vec<(PointId, f64)>,
 }
 
 /// Generates a plant on this machine, whose processes run the program `binary`.
@@ -119,7 +121,7 @@ impl LineFile {
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = baton_model::read_text(path)?;
-        Ok(Self { line: Line::parse_at(path, &text)?, text })
+        Ok(Self { line: Line::parse_at(path, &text)?, text, saved: Vec::new() })
     }
 }
 
@@ -139,7 +141,7 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
         mqtt: options.mqtt.clone(),
     });
     match Line::parse("", &text) {
-        Ok(line) => Ok(LineFile { text, line }),
+        Ok(line) => Ok(LineFile { text, line, saved: Vec::new() }),
         // Its user gave flags and has seen no file, so a place in the file would only confuse.
         Err(ConfigError::Invalid { problem, remedy, .. }) => Err(anyhow!("{problem}; {remedy}")),
         Err(error) => Err(error.into()),
@@ -170,11 +172,12 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     let binary = std::path::absolute(binary)?;
     let arbiter = provision::arbiter(&plant)?.public();
     let token = provision::new_api_token();
-    lines.par_iter().try_for_each(|LineFile { text, line }| {
+    lines.par_iter().try_for_each(|LineFile { text, line, saved }| {
         let line_dir = plant.line(&line.name);
         files::write_public(&line_dir.config(), text.as_bytes())?;
         files::write_sources(&line_dir, line)?;
-        provision::line(&line_dir, line, arbiter, &token)
+        provision::line(&line_dir, line, arbiter, &token)?;
+        if saved.is_empty() { Ok(()) } else { provision::saved_values(&line_dir, saved) }
     })?;
 
     let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));

@@ -20,6 +20,9 @@ pub struct Args {
     /// Use line files of your own, and generate none
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["PlantOptions", "hosts"])]
     from: Vec<PathBuf>,
+    /// Start those lines with the settings, modes and trips of these backups, one for each line
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "from")]
+    backup: Vec<PathBuf>,
     /// Spread the lines over these machines, by name or address; implies --shares
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
     #[arg(conflicts_with = "base_address")]
@@ -42,15 +45,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { dir, from, hosts, gateway_hosts, second_addresses, shares, format, options } = args;
+    let Args { dir, from, backup, hosts, gateway_hosts, second_addresses, shares, format, options } =
+        args;
     let hosts = Hosts { copies: hosts, gateways: gateway_hosts, second_addresses };
     let binary = env::current_exe()?;
     let mut manifest = if from.is_empty() {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?
     } else {
         let lines: Result<Vec<_>, _> = from.iter().map(|path| LineFile::load(path)).collect();
-        let lines = lines?;
+        let mut lines = lines?;
         lines.iter().flat_map(|it| it.line.device_warnings()).for_each(crate::print::warning);
+        if !backup.is_empty() {
+            crate::founding::take_backups(&backup, &mut lines)?;
+        }
         init::init_lines(&dir, &lines, &binary)?
     };
 

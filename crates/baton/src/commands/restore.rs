@@ -1,6 +1,6 @@
 //! `baton restore`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -9,6 +9,8 @@ use baton_admin::client::{
     Catalog, CatalogActuator, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State,
 };
 use baton_admin::files;
+use baton_control::Trip;
+use baton_model::Command;
 use serde::Serialize;
 use serde_json::json;
 
@@ -89,9 +91,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (same, differing): (Vec<_>, Vec<_>) =
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
         warn_of_outputs_that_stay(copy, &backup, &same).await?;
-        let (changes, left_out): (Vec<_>, Vec<_>) = differing
-            .into_iter()
-            .partition(|change| args.with_modes || !would_move_an_actuator(&catalog, change));
+        let running = motors_not_stopped(copy, &differing).await?;
+        let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
+            args.with_modes
+                || !would_move_an_actuator(&catalog, change)
+                    && !would_stop_a_motor(&running, change)
+        });
         // What a survivor has already may be on its disk alone.
         let is_settled = !changes.is_empty() || state != State::Survivor;
         let saved = !args.dry_run && write(&line, &changes).await? && is_settled;
@@ -102,7 +107,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Ok((changes, left_out, saved))
     })?;
 
-    let outcome = match (args.dry_run, saved) {
+    let text = describe(&backup, &changes, &left_out, args.dry_run, saved);
+    let report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
+    args.format.report(&report, text)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn describe(
+    backup: &Backup,
+    changes: &[Change],
+    left_out: &[Change],
+    dry_run: bool,
+    saved: bool,
+) -> String {
+    let outcome = match (dry_run, saved) {
         (true, _) => "would change",
         (false, true) => "restored and saved",
         (false, false) => "restored, NOT SAVED until a majority returns",
@@ -121,9 +139,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let points = count(left_out.len(), "point that differs is", "points that differ are");
         text += &format!("\n{points} left out, since actuators would move: see --with-modes.");
     }
-    let report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
-    args.format.report(&report, text)?;
-    Ok(ExitCode::SUCCESS)
+    text
 }
 
 /// The points to restore. The whole file is checked here, so that a bad one changes nothing.
@@ -133,6 +149,8 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     for (name, value) in &backup.points {
         match purpose_if_fit(known.get(name).copied(), *value) {
             Ok(Purpose::Mode) if !args.with_modes => {}
+            // Any other cause of a trip would be a lie. It left its motor's command at stop.
+            Ok(Purpose::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}
             Ok(_) => names.push(name.as_str()),
             Err(why) if args.skip_unfit => {
                 print::warning(format!("leaving out {name} = {value}: {why}"));
@@ -149,7 +167,31 @@ fn purpose_if_fit(point: Option<&CatalogPoint>, value: f64) -> Result<Purpose, S
     let point = point.ok_or("there is no such point")?;
     point.domain().admit(value).map_err(|misfit| format!("it {misfit}"))?;
     let purpose = backup::purpose(point).filter(|&purpose| purpose != Purpose::Record);
-    purpose.ok_or_else(|| "it is not a setting".into())
+    match purpose.ok_or("it is not a setting")? {
+        Purpose::Trip if value == 0.0 => Err("a restore resets no trip".into()),
+        purpose => Ok(purpose),
+    }
+}
+
+/// Of the motors that these changes would lock out.
+async fn motors_not_stopped(copy: &CopyClient, changes: &[Change<'_>]) -> Result<BTreeSet<String>> {
+    let command = |change: &Change| Some(format!("{}.CMD", change.point.strip_suffix(".TRIP")?));
+    let commands = Vec::from_iter(changes.iter().filter_map(command));
+    let names: Vec<_> = commands.iter().map(String::as_str).collect();
+    let mut readings = crate::points::read(copy, &names).await?.points;
+    readings.retain(|_, reading| reading.latest() != Some(Command::Stop.value()));
+    Ok(readings.keys().filter_map(|name| Some(name.strip_suffix(".CMD")?.into())).collect())
+}
+
+/// The lock-out may have been released since the backup, for a good reason. Warns if so.
+fn would_stop_a_motor(running: &BTreeSet<String>, Change { point, to, .. }: &Change) -> bool {
+    let motor = point.strip_suffix(".TRIP").filter(|&motor| running.contains(motor));
+    if let Some(motor) = motor {
+        print::warning(format!(
+            "leaving out the lock-out of {motor}, which would stop it: add --with-modes, or `baton set {point}={to}`"
+        ));
+    }
+    motor.is_some()
 }
 
 /// A point that an actuator follows is a manual output by another name. Warns if this is one.

@@ -18,6 +18,7 @@ mod devices;
 mod doses;
 mod first_line;
 mod floods;
+mod founding;
 mod guide;
 mod harness;
 mod health;

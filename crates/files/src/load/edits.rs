@@ -14,8 +14,8 @@ use serde::Deserialize;
 use crate::disk::read_text;
 use crate::layout::LineDir;
 
-const OTHERWISE: &str = "or `baton backup` the setpoints, make a new plant with \
-                         `baton init NEW --from` this file, and `baton restore` them there";
+const OTHERWISE: &str = "or `baton backup BACKUP`, stop the line, and make a new plant from this file \
+                         with `baton init NEW --from FILE --backup BACKUP`";
 
 pub fn check(dir: &LineDir, line: &Line, keys: &PublicKeys) -> Result<()> {
     let refusal = |problem| anyhow!("{}: {problem}; {OTHERWISE}", dir.config().display());

@@ -14,13 +14,15 @@ use std::{io, mem};
 
 pub use baton_log::disk::{Disk, Extent, FileDisk, MemoryDisk, Provenance, lies_at};
 use baton_log::disk::{Writer, frames, is_old};
-use baton_model::{CopyId, Foreign, Line};
+use baton_model::{BootId, CopyId, Foreign, Line, PointId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::heading::Heading;
 use crate::record::{Label, Record, Reseeds};
-use crate::{Loss, Recovered, Save};
+use crate::registers::Register;
+use crate::version::COUNTER_STEP;
+use crate::{Loss, Recovered, Save, Version};
 
 /// Rises when a version of Baton writes what an older one cannot read, if only one more variant of an
 /// enum. Older formats can be read.
@@ -72,6 +74,27 @@ impl<D: Disk> Store<D> {
         let contents = (Label::default(), Vec::<Record>::new());
         // It names no birth, since it has yet to be carried to its host.
         Self::new(disk, Heading::of(line, copy)).write_image(&contents).map(drop)
+    }
+
+    /// Makes these values saved ones, on a disk that is as [`Self::init`] left it. Every copy must be given the same.
+    pub fn seed(
+        mut disk: D,
+        line: &Line,
+        copy: CopyId,
+        values: &[(PointId, f64)],
+    ) -> Result<(), OpenError> {
+        let mut heading = Heading::of(line, copy);
+        let found = recover(&disk.read()?, disk.provenance(), &mut heading)?;
+        assert!(
+            found.is_untouched() && found.records.is_empty(),
+            "seeded a disk that has been used"
+        );
+        let version = Version::written(COUNTER_STEP, CopyId(0), BootId(0));
+        let record =
+            |&(point, value): &(PointId, f64)| Record::Shown(Register(point.0), version, value);
+        let contents = (Label::default(), Vec::from_iter(values.iter().map(record)));
+        Self::new(disk, heading).write_image(&contents)?;
+        Ok(())
     }
 
     /// Reads what the disk holds, numbered by the line's present configuration.

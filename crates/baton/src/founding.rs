@@ -1,0 +1,74 @@
+//! A new plant that takes the place of an old one. Its disks hold the backup before any node starts, so it
+//! never drives on the file's first values, and it begins as the old one would after a blackout.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_admin::files;
+use baton_admin::init::LineFile;
+use baton_model::{Command, Line, PointId, PointKind, Stop};
+
+use crate::backup::Backup;
+
+/// Gives each line its backup. One that was forgotten would leave its line to drive on the file's first values.
+pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
+    let mut backups = BTreeMap::new();
+    for path in paths {
+        let (backup, shown): (Backup, _) = (files::read_json(path, "a backup")?, path.display());
+        let name = backup.line.clone();
+        ensure!(
+            !backup.last_known,
+            "{shown} is an export of last-known values and no backup, so it may lack a stop or a lock-out"
+        );
+        ensure!(
+            lines.iter().any(|file| file.line.name == name),
+            "{shown} is of {name}, which no file of --from names: add its file, or edit its `line`"
+        );
+        let earlier = backups.insert(name.clone(), backup);
+        ensure!(earlier.is_none(), "{shown} is a second backup of {name}: give only the newest");
+    }
+    for LineFile { line, saved, .. } in lines {
+        let name = &line.name;
+        let backup = backups.get(name).with_context(|| {
+            format!("{name} has no backup: add it, or if the line has never run, one whose `points` is empty")
+        })?;
+        *saved = with_latches(line, values_of(line, backup)?);
+    }
+    Ok(())
+}
+
+fn values_of(line: &Line, backup: &Backup) -> Result<BTreeMap<PointId, f64>> {
+    let value = |(name, &value): (&String, &f64)| match point_for(line, name, value) {
+        Ok(point) => Ok((point, value)),
+        Err(why) => {
+            bail!("{} cannot be given {name} = {value}: {why}; correct its backup", line.name)
+        }
+    };
+    backup.points.iter().map(value).collect()
+}
+
+fn point_for(line: &Line, name: &str, value: f64) -> Result<PointId, String> {
+    let point = line.catalog.find(name).ok_or("there is no such point")?;
+    line.catalog.domain(point).admit(value).map_err(|misfit| format!("it {misfit}"))?;
+    let is_written = line.catalog.kind(point) == PointKind::Written;
+    is_written.then_some(point).ok_or_else(|| "it is not a setting".into())
+}
+
+/// Adds what control would have saved of its own, on the cautious side, so that nothing starts unasked.
+fn with_latches(line: &Line, mut values: BTreeMap<PointId, f64>) -> Vec<(PointId, f64)> {
+    for motor in &line.motors {
+        let Some(&command) = values.get(&motor.command) else { continue };
+        // It runs on if it is found running, and is otherwise tripped.
+        let may_run = Command::of(command) != Command::Stop;
+        values.insert(motor.held, 0.0);
+        values.extend(motor.on.map(|on| (on, f64::from(may_run))));
+    }
+    let latching = line.loops.iter().filter(|it| values.contains_key(&it.points.mode));
+    let latches = Vec::from_iter(latching.filter_map(|it| Some((it.points.held?, 1.0))));
+    // A program would take this for its first start, and give its orders afresh.
+    values.extend(line.programs.iter().map(|it| (it.fault, Stop::MemoryLost.value())));
+    let marks = line.marks(|point| values.get(&point).copied());
+    values.extend(latches.into_iter().chain(marks));
+    values.into_iter().collect()
+}
