@@ -14,16 +14,27 @@ pub fn detection_cycle(cycle: Duration) -> Duration {
     cycle.min(Timing::default().cycle)
 }
 
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
 // The response timeout: how long a gateway waits for its command before it complains.
 
-/// A healthy holder answers in a millisecond, but its scheduler may not.
-pub fn shortest_timeout(cycle: Duration) -> Duration {
+/// A healthy holder answers in a millisecond, but its scheduler may not. This allows for a bad one.
+pub fn cautious_timeout(cycle: Duration) -> Duration {
     detection_cycle(cycle) * 4 / 25
+}
+
+/// The least timeout on a link that calls for this patience, if that is known yet. On a machine with twice
+/// as much work as cores, no holder was late for two of the shortest.
+pub fn least_timeout(patience: Option<Duration>, cycle: Duration) -> Duration {
+    let cautious = cautious_timeout(cycle);
+    patience.map_or(cautious, |it| (it / QUIET_TIMEOUTS).max(ms(5)).min(cautious))
 }
 
 /// Whether a network with this timeout loses and delays next to nothing.
 pub fn is_quiet(timeout: Duration, cycle: Duration) -> bool {
-    timeout <= shortest_timeout(cycle) * 3 / 2
+    timeout <= cautious_timeout(cycle) * 3 / 2
 }
 
 /// Whether a network with this timeout spends much of a cycle, or of a lease, in delivering it.
@@ -31,23 +42,10 @@ pub fn is_slow(timeout: Duration, cycle: Duration) -> bool {
     timeout > detection_cycle(cycle) / 2
 }
 
-/// The timeout is the mean response plus so many mean deviations. RFC 6298 takes four, but here one
-/// timeout only asks again, and it takes several to suspect.
-pub const DEVIATIONS: u32 = 2;
-/// Both means are over about so many responses, as the first is in that RFC.
-pub const MEAN_RESPONSES: u32 = 8;
-/// Or over so few once two in a row were late: the network has changed, and must be learned before
-/// its delays are taken for the holder's failure.
-pub const HASTY_MEAN_RESPONSES: u32 = 3;
-/// One late response is an accident, and counts as no more than this, lest it slow detection.
-pub const ACCIDENT_TIMEOUTS: u32 = 2;
-
 // A gateway's complaints.
 
 /// After this many repeats the outage is no accident, and the scans alone carry the complaint.
 pub const MOST_REPEATS: u32 = 10;
-/// On a quiet network they come fast, and these are enough to move the line. More would only fill a queue.
-pub const MOST_QUIET_REPEATS: u32 = QUIET_COMPLAINTS;
 /// Once so many tries have failed on a slow network, the holder is nudged between complaints...
 pub const NUDGE_AFTER_TRIES: u32 = 2;
 /// ...this often, because losses there come in bursts that are shorter than the timeout.
@@ -59,25 +57,35 @@ pub fn failing_lease(timing: &Timing) -> Duration {
     timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle * 2) / 2
 }
 
-// When the holder's link to a gateway is down. It is suspect one complaint, or half the time, sooner.
+// When the holder is down. It is suspect in two thirds of the time.
 
-/// On a quiet network the timeout is short, and what must be outwaited is the holder's scheduler.
-pub const QUIET_COMPLAINTS: u32 = 4;
-/// Otherwise it is loss, which seldom strikes most links together if there are so many gateways...
-pub const CORROBORATING_GATEWAYS: usize = 4;
-pub const CORROBORATED_COMPLAINTS: u32 = 3;
-/// ...and often does if there are fewer.
-pub const UNCORROBORATED_COMPLAINTS: u32 = 6;
+/// On a quiet network, what must be outwaited is the holder's scheduler, which makes every gateway wait alike.
+pub const QUIET_TIMEOUTS: u32 = 4;
+/// Otherwise it is loss, which seldom strikes many links together. So the gateways share this many timeouts...
+const SHARED_TIMEOUTS: u32 = 9;
+/// ...though each waits for at least and at most so many.
+const OWN_TIMEOUTS: (u32, u32) = (2, 6);
+
+/// How late the holder may be at each of so many gateways, on average, if the slowest has this timeout. It is
+/// a little under a whole number of those, since they differ a little. A timeout stops growing at a cycle, and
+/// the `round_trip` makes up for that.
+pub fn holders_patience(
+    timeout: Duration,
+    round_trip: Duration,
+    gateways: u32,
+    cycle: Duration,
+) -> Duration {
+    let for_the_scheduler = timeout * QUIET_TIMEOUTS;
+    let for_loss = (timeout * SHARED_TIMEOUTS / gateways)
+        .clamp(timeout * OWN_TIMEOUTS.0, timeout * OWN_TIMEOUTS.1)
+        + round_trip.min(detection_cycle(cycle)).saturating_sub(timeout * 3 / 5);
+    let patience = if is_quiet(timeout, cycle) { for_the_scheduler } else { for_loss };
+    patience - timeout / 5
+}
+
 /// One link alone fails far more often than most together, so it must for this long. Two need half.
 /// Any longer, and a takeover that then waits out a lease would miss its 2 s.
 pub const LONE_LINK_CYCLES: u32 = 7;
-
-/// So many complaints count only if they are nearly a timeout apart, by the slowest gateway's. One that
-/// has yet to learn that the network has slowed complains faster, and so does one that a sibling has
-/// made ask just before its scan. A slow network has no time to spare, so a cycle always does.
-pub fn least_span(complaints: u32, timeout: Duration, cycle: Duration) -> Duration {
-    (timeout * complaints.saturating_sub(1) * 9 / 10).min(detection_cycle(cycle))
-}
 
 /// Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
 pub fn patience_when_waiting(timing: &Timing) -> Duration {
@@ -97,7 +105,9 @@ pub const STALE_QUOTE_CYCLES: f64 = 1.5;
 pub const DOWN_CYCLES: u32 = 5;
 /// What a node said stays current this long, if it would have repeated itself several times since:
 /// a claimant, an invitation, or a gateway's new life against stragglers from its last.
-pub const CURRENT_CYCLES: u32 = 3;
+pub fn current_for(cycle: Duration) -> Duration {
+    (cycle * 3).max(ms(300))
+}
 
 /// A network that has lost a report counts as lossy for so long. The busy one loses two in that time.
 pub const LOSSY_CYCLES: u32 = 100;
@@ -120,16 +130,17 @@ pub const LEAD_TIMEOUTS: u32 = 7;
 /// another's vote to finish.
 pub const BETTER_COPY_CYCLES: u32 = 5;
 /// A claimant gives up if no gateway has shown its fence after this long.
-pub const UNHEARD_FENCE_CYCLES: u32 = 6;
+pub const UNHEARD_FENCE: Duration = ms(600);
 /// On a quiet network, after this long: three such claimants in a row then leave a fourth its time.
-pub const QUIET_UNHEARD_FENCE_CYCLES: u32 = 3;
+pub const QUIET_UNHEARD_FENCE: Duration = ms(300);
 /// A copy that was elected and not obeyed comes forward so much later, until some copy is obeyed.
 pub const REST_CYCLES: u32 = 2;
 /// After this long a takeover is overdue. A pre-vote or a claim starts afresh, and any candidate will do.
-pub const OVERDUE_CYCLES: u32 = 8;
+/// Like the others that give something up, it outlasts the longest round trip, however short the cycle is.
+pub const OVERDUE: Duration = ms(800);
 /// A candidate that has had no long probe answered stands after so long. By then each of four has had its
 /// turn and its election on a slow network. One that lacks only some answers stands once it is overdue.
-pub const NO_PROOF_CYCLES: u32 = 12;
+pub const NO_PROOF: Duration = ms(1_200);
 /// A takeover that may have to wait out a lease is given up only after so many.
 pub const TAKEOVER_LEASES: u32 = 2;
 
@@ -138,7 +149,7 @@ pub const TAKEOVER_LEASES: u32 = 2;
 /// However short the lease, it waits as long as for a claim's answers, and so outlasts a burst of loss.
 pub fn longest_unanswered(timing: &Timing) -> Duration {
     let cycle = detection_cycle(timing.cycle);
-    timing.usable_lease().saturating_sub(cycle * MISSED_CYCLES).max(cycle * OVERDUE_CYCLES)
+    timing.usable_lease().saturating_sub(cycle * MISSED_CYCLES).max(OVERDUE)
 }
 
 /// How often an overdue pre-vote is repeated. By then every copy is asking, and if the network is the
@@ -156,21 +167,20 @@ pub const DEAF_TIMEOUTS: u32 = 2;
 
 // A queue.
 
-/// A copy's round trip is the shortest to the last so many nodes that have answered it.
-pub const TIMED_NODES: usize = 3;
-
 /// From a round trip of so many cycles up, a queue stands. Below it, repeats that overlap save time.
 pub const QUEUED_CYCLES: u32 = 2;
 /// Where nothing is lost they save none, so there it is from this many: just above what a full link takes.
-pub const LOSSLESS_QUEUED_CYCLES: f64 = 1.25;
+pub fn lossless_queue(cycle: Duration) -> Duration {
+    detection_cycle(cycle) * 5 / 4
+}
 /// A queue may drain at any moment, so no answer is awaited in it for longer than this.
-pub const LONGEST_QUEUED_CYCLES: u32 = 5;
+pub const LONGEST_QUEUE: Duration = ms(500);
 
 // Voters.
 
 /// A starting copy backs a candidate for this long either side of the end of its silence, which is
 /// when the gateways' word is due.
-pub const EARLY_BACKING_CYCLES: u32 = OVERDUE_CYCLES / 2;
+pub const EARLY_BACKING_CYCLES: u32 = 4;
 
 /// A claimant that could drive is left to it for a cycle and this: its fence, lease and first command.
 pub const FIRST_COMMAND_TIMEOUTS: u32 = 3;
@@ -178,7 +188,7 @@ pub const FIRST_COMMAND_TIMEOUTS: u32 = 3;
 /// A claimant that gets its votes asks for a new lease in each cycle. One that has only repeated itself
 /// for this long, which outlasts a burst of loss, may be deaf, and the line is no longer left to it.
 pub fn longest_repetition(cycle: Duration) -> Duration {
-    cycle + detection_cycle(cycle) * (DOWN_CYCLES - 1)
+    cycle + ms(400)
 }
 
 /// For how long a holder's word on the gateways that it serves is believed: two renewals and a bit.

@@ -3,6 +3,7 @@
 
 use baton_model::{Epoch, GatewayId, Gateways, Roster};
 
+use crate::message::Case;
 use crate::{Awaited, Lease, Message, Quote, Report, Terms};
 
 impl Message {
@@ -11,8 +12,9 @@ impl Message {
         match self {
             Self::Recall { .. }
             | Self::Probe(_)
-            | Self::Ping
-            | Self::Pong
+            | Self::NewTenure(_)
+            | Self::Ping(_)
+            | Self::Pong(_)
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => true,
@@ -32,7 +34,7 @@ impl Message {
                 report.fits(roster, report.quote.gateway)
             }
             Self::Fence(certificate) => roster.could_draw(certificate.body),
-            Self::Renew { lease, reach, serving, present, .. } => {
+            Self::Renew { lease, case: Case { reach, serving, present, .. }, .. } => {
                 lease.fits(roster)
                     && has_all(reach)
                     && has_all(serving)
@@ -46,7 +48,7 @@ impl Message {
             Self::Vote { epoch, remainders, .. } => {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
             }
-            Self::Claim(epoch)
+            Self::Claim(epoch, _)
             | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
             | Self::WouldCosign(epoch)
@@ -62,8 +64,9 @@ impl Message {
         match self {
             Self::Recall { .. }
             | Self::Probe(_)
-            | Self::Ping
-            | Self::Pong
+            | Self::NewTenure(_)
+            | Self::Ping(_)
+            | Self::Pong(_)
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => Epoch::NONE,
@@ -77,7 +80,7 @@ impl Message {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)
             }
             Self::PreVoteReply { promised: epoch, .. }
-            | Self::Claim(epoch)
+            | Self::Claim(epoch, _)
             | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
             | Self::WouldCosign(epoch)

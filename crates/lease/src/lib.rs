@@ -31,7 +31,6 @@ mod message;
 mod outbox;
 mod pass;
 mod recall;
-mod round_trips;
 #[cfg(test)]
 mod tests;
 mod token;
@@ -41,6 +40,6 @@ pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
 pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;
-pub use message::{Awaited, Complaint, Message, Padding, Report, Start};
+pub use message::{Awaited, Complaint, Message, Report, Start};
 pub use pass::{Pass, PassError, PassTerms};
 pub use token::{NewestWrite, Petition, Tally, Terms, Token, TokenError};

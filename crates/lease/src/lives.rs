@@ -42,6 +42,7 @@ impl Lives {
             }
             Message::PreVoteReply { tenure, .. }
             | Message::Promise { tenure, .. }
+            | Message::NewTenure(tenure)
             | Message::Vote { tenure: Some(tenure), .. } => _ = self.heard.insert(from, tenure),
             _ => {}
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
+use baton_wire::{Heartbeat, Padding};
 use serde::{Deserialize, Serialize};
 
 use crate::figures;
@@ -36,8 +37,8 @@ pub enum Message {
     /// It does.
     Echo(Stamp, Report),
 
-    /// A candidate asks for a promise to sign no older epoch.
-    Claim(Epoch),
+    /// A candidate asks for a promise to sign no older epoch, and says how long its voters take to answer.
+    Claim(Epoch, #[serde(deserialize_with = "baton_model::bounded::span")] Duration),
     /// The promise. The voter has promised no other copy anything after `rival`, and has signed no
     /// lease between `leased` and this epoch.
     Promise { epoch: Epoch, signature: Signature, rival: Epoch, leased: Epoch, tenure: Tenure },
@@ -46,20 +47,23 @@ pub enum Message {
     /// The owner of this epoch was elected, and has given up. No copy need wait for it any longer.
     Withdraw(Epoch),
 
-    /// A holder or claimant asks a copy for a lease, and says which gateways it hears, and which gateways
-    /// and copies it has working.
-    Renew { lease: Lease, release: Release, reach: Gateways, serving: Gateways, present: Copies },
+    /// A holder or claimant asks a copy for a lease, at this time on its clock.
+    Renew { lease: Lease, sent: Stamp, case: Case },
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
     /// A signature on the lease of this epoch that was `asked` for at that stamp. It is not to be
-    /// used until the `remainders` have run out, or been made void. A copy names its `tenure`, here and in its earlier answers.
+    /// used until the `remainders` have run out, or been made void. A copy names its `tenure`, here and in its earlier answers,
+    /// and when the request that it answers was `sent`.
     Vote {
         epoch: Epoch,
         asked: Stamp,
         signature: Signature,
         remainders: Vec<Remainder>,
         tenure: Option<Tenure>,
+        sent: Option<Stamp>,
     },
+    /// A copy tells a claimant that its tenure has changed, so that its votes for earlier requests cannot count.
+    NewTenure(Tenure),
     /// The voter has promised this later epoch.
     Outranked(Epoch),
     /// The gateway will not co-sign for the token of this epoch.
@@ -75,10 +79,10 @@ pub enum Message {
     /// It would, for the token of this epoch.
     WouldCosign(Epoch),
 
-    /// A standby tries a link that it would need in a takeover.
-    Ping,
+    /// A node tries a link that is idle, or tries one at full size.
+    Ping(Heartbeat),
     /// The answer.
-    Pong,
+    Pong(Heartbeat),
 
     /// As `Outranked`, but nobody has asked the voter for anything in that epoch. It is usually a ceiling.
     ClaimAbove(Epoch),
@@ -94,25 +98,22 @@ pub enum Message {
     Word(Stamp, Report),
 }
 
-/// Bytes that say nothing, and fill a datagram.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<u8>", into = "Vec<u8>")]
-pub struct Padding;
-
-impl Padding {
-    /// What the longest stamp and boot id leave of a datagram.
-    const BYTES: usize = 1_138;
-}
-
-impl From<Padding> for Vec<u8> {
-    fn from(_: Padding) -> Self {
-        vec![0; Padding::BYTES]
+impl Message {
+    /// The sending that it answers, if it is an answer that comes at once.
+    pub(crate) fn answers(&self) -> Option<Stamp> {
+        match *self {
+            Self::Echo(sent, _) | Self::LongEcho(sent, ..) => Some(sent),
+            Self::Vote { sent, .. } => sent,
+            _ => None,
+        }
     }
-}
 
-impl From<Vec<u8>> for Padding {
-    fn from(_: Vec<u8>) -> Self {
-        Self
+    /// Whether it says all that the older one does, for a later sending of the same question.
+    pub(crate) fn updates(&self, older: &Self) -> bool {
+        match (self, older) {
+            (Self::Vote { asked, .. }, Self::Vote { asked: same, .. }) => asked == same,
+            _ => false,
+        }
     }
 }
 
@@ -173,6 +174,22 @@ pub struct PreVote {
     pub overdue: bool,
     /// Whether its points have long been out of touch, so that it could not get the setpoints.
     pub out_of_touch: bool,
+}
+
+/// What a holder or a claimant says of itself when it asks for a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Case {
+    /// What is to end the grants to older epochs.
+    pub release: Release,
+    /// The gateways that it hears.
+    pub reach: Gateways,
+    /// Those that obey it.
+    pub serving: Gateways,
+    /// The copies that vote for it.
+    pub present: Copies,
+    /// How long a majority takes to answer it.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    pub round_trip: Duration,
 }
 
 /// How a gateway is being served. It goes to every copy with every scan.

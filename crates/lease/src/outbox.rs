@@ -6,10 +6,10 @@ use std::time::Duration;
 use baton_model::{
     BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing,
 };
+use baton_wire::{LinkTable, PeerLink};
 
 use crate::certificate::Statement;
 use crate::lives::Lives;
-use crate::round_trips::RoundTrips;
 use crate::{Effect, Event, Message, Notary, Signature};
 
 /// What every part of a machine needs: who it is, the line's rules, and a way to act.
@@ -24,7 +24,10 @@ pub(crate) struct Outbox {
     pub deadline: LocalTime,
     /// No question is repeated sooner than this. Only a copy sets it.
     pub least_retry: Duration,
-    pub round_trips: RoundTrips,
+    /// What a copy knows of its links.
+    pub links: LinkTable,
+    /// When the first probe left, of those since the last answer from anybody.
+    pub probed_at: Option<LocalTime>,
     pub lives: Lives,
     me: NodeId,
     effects: VecDeque<Effect>,
@@ -42,7 +45,8 @@ impl Outbox {
             notary,
             deadline: LocalTime::default(),
             least_retry: Duration::ZERO,
-            round_trips: RoundTrips::default(),
+            links: LinkTable::default(),
+            probed_at: None,
             lives: Lives::new(boot),
             me,
             effects: VecDeque::new(),
@@ -56,6 +60,7 @@ impl Outbox {
         match to.into() {
             to if to == self.me => self.to_self.push_back(message),
             to => {
+                self.effects.retain(|it| !matches!(it, Effect::Send(other, older) if *other == to && message.updates(older)));
                 let effect = Effect::Send(to, message);
                 if !self.effects.contains(&effect) {
                     self.effects.push_back(effect);
@@ -64,10 +69,54 @@ impl Outbox {
         }
     }
 
+    /// Sends a question whose answer will name the time of its sending.
+    pub fn ask(
+        &mut self,
+        now: LocalTime,
+        to: impl Into<NodeId>,
+        question: impl FnOnce(Stamp) -> Message,
+    ) {
+        let to = to.into();
+        if to != self.me {
+            self.links.link_mut(to).note_question(now);
+        }
+        self.send(to, question(self.stamp(now)));
+    }
+
+    /// Takes any message, for what it shows of its link.
+    pub fn hear(&mut self, now: LocalTime, from: NodeId, message: &Message) {
+        if from == self.me {
+            return;
+        }
+        if let &Message::Pong(heartbeat) = message {
+            self.links.note_heartbeat(now, self.boot, from, heartbeat);
+        }
+        let link = self.links.link_mut(from);
+        link.note_message(now);
+        if let Some(took) = message.answers().and_then(|sent| sent.age(self.boot, now)) {
+            link.note_answer(now, now - took);
+            self.probed_at = None;
+        }
+    }
+
     /// Asks a gateway whether it hears us.
     pub fn probe(&mut self, now: LocalTime, gateway: GatewayId) {
-        self.round_trips.note_probe(now);
-        self.send(gateway, Message::Probe(self.stamp(now)));
+        self.probed_at.get_or_insert(now);
+        self.ask(now, gateway, Message::Probe);
+    }
+
+    /// What the network takes just now, at the least.
+    pub fn round_trip(&self, now: LocalTime) -> Duration {
+        self.links.present_round_trip(now - self.timing.lease).unwrap_or_default()
+    }
+
+    /// How long the quickest majority takes to answer us, of the copies that have lately been heard.
+    pub fn majority_round_trip(&self, now: LocalTime) -> Duration {
+        let links = self.roster.copy_ids().map(|copy| self.links.link(copy));
+        let heard = links.filter(|link| link.heard_at() > Some(now - self.timing.lease));
+        let mut answers = Vec::from_iter(heard.filter_map(PeerLink::round_trip));
+        answers.sort_unstable();
+        answers.into_iter().take(self.roster.majority() - 1).next_back().unwrap_or_default()
     }
 
     pub fn save(&mut self, epoch: Epoch) {

@@ -68,6 +68,13 @@ impl Recall {
         }
     }
 
+    /// A source that asks us has ended its silence, so its answer need not wait for our next round.
+    pub fn hear_question(&self, now: Now, source: NodeId, out: &mut Outbox) {
+        if !self.is_silent(now) && self.answer_of(source).is_none() {
+            out.send(source, Message::Recall { asker: out.boot });
+        }
+    }
+
     pub fn hear(&mut self, now: Now, source: NodeId, memory: Memory) {
         let is_news = !self.is_live(source) || matches!(memory, Memory::Reseed(_));
         if is_news && !self.is_silent(now) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_control::{Patch, Sample};
-use baton_lease::{Cause, Padding, Proof, Report};
+use baton_lease::{Cause, Proof, Report};
 use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Loops, Outcome, Stamp};
 use baton_points::Refill;
 use baton_wire::Packet;
@@ -56,10 +56,6 @@ pub enum Message {
         /// The copy's.
         at: Stamp,
     },
-    /// From any node to another, to try their link at full length. Their threads see to these.
-    LongPing(Padding),
-    /// The answer.
-    LongPong(Padding),
     /// Between a gateway and a copy, when one may have lost the ids of some actions.
     Refill(Refill),
     /// From the copy that claims this epoch to a last holder that may not hear the restarted gateways:

@@ -34,8 +34,8 @@ pub use keys::{
 };
 pub use link::LinkState;
 pub use liveness::{
-    HEARTBEAT, Health, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable, MOST_PATIENCE,
-    PeerLink,
+    HEARTBEAT, Health, Heartbeat, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable,
+    MOST_PATIENCE, PATIENCE_MEMORY, Padding, PeerLink,
 };
 pub use origins::{Origin, Origins};
 pub use queue_watch::QueueWatch;

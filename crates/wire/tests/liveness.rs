@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, LocalTime};
+use baton_model::{BootId, CopyId, LocalTime};
 use baton_wire::{
-    HEARTBEAT, Health, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable, MOST_PATIENCE,
-    PeerLink,
+    HEARTBEAT, Health, Heartbeat, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable,
+    MOST_PATIENCE, PeerLink,
 };
 
 const A: CopyId = CopyId(0);
@@ -78,7 +78,7 @@ fn patience_is_three_times_the_last_minutes_third_longest_lateness() {
 
 #[test]
 fn a_late_link_is_suspect_at_half_its_patience_and_down_at_all_of_it() {
-    let mut table = LinkTable::default();
+    let mut table = LinkTable::<CopyId>::default();
     table.link_mut(A).note_question(at(0));
     let verdicts = [29, 30, 60].map(|now| {
         table.link_mut(B).note_message(at(now));
@@ -91,7 +91,7 @@ fn a_late_link_is_suspect_at_half_its_patience_and_down_at_all_of_it() {
 
 #[test]
 fn a_node_that_hears_nobody_suspects_nobody() {
-    let mut table = LinkTable::default();
+    let mut table = LinkTable::<CopyId>::default();
     table.link_mut(B).note_message(at(0));
     [A, B].into_iter().for_each(|peer| table.link_mut(peer).note_question(at(10)));
     assert_eq!([A, B].map(|peer| table.health(at(5_000), peer)), [Health::Up; 2]);
@@ -103,4 +103,44 @@ fn only_an_idle_link_needs_a_heartbeat() {
     assert_eq!(link.next_heartbeat(), at(0));
     link.note_question(at(100));
     assert_eq!(link.next_heartbeat(), at(100) + HEARTBEAT);
+}
+
+/// Polls a table with one peer every 100 ms for so long. The peer sends back at once what `passes`.
+/// Returns how many heartbeats were of full size.
+fn beat(
+    table: &mut LinkTable<CopyId>,
+    span: std::ops::Range<u64>,
+    passes: fn(Heartbeat) -> bool,
+) -> usize {
+    let mut full = 0;
+    for now in span.step_by(100) {
+        for (peer, heartbeat) in table.poll_heartbeats(at(now), BootId(1)) {
+            full += usize::from(heartbeat.padding.is_some());
+            if passes(heartbeat) {
+                table.note_heartbeat(at(now + 1), BootId(1), peer, heartbeat);
+            }
+        }
+    }
+    full
+}
+
+#[test]
+fn a_link_that_loses_only_long_datagrams_is_called_narrow_within_five_seconds_and_then_sound_again()
+{
+    for began in (10_000..13_000).step_by(500) {
+        let mut table = LinkTable::with_heartbeats(at(0), [A]);
+        assert!(beat(&mut table, 0..began, |_| true) <= 4);
+        beat(&mut table, began..began + 4_500, |heartbeat| heartbeat.padding.is_none());
+        assert_eq!((table.narrow().count(), table.blocked(at(began + 4_500)).count()), (1, 0));
+        beat(&mut table, began + 4_500..began + 5_500, |_| true);
+        assert_eq!(table.narrow().count(), 0);
+    }
+}
+
+#[test]
+fn a_silent_peer_is_blocked_within_two_seconds_and_gets_only_one_long_datagram() {
+    let mut table = LinkTable::with_heartbeats(at(0), [A]);
+    let full = beat(&mut table, 0..2_000, |_| false);
+    assert_eq!(Vec::from_iter(table.blocked(at(2_000))), [A]);
+    assert_eq!((full + beat(&mut table, 2_000..60_000, |_| false), table.narrow().count()), (1, 0));
 }

@@ -30,7 +30,7 @@ impl Path {
     fn of_message(message: &Message) -> Option<Self> {
         Some(match message {
             Message::Command(command) if command.computed.is_none() => Self::OutputsHeld,
-            Message::Lease(Lease::Claim(_)) => Self::Claimed,
+            Message::Lease(Lease::Claim(..)) => Self::Claimed,
             Message::Lease(Lease::Promise { .. }) => Self::Promised,
             Message::Lease(Lease::Fence(_)) => Self::FenceSent,
             Message::Lease(Lease::Vote { .. }) => Self::Voted,

@@ -143,6 +143,17 @@ fn a_line_is_degraded_while_a_gateway_gets_only_short_datagrams() {
 }
 
 #[test]
+fn a_line_is_degraded_while_a_copys_sensors_come_on_a_port_that_takes_only_short_datagrams() {
+    let plant = Plant::start("");
+    let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    let socket = socket_of(&plant, "c", line.copies[2].quiet.first());
+    drop_if(&socket, (LOAD_LENGTH, 0), (IS_ABOVE, 300));
+    wait_for_reason(&plant, "long datagrams are lost between it and");
+    SockRef::from(&socket).detach_filter().unwrap();
+    plant.site.wait_for_health("healthy");
+}
+
+#[test]
 fn a_line_is_degraded_while_a_gateways_lease_port_gets_only_short_datagrams() {
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();

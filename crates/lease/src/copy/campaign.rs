@@ -226,16 +226,12 @@ impl Campaign {
     fn is_hopeless(&self, now: LocalTime, detector: &Detector, out: &Outbox) -> bool {
         let cycle = figures::detection_cycle(out.timing.cycle);
         let Phase::Elected { fencing_since, claim, term } = &self.phase else {
-            return now - self.phase_began >= cycle * figures::OVERDUE_CYCLES;
+            return now - self.phase_began >= figures::OVERDUE;
         };
         let is_quiet = detector.is_quiet(now) && figures::is_quiet(detector.queued, cycle);
-        let cycles = if is_quiet {
-            figures::QUIET_UNHEARD_FENCE_CYCLES
-        } else {
-            figures::UNHEARD_FENCE_CYCLES
-        };
+        let patience = if is_quiet { figures::QUIET_UNHEARD_FENCE } else { figures::UNHEARD_FENCE };
         let no_gateway_hears = detector.newest_fence() < claim.body
-            && fencing_since.is_some_and(|since| now - since >= cycle * cycles);
+            && fencing_since.is_some_and(|since| now - since >= patience);
         // Only this phase may have to wait for grants to run out.
         no_gateway_hears
             || term.has_waited_too_long(now, out)
@@ -249,8 +245,7 @@ impl Campaign {
         detector: &Detector,
         out: &mut Outbox,
     ) {
-        let overdue =
-            needed_for >= figures::detection_cycle(out.timing.cycle) * figures::OVERDUE_CYCLES;
+        let overdue = needed_for >= figures::OVERDUE;
         let retry = match self.phase {
             _ if !overdue => detector.retry(now),
             Phase::PreVoting { .. } => {
@@ -378,7 +373,7 @@ impl Campaign {
             }
             Phase::Claiming(claim) => {
                 for copy in copies.filter(|&copy| !claim.has(copy.into())) {
-                    out.send(copy, Message::Claim(claim.body));
+                    out.send(copy, Message::Claim(claim.body, out.majority_round_trip(now)));
                 }
             }
             Phase::Elected { .. } => {}

@@ -31,6 +31,8 @@ pub(super) struct Detector {
     missed_report_at: Option<LocalTime>,
     /// The round trip, while a queue stands. Complaints that are no longer show only the queue.
     pub queued: Duration,
+    /// The same, whether one stands or not.
+    pub round_trip: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,16 +44,43 @@ pub(super) struct Heard {
     pub heard_us_at: Option<LocalTime>,
     /// Whether we knew an earlier life of it, and nobody has fenced or driven this one.
     is_just_restarted: bool,
-    complaints: u32,
-    first_complaint: Stamp,
+    outage: Option<Outage>,
     /// How long it had gone without a command, if we have seen this life have one.
     uncommanded_for: Option<Duration>,
 }
 
+/// What we have heard of a gateway's present complaints.
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    first: Stamp,
+    last: Stamp,
+    /// Each complaint that has come adds the time since the one before, up to a timeout. So this runs only
+    /// while we hear the gateway, and a blackout adds nothing.
+    lateness: Duration,
+}
+
+impl Outage {
+    /// The outage after this report, which follows the `last` of its life.
+    fn after(last: Option<Heard>, report: &Report, timeout: Duration) -> Option<Self> {
+        let (complaint, stamp) = (report.complaint?, report.quote.stamp);
+        let earlier = last.and_then(|last| last.report.complaint.zip(last.outage));
+        Some(match earlier {
+            Some((same, outage)) if same == complaint => outage,
+            Some((earlier, outage)) if earlier.outage == complaint.outage => {
+                let waited = stamp.since(outage.last).unwrap_or_default().min(timeout);
+                Self { last: stamp, lateness: outage.lateness + waited, ..outage }
+            }
+            _ => Self { first: stamp, last: stamp, lateness: report.response_timeout },
+        })
+    }
+}
+
 impl Heard {
-    /// By the gateway's clock. Their arrivals would add the difference between two delays.
-    fn complained_for(&self) -> Duration {
-        self.report.quote.stamp.since(self.first_complaint).unwrap_or_default()
+    /// The holder's lateness here, once the complaints have lasted so long by the gateway's clock. Their
+    /// arrivals would add the difference between two delays.
+    fn lateness_after(&self, span: Duration) -> Duration {
+        let has_lasted = |it: &Outage| self.report.quote.stamp.since(it.first) >= Some(span);
+        self.outage.filter(has_lasted).map(|outage| outage.lateness).unwrap_or_default()
     }
 }
 
@@ -61,7 +90,7 @@ pub(super) struct Suspicion {
     pub suspect: Epoch,
     pub unserved: Gateways,
     pub cause: Cause,
-    /// If not, one more complaint would prove it. That is soon enough to ask for pre-votes.
+    /// If not, the holder has used most of its patience. That is soon enough to ask for pre-votes.
     pub is_proven: bool,
 }
 
@@ -84,11 +113,13 @@ impl Detector {
             newest_obeyed_since: LocalTime::default(),
             missed_report_at: None,
             queued: Duration::ZERO,
+            round_trip: Duration::ZERO,
         }
     }
 
     /// Returns whether the report is news, rather than a repeat or a straggler.
     pub fn hear(&mut self, Now { local: now, patient }: Now, report: Report) -> bool {
+        let timeout = self.slowest_timeout(now).max(report.response_timeout);
         let slot = &mut self.gateways[report.quote.gateway.index()];
         let stamp = report.quote.stamp;
         let last = slot.filter(|last| last.report.quote.stamp.boot() == stamp.boot());
@@ -100,7 +131,7 @@ impl Detector {
         // hear one life, another that has come no further is a straggler.
         let progress = |report: Report| (report.quote.fence, report.ready);
         let is_current = |other: Heard| {
-            now - other.at < self.timing.cycle * figures::CURRENT_CYCLES
+            now - other.at < figures::current_for(self.timing.cycle)
                 && progress(other.report) >= progress(report)
         };
         if last.is_none() && slot.is_some_and(is_current) {
@@ -115,14 +146,6 @@ impl Detector {
         if since_last.is_some_and(|it| it > cycle * 3 / 2 && it < cycle * figures::DOWN_CYCLES) {
             self.missed_report_at = Some(now);
         }
-        let earlier = last.and_then(|last| Some((last, last.report.complaint?)));
-        let (complaints, first_complaint) = match (report.complaint, earlier) {
-            (None, _) => (0, stamp),
-            (Some(this), Some((last, that))) if this.outage == that.outage => {
-                (last.complaints + u32::from(this.number != that.number), last.first_complaint)
-            }
-            _ => (1, stamp),
-        };
         let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
         let obeyed_at = report
             .reminded
@@ -143,8 +166,7 @@ impl Detector {
             patiently_at: patient,
             heard_us_at,
             is_just_restarted,
-            complaints,
-            first_complaint,
+            outage: Outage::after(last, &report, timeout),
             uncommanded_for,
         });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
@@ -252,8 +274,7 @@ impl Detector {
 
     /// Whether every gateway in reach has gone without a command for longer than a takeover usually takes.
     pub fn is_output_overdue(&self, now: LocalTime) -> bool {
-        let span = figures::detection_cycle(self.timing.cycle) * figures::OVERDUE_CYCLES;
-        self.ready(now).all(|heard| heard.report.idle.is_none_or(|idle| idle >= span))
+        self.ready(now).all(|heard| heard.report.idle.is_none_or(|idle| idle >= figures::OVERDUE))
     }
 
     /// Whether every gateway in reach had missed its commands by `then`, and has had none since.
@@ -297,10 +318,12 @@ impl Detector {
 
     /// How long an answer takes on this network, at the slowest gateway.
     pub fn response_timeout(&self, now: LocalTime) -> Duration {
-        let slowest =
-            self.ready(now).map(|heard| heard.report.response_timeout).max().unwrap_or_default();
-        let cycle = figures::detection_cycle(self.timing.cycle);
-        slowest.clamp(figures::shortest_timeout(cycle), cycle)
+        self.slowest_timeout(now).max(figures::cautious_timeout(self.timing.cycle))
+    }
+
+    fn slowest_timeout(&self, now: LocalTime) -> Duration {
+        let slowest = self.ready(now).map(|heard| heard.report.response_timeout).max();
+        slowest.unwrap_or_default().min(figures::detection_cycle(self.timing.cycle))
     }
 
     pub fn is_quiet(&self, now: LocalTime) -> bool {
@@ -328,54 +351,52 @@ impl Detector {
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
         (self.response_timeout(now) / figures::RETRIES_PER_TIMEOUT)
-            .max(figures::shortest_timeout(self.timing.cycle))
+            .max(figures::cautious_timeout(self.timing.cycle))
             .min(self.timing.retry)
     }
 
     /// Why the line should change hands, if it should, or soon may.
     pub fn suspicion(&self, now: LocalTime) -> Option<Suspicion> {
-        let enough = match self.reach(now).len() {
-            _ if self.is_quiet(now) => figures::QUIET_COMPLAINTS,
-            figures::CORROBORATING_GATEWAYS.. => figures::CORROBORATED_COMPLAINTS,
-            _ => figures::UNCORROBORATED_COMPLAINTS,
-        };
-        let early = || {
-            let suspicion = self.suspicion_at(now, enough - 1, figures::LONE_LINK_CYCLES / 2)?;
-            Some(Suspicion { is_proven: false, ..suspicion })
-        };
-        self.suspicion_at(now, enough, figures::LONE_LINK_CYCLES).or_else(early)
+        let early = || Some(Suspicion { is_proven: false, ..self.suspicion_at(now, true)? });
+        self.suspicion_at(now, false).or_else(early)
     }
 
-    /// The suspicion, if so many complaints in a row are `enough`, and a link is lost after `cycles`.
-    fn suspicion_at(&self, now: LocalTime, enough: u32, cycles: u32) -> Option<Suspicion> {
+    /// The suspicion, or the one that may soon be proved.
+    fn suspicion_at(&self, now: LocalTime, is_early: bool) -> Option<Suspicion> {
         let suspect = self.ready(now).map(|heard| heard.report.quote.fence).max()?;
         let reach = self.reach(now);
         if suspect.is_token() {
             return Some(Suspicion::proven(suspect, reach, Cause::MajorityReturned));
         }
-        let least = figures::least_span(enough, self.response_timeout(now), self.timing.cycle)
-            .max(self.queued);
-        let unserved_for = |span: Duration| {
-            self.those(now, |heard| {
-                heard.complaints >= enough && heard.complained_for() >= span.max(least)
-            })
+        let (gateways, cycle) = (reach.len() as u32, self.timing.cycle);
+        let patience =
+            figures::holders_patience(self.slowest_timeout(now), self.round_trip, gateways, cycle);
+        let patience = if is_early { patience * 2 / 3 } else { patience };
+        let unserved_for = |span: Duration, patience| {
+            self.those(now, |it| it.lateness_after(span.max(self.queued)) >= patience)
         };
         // Gateways that have obeyed nobody since they started have no holder to be patient with.
         let has_holder = self.ready(now).any(|heard| heard.report.has_obeyed());
-        let unserved = unserved_for(match self.takeover {
+        let least = match self.takeover {
             Takeover::Wait if has_holder => figures::patience_when_waiting(&self.timing),
             Takeover::Wait | Takeover::Fence => Duration::ZERO,
-        });
-        let span = figures::detection_cycle(self.timing.cycle) * cycles;
+        };
+        // The holder's lateness is the sum over its gateways, to which it takes most of them to add enough.
+        let most_from_one = patience * gateways / (gateways / 2 + 1) + Duration::from_nanos(1);
+        let each =
+            self.ready(now).map(|it| it.lateness_after(least.max(self.queued)).min(most_from_one));
+        let most_are_unserved = each.sum::<Duration>() >= patience * gateways;
+        let unserved = unserved_for(least, patience / 2);
+        let span = figures::detection_cycle(cycle) * figures::LONE_LINK_CYCLES
+            / if is_early { 2 } else { 1 };
         // One gateway also complains while its commands come, if loss has cost it a renewal.
         let commanded = self.those(now, |it| it.uncommanded_for.is_some_and(|idle| idle < span));
-        let lost = unserved_for(span).without(commanded);
+        let lost = unserved_for(span, patience).without(commanded);
         let is_one_lost = (1..reach.len()).contains(&lost.len());
         // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.
-        let lately = unserved_for(span / 2);
+        let lately = unserved_for(span / 2, patience);
         let are_two_lost =
             lately.len() > 1 && !self.served(now, |_| true).without(lately).is_empty();
-        let most_are_unserved = unserved.len() * 2 > reach.len();
         let cause = if most_are_unserved && self.ready(now).all(|h| h.report.idle.is_none()) {
             Cause::Vacant
         } else if is_one_lost || are_two_lost {

@@ -40,8 +40,7 @@ impl Handover {
     /// Unless one is named, each copy that votes is given a few cycles, and then the next.
     fn successor(&self, now: LocalTime, present: Copies, out: &Outbox) -> Option<CopyId> {
         let others = ring_from(self.epoch.owner(), out.roster).skip(1);
-        let turn = (now - self.ordered_at)
-            .div_duration_f32(out.timing.cycle * figures::CURRENT_CYCLES)
+        let turn = (now - self.ordered_at).div_duration_f32(figures::current_for(out.timing.cycle))
             as usize;
         self.to.or_else(|| others.filter(|&copy| present.contains(copy)).cycle().nth(turn))
     }

@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{GatewayId, Gateways, LocalTime, Stamp, Timing};
+use baton_wire::Padding;
 
 use super::detector::Detector;
 use crate::outbox::Outbox;
-use crate::{Message, Padding, figures};
+use crate::{Message, figures};
 
 #[derive(Debug)]
 pub(super) struct Links {
@@ -45,10 +46,9 @@ impl Links {
         detector: &Detector,
         timing: &Timing,
     ) -> Gateways {
-        let cycles =
-            if self.proven.is_empty() { figures::NO_PROOF_CYCLES } else { figures::OVERDUE_CYCLES };
+        let patience = if self.proven.is_empty() { figures::NO_PROOF } else { figures::OVERDUE };
         let wanted = match detector.is_lossy(now) {
-            _ if needed_for >= figures::detection_cycle(timing.cycle) * cycles => 0,
+            _ if needed_for >= patience => 0,
             _ if detector.queued >= timing.cycle * figures::QUEUED_CYCLES => 0,
             true => usize::MAX,
             false => usize::from(self.proven.is_empty()),

@@ -3,16 +3,18 @@
 mod aging;
 mod campaign;
 mod ceiling;
+mod claimant;
 mod detector;
 mod handover;
+mod heartbeats;
 mod links;
 mod office;
+mod pacing;
 mod quoting;
 mod reminders;
 mod request;
 mod rivals;
 mod role;
-mod spare_links;
 mod stand_in;
 mod start;
 mod status;
@@ -28,6 +30,7 @@ use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
     Stamp,
 };
+use baton_wire::LinkTable;
 
 use self::aging::Aging;
 use self::campaign::Campaign;
@@ -37,14 +40,13 @@ pub use self::handover::HandoverError;
 use self::reminders::Reminders;
 use self::rivals::Rivals;
 use self::role::{Member, Role};
-use self::spare_links::SpareLinks;
 use self::stand_in::StandIn;
 pub use self::status::{GatewayView, Readiness, Status};
 pub use self::succession::Cause;
 use self::succession::Elections;
 use self::survival::{Offer, Survival};
 use self::term::Term;
-use self::voter::{Renewal, Voter};
+use self::voter::Voter;
 use crate::message::{Memory, PreVote};
 use crate::outbox::Outbox;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
@@ -77,7 +79,8 @@ pub struct Elector {
     detector: Detector,
     /// By gateway.
     aging: Vec<Aging>,
-    spare_links: SpareLinks,
+    /// What the gateways say of a command's time on its way. Only they see whether any is lost.
+    in_flight_for: Duration,
     elections: Elections,
     is_leaving: bool,
     points_in_touch_at: LocalTime,
@@ -99,7 +102,9 @@ impl Elector {
         now: Now,
     ) -> Self {
         let ceiling = Ceiling::new(ceiling);
-        let out = Outbox::new(line, me.into(), boot, notary);
+        let mut out = Outbox::new(line, me.into(), boot, notary);
+        let others = line.roster().node_ids().filter(|&node| node != me.into());
+        out.links = LinkTable::with_heartbeats(now.local, others);
         Self {
             me,
             restart: line.restart,
@@ -116,7 +121,7 @@ impl Elector {
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
             aging: vec![Aging::default(); line.gateways.len()],
-            spare_links: SpareLinks::new(line.roster(), me, now.local),
+            in_flight_for: Duration::ZERO,
             elections: Elections::default(),
             is_leaving: false,
             points_in_touch_at: now.local,
@@ -135,20 +140,25 @@ impl Elector {
             return;
         }
         self.out.wake_at(now.local);
-        self.note_sender(now.local, from, &message);
+        self.out.hear(now.local, from, &message);
+        if let NodeId::Copy(copy) = from {
+            self.note_lives(copy, &message);
+        }
         match (from, message) {
-            (_, Message::Ping) => self.out.send(from, Message::Pong),
-            (_, Message::Pong) => self.spare_links.hear_pong(now.local, from),
+            (_, Message::Ping(heartbeat)) => self.out.send(from, Message::Pong(heartbeat)),
             (_, Message::Recall { asker }) => {
                 if let Some(memory) = self.memory_for(now, from, asker) {
                     let token = self.reminders.newest_token();
                     self.out.send(from, Message::Memory { asker, memory, token });
                 }
+                if let (NodeId::Copy(_), Some(recall)) = (from, self.role.recall()) {
+                    recall.hear_question(now, from, &mut self.out);
+                }
                 if let (NodeId::Copy(copy), Some(campaign)) = (from, self.role.campaign_mut()) {
                     campaign.handle_recall(now.local, copy, &self.out);
                 }
             }
-            (_, Message::Vote { epoch, asked, signature, remainders, tenure }) => {
+            (_, Message::Vote { epoch, asked, signature, remainders, tenure, .. }) => {
                 let elected =
                     self.role.member_mut().into_iter().flat_map(|it| it.office.terms_mut());
                 let survival = self.survival.as_mut().map(|survival| &mut survival.term);
@@ -208,7 +218,8 @@ impl Elector {
             && self.detector.hear(now, report)
         {
             if has_restarted {
-                self.out.round_trips.forget_probes();
+                // It was no queue that kept its answers away.
+                self.out.probed_at = None;
                 self.elections.restarted.insert(from);
             }
             self.aging[from.index()].hear(now.patient, report.quote.stamp, self.out.timing.lease);
@@ -237,24 +248,9 @@ impl Elector {
         self.detector.is_quiet(now)
     }
 
-    /// How long our questions have lately taken to be answered, at the least.
-    pub fn round_trip(&self, now: LocalTime) -> Duration {
-        self.out.round_trips.shortest(now, &self.out.timing)
-    }
-
     /// Whether the network has lately lost a gateway's report.
     pub fn network_is_lossy(&self, now: LocalTime) -> bool {
         self.detector.is_lossy(now)
-    }
-
-    /// For how long a repeat would only lengthen a queue. On a network that loses, it may save a cycle.
-    pub fn least_retry(&self, now: LocalTime) -> Duration {
-        if self.detector.is_lossy(now) { Duration::ZERO } else { self.out.least_retry }
-    }
-
-    /// From now on, a question is taken to be on its way for this long, as the gateways say that a command is.
-    pub fn set_in_flight_for(&mut self, span: Duration) {
-        self.out.round_trips.in_flight_for = span;
     }
 
     /// The ceiling of a [`Effect::Save`] is on disk.
@@ -272,8 +268,7 @@ impl Elector {
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
         self.allow_for_a_queue(now.local);
-        let holder = self.held_epoch(now).map(Epoch::owner);
-        self.spare_links.step(now.local, holder, &self.detector, &mut self.out);
+        self.step_heartbeats(now);
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
@@ -287,7 +282,11 @@ impl Elector {
                 self.handle_message(now, self.me.into(), message);
             }
             if self.out.deadline > now.local {
-                self.spare_links.deadline().into_iter().for_each(|at| self.out.wake_at(at));
+                self.out
+                    .links
+                    .heartbeat_deadline(now.local)
+                    .into_iter()
+                    .for_each(|at| self.out.wake_at(at));
                 return self.assert_state_is_legal();
             }
         }
@@ -374,35 +373,19 @@ impl Elector {
         }
     }
 
-    /// What a message shows of the network, and of its sender's life.
-    fn note_sender(&mut self, now: LocalTime, from: NodeId, message: &Message) {
-        if let Message::Vote { asked, .. } | Message::Echo(asked, _) | Message::LongEcho(asked, ..) =
-            *message
-            && let Some(took) = asked.age(self.out.boot, now)
-            && from != self.me.into()
-        {
-            self.out.round_trips.note_answer(now, from, took);
-        }
-        if let NodeId::Copy(copy) = from {
-            self.out.lives.hear(copy, message);
+    /// A claimant that waits for a starting copy would otherwise lose a round trip to each tenure that this changes.
+    fn note_lives(&mut self, from: CopyId, message: &Message) {
+        let before = self.out.lives.ours;
+        self.out.lives.hear(from, message);
+        let claim = self.claim_of_another().filter(|&claim| claim > self.detector.newest_obeyed());
+        if let Some(claim) = claim.filter(|_| self.out.lives.ours != before) {
+            self.out.send(claim.owner(), Message::NewTenure(self.out.lives.ours));
         }
     }
 
     /// A slower echo is no sign that we could drive its gateway, which refuses a command that takes so long.
     fn is_prompt(&self, now: LocalTime, asked: Stamp) -> bool {
         asked.age(self.out.boot, now).is_some_and(|age| age <= self.out.timing.max_input_age)
-    }
-
-    fn allow_for_a_queue(&mut self, now: LocalTime) {
-        let (is_quiet, out) = (self.detector.is_quiet(now), &mut self.out);
-        self.detector.queued = out.round_trips.queued(now, is_quiet, &out.timing);
-        // Gateways time only commands, so without a holder they go on calling a bad network quiet.
-        let is_lossy = self.detector.is_lossy(now);
-        out.least_retry = out.round_trips.least_retry(now, is_quiet && !is_lossy, &out.timing);
-        if !is_lossy {
-            let least = out.round_trips.least_lossless_retry(now, &out.timing);
-            out.least_retry = out.least_retry.max(least);
-        }
     }
 
     fn is_out_of_touch(&self, now: LocalTime) -> bool {
@@ -441,9 +424,9 @@ impl Elector {
             Message::Memory { asker, memory, .. } if asker == self.out.boot => {
                 self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from.into(), memory));
             }
-            Message::Claim(epoch) | Message::Withdraw(epoch) if epoch.owner() != from => {}
+            Message::Claim(epoch, _) | Message::Withdraw(epoch) if epoch.owner() != from => {}
             Message::PreVote(_)
-            | Message::Claim(_)
+            | Message::Claim(..)
             | Message::Withdraw(_)
             | Message::Renew { .. } => {
                 if is_about_to_vote {
@@ -465,7 +448,7 @@ impl Elector {
     fn answer_early(&mut self, now: LocalTime, from: CopyId, message: Message) {
         match message {
             Message::PreVote(PreVote { attempt, .. }) => self.back_early(now, from, attempt),
-            Message::Claim(epoch) => {
+            Message::Claim(epoch, _) => {
                 let out = &mut self.out;
                 // If it has to rise, it is synced by the time of our vote.
                 self.ceiling.covers(epoch, out);
@@ -489,7 +472,9 @@ impl Elector {
             Message::PreVote(pre_vote) => {
                 voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);
             }
-            Message::Claim(epoch) => voter.handle_claim(now, epoch, ceiling, out),
+            Message::Claim(epoch, round_trip) => {
+                voter.handle_claim(now, epoch, round_trip, &self.detector, ceiling, out)
+            }
             Message::Withdraw(epoch) => voter.handle_withdrawal(epoch),
             // A straggler. No gateway would obey it, and no fence could release our grant.
             Message::Renew { lease, .. }
@@ -497,12 +482,8 @@ impl Elector {
                     .quotes
                     .iter()
                     .all(|quote| self.detector.has_outlived(now.local, quote)) => {}
-            Message::Renew { lease, release, reach, serving, present }
-                if lease.epoch.owner() == from =>
-            {
-                let renewal =
-                    Renewal { epoch: lease.epoch, at: now.local, reach, serving, present, release };
-                voter.handle_renew(now, &lease, renewal, &self.detector, ceiling, out);
+            Message::Renew { lease, sent, case } if lease.epoch.owner() == from => {
+                voter.handle_renew(now, &lease, (sent, case), &self.detector, ceiling, out);
             }
             _ => {}
         }
@@ -518,6 +499,9 @@ impl Elector {
                 elections.newest_rival = elections.newest_rival.max(rival);
                 elections.last_driver = elections.last_driver.max(leased);
                 campaign.handle_promise(from.into(), epoch, signature);
+            }
+            (Some(campaign), Message::NewTenure(_)) => {
+                campaign.term_mut().into_iter().for_each(|term| term.handle_new_tenure(from))
             }
             (_, Message::Outranked(epoch)) => {
                 elections.outranked_by = elections.outranked_by.max(epoch)

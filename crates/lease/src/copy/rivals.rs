@@ -29,7 +29,7 @@ impl Rivals {
                 self.heard.insert(from, (pre_vote.reach.len(), now));
                 self.waiting.insert(from, pre_vote);
             }
-            Message::Claim(_) | Message::Renew { .. } => {
+            Message::Claim(..) | Message::Renew { .. } => {
                 self.heard.entry(from).and_modify(|(_, at)| *at = now);
                 self.waiting.remove(&from);
             }

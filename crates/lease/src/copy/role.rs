@@ -65,10 +65,10 @@ impl Role {
     }
 
     /// Moves on to voting. An unconfirmed voter keeps the promises and grants that it has made.
-    pub fn advance(&mut self, now: LocalTime, is_certain: bool) -> &mut Voter {
-        let newcomer = Self::Voting(Box::new(Member::new(now)));
+    pub fn advance(&mut self, is_certain: bool) -> &mut Voter {
+        let newcomer = Self::Voting(Box::new(Member::new()));
         let (recall, mut member) = match std::mem::replace(self, newcomer) {
-            Self::Starting(starting) => (starting.recall, Box::new(Member::new(now))),
+            Self::Starting(starting) => (starting.recall, Box::new(Member::new())),
             Self::Voting(mut member) => {
                 (member.unconfirmed.take().expect("it had something left to learn"), member)
             }
@@ -128,9 +128,9 @@ impl Role {
 }
 
 impl Member {
-    fn new(now: LocalTime) -> Self {
+    fn new() -> Self {
         Self {
-            voter: Voter::new(now),
+            voter: Voter::new(),
             unconfirmed: None,
             office: Office::Standby,
             turn: Turn::default(),

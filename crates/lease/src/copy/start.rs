@@ -70,8 +70,8 @@ impl Elector {
         let ours = reseed.unwrap_or(self.disk_memory());
         let Some((promised, is_certain)) = self.learned(now, ours) else { return };
         let early_request = self.role.starting_mut().and_then(|it| it.early_request.take());
-        let voter = self.role.advance(now.local, is_certain);
-        voter.recall(now.local, promised.max(self.signed_before));
+        let voter = self.role.advance(is_certain);
+        voter.recall(promised.max(self.signed_before));
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));

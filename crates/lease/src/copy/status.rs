@@ -29,6 +29,8 @@ pub struct Status {
     pub present: Copies,
     /// The nodes that do not answer on links which a takeover would need.
     pub blocked: Vec<NodeId>,
+    /// Those whose links carry only short datagrams.
+    pub narrow: Vec<NodeId>,
     /// The last word from each gateway, by id.
     pub gateways: Vec<Option<GatewayView>>,
 }
@@ -77,7 +79,7 @@ impl Elector {
     pub fn status(&self, now: Now) -> Status {
         let held = self.held_epoch(now);
         let leased_until = self.terms().filter_map(|term| term.leased_until(&self.out)).max();
-        let blocked = Vec::from_iter(self.spare_links.blocked());
+        let blocked = Vec::from_iter(self.out.links.blocked(now.local));
         let present = self.present(now.local).iter().filter(|&it| !blocked.contains(&it.into()));
         Status {
             readiness: self.readiness(now),
@@ -88,6 +90,7 @@ impl Elector {
             lease_left: leased_until.map(|until| until - now.local),
             present: present.collect(),
             blocked,
+            narrow: self.out.links.narrow().collect(),
             gateways: self.gateway_views(now).collect(),
         }
     }
@@ -96,9 +99,9 @@ impl Elector {
     pub(super) fn held_epoch(&self, now: Now) -> Option<Epoch> {
         let open = self.detector.audible(now.local).filter(|heard| heard.report.idle.is_some());
         let renewed = match self.role.voter() {
-            Some(voter) if self.detector.reach(now.local).is_empty() => {
-                voter.last_renewal(now.local, &self.out).filter(|last| !last.serving.is_empty())
-            }
+            Some(voter) if self.detector.reach(now.local).is_empty() => voter
+                .last_renewal(now.local, &self.out)
+                .filter(|last| !last.case.serving.is_empty()),
             _ => None,
         };
         let others = open.map(|heard| heard.report.quote.fence).chain(renewed.map(|r| r.epoch));

@@ -199,7 +199,7 @@ impl Elector {
         }
         let is_open = |&(epoch, at): &(Epoch, LocalTime)| {
             epoch >= self.detector.newest_obeyed()
-                && now - at < self.out.timing.cycle * figures::CURRENT_CYCLES
+                && now - at < figures::current_for(self.out.timing.cycle)
         };
         let invitation = self.role.member()?.invitation.filter(is_open);
         invitation
@@ -211,8 +211,9 @@ impl Elector {
     /// They are no reason to put off an election, which would then come on top of the wait for that lease.
     fn with_all_that_will_lapse(&self, now: LocalTime, suspicion: Suspicion) -> Suspicion {
         let renewal = self.role.voter().and_then(|voter| voter.last_renewal(now, &self.out));
-        let is_deaf = renewal.is_some_and(|Renewal { epoch, present, .. }| {
-            epoch == self.detector.newest_obeyed() && present.len() < self.out.roster.majority()
+        let is_deaf = renewal.is_some_and(|Renewal { epoch, case, .. }| {
+            epoch == self.detector.newest_obeyed()
+                && case.present.len() < self.out.roster.majority()
         });
         let unserved = if is_deaf { self.detector.reach(now) } else { suspicion.unserved };
         Suspicion { unserved, ..suspicion }
@@ -236,9 +237,18 @@ impl Elector {
         let last = if suspect.is_token() || newest.is_token() { suspect } else { newest };
         let holder_is_next = last == Epoch::NONE || last.is_token();
         let present = self.present(now);
+        let is_heard =
+            |copy| self.out.links.link(copy).heard_at() > Some(now - self.out.timing.lease);
+        let is_there = |copy| {
+            if present.len() < self.out.roster.majority() {
+                is_heard(copy)
+            } else {
+                present.contains(copy)
+            }
+        };
         let ahead = (ring_from(last.owner(), self.out.roster).skip(usize::from(!holder_is_next)))
             .take_while(|&copy| copy != self.me)
-            .filter(|&copy| present.len() < self.out.roster.majority() || present.contains(copy));
+            .filter(|&copy| is_there(copy));
         let has_claimed = newest > suspect && newest.owner() == suspect.owner();
         let turn = if suspect.is_token() && !has_claimed {
             self.out.timing.renew
@@ -254,7 +264,7 @@ impl Elector {
             (Some(term), _) => term.present(now, &self.out),
             (None, Some(voter)) => voter
                 .last_renewal(now, &self.out)
-                .map(|renewal| renewal.present)
+                .map(|renewal| renewal.case.present)
                 .unwrap_or_default(),
             (None, None) => Copies::default(),
         }

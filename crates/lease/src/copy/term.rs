@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, Epoch, LocalTime, NodeId, Now, Stamp};
+use baton_model::{Copies, CopyId, Epoch, LocalTime, NodeId, Now, Stamp};
 
 use super::detector::Detector;
 use super::quoting::Quoting;
@@ -11,6 +11,7 @@ use super::request::Request;
 use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::{Release, Remainder};
+use crate::message::Case;
 use crate::outbox::Outbox;
 use crate::{Certificate, Lease, Message, Quote, Report, Signature, Tenure, Token};
 
@@ -148,6 +149,12 @@ impl Term {
         !self.requests.iter().any(is_void)
     }
 
+    /// A voter says beforehand what its next vote would show.
+    pub fn handle_new_tenure(&mut self, from: CopyId) {
+        self.has_lost_a_vote |=
+            self.requests.back().is_some_and(|it| !it.certificate.has(from.into()));
+    }
+
     pub fn handle_vote(
         &mut self,
         now: Now,
@@ -239,8 +246,7 @@ impl Term {
         detector: &Detector,
         out: &Outbox,
     ) -> bool {
-        let patience =
-            out.round_trips.shortest(now, &out.timing) + detector.response_timeout(now) * timeouts;
+        let patience = out.round_trip(now) + detector.response_timeout(now) * timeouts;
         self.unanswered_for(now) >= Some(patience)
     }
 
@@ -350,19 +356,21 @@ impl Term {
         detector: &Detector,
         out: &mut Outbox,
     ) {
-        let lease = certificate.body.clone();
-        let message = match &self.token {
-            Some(token) => Message::Cosign { lease, token: Box::new(token.clone()) },
-            None => Message::Renew {
-                lease,
-                release: self.release,
-                reach: detector.reach(now),
-                serving: detector.served(now, |epoch| epoch == self.epoch),
-                present: self.present(now, out),
-            },
+        let case = Case {
+            release: self.release,
+            reach: detector.reach(now),
+            serving: detector.served(now, |epoch| epoch == self.epoch),
+            present: self.present(now, out),
+            round_trip: out.majority_round_trip(now),
         };
         for &voter in self.voters.nodes.iter().filter(|&&voter| !certificate.has(voter)) {
-            out.send(voter, message.clone());
+            let lease = certificate.body.clone();
+            match &self.token {
+                Some(token) => {
+                    out.send(voter, Message::Cosign { lease, token: Box::new(token.clone()) })
+                }
+                None => out.ask(now, voter, |sent| Message::Renew { lease, sent, case }),
+            }
         }
     }
 }

@@ -1,14 +1,16 @@
 //! A copy as a voter: whom it backs, what it promises and what it signs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
+use baton_model::{CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
 
 use super::ceiling::Ceiling;
+use super::claimant::Claimant;
 use super::detector::Detector;
 use crate::figures;
-use crate::grants::{Grants, Release};
-use crate::message::PreVote;
+use crate::grants::Grants;
+use crate::message::{Case, PreVote};
 use crate::outbox::Outbox;
 use crate::{Lease, Message, Quote};
 
@@ -16,19 +18,14 @@ use crate::{Lease, Message, Quote};
 pub(super) struct Voter {
     /// Nothing older is signed.
     promised: Epoch,
-    promised_at: LocalTime,
     /// Nothing later was promised to any copy but the owner of that.
     rival: Epoch,
     /// The newest epoch below the promised one in which we may have signed a lease.
     leased_before: Epoch,
     /// The same, with the promised one.
     leased: Epoch,
-    /// When the owner of that epoch last asked for anything in it.
-    claimant_heard_at: Option<LocalTime>,
-    /// The newest lease that it has asked for, and when that first came.
-    newest_request: Option<(Stamp, LocalTime)>,
-    /// When a vote of ours first counts for it without a fence. It is set once that time is near.
-    first_vote_counts_at: Option<LocalTime>,
+    /// The owner of that epoch, if it has asked for anything in it and has not withdrawn.
+    claimant: Option<Claimant>,
     last_renewal: Option<Renewal>,
     grants: Grants,
     /// When each copy last began to ask for pre-votes, on its own clock.
@@ -40,23 +37,17 @@ pub(super) struct Voter {
 pub(super) struct Renewal {
     pub epoch: Epoch,
     pub at: LocalTime,
-    pub reach: Gateways,
-    pub serving: Gateways,
-    pub present: Copies,
-    pub release: Release,
+    pub case: Case,
 }
 
 impl Voter {
-    pub fn new(now: LocalTime) -> Self {
+    pub fn new() -> Self {
         Self {
             promised: Epoch::NONE,
-            promised_at: now,
             rival: Epoch::NONE,
             leased_before: Epoch::NONE,
             leased: Epoch::NONE,
-            claimant_heard_at: None,
-            newest_request: None,
-            first_vote_counts_at: None,
+            claimant: None,
             last_renewal: None,
             grants: Grants::default(),
             pre_voted: BTreeMap::new(),
@@ -73,22 +64,20 @@ impl Voter {
     }
 
     /// An earlier life may have promised this, or anything below it, to anybody.
-    pub fn recall(&mut self, now: LocalTime, epoch: Epoch) {
-        self.take_as_promised(now, epoch);
+    pub fn recall(&mut self, epoch: Epoch) {
+        self.take_as_promised(epoch);
         self.rival = self.rival.max(epoch);
         self.leased = self.leased.max(epoch);
         self.leased_before = self.leased_before.max(epoch);
     }
 
-    fn take_as_promised(&mut self, now: LocalTime, epoch: Epoch) {
+    fn take_as_promised(&mut self, epoch: Epoch) {
         if epoch > self.promised {
             if epoch.owner() != self.promised.owner() {
                 self.rival = self.promised;
             }
             self.leased_before = self.leased;
-            (self.promised, self.promised_at) = (epoch, now);
-            (self.claimant_heard_at, self.first_vote_counts_at) = (None, None);
-            self.newest_request = None;
+            (self.promised, self.claimant) = (epoch, None);
         }
     }
 
@@ -106,32 +95,15 @@ impl Voter {
         detector: &Detector,
         out: &Outbox,
     ) -> bool {
-        let is_alive = self
-            .claimant_heard_at
-            .is_some_and(|at| now - at < out.timing.cycle * figures::CURRENT_CYCLES);
-        let is_stuck = self
-            .newest_request
-            .is_some_and(|(_, at)| now - at >= figures::longest_repetition(out.timing.cycle));
-        // Once our vote counts, we are not what it waits for. It may not be getting our answers at
-        // all. Once one gateway obeys, another may still complain until its next scan.
-        let could_begin =
-            self.first_vote_counts_at.into_iter().chain(detector.obeyed_since(self.promised));
-        let has_time = match could_begin.min() {
-            Some(at) => {
-                now - at
-                    < out.timing.cycle
-                        + detector.response_timeout(now) * figures::FIRST_COMMAND_TIMEOUTS
-            }
-            None => now - self.promised_at < out.timing.lease * figures::TAKEOVER_LEASES,
-        };
+        let has_time = self.claimant.is_some_and(|it| it.is_left_to_it(now, detector, &out.timing));
         let is_outdone = self.last_renewal.is_some_and(|renewal| {
-            renewal.epoch == self.promised && renewal.reach.len() < reach.len()
+            renewal.epoch == self.promised && renewal.case.reach.len() < reach.len()
         });
-        is_alive && !is_stuck && has_time && !is_outdone && self.promised.owner() != rival
+        has_time && !is_outdone && self.promised.owner() != rival
     }
 
     pub fn handle_withdrawal(&mut self, epoch: Epoch) {
-        self.claimant_heard_at.take_if(|_| epoch == self.promised);
+        self.claimant.take_if(|_| epoch == self.promised);
     }
 
     /// Backing commits to nothing, so this decides only how good a takeover is, not how safe.
@@ -147,16 +119,17 @@ impl Voter {
         self.pre_voted.insert(from, pre_vote.attempt);
         let is_old_news = !detector.served(now.local, |epoch| epoch > pre_vote.suspect).is_empty();
         // A claimant for which our vote has only just come to count may need longer for another's.
-        let has_just_signed = self.first_vote_counts_at.is_some_and(|at| {
-            now.local - at
-                < figures::detection_cycle(out.timing.cycle) * figures::BETTER_COPY_CYCLES
-        });
+        let has_just_signed =
+            self.claimant.and_then(|it| it.first_vote_counts_at).is_some_and(|at| {
+                now.local - at
+                    < figures::detection_cycle(out.timing.cycle) * figures::BETTER_COPY_CYCLES
+            });
         let anyone_will_do = pre_vote.overdue && !has_just_signed;
         let we_reach_more =
             detector.reach(now.local).len() > pre_vote.reach.len() && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
             now.local - renewal.at < figures::renewal_is_believed_for(&out.timing)
-                && renewal.serving.without(pre_vote.unserved).len() >= pre_vote.reach.len()
+                && renewal.case.serving.without(pre_vote.unserved).len() >= pre_vote.reach.len()
         });
         let is_taken =
             self.knows_takeover_under_way(now.local, (from, pre_vote.reach), detector, out);
@@ -171,10 +144,12 @@ impl Voter {
         &mut self,
         now: Now,
         epoch: Epoch,
+        round_trip: Duration,
+        detector: &Detector,
         ceiling: &mut Ceiling,
         out: &mut Outbox,
     ) {
-        if self.promise(now.local, epoch, ceiling, out) {
+        if self.promise(now.local, (epoch, round_trip), detector, ceiling, out) {
             let (signature, rival, leased) = (out.sign(&epoch), self.rival, self.leased_before);
             let tenure = out.lives.ours;
             out.send(epoch.owner(), Message::Promise { epoch, signature, rival, leased, tenure });
@@ -186,7 +161,7 @@ impl Voter {
         &mut self,
         now: Now,
         lease: &Lease,
-        renewal: Renewal,
+        (sent, case): (Stamp, Case),
         detector: &Detector,
         ceiling: &mut Ceiling,
         out: &mut Outbox,
@@ -195,24 +170,29 @@ impl Voter {
         let age =
             self.pre_voted.get(&lease.epoch.owner()).and_then(|later| later.since(lease.asked));
         let is_straggler = age.is_some_and(|age| age >= out.timing.usable_lease());
-        if is_straggler || !self.promise(now.local, lease.epoch, ceiling, out) {
+        if is_straggler
+            || !self.promise(now.local, (lease.epoch, case.round_trip), detector, ceiling, out)
+        {
             return;
         }
-        (self.last_renewal, self.leased) = (Some(renewal), lease.epoch);
-        if self.newest_request.is_none_or(|(newest, _)| newest.precedes(lease.asked)) {
-            self.newest_request = Some((lease.asked, now.local));
-        }
+        self.last_renewal = Some(Renewal { epoch: lease.epoch, at: now.local, case });
+        self.leased = lease.epoch;
+        let claimant = self.claimant.as_mut().expect("it has just been promised");
+        claimant.note_request(now.local, lease.asked);
 
-        let remainders = self.grants.remainders(now.patient, lease, renewal.release);
+        let remainders = self.grants.remainders(now.patient, lease, case.release);
         let wait = remainders.iter().map(|remainder| remainder.left).max().unwrap_or_default();
         if wait <= detector.lead(now.local) {
-            self.first_vote_counts_at.get_or_insert(now.local + wait);
+            claimant.first_vote_counts_at.get_or_insert(now.local + wait);
         }
         let until = |quote: &Quote| detector.closes_by(now.patient, quote.gateway, quote.stamp);
-        self.grants.make(now.patient, lease, renewal.release, until);
+        self.grants.make(now.patient, lease, case.release, until);
         let (epoch, asked, signature) = (lease.epoch, lease.asked, out.sign(lease));
-        let tenure = Some(out.lives.ours);
-        out.send(epoch.owner(), Message::Vote { epoch, asked, signature, remainders, tenure });
+        let (tenure, sent) = (Some(out.lives.ours), Some(sent));
+        out.send(
+            epoch.owner(),
+            Message::Vote { epoch, asked, signature, remainders, tenure, sent },
+        );
     }
 
     /// The gateways whose grants will still stand when a fence that is begun on hearing this
@@ -225,12 +205,13 @@ impl Voter {
     fn promise(
         &mut self,
         now: LocalTime,
-        epoch: Epoch,
+        (epoch, round_trip): (Epoch, Duration),
+        detector: &Detector,
         ceiling: &mut Ceiling,
         out: &mut Outbox,
     ) -> bool {
         if epoch < self.promised {
-            let is_claimed = self.claimant_heard_at.is_some();
+            let is_claimed = self.claimant.is_some();
             let refusal = if is_claimed { Message::Outranked } else { Message::ClaimAbove };
             out.send(epoch.owner(), refusal(self.promised));
             return false;
@@ -238,8 +219,10 @@ impl Voter {
         if epoch.is_token() || !ceiling.covers(epoch, out) {
             return false;
         }
-        self.take_as_promised(now, epoch);
-        self.claimant_heard_at = Some(now);
+        let claimant =
+            Claimant::heard(self.claimant, now, epoch, round_trip, detector, &out.timing);
+        self.take_as_promised(epoch);
+        self.claimant = Some(claimant);
         true
     }
 }

@@ -16,6 +16,8 @@ pub struct Proof {
     pub cycle: u64,
     /// The stamp of the scan from which it was computed.
     pub scan: Stamp,
+    /// The stamp of the sending of that scan which it answers.
+    pub sending: Stamp,
     /// A stamp of the gateway's that the holder heard at least a lease ago. It ends a wait for a survivor.
     pub aged: Option<Stamp>,
 }
@@ -88,10 +90,13 @@ impl Gate {
         // The lease is good even if the command that brought it is too late to obey.
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
         let admission = self.check_cycle(now.local, proof)?;
-        if let Admission::Obey(input_age) = admission {
-            if self.window.is_some() {
-                self.pulse.measure(input_age);
-            }
+        // The first command of a window has waited for an election, and says nothing of the network.
+        if let Some(took) = proof.sending.age(self.out.boot, now.local)
+            && self.window.is_some()
+        {
+            self.pulse.measure(now.local, now.local - took);
+        }
+        if let Admission::Obey(_) = admission {
             self.window.get_or_insert(Window { until });
             self.obeyed(now.local, proof);
         } else if let Some(last) = &mut self.last_command {

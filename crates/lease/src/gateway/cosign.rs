@@ -51,7 +51,10 @@ impl Gate {
             self.cosigned.make(now.patient, lease, Release::Fence, |_| until);
             let (asked, signature) = (lease.asked, self.out.sign(lease));
             let (remainders, tenure) = (Vec::new(), None);
-            self.out.send(from, Message::Vote { epoch, asked, signature, remainders, tenure });
+            self.out.send(
+                from,
+                Message::Vote { epoch, asked, signature, remainders, tenure, sent: None },
+            );
         }
     }
 

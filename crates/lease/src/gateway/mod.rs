@@ -126,8 +126,8 @@ impl Gate {
         {
             return;
         }
-        if message == Message::Ping {
-            return self.out.send(from, Message::Pong);
+        if let Message::Ping(heartbeat) = message {
+            return self.out.send(from, Message::Pong(heartbeat));
         }
         if self.is_silent(now) {
             return;

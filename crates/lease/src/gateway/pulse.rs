@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use baton_model::LocalTime;
+use baton_wire::{PATIENCE_MEMORY, PeerLink};
 
 use crate::Complaint;
 use crate::figures;
@@ -11,11 +12,12 @@ use crate::figures;
 #[derive(Debug)]
 pub(crate) struct Pulse {
     cycle: Duration,
-    /// The mean time from a scan to its command, and the mean deviation from that.
-    response: Duration,
-    deviation: Duration,
-    /// How many of the latest commands took longer than the response timeout.
-    late_in_a_row: u64,
+    /// The link to whichever copy holds the line.
+    link: PeerLink,
+    /// When that was first timed.
+    timed_since: Option<LocalTime>,
+    timeout: Duration,
+    is_lossy: bool,
 
     /// When to ask again, while a command is owed.
     next_repeat: Option<LocalTime>,
@@ -32,9 +34,10 @@ impl Pulse {
     pub fn new(cycle: Duration) -> Self {
         Self {
             cycle: figures::detection_cycle(cycle),
-            response: Duration::ZERO,
-            deviation: Duration::ZERO,
-            late_in_a_row: 0,
+            link: PeerLink::default(),
+            timed_since: None,
+            timeout: figures::cautious_timeout(cycle),
+            is_lossy: false,
             next_repeat: None,
             repeats: 0,
             asked: 0,
@@ -47,8 +50,15 @@ impl Pulse {
 
     /// How long to wait for a command. It follows the network, so a slow one is not a failure.
     pub fn response_timeout(&self) -> Duration {
-        (self.response + self.deviation * figures::DEVIATIONS)
-            .clamp(figures::shortest_timeout(self.cycle), self.cycle)
+        self.timeout
+    }
+
+    fn until_next_repeat(&self) -> Duration {
+        // Another gateway may be more cautious, and the copies go by that one.
+        match self.repeats < figures::QUIET_TIMEOUTS {
+            true => self.timeout,
+            false => self.timeout.max(figures::cautious_timeout(self.cycle)),
+        }
     }
 
     pub fn complaint(&self) -> Option<Complaint> {
@@ -56,15 +66,21 @@ impl Pulse {
     }
 
     pub fn next_repeat(&self) -> Option<LocalTime> {
-        let is_quiet = figures::is_quiet(self.response_timeout(), self.cycle);
-        let most = if is_quiet { figures::MOST_QUIET_REPEATS } else { figures::MOST_REPEATS };
+        let is_quiet = figures::is_quiet(self.timeout, self.cycle) && !self.is_lossy;
+        let is_hasty = self.timeout < figures::cautious_timeout(self.cycle);
+        let most = if is_quiet {
+            figures::QUIET_TIMEOUTS << u32::from(is_hasty)
+        } else {
+            figures::MOST_REPEATS
+        };
         self.next_repeat.filter(|_| self.repeats < most)
     }
 
     /// A scan goes out.
     pub fn scanned(&mut self, now: LocalTime, lease_is_failing: bool) {
         self.complaining |= lease_is_failing || self.next_repeat.is_some();
-        self.next_repeat = Some(now + self.response_timeout());
+        self.link.note_question(now);
+        self.next_repeat = Some(now + self.until_next_repeat());
         (self.asked, self.sent_at) = (self.asked.wrapping_add(self.complaining.into()), now);
     }
 
@@ -107,19 +123,18 @@ impl Pulse {
         self.next_repeat.get_or_insert(now);
     }
 
-    /// Learns from a command that came `took` after its scan.
-    pub fn measure(&mut self, took: Duration) {
-        self.late_in_a_row =
-            if took > self.response_timeout() { self.late_in_a_row + 1 } else { 0 };
-        let (took, weight) = match self.late_in_a_row {
-            0 | 1 => (
-                took.min(self.response_timeout() * figures::ACCIDENT_TIMEOUTS),
-                figures::MEAN_RESPONSES,
-            ),
-            _ => (took.min(self.cycle), figures::HASTY_MEAN_RESPONSES),
-        };
-        self.deviation = (self.deviation * (weight - 1) + took.abs_diff(self.response)) / weight;
-        self.response = (self.response * (weight - 1) + took) / weight;
+    /// Learns from a command that answers the sending of that time. The holder's reminders answer none anew.
+    pub fn measure(&mut self, now: LocalTime, sent: LocalTime) {
+        if self.link.answered() >= Some(sent) {
+            return;
+        }
+        self.link.note_answer(now, sent);
+        // A holder's scheduler is seldom late, so it takes a while to learn how late it can be.
+        let is_known = now - *self.timed_since.get_or_insert(now) >= PATIENCE_MEMORY;
+        let patience = is_known.then(|| self.link.latenesses().bare_patience(now));
+        let least = figures::least_timeout(patience, self.cycle);
+        self.timeout = self.link.usual_answer().unwrap_or_default().clamp(least, self.cycle);
+        self.is_lossy = self.link.is_lossy(now);
     }
 
     /// The holder has shown itself in good order. Returns whether the others have heard enough
@@ -131,7 +146,10 @@ impl Pulse {
         }
         (self.complaining, self.repeats, self.asked) = (false, 0, 0);
         self.has_had_second_chance = false;
-        self.next_repeat = self.next_repeat.filter(|_| command_is_owed);
+        if !command_is_owed {
+            self.next_repeat = None;
+            self.link.forget_questions();
+        }
         alarmed
     }
 
@@ -148,6 +166,7 @@ impl Pulse {
     /// A new fence begins a new outage: complaints about the last holder say nothing of the next.
     pub fn fenced(&mut self) {
         self.outage = self.outage.wrapping_add(1);
+        self.link.forget_questions();
         (self.repeats, self.asked, self.has_had_second_chance) = (0, 0, false);
     }
 }

@@ -1,7 +1,7 @@
 use baton_model::{Gateways, Restart};
 
 use super::*;
-use crate::message::PreVote;
+use crate::message::{Case, PreVote};
 
 /// Copy A, with a disk that syncs only when it is told to.
 struct Copy {
@@ -43,7 +43,10 @@ impl Copy {
                 Effect::Save(ceiling) => self.unsynced = self.unsynced.max(Some(ceiling)),
                 Effect::Send(
                     _,
-                    Message::Recall { .. } | Message::Probe(_) | Message::Witness(_),
+                    Message::Recall { .. }
+                    | Message::Probe(_)
+                    | Message::Witness(_)
+                    | Message::Ping(_),
                 ) => {}
                 Effect::Send(to, message) if to == from => said = Some(message),
                 _ => {}
@@ -64,7 +67,10 @@ impl Copy {
     }
 
     fn promises(&mut self, epoch: Epoch) -> bool {
-        matches!(self.hear(epoch.owner(), Message::Claim(epoch)), Some(Message::Promise { .. }))
+        matches!(
+            self.hear(epoch.owner(), Message::Claim(epoch, ms(0))),
+            Some(Message::Promise { .. })
+        )
     }
 
     fn tells(&mut self, gateway: GatewayId) -> Memory {
@@ -79,9 +85,15 @@ impl Copy {
 fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_have() {
     assert!(!Copy::starting(Some(Epoch::NONE)).promises(epoch(6, C)));
     let mut copy = Copy::voting(Some(Epoch::NONE));
-    assert_eq!(copy.hear(C, Message::Claim(epoch(4, C))), Some(Message::ClaimAbove(epoch(5, B))));
+    assert_eq!(
+        copy.hear(C, Message::Claim(epoch(4, C), ms(0))),
+        Some(Message::ClaimAbove(epoch(5, B)))
+    );
     assert!(copy.promises(epoch(5, B)));
-    assert_eq!(copy.hear(C, Message::Claim(epoch(4, C))), Some(Message::Outranked(epoch(5, B))));
+    assert_eq!(
+        copy.hear(C, Message::Claim(epoch(4, C), ms(0))),
+        Some(Message::Outranked(epoch(5, B)))
+    );
     assert!(copy.promises(epoch(6, C)) && !copy.promises(epoch(5, B)));
 }
 
@@ -92,7 +104,13 @@ fn what_it_is_told_during_its_silence_does_not_count() {
         copy.hear(witness, answer(Memory::Live(epoch(5, B))));
     }
     copy.now = at(1_500);
-    copy.hear(B, Message::Ping);
+    copy.hear(
+        B,
+        Message::Ping(baton_wire::Heartbeat {
+            sent: Stamp::new(THEIRS, at(0).local),
+            padding: None,
+        }),
+    );
     assert!(matches!(copy.readiness(), Readiness::Recalling(_)));
 }
 
@@ -101,7 +119,7 @@ fn a_voters_tenure_ends_each_time_that_a_new_life_asks_it_for_the_epoch() {
     let mut copy = Copy::voting(Some(Epoch::NONE));
     let mut tenure_after = |asker| {
         copy.hear(B, Message::Recall { asker });
-        match copy.hear(C, Message::Claim(epoch(6, C))) {
+        match copy.hear(C, Message::Claim(epoch(6, C), ms(0))) {
             Some(Message::Promise { tenure, .. }) => tenure,
             other => panic!("it answers {other:?}"),
         }
@@ -205,8 +223,9 @@ fn but_it_does_not_forget_what_it_has_signed() {
     let mut copy = Copy::voting(Some(Epoch::NONE));
     let (lease, release) =
         (lease(epoch(8, C), quote(THEIRS, 0, epoch(5, B))), crate::grants::Release::Fence);
-    let (reach, serving, present) = Default::default();
-    let vote = copy.hear(C, Message::Renew { lease, release, reach, serving, present });
+    let (reach, serving, present, round_trip) = Default::default();
+    let (sent, case) = (lease.asked, Case { release, reach, serving, present, round_trip });
+    let vote = copy.hear(C, Message::Renew { lease, sent, case });
     assert!(matches!(vote, Some(Message::Vote { .. })));
     copy.elector.handle_caught_up(copy.now, false);
     copy.elector.handle_caught_up(copy.now, true);

@@ -31,7 +31,8 @@ fn at_work() -> Gate {
 /// A command from a scan at `millis`, under a lease that counts from [`LATER`].
 fn proof(epoch: Epoch, cycle: u64, millis: u64) -> Proof {
     let certificate = signed(lease(epoch, quote(OURS, LATER, Epoch::NONE)), &[A, B]);
-    Proof { certificate, cycle, scan: Stamp::new(OURS, at(millis).local), aged: None }
+    let scan = Stamp::new(OURS, at(millis).local);
+    Proof { certificate, cycle, scan, sending: scan, aged: None }
 }
 
 fn admit(gate: &mut Gate, millis: u64, proof: &Proof) -> Result<Admission, Rejection> {

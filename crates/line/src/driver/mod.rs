@@ -683,7 +683,7 @@ impl Driver {
         while let Some(effect) = self.elector.poll_effect() {
             let effect = match effect {
                 lease::Effect::Send(to, message) => {
-                    if let lease::Message::Claim(epoch)
+                    if let lease::Message::Claim(epoch, _)
                     | lease::Message::Fence(Certificate { body: epoch, .. }) = message
                     {
                         self.claim.announce(epoch, self.now);

@@ -476,7 +476,8 @@ impl Task {
         }
         self.sent = Some((last.id, now));
         let certificate = certificate.clone();
-        let proof = Proof { certificate, cycle: last.id.cycle, scan: last.scan, aged };
+        let sending = scan.report.quote.stamp;
+        let proof = Proof { certificate, cycle: last.id.cycle, scan: last.scan, sending, aged };
         Some(Command { proof, cause, computed: last.computed.clone() })
     }
 

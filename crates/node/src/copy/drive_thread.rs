@@ -5,14 +5,14 @@ use std::os::fd::AsFd;
 use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
 use baton_line::{Driver, DriverEffect, HolderHistory};
-use baton_model::{GatewayId, NodeId, Now, Update};
+use baton_model::{GatewayId, Now, Update};
 use baton_os::clock::{SystemClock, time_of_day};
 use baton_os::systemd::Heartbeat;
 use baton_os::threads::Waker;
 use baton_points::{Notice, Request};
 
 use crate::queue::{self, Merge};
-use crate::transport::{LongPings, Silences, Transport};
+use crate::transport::{Silences, Transport};
 
 /// An operator's order, to be run on the drive thread.
 pub type Order = Box<dyn FnOnce(&mut Elector, Now) -> Reply + Send>;
@@ -37,20 +37,13 @@ pub enum FromDrive {
 pub struct View {
     pub lease: lease::Status,
     pub may_stop: bool,
-    /// The nodes whose lease ports answer no long pings.
-    pub narrow: Vec<NodeId>,
     pub silences: Silences,
 }
 
 impl View {
-    pub fn of(driver: &Driver, long_pings: &LongPings<NodeId>, now: Now) -> Self {
-        let (elector, narrow) = (driver.elector(), long_pings.narrow().collect());
-        Self {
-            lease: elector.status(now),
-            may_stop: elector.may_stop(now),
-            narrow,
-            silences: Vec::new(),
-        }
+    pub fn of(driver: &Driver, now: Now) -> Self {
+        let elector = driver.elector();
+        Self { lease: elector.status(now), may_stop: elector.may_stop(now), silences: Vec::new() }
     }
 }
 
@@ -94,7 +87,6 @@ impl Merge for FromDrive {
 pub struct DriveThread {
     pub driver: Driver,
     pub transport: Transport,
-    pub long_pings: LongPings<NodeId>,
     pub clock: SystemClock,
     pub ceiling_saver: EpochSaver,
     pub waker: Waker,
@@ -115,7 +107,7 @@ impl DriveThread {
             self.perform_effects(now);
 
             // Whoever gets a reply finds a view that already shows the order's effect.
-            let view = View::of(&self.driver, &self.long_pings, now);
+            let view = View::of(&self.driver, now);
             let silences = self.transport.silences(now.local);
             self.outbox.post(FromDrive::View(View { silences, ..view }));
             replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
@@ -133,11 +125,7 @@ impl DriveThread {
             self.driver.handle_ceiling_saved(self.clock.now(), ceiling);
         }
         for (from, message) in self.transport.drain(self.clock.now().local) {
-            let now = self.clock.now();
-            if let Some(reply) = self.long_pings.reply_to(now.local, from, &message) {
-                self.transport.send(now.local, from, &reply);
-            }
-            self.driver.handle_message(now, from, message);
+            self.driver.handle_message(self.clock.now(), from, message);
         }
         let mut replies = Vec::new();
         for input in self.inbox.drain() {

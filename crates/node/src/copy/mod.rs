@@ -13,12 +13,12 @@ mod start;
 use anyhow::{Context, Result};
 use baton_files::disk::{DataDir, EpochSaver};
 use baton_line::Driver;
-use baton_model::{BootId, CopyId, Pings};
+use baton_model::{BootId, CopyId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
 use baton_points::{Replica, Store};
-use baton_wire::Plane;
+use baton_wire::{LinkTable, Plane};
 
 use self::change_log::ChangeLog;
 use self::drive_thread::{DriveThread, View};
@@ -31,7 +31,7 @@ pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{Adoption, LongPings, Port, TrafficMetrics, Transport};
+use crate::transport::{Adoption, Port, TrafficMetrics, Transport};
 
 /// Starts a copy's other threads, and gives what the calling thread is to run.
 pub fn start(
@@ -63,12 +63,10 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let (boot, mut clock) = (BootId(random::number()), SystemClock::start());
     let now = clock.now();
     let driver = Driver::new(node.line.clone(), me, boot, ceiling, node.notary(), now);
-    let long_pings = LongPings::new(now.local, lease_transport.links().map(|(node, ..)| node));
-    let view = View::of(&driver, &long_pings, now);
+    let view = View::of(&driver, now);
     let drive_thread = DriveThread {
         driver,
         transport: lease_transport,
-        long_pings,
         clock: clock.clone(),
         ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
@@ -90,13 +88,13 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let log = PointLog::start(store, old_ceiling, waker.clone())?;
     let now = clock.now();
     let ports = transport.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)]);
-    let ports = Vec::from_iter(ports);
+    let links = LinkTable::with_heartbeats(now.local, ports);
     Ok(PointThread {
         line: node.line.clone(),
         me,
         replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
-        pings: ports.iter().map(|&port| (port, Pings::new(now.local))).collect(),
-        long_pings: LongPings::new(now.local, ports.into_iter()),
+        boot,
+        links,
         transport,
         adoption,
         read_at: now.local,

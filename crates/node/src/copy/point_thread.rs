@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::State;
-use baton_lease::{GatewayView, Padding, Status};
-use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings};
+use baton_lease::{GatewayView, Status};
+use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
+use baton_wire::LinkTable;
 use tokio::sync::oneshot;
 
 use super::change_log::RecordHealth;
@@ -19,7 +20,7 @@ use super::point_log::PointLog;
 use super::report::{Adapters, Files, History, Impairment, Metrics, events};
 use super::start::Start;
 use crate::queue;
-use crate::transport::{Adoption, LongPings, Payload, Port, Transport};
+use crate::transport::{Adoption, Payload, Port, Transport};
 
 /// A turn comes at least once a tick. After four without one, the thread has been stalled.
 const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
@@ -34,8 +35,8 @@ pub struct PointThread {
     pub transport: Transport,
     pub adoption: Adoption,
     /// For each port of each other node.
-    pub pings: BTreeMap<(NodeId, Port), Pings>,
-    pub long_pings: LongPings<(NodeId, Port)>,
+    pub links: LinkTable<(NodeId, Port)>,
+    pub boot: BootId,
     /// When the sockets were last read.
     pub read_at: LocalTime,
     pub clock: SystemClock,
@@ -77,10 +78,12 @@ impl PointThread {
                     self.metrics.gateways.hear(from, *telemetry);
                 }
                 Payload::FileDigest(digest) => self.files.hear(from, digest),
-                Payload::Ping(port, padding) => {
-                    self.transport.send_to(now.local, from, port, &Payload::Pong(port, padding))
+                Payload::Ping(port, heartbeat) => {
+                    self.transport.send_to(now.local, from, port, &Payload::Pong(port, heartbeat))
                 }
-                Payload::Pong(port, padding) => self.hear_pong(now.local, from, port, padding),
+                Payload::Pong(port, heartbeat) => {
+                    self.links.note_heartbeat(now.local, self.boot, (from, port), heartbeat)
+                }
             }
         }
         self.send_pings(now.local);
@@ -106,10 +109,8 @@ impl PointThread {
     }
 
     fn send_pings(&mut self, now: LocalTime) {
-        for (&(node, port), pings) in &mut self.pings {
-            if pings.poll(now) {
-                self.transport.send_to(now, node, port, &Payload::Ping(port, None));
-            }
+        for ((node, port), heartbeat) in self.links.poll_heartbeats(now, self.boot) {
+            self.transport.send_to(now, node, port, &Payload::Ping(port, heartbeat));
         }
     }
 
@@ -117,15 +118,6 @@ impl PointThread {
         let Some(digest) = self.files.poll(now) else { return };
         for copy in self.line.roster().copy_ids().filter(|&copy| copy != self.me) {
             self.transport.post(now, copy.into(), &Payload::FileDigest(digest));
-        }
-    }
-
-    fn hear_pong(&mut self, now: LocalTime, from: NodeId, port: Port, padding: Option<Padding>) {
-        self.pings.entry((from, port)).and_modify(|pings| pings.hear_pong(now));
-        if padding.is_some() {
-            self.long_pings.hear_long_pong(now, (from, port));
-        } else if self.long_pings.hear_short(now, (from, port)) {
-            self.transport.send_to(now, from, port, &Payload::Ping(port, Some(Padding)));
         }
     }
 

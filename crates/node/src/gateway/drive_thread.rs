@@ -106,10 +106,7 @@ impl DriveThread {
                 life.gateway.handle_fence_saved(fence);
             }
             for (from, message) in self.transport.drain(self.clock.now().local) {
-                let heard_at = self.clock.now().local;
-                if let Some(reply) = self.siblings.reply_to(heard_at, from, &message) {
-                    self.transport.send(heard_at, from, &reply);
-                }
+                self.siblings.hear(self.clock.now().local, from, &message);
                 self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
             }
             if life.gateway.scan_is_due(self.clock.now()) {
@@ -179,7 +176,7 @@ impl DriveThread {
     fn publish(&mut self, scanned: Scanned) {
         self.node.heartbeat.beat();
         let (now, keys) = (self.clock.now().local, self.transport.editions());
-        if let Some(telemetry) = self.meter.report(now, keys, self.siblings.blocked()) {
+        if let Some(telemetry) = self.meter.report(now, keys, self.siblings.blocked(now)) {
             let is_simulated = self.node.line.gateways[self.me.index()].devices.is_empty();
             self.telemetry.post(Box::new(Telemetry {
                 is_simulated,

@@ -42,9 +42,9 @@ impl PointThread {
             for (from, payload) in self.transport.drain(clock.now().local) {
                 match payload {
                     Payload::Points(it) => self.publisher.handle_message(clock.now(), from, it),
-                    Payload::Ping(port, padding) => {
+                    Payload::Ping(port, heartbeat) => {
                         self.publisher.handle_sign_of_life(clock.now(), from);
-                        let pong = Payload::Pong(port, padding);
+                        let pong = Payload::Pong(port, heartbeat);
                         self.transport.send_to(clock.now().local, from, port, &pong);
                     }
                     Payload::Telemetry(_) | Payload::FileDigest(_) | Payload::Pong(..) => {}

@@ -3,7 +3,6 @@
 mod adoption;
 mod counters;
 mod flood_filter;
-mod long_pings;
 mod outlets;
 mod payload;
 mod precedence;
@@ -29,7 +28,6 @@ use serde::de::DeserializeOwned;
 pub use self::adoption::Adoption;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
-pub use self::long_pings::LongPings;
 use self::outlets::{Outlets, Route};
 pub use self::payload::{Buckets, Payload, Port, Telemetry};
 use crate::node::{Live, Node};

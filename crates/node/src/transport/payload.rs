@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use baton_lease::{Padding, Rejection};
+use baton_lease::Rejection;
 use baton_model::{DeviceFault, Gateways};
+use baton_wire::Heartbeat;
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
@@ -13,9 +14,9 @@ pub enum Payload {
     Points(baton_points::Message),
     Telemetry(Box<Telemetry>),
     /// From a copy, to this port. What arrives at the one hides that the other is blocked.
-    Ping(Port, Option<Padding>),
+    Ping(Port, Heartbeat),
     /// The answer, of the same length, to the same port of that copy.
-    Pong(Port, Option<Padding>),
+    Pong(Port, Heartbeat),
     /// From a copy to the others: [what its file says](baton_model::Digests) beyond the fingerprint.
     FileDigest(u64),
 }

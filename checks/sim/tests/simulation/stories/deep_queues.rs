@@ -155,7 +155,9 @@ fn assert_no_queue_stops_output_in(mut story: Story, seconds: u64) {
     });
     let queue = waits.max().unwrap();
     let gaps = Vec::from_iter(story.gateways().iter().map(|&it| story.longest_wait_at(it)));
-    let cause = if queue > ms(1_000) { "behind a full queue" } else { "for some other reason" };
+    // From this length on, it makes every command too old to obey.
+    let is_full = queue > story.world.line().timing.max_input_age;
+    let cause = if is_full { "behind a full queue" } else { "for some other reason" };
     assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?} {cause}");
 }
 

@@ -20,6 +20,7 @@ const ALL: &[NodeId] = &[G1, G2, G3, G4];
 
 const FAILURES: &[(&str, Network, Takeover, Failure)] = &[
     ("kill", Healthy, Fence, kill),
+    ("kill-after-a-minute", Healthy, Fence, kill_after_a_minute),
     ("kill", Quiet, Fence, kill),
     ("kill", Busy, Fence, kill),
     ("kill", Lossy, Fence, kill),
@@ -38,6 +39,12 @@ const FAILURES: &[(&str, Network, Takeover, Failure)] = &[
 fn kill(story: &mut Story, _: u64) -> &'static [NodeId] {
     story.kill(&[story.owner()]);
     ALL
+}
+
+/// By then the gateways know how late its scheduler can be.
+fn kill_after_a_minute(story: &mut Story, seed: u64) -> &'static [NodeId] {
+    story.wait(60_000);
+    kill(story, seed)
 }
 
 /// The holder's scheduler was late a moment before, though not late enough to cost it the line.

@@ -15,6 +15,7 @@ mod dense_faults;
 mod detection_survey;
 mod devices;
 mod displays;
+mod distant_voters;
 mod dose_interlocks;
 mod doses;
 mod early_votes;

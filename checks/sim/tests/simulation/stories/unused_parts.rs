@@ -1,6 +1,6 @@
 //! A copy finds out that its disk or a link has failed before the line needs them.
 
-use baton_model::{Gateways, PointId, PointKind};
+use baton_model::Gateways;
 use baton_points::Quality;
 
 use super::clients::*;
@@ -90,25 +90,23 @@ fn no_link_is_called_blocked_for_loss_or_congestion() {
             for _ in 0..600 {
                 story.wait(100);
                 assert_eq!([A, B, C, D, E].map(|it| blocked(&mut story, it)).concat(), []);
+                assert_eq!([A, B, C, D, E].map(|it| story.lease_status(it).narrow).concat(), []);
             }
         });
     }
 }
 
 #[test]
-fn a_copy_that_gets_only_short_datagrams_from_a_gateway_finds_something_amiss() {
-    let busy = Setup { displayed_sensors: 2_300, changes_per_scan: 125, ..with_points(10) };
-    let mut story = Story::serving(busy);
-    let links = Links { from: vec![G1], to: story.copies(), only: Some(Plane::Points) };
-    story.inject(Fault::Narrow(links, 300));
-    story.wait(5_000);
-    let mut sensors = story.world.line().catalog.range_of(PointKind::Measured(gateway(G1)));
-    assert!(sensors.any(|id| story.read(C, PointId(id)).unwrap().quality == Quality::Stale));
-    let status = story.status(C);
-    let is_amiss = status.is_stale || status.waiting.is_some() || !status.unheard_by.is_empty();
-    baton_known::still_fails("healthy-without-long-datagrams", "nothing amiss", || {
-        assert!(is_amiss, "it finds nothing amiss");
-    });
+fn a_lease_port_that_gets_only_short_datagrams_is_named_within_five_seconds() {
+    for phase in [0, 1_000, 2_000] {
+        let mut story = Story::driven(small(3));
+        story.wait(phase);
+        let links = Links { from: vec![G1], to: vec![C], only: Some(Plane::Lease) };
+        let fault = story.inject(Fault::Narrow(links, 300));
+        story.within(5_000, |story| story.lease_status(C).narrow == [G1]);
+        story.heal(fault);
+        story.within(1_000, |story| story.lease_status(C).narrow.is_empty());
+    }
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl PointThread {
         let is_uncounted = self.viewed_at - self.counted_at > line.timing.renewal_interval() * 2;
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
-        status.waiting.extend(self.unanswered_pings(&status));
+        status.waiting.extend(self.unanswered_pings(now.local, &status));
         status.networks = self.networks(&status, now.local);
         let silent = Vec::from_iter(super::networks::troubles(&status).map(|(_, wait)| wait));
         status.waiting.extend(silent);
@@ -92,12 +92,11 @@ impl PointThread {
     }
 
     /// What this copy's pings of the points ports have found, and the gateways' of each other.
-    fn unanswered_pings(&self, status: &Status) -> Vec<Wait> {
+    fn unanswered_pings(&self, now: baton_model::LocalTime, status: &Status) -> Vec<Wait> {
         let line = &self.line;
-        let blocked = self.pings.iter().filter(|(_, pings)| pings.is_blocked());
-        let blocked = BTreeSet::from_iter(blocked.map(|(&(node, _), _)| node));
-        let narrow = self.long_pings.narrow().map(|(node, _)| node);
-        let narrow = BTreeSet::from_iter(narrow.chain(self.view.narrow.iter().copied()));
+        let blocked = BTreeSet::from_iter(self.links.blocked(now).map(|(node, _)| node));
+        let narrow = self.links.narrow().map(|(node, _)| node);
+        let narrow = BTreeSet::from_iter(narrow.chain(self.view.lease.narrow.iter().copied()));
         let own = [
             waits::for_points_ports(line, status, blocked.into_iter()),
             waits::for_long_datagrams(line, status, narrow.into_iter()),

@@ -560,6 +560,7 @@ mod tests {
             lease_left: None,
             present: Default::default(),
             blocked: Vec::new(),
+            narrow: Vec::new(),
             gateways: Vec::new(),
         };
         let mut drive = DriveTroubles::default();

@@ -6,10 +6,16 @@
 //! A link is *late* from a sending until that or a later one is answered. Its *patience* follows how late it
 //! has been while in good order. Nothing here bears on safety: it decides only how soon something is tried.
 
+mod heartbeats;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_model::{LocalTime, NodeId};
+
+use self::heartbeats::FullSize;
+pub use self::heartbeats::{Heartbeat, Padding};
 
 /// A healthy peer answers in a millisecond, but its scheduler may not.
 pub const LEAST_TIMEOUT: Duration = Duration::from_millis(4);
@@ -28,12 +34,15 @@ const MEAN_ANSWERS: u32 = 8;
 /// What is assumed of a link that has never answered.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// The present round trip is that of so many links.
+const TIMED_LINKS: usize = 3;
+
 /// Patience is this many times...
 const PATIENCE_FACTOR: u32 = 3;
 /// ...the lateness of this rank, so that two accidents slow nothing down...
 const PATIENCE_RANK: usize = 3;
-/// ...among those of this span.
-const PATIENCE_MEMORY: Duration = Duration::from_secs(60);
+/// ...among those of the last minute.
+pub const PATIENCE_MEMORY: Duration = Duration::from_secs(60);
 
 /// A link that has lost something counts as lossy for so long. One that loses 1% does so twice in that time.
 const LOSS_MEMORY: Duration = Duration::from_secs(10);
@@ -71,7 +80,7 @@ pub struct Latenesses {
 impl Latenesses {
     /// Something has come, and was this late.
     pub fn note(&mut self, now: LocalTime, lateness: Duration) {
-        if lateness * PATIENCE_FACTOR <= LEAST_PATIENCE {
+        if lateness * PATIENCE_FACTOR <= LEAST_TIMEOUT {
             return;
         }
         self.spells.push_back((now, lateness.min(MOST_PATIENCE)));
@@ -86,11 +95,16 @@ impl Latenesses {
 
     /// How late the next may be before it is given up.
     pub fn patience(&self, now: LocalTime) -> Duration {
+        self.bare_patience(now).max(LEAST_PATIENCE)
+    }
+
+    /// The same without its floor.
+    pub fn bare_patience(&self, now: LocalTime) -> Duration {
         let mut longest = Longest::default();
         for &(_, spell) in self.spells.iter().filter(|&&(at, _)| now - at < PATIENCE_MEMORY) {
             longest.admit(spell);
         }
-        (longest.0[0] * PATIENCE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        (longest.0[0] * PATIENCE_FACTOR).min(MOST_PATIENCE)
     }
 }
 
@@ -121,8 +135,12 @@ pub struct PeerLink {
     unanswered: VecDeque<LocalTime>,
     /// The mean round trip, and the mean deviation from it.
     estimate: Option<(Duration, Duration)>,
+    /// When the last answer came, and what the last two took.
+    latest: Option<(LocalTime, [Duration; 2])>,
     lost_at: Option<LocalTime>,
     latenesses: Latenesses,
+    /// Present if the table sends it heartbeats.
+    full_size: Option<FullSize>,
 }
 
 impl PeerLink {
@@ -148,6 +166,8 @@ impl PeerLink {
     pub fn note_answer(&mut self, now: LocalTime, sent: LocalTime) {
         self.note_message(now);
         self.measure(now - sent);
+        let before = self.latest.map_or(now - sent, |(_, took)| took[0]);
+        self.latest = Some((now, [now - sent, before]));
         if self.answered >= Some(sent) {
             return;
         }
@@ -181,15 +201,20 @@ impl PeerLink {
         self.answered
     }
 
-    /// The mean round trip, once there has been one.
+    /// The mean round trip, once there has been one. If the last two were both longer, the link has changed.
     pub fn round_trip(&self) -> Option<Duration> {
-        self.estimate.map(|(mean, _)| mean)
+        let ((mean, _), (_, [last, before])) = self.estimate.zip(self.latest)?;
+        Some(mean.max(last.min(before)))
     }
 
     /// How long to wait for an answer before asking again.
     pub fn timeout(&self) -> Duration {
-        let estimate = self.estimate.map(|(mean, deviation)| mean + deviation * DEVIATIONS);
-        estimate.unwrap_or(FIRST_TIMEOUT).max(LEAST_TIMEOUT)
+        self.usual_answer().unwrap_or(FIRST_TIMEOUT).max(LEAST_TIMEOUT)
+    }
+
+    /// The same without its floor, once there has been an answer.
+    pub fn usual_answer(&self) -> Option<Duration> {
+        self.estimate.map(|(mean, deviation)| mean + deviation * DEVIATIONS)
     }
 
     /// Whether it has lately lost something. A deep queue only delays.
@@ -205,6 +230,11 @@ impl PeerLink {
     /// How late it may be before it is down.
     pub fn patience(&self, now: LocalTime) -> Duration {
         self.latenesses.patience(now)
+    }
+
+    /// How late it has been while in good order.
+    pub fn latenesses(&self) -> &Latenesses {
+        &self.latenesses
     }
 
     /// When it needs a heartbeat, unless something else is asked first. A heartbeat is a question too.
@@ -224,9 +254,15 @@ impl PeerLink {
 }
 
 /// The links of one socket. Each plane has its own, since one may be blocked or queued and not the other.
-#[derive(Clone, Debug, Default)]
-pub struct LinkTable {
-    links: BTreeMap<NodeId, PeerLink>,
+#[derive(Clone, Debug)]
+pub struct LinkTable<Peer = NodeId> {
+    links: BTreeMap<Peer, PeerLink>,
+}
+
+impl<Peer> Default for LinkTable<Peer> {
+    fn default() -> Self {
+        Self { links: BTreeMap::new() }
+    }
 }
 
 /// A peer of which nothing is known.
@@ -236,29 +272,40 @@ static UNKNOWN: PeerLink = PeerLink {
     answered: None,
     unanswered: VecDeque::new(),
     estimate: None,
+    latest: None,
     lost_at: None,
     latenesses: Latenesses { spells: VecDeque::new() },
+    full_size: None,
 };
 
-impl LinkTable {
+impl<Peer: Copy + Ord> LinkTable<Peer> {
     /// The link to a peer.
-    pub fn link(&self, peer: impl Into<NodeId>) -> &PeerLink {
+    pub fn link(&self, peer: impl Into<Peer>) -> &PeerLink {
         self.links.get(&peer.into()).unwrap_or(&UNKNOWN)
     }
 
     /// The same, to tell it something.
-    pub fn link_mut(&mut self, peer: impl Into<NodeId>) -> &mut PeerLink {
+    pub fn link_mut(&mut self, peer: impl Into<Peer>) -> &mut PeerLink {
         self.links.entry(peer.into()).or_default()
     }
 
     /// Every peer that has been asked or heard.
-    pub fn links(&self) -> impl Iterator<Item = (NodeId, &PeerLink)> + Clone {
+    pub fn links(&self) -> impl Iterator<Item = (Peer, &PeerLink)> + Clone {
         self.links.iter().map(|(&peer, link)| (peer, link))
+    }
+
+    /// What the network itself takes just now: the least of the latest answers on the links that answered
+    /// last, and `since` that time. It shows a queue sooner than any mean, and one slow link is no queue.
+    pub fn present_round_trip(&self, since: LocalTime) -> Option<Duration> {
+        let mut latest = Vec::from_iter(self.links.values().filter_map(|link| link.latest));
+        latest.retain(|&(at, _)| at > since);
+        latest.sort_by_key(|&(at, _)| Reverse(at));
+        latest.into_iter().take(TIMED_LINKS).flat_map(|(_, took)| took).min()
     }
 
     /// For how long the peer has owed an answer while some other peer was still to be heard. Silence from
     /// all says as much about the listener, so a node that is deaf, or was paused, suspects nobody.
-    pub fn lateness(&self, peer: impl Into<NodeId>) -> Duration {
+    pub fn lateness(&self, peer: impl Into<Peer>) -> Duration {
         let peer = peer.into();
         let others = self.links().filter(|&(other, _)| other != peer);
         let another_heard_at = others.filter_map(|(_, link)| link.heard_at).max();
@@ -267,7 +314,7 @@ impl LinkTable {
     }
 
     /// The verdict on a peer. Whoever waits for one asks the other peers something too, at each timeout.
-    pub fn health(&self, now: LocalTime, peer: impl Into<NodeId>) -> Health {
+    pub fn health(&self, now: LocalTime, peer: impl Into<Peer>) -> Health {
         let peer = peer.into();
         Health::of(self.lateness(peer), self.link(peer).patience(now))
     }

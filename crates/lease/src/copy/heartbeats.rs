@@ -1,0 +1,33 @@
+//! Keeps the table of links true for those that nothing uses: a standby's, which a takeover would need.
+//!
+//! The gateways' reports wake a copy every cycle, so a heartbeat needs a timer only while its link is in doubt.
+
+use baton_model::{Epoch, NodeId, Now};
+
+use super::Elector;
+use crate::Message;
+
+impl Elector {
+    pub(super) fn step_heartbeats(&mut self, clocks @ Now { local: now, .. }: Now) {
+        let holder = self.held_epoch(clocks).map(Epoch::owner);
+        for node in self.out.roster.node_ids().filter(|&node| node != self.me.into()) {
+            let link = self.out.links.link_mut(node);
+            match (holder, node) {
+                _ if link.is_blocked(now) => {}
+                // A takeover needs the network.
+                (None, _) => link.put_off_heartbeats(now),
+                (Some(holder), NodeId::Gateway(gateway)) if holder == self.me => {
+                    let heard = self.detector.last_heard(gateway);
+                    heard
+                        .and_then(|it| it.heard_us_at)
+                        .into_iter()
+                        .for_each(|at| link.note_use(at));
+                }
+                _ => {}
+            }
+        }
+        for (node, heartbeat) in self.out.links.poll_heartbeats(now, self.out.boot) {
+            self.out.send(node, Message::Ping(heartbeat));
+        }
+    }
+}

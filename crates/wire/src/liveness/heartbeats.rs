@@ -1,0 +1,189 @@
+//! Finds out that a link is blocked, or loses long datagrams as one with a wrong MTU does, before it is needed.
+//!
+//! These verdicts are for people, who must not be alarmed in vain, so they take longer than a link's patience.
+//! A blocked link shows within 2 s and a narrow one within 5, if heartbeats are polled every 100 ms and the
+//! round trip is under 15 ms.
+
+use std::time::Duration;
+
+use baton_model::{BootId, LocalTime, Stamp};
+use serde::{Deserialize, Serialize};
+
+use super::{HEARTBEAT, LinkTable, PeerLink};
+
+/// A link that is only kept ready is tried this often. Each try wakes both ends, for 60 lines.
+const TRY_EVERY: Duration = HEARTBEAT.saturating_mul(2);
+/// An answer is missed after a timeout, but nothing hurries this one, so not before this.
+const LEAST_MISSED: Duration = Duration::from_millis(150);
+/// The link is then tried this often...
+const TRY_AGAIN: Duration = Duration::from_millis(60);
+/// ...until it is blocked. The second in between outlasts two bursts of loss.
+const BLOCKED_AFTER: Duration = Duration::from_millis(1_150);
+
+/// A heartbeat of full size costs as much as twenty short ones, so it is rare.
+const FULL_EVERY: Duration = HEARTBEAT.saturating_mul(10);
+/// A slow link has little room to spare, so there it waits for so many round trips, but no longer than this.
+const FULL_EVERY_ROUND_TRIPS: u32 = 200;
+const RAREST_FULL: Duration = Duration::from_secs(15);
+/// A network that loses a quarter of its round trips loses so many in a row once in 16 million times.
+const LOST_IN_A_ROW: u32 = 12;
+
+/// A question that only asks to be sent back as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// When it was sent.
+    pub sent: Stamp,
+    /// Present if it is of full size.
+    pub padding: Option<Padding>,
+}
+
+/// Bytes that say nothing, and fill a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>", into = "Vec<u8>")]
+pub struct Padding;
+
+impl Padding {
+    /// What the longest stamp and boot id leave of a datagram.
+    const BYTES: usize = 1_138;
+}
+
+impl From<Padding> for Vec<u8> {
+    fn from(_: Padding) -> Self {
+        vec![0; Padding::BYTES]
+    }
+}
+
+impl From<Vec<u8>> for Padding {
+    fn from(_: Vec<u8>) -> Self {
+        Self
+    }
+}
+
+/// The trial of one link at full size. A full heartbeat is lost only once a short one has overtaken it, so
+/// a dead peer is not blamed, and none is repeated while it waits in a queue.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FullSize {
+    /// Its first turn. Links that fell into step, as after an outage, would make a burst for ever.
+    first: LocalTime,
+    due: LocalTime,
+    awaited: Option<LocalTime>,
+    lost: u32,
+}
+
+impl FullSize {
+    fn turn_after(&self, time: LocalTime) -> LocalTime {
+        self.first + FULL_EVERY * (time - self.first).div_duration_f64(FULL_EVERY).ceil() as u32
+    }
+}
+
+impl<Peer: Copy + Ord> LinkTable<Peer> {
+    /// For links that are taken to be sound now. They take turns at full size, so that this makes no burst,
+    /// and a fault that many share is soon met.
+    pub fn with_heartbeats(now: LocalTime, peers: impl IntoIterator<Item = Peer>) -> Self {
+        let peers = Vec::from_iter(peers);
+        let link = |nth: u32| {
+            let due = now + TRY_EVERY + FULL_EVERY * nth / peers.len() as u32;
+            let full_size = Some(FullSize { first: due, due, awaited: None, lost: 0 });
+            PeerLink { asked_at: Some(now), full_size, ..PeerLink::default() }
+        };
+        Self { links: (0..).zip(&peers).map(|(nth, &peer)| (peer, link(nth))).collect() }
+    }
+
+    /// The heartbeats to send now, in this order, from this life of ours.
+    pub fn poll_heartbeats(&mut self, now: LocalTime, boot: BootId) -> Vec<(Peer, Heartbeat)> {
+        let (sent, mut heartbeats) = (Stamp::new(boot, now), Vec::new());
+        for (&peer, link) in &mut self.links {
+            let next_try = link.next_try(now);
+            let Some(full) = link.full_size.as_mut().filter(|it| now >= next_try.min(it.due))
+            else {
+                continue;
+            };
+            if now >= full.due {
+                full.due = now + TRY_EVERY;
+                if full.awaited.is_none() {
+                    full.awaited = Some(now);
+                    heartbeats.push((peer, Heartbeat { sent, padding: Some(Padding) }));
+                }
+            }
+            link.note_question(now);
+            heartbeats.push((peer, Heartbeat { sent, padding: None }));
+        }
+        heartbeats
+    }
+
+    /// When next to poll, if some link is in doubt. Otherwise the caller's own pace will do.
+    pub fn heartbeat_deadline(&self, now: LocalTime) -> Option<LocalTime> {
+        let in_doubt = self.links.values().filter(|link| link.is_in_doubt(now));
+        in_doubt.map(|link| link.next_try(now)).min()
+    }
+
+    /// A heartbeat has come back.
+    pub fn note_heartbeat(
+        &mut self,
+        now: LocalTime,
+        boot: BootId,
+        peer: Peer,
+        heartbeat: Heartbeat,
+    ) {
+        let Some((link, took)) = self.links.get_mut(&peer).zip(heartbeat.sent.age(boot, now))
+        else {
+            return;
+        };
+        // On a narrow link a full one takes far longer than anything that is urgent.
+        if heartbeat.padding.is_none() {
+            link.note_answer(now, now - took);
+        }
+        let spacing = link.round_trip().unwrap_or_default() * FULL_EVERY_ROUND_TRIPS;
+        let Some(full) = &mut link.full_size else { return };
+        if heartbeat.padding.is_some() {
+            let earliest = now + spacing.clamp(FULL_EVERY, RAREST_FULL) - FULL_EVERY / 2;
+            (full.due, full.awaited, full.lost) = (full.turn_after(earliest), None, 0);
+        } else if full.awaited.take_if(|at| *at - (now - took) < Duration::from_micros(1)).is_some()
+        {
+            full.lost = full.lost.saturating_add(1);
+            full.due = now + if full.lost < LOST_IN_A_ROW { TRY_AGAIN } else { TRY_EVERY };
+        }
+    }
+
+    /// The peers that have owed an answer for longer than any burst of loss explains.
+    pub fn blocked(&self, now: LocalTime) -> impl Iterator<Item = Peer> {
+        self.links().filter(move |(_, link)| link.is_blocked(now)).map(|(peer, _)| peer)
+    }
+
+    /// The peers that answer short heartbeats, and no full ones.
+    pub fn narrow(&self) -> impl Iterator<Item = Peer> {
+        let is_narrow = |link: &PeerLink| link.full_size.is_some_and(|it| it.lost >= LOST_IN_A_ROW);
+        self.links().filter(move |(_, link)| is_narrow(link)).map(|(peer, _)| peer)
+    }
+}
+
+impl PeerLink {
+    /// Whether it has owed an answer for longer than any burst of loss explains.
+    pub fn is_blocked(&self, now: LocalTime) -> bool {
+        self.late_since().is_some_and(|since| now - since >= BLOCKED_AFTER)
+    }
+
+    /// The peer has shown in some other way that it heard us at that time, which does a short heartbeat's work.
+    pub fn note_use(&mut self, at: LocalTime) {
+        self.unanswered.retain(|&sent| sent > at);
+        self.asked_at = self.asked_at.max(Some(at));
+    }
+
+    /// Something else needs the network, so no heartbeat is due for a while.
+    pub fn put_off_heartbeats(&mut self, now: LocalTime) {
+        self.note_use(now);
+        self.full_size
+            .iter_mut()
+            .for_each(|full| full.due = full.due.max(full.turn_after(now + TRY_AGAIN)));
+    }
+
+    fn is_in_doubt(&self, now: LocalTime) -> bool {
+        let missed_after = self.timeout().max(LEAST_MISSED);
+        self.late_since().is_some_and(|since| now - since >= missed_after) && !self.is_blocked(now)
+    }
+
+    fn next_try(&self, now: LocalTime) -> LocalTime {
+        self.asked_at.unwrap_or_default()
+            + if self.is_in_doubt(now) { TRY_AGAIN } else { TRY_EVERY }
+    }
+}
