@@ -251,6 +251,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 - [A line was `healthy` though two gateways could not reach each other](healthy-with-gateways-cut-apart.md)
 - [A line was `healthy` though long datagrams were lost, and its sensors were stale](healthy-without-long-datagrams.md)
 - [A backup to a device replaced the device, and succeeded](a-backup-replaced-a-device.md)
+- [A state that was fetched again forgot a step](a-refetched-state-forgets-a-step.md)
 - [The audit passed a plant without one gateway's log, or without a part of one](the-audit-passed-without-a-log.md)
 - [A line was `healthy` though a blocked points port kept a copy from saving writes](healthy-with-a-points-port-blocked.md)
 - [A line was `healthy` for 11 s after an idle disk failed, and for good if the disk was a gateway's](healthy-with-an-idle-disk-failed.md)

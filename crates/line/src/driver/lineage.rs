@@ -65,6 +65,8 @@ pub(super) struct Lineage {
     pub is_approximate: bool,
     /// Whether we have had no other before it, in any life of the gateway.
     pub is_first: bool,
+    /// Whether steps that we no longer have may still be committed on top of the anchor.
+    pub has_lost_steps: bool,
 }
 
 impl Lineage {
@@ -78,6 +80,7 @@ impl Lineage {
             in_flight: Vec::new(),
             is_approximate: false,
             is_first: false,
+            has_lost_steps: false,
         }
     }
 
@@ -101,11 +104,13 @@ impl Lineage {
             in_flight: Vec::new(),
             is_approximate,
             is_first,
+            has_lost_steps: false,
         }
     }
 
     fn is_in_doubt(&self) -> bool {
-        self.is_approximate || self.is_inherited() && self.in_flight.len() > 1
+        self.is_approximate
+            || self.is_inherited() && (self.in_flight.len() > 1 || self.has_lost_steps)
     }
 
     /// What another copy could go on from, if it finds that this life of the gateway holds no state.
@@ -225,6 +230,18 @@ mod tests {
             Lineage::after_restart(Some(lineage), first.next_era(), life, named(first, 0));
         assert_eq!(lineage.parent().id, named(first, 1).id);
         assert!(!lineage.is_approximate);
+    }
+
+    #[test]
+    fn a_state_that_was_fetched_again_is_not_exact_while_a_forgotten_step_may_have_followed_it() {
+        let (epoch, life) = (Epoch(8), BootId(1));
+        let fetched = Named { made_at: None, ..named(epoch, 16) };
+        let mut before = Lineage::from_held(epoch, life, fetched);
+        before.has_lost_steps = true;
+        assert!(before.to_bequeath(BootId(2)).is_none());
+        assert!(
+            Lineage::after_restart(Some(before), epoch, BootId(2), named(epoch, 0)).is_approximate
+        );
     }
 
     #[test]

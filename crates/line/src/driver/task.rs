@@ -498,7 +498,8 @@ impl Task {
             return Followed::Lacks(id);
         };
         let held = Named::given(Some(id), state);
-        self.lineage = Some(Lineage::from_held(epoch, life, held.clone()));
+        let lineage = self.lineage.insert(Lineage::from_held(epoch, life, held.clone()));
+        lineage.has_lost_steps = self.stepped_in == epoch;
         Followed::Committed(vec![held])
     }
 
