@@ -146,18 +146,7 @@ impl Elector {
         }
         match (from, message) {
             (_, Message::Ping(heartbeat)) => self.out.send(from, Message::Pong(heartbeat)),
-            (_, Message::Recall { asker }) => {
-                if let Some(memory) = self.memory_for(now, from, asker) {
-                    let token = self.reminders.newest_token();
-                    self.out.send(from, Message::Memory { asker, memory, token });
-                }
-                if let (NodeId::Copy(_), Some(recall)) = (from, self.role.recall()) {
-                    recall.hear_question(now, from, &mut self.out);
-                }
-                if let (NodeId::Copy(copy), Some(campaign)) = (from, self.role.campaign_mut()) {
-                    campaign.handle_recall(now.local, copy, &self.out);
-                }
-            }
+            (_, Message::Recall { asker }) => self.handle_recall(now, from, asker),
             (_, Message::Vote { epoch, asked, signature, remainders, tenure, .. }) => {
                 let elected =
                     self.role.member_mut().into_iter().flat_map(|it| it.office.terms_mut());
@@ -370,6 +359,19 @@ impl Elector {
         for (epoch, is_token) in [(held, false), (claimed, false), (token, true)] {
             let is_ours = |epoch: Epoch| epoch.owner() == self.me && epoch.is_token() == is_token;
             assert!(epoch.is_none_or(is_ours), "{epoch:?} is not ours to use in that way");
+        }
+    }
+
+    fn handle_recall(&mut self, now: Now, from: NodeId, asker: BootId) {
+        if let Some(memory) = self.memory_for(now, from, asker) {
+            let token = self.reminders.newest_token();
+            self.out.send(from, Message::Memory { asker, memory, token });
+        }
+        if let (NodeId::Copy(_), Some(recall)) = (from, self.role.recall()) {
+            recall.hear_question(now, from, &mut self.out);
+        }
+        if let (NodeId::Copy(copy), Some(campaign)) = (from, self.role.campaign_mut()) {
+            campaign.handle_recall(now.local, copy, &self.out);
         }
     }
 
