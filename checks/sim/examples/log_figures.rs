@@ -3,7 +3,6 @@
 use std::thread;
 use std::time::Duration;
 
-use baton_audit::Time;
 use baton_model::CopyId;
 use baton_sim::log::{At, Call, Load, Plant, Setup};
 use baton_sim::{Answer, Conditions, Detail, Fault, Plane, World, ms};
@@ -142,8 +141,7 @@ fn recipes(copies: u8, network: Conditions, seed: u64) -> Figures {
     figures_of(calls.iter().map(|&it| &plant.calls(0)[it]), [0.0; 4])
 }
 
-/// One sample for each line. For a death, it is the time until a write that began after it is saved.
-/// For a restart, it is the slowest write of the next seconds.
+/// One sample for each line: its slowest write of the next seconds. A line on which one failed gives none.
 fn pauses(copies: u8, network: Conditions, seed: u64, is_death: bool) -> Figures {
     let setup = Setup { lines: 60, copies, ..Setup::default() };
     let (mut plant, mut load) = warm_plant(setup, network, seed);
@@ -162,14 +160,8 @@ fn pauses(copies: u8, network: Conditions, seed: u64, is_death: bool) -> Figures
     let costs = costs_of(&mut plant, elections);
     plant.run_for(ms(2_000));
     let pause = |leader: &At| {
-        let calls = plant.calls(leader.line).iter().filter(|it| it.begun >= begun);
-        if !is_death {
-            return calls
-                .map(Call::saved_after)
-                .try_fold(Duration::ZERO, |most, it| Some(most.max(it?)));
-        }
-        let saved = calls.filter(|it| it.saved_after().is_some());
-        saved.filter_map(|it| it.ended).min().map(|ended: Time| ended - begun)
+        let calls = plant.calls(leader.line).iter().filter(|it| it.begun > begun);
+        calls.map(Call::saved_after).try_fold(Duration::ZERO, |most, it| Some(most.max(it?)))
     };
     let times: Vec<_> = leaders.iter().filter_map(pause).collect();
     Figures { failed: leaders.len() - times.len(), times, costs }

@@ -12,7 +12,7 @@ use baton_wire::{HEARTBEAT, Health, LinkTable};
 
 use crate::entry::size_of;
 use crate::message::{Body, Message, News, ROOM, Route};
-use crate::timer::{Sending, Timer};
+use crate::timer::{Repeat, Sending, Timer};
 use crate::{Effect, Subject};
 
 /// One life of a copy.
@@ -33,6 +33,8 @@ struct Peer {
     heard_at: Option<LocalTime>,
     /// When we first asked it something, if it has been silent on every route since.
     silent_since: Option<LocalTime>,
+    /// While its link is late.
+    probe: Option<Repeat>,
     /// Its question, if that came straight from it and is still to be answered.
     echo: Option<Stamp>,
     /// Whether a question of its own came through another copy, and is still to be answered.
@@ -189,6 +191,7 @@ impl Peers {
     pub fn flush(&mut self, timer: &Timer, news: News, effects: &mut VecDeque<Effect>) {
         let now = timer.now.local;
         for copy in self.others() {
+            self.probe(timer, copy);
             let is_due = timer.has_come(self.links.link(copy).next_heartbeat());
             let is_owed = self.peers[copy.index()].asked_by_detour;
             match self.letters.iter_mut().find(|it| it.to == copy && subject(&it.body).is_none()) {
@@ -224,7 +227,30 @@ impl Peers {
             if self.peers[copy.index()].echo.is_some() {
                 self.emit(now, copy, direct(false, Body::Ping), effects);
             }
-            timer.has_come(self.links.link(copy).next_heartbeat());
+            let link = self.links.link(copy);
+            timer.has_come(link.next_heartbeat());
+            if link.late_since().is_some() {
+                let probe = self.peers[copy.index()].probe.get_or_insert(Repeat::begun(timer));
+                probe.poll(timer, link.timeout());
+            }
+        }
+    }
+
+    /// Asks again while a link is late, unless something else does. Otherwise a lost heartbeat would count as a
+    /// lateness of 300 ms, and make the link as patient as it can be.
+    fn probe(&mut self, timer: &Timer, copy: CopyId) {
+        let link = self.links.link(copy);
+        let is_asked = self.letters.iter().any(|it| it.to == copy && it.is_question);
+        let probe = &mut self.peers[copy.index()].probe;
+        probe.take_if(|_| link.late_since().is_none());
+        match probe {
+            Some(repeat) if is_asked => repeat.note_sent(timer),
+            Some(repeat) => {
+                if repeat.poll(timer, link.timeout()).is_some() {
+                    self.ask(copy, Body::Ping, Sending::Again);
+                }
+            }
+            None => {}
         }
     }
 

@@ -59,6 +59,11 @@ impl Repeat {
         Self { sent: Some((timer.now.local, timer.now.local)) }
     }
 
+    /// Something else has been sent that serves as well.
+    pub fn note_sent(&mut self, timer: &Timer) {
+        self.sent = self.sent.map(|(first, _)| (first, timer.now.local));
+    }
+
     /// Says whether to send it now, and takes it that we do.
     pub fn poll(&mut self, timer: &Timer, timeout: Duration) -> Option<Sending> {
         let next = |(first, last): (LocalTime, LocalTime)| {

@@ -52,13 +52,19 @@ pub(super) struct Mandate {
 }
 
 impl Candidate {
-    /// Stands for a view above this one, and above our own promise.
-    pub fn new(node: &mut Node, above: View) -> Self {
-        let view = above.max(node.label.promised).next_for(node.me.copy);
+    /// Stands for a view above this one, above our own promise, and above those of the lives that have asked for it.
+    pub fn new(node: &mut Node, petitions: &[(Life, View)], above: View) -> Self {
+        let promised = petitions.iter().map(|it| it.1).fold(node.label.promised, View::max);
+        let view = above.max(promised).next_for(node.me.copy);
+        let life = |copy| {
+            let petitioner = petitions.iter().find(|it| it.0.copy == copy);
+            petitioner.map(|it| it.0.boot).or(node.peers.boot(node.now(), copy))
+        };
         Self {
             view,
+            lives: node.roster().copy_ids().map(life).collect(),
             undisturbed_until: node.back(view),
-            lives: node.roster().copy_ids().map(|copy| node.peers.boot(node.now(), copy)).collect(),
+
             ballots: Vec::new(),
             serial: 0,
             repeat: Repeat::default(),

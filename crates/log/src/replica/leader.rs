@@ -31,16 +31,16 @@ pub(super) struct Leader {
     sequencer: Sequencer,
     /// Until then every follower gets entries at once, because one was late.
     spreads_until: LocalTime,
-    /// A copy that cannot join this view wants one above this.
-    successor: Option<View>,
+    /// The lives that cannot join this view and want another, with what they have promised.
+    petitions: Vec<(Life, View)>,
 }
 
 /// Why a leader ends its view.
 pub(super) enum End {
     /// No quorum hears it.
     Alone,
-    /// A copy needs a view above this one.
-    Renewal(View),
+    /// These lives need another, above the views that they have promised.
+    Renewal(Vec<(Life, View)>),
 }
 
 impl Leader {
@@ -61,7 +61,7 @@ impl Leader {
                 .collect(),
             sequencer: Sequencer::default(),
             spreads_until: node.now(),
-            successor: None,
+            petitions: Vec::new(),
         }
     }
 
@@ -86,7 +86,8 @@ impl Leader {
             return;
         }
         if let Membership::Barred { promised, wants_view: true } = membership {
-            self.successor = self.successor.max(Some(promised));
+            self.petitions.retain(|it| it.0.copy != from.copy);
+            self.petitions.push((from, promised));
         }
         if let Some(follower) = self.follower(from.copy) {
             follower.take_ack(node, from.boot, membership);
@@ -195,11 +196,11 @@ impl Leader {
         let heard = self.followers.iter().filter(is_heard).map(|it| it.copy).chain([node.me.copy]);
         let has_quorum = node.in_sync().is_quorum(node.roster(), heard.collect());
         // So a copy that keeps restarting costs an election a second at most.
-        let is_ripe = || node.timer.has_come(self.since + TERM_OF_GRACE);
-        match self.successor {
-            Some(above) if is_ripe() => return Some(End::Renewal(above)),
-            _ if !has_quorum => return Some(End::Alone),
-            _ => {}
+        if !self.petitions.is_empty() && node.timer.has_come(self.since + TERM_OF_GRACE) {
+            return Some(End::Renewal(std::mem::take(&mut self.petitions)));
+        }
+        if !has_quorum {
+            return Some(End::Alone);
         }
         if let Some(in_sync) = self.next_in_sync(node) {
             self.append(node, Content::InSync(in_sync));

@@ -423,7 +423,7 @@ impl Replica {
         let node = &mut self.node;
         match &mut self.role {
             Role::Follower(follower) => match follower.advance(node) {
-                Some(above) => self.role = Role::Candidate(Candidate::new(node, above)),
+                Some(above) => self.role = Role::Candidate(Candidate::new(node, &[], above)),
                 None => return false,
             },
             Role::Candidate(candidate) => match candidate.advance(node) {
@@ -433,9 +433,13 @@ impl Replica {
             Role::Leader(leader) => match leader.advance(node) {
                 Some(End::Alone) => self.follow(Duration::ZERO),
                 // Its followers trust it, so it needs no pre-vote.
-                Some(End::Renewal(above)) => {
+                Some(End::Renewal(petitions)) => {
                     self.follow(Duration::ZERO);
-                    self.role = Role::Candidate(Candidate::new(&mut self.node, above));
+                    self.role = Role::Candidate(Candidate::new(
+                        &mut self.node,
+                        &petitions,
+                        View::default(),
+                    ));
                 }
                 None => return false,
             },
