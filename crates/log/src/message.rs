@@ -77,8 +77,8 @@ pub(crate) enum Body {
 
     /// Requests for the leader of this view.
     Forward { view: View, oldest_open: u64, proposals: Vec<Proposal> },
-    /// These requests may have been overtaken. If their clients still wait, forward them with this number.
-    Retry { view: View, number: u64, ids: Vec<RequestId> },
+    /// These requests may have been overtaken. If their clients still wait, forward each with its number.
+    Retry { view: View, numbers: Vec<(RequestId, u64)> },
     /// A large request, ahead of its entry. Without one, it only asks whether that has come.
     Large(RequestId, Option<Arc<Request>>),
     /// I hold that large request.
@@ -175,8 +175,7 @@ pub(crate) struct Proposal {
     pub request: Option<Arc<Request>>,
     /// The latest number that its copy had heard before it last saw the client waiting.
     pub seen: u64,
-    /// The number that a [`Body::Retry`] gave to this request.
-    pub own: Option<u64>,
+
     /// On the leader's clock.
     pub deadline: Stamp,
 }
@@ -254,9 +253,11 @@ impl fmt::Display for Body {
                     .iter()
                     .try_for_each(|it| write!(f, " #{}(seen={})", it.id.serial, it.seen))
             }
-            Self::Retry { number, ids, .. } => {
-                write!(f, "Retry number={number}")?;
-                ids.iter().try_for_each(|id| write!(f, " #{}", id.serial))
+            Self::Retry { numbers, .. } => {
+                write!(f, "Retry")?;
+                numbers
+                    .iter()
+                    .try_for_each(|(id, number)| write!(f, " #{}(number={number})", id.serial))
             }
             Self::Large(id, _) => write!(f, "Large #{}", id.serial),
             Self::Holding(id) => write!(f, "Holding #{}", id.serial),

@@ -1,19 +1,18 @@
 //! The copy that appends entries, and alone counts their acknowledgements.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 
 use baton_model::{Copies, CopyId, LocalTime, PatientTime, Stamp};
 
 use super::candidate::Mandate;
 use super::progress::{Progress, Urgency};
-use super::sequencer::{Admission, Sequencer};
-use crate::entry::{Content, Entry, RequestId};
+use super::sequencer::{Admission, Arrival, Sequencer};
+use crate::entry::{Content, Entry};
 use crate::message::{Ack, Body, Ending, Invitation, LARGE, Membership, Proposal};
 use crate::node::{Node, TERM_OF_GRACE};
 use crate::peers::Life;
 use crate::writes::Moment;
-use crate::{Event, InSync, Request, View};
+use crate::{Event, InSync, View};
 
 /// While so many bytes are uncommitted, requests are ignored. Their copies send them again.
 const MOST_UNCOMMITTED: usize = 1 << 20;
@@ -105,45 +104,39 @@ impl Leader {
         if node.open != self.view {
             return;
         }
-        let mut uncommitted: usize = node.history.uncommitted().map(|it| it.size).sum();
-        let mut overtaken = Vec::new();
-        for Proposal { id, request, seen, own, deadline } in proposals {
-            if node.history.state().is_over(id) || self.sequencer.has_appended(id) {
+        let is_full =
+            node.history.uncommitted().map(|it| it.size).sum::<usize>() >= MOST_UNCOMMITTED;
+        let mut numbers = Vec::new();
+        for Proposal { id, request, seen, deadline } in proposals {
+            let is_known = node.history.state().is_over(id) || self.sequencer.has_appended(id);
+            // A copy errs early with a deadline, and less so with a fresh stamp.
+            if is_known || !Stamp::new(node.me.boot, node.now()).precedes(deadline) {
                 self.remind(from);
                 continue;
             }
-            let request = node.large.fill(id, &request);
             let Some(request) =
-                request.filter(|_| id.copy == from && uncommitted < MOST_UNCOMMITTED)
+                node.large.fill(id, &request).filter(|_| id.copy == from && !is_full)
             else {
                 continue;
             };
-            if !Stamp::new(node.me.boot, node.now()).precedes(deadline) {
-                // Its copy errs early, and less so with a fresh stamp.
-                self.remind(from);
-                continue;
-            }
-            match self.sequencer.admit(node, id, &request, seen, own) {
-                Admission::Append => {
-                    uncommitted += self.append_request(node, id, oldest_open, request)
-                }
-                Admission::Retry => overtaken.push(id),
-                Admission::Wait => {}
+            // Our own clients were seen waiting after every number that has been drawn.
+            let seen = if from == node.me.copy { self.sequencer.number() } else { seen };
+            match self.sequencer.admit(node, Arrival { id, oldest_open, request, seen, deadline }) {
+                Admission::Append(arrival) => self.append_request(node, arrival),
+                Admission::Retry(number) => numbers.push((id, number)),
+                Admission::Held => {}
             }
         }
-        if !overtaken.is_empty() && from != node.me.copy {
-            let number = self.sequencer.draw();
-            node.peers.send(from, Body::Retry { view: self.view, number, ids: overtaken });
+        if !numbers.is_empty() {
+            node.peers.send(from, Body::Retry { view: self.view, numbers });
         }
     }
 
     fn append_request(
         &mut self,
         node: &mut Node,
-        id: RequestId,
-        oldest_open: u64,
-        request: Arc<Request>,
-    ) -> usize {
+        Arrival { id, oldest_open, request, .. }: Arrival,
+    ) {
         let size = self.append(node, Content::Request { id, oldest_open, request });
         if let Some(origin) = self.follower(id.copy) {
             origin.awaits = node.history.tip().index();
@@ -152,7 +145,6 @@ impl Leader {
             // Only its copy knows who has it.
             self.spreads_until = node.now() + TERM_OF_GRACE;
         }
-        size
     }
 
     fn append(&mut self, node: &mut Node, content: Content) -> usize {
@@ -201,6 +193,9 @@ impl Leader {
         }
         if !has_quorum {
             return Some(End::Alone);
+        }
+        while let Some(arrival) = self.sequencer.next_in_turn(node) {
+            self.append_request(node, arrival);
         }
         if let Some(in_sync) = self.next_in_sync(node) {
             self.append(node, Content::InSync(in_sync));

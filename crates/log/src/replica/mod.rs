@@ -199,7 +199,7 @@ impl Replica {
                 it.propose(node, from.copy, oldest_open, proposals);
             }
             (Body::Forward { .. }, Role::Leader(it)) => it.remind(from.copy),
-            (Body::Retry { view, number, ids }, _) => self.requests.retry(view, number, &ids),
+            (Body::Retry { view, numbers }, _) => self.requests.retry(view, &numbers),
             (Body::Large(id, request), _) => {
                 if node.large.keep(node.timer.now.local, id, request) {
                     node.peers.send(from.copy, Body::Holding(id));

@@ -2,22 +2,33 @@
 //!
 //! A copy notes the leader's latest number, *then* sees that its client still waits, and forwards both. Each
 //! write gives its registers a number that was drawn after it began. So a write that began after another was given
-//! up leaves a number above any that the other can show, and the other is refused.
+//! up leaves a number above any that the other can show, and the other is sent back.
+//!
+//! A write that is sent back gets a number of its own, and a *turn*: writes of its registers with higher numbers
+//! wait for it. So rivals land in the order of their numbers, and none is sent back twice unless it is slow.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::LocalTime;
+use baton_model::{LocalTime, Stamp};
 
 use crate::entry::RequestId;
 use crate::node::Node;
 use crate::{Operation, Register, Request};
 
-/// Rivals are never held back for longer.
-const LONGEST_RESERVATION: Duration = Duration::from_millis(400);
+/// No turn is kept for longer, since its client may have gone.
+const LONGEST_TURN: Duration = Duration::from_millis(500);
 
-/// A batch of more values is so likely to be overtaken again that rivals wait for it at once.
-const FEW_VALUES: usize = 16;
+/// A request that has reached the leader.
+#[derive(Clone, Debug)]
+pub(super) struct Arrival {
+    pub id: RequestId,
+    pub oldest_open: u64,
+    pub request: Arc<Request>,
+    pub seen: u64,
+    pub deadline: Stamp,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sequencer {
@@ -27,33 +38,29 @@ pub(super) struct Sequencer {
     /// The requests that are appended and not yet applied, and their order.
     appended: BTreeSet<RequestId>,
     order: VecDeque<RequestId>,
-    /// Oldest first.
-    reservations: Vec<Reservation>,
+    /// By number.
+    turns: BTreeMap<u64, Turn>,
 }
 
-/// Registers that are kept as they are, so that a request which was overtaken is not overtaken again.
 #[derive(Clone, Debug)]
-struct Reservation {
+struct Turn {
     id: RequestId,
     registers: BTreeSet<Register>,
     until: LocalTime,
+    /// Its request, if that is back and waits only for earlier turns.
+    arrival: Option<Arrival>,
 }
 
 pub(super) enum Admission {
-    Append,
-    /// Its copy must look at its client again.
-    Retry,
-    /// It comes again by itself.
-    Wait,
+    Append(Arrival),
+    /// Its copy must look at its client again, after it has heard this number.
+    Retry(u64),
+    /// It comes from [`Sequencer::next_in_turn`].
+    Held,
 }
 
 impl Sequencer {
     pub fn number(&self) -> u64 {
-        self.number
-    }
-
-    pub fn draw(&mut self) -> u64 {
-        self.number += 1;
         self.number
     }
 
@@ -67,55 +74,81 @@ impl Sequencer {
         }
     }
 
-    /// Judges a request that has `seen` a number, and may have been given its `own`.
-    pub fn admit(
-        &mut self,
-        node: &Node,
-        id: RequestId,
-        request: &Request,
-        seen: u64,
-        own: Option<u64>,
-    ) -> Admission {
-        let (written, confirmed): (&[_], &[_]) = match &request.operation {
-            Operation::Write { values, .. } => (values, &[]),
-            Operation::Confirm(registers) => (&[], registers),
-            _ => (&[], &[]),
-        };
-        let written = written.iter().map(|it| it.0);
-        let registers = written.clone().chain(confirmed.iter().copied());
+    pub fn admit(&mut self, node: &Node, arrival: Arrival) -> Admission {
         self.numbers.resize(node.history.state().registers(), 0);
-        self.reservations.retain(|it| node.now() < it.until);
-        let mut earlier = self.reservations.iter().take_while(|it| it.id != id);
-        if earlier.any(|it| registers.clone().any(|register| it.registers.contains(&register))) {
-            return Admission::Wait;
+        let (id, seen, registers) = (arrival.id, arrival.seen, registers_of(&arrival.request));
+        let turn = self.turns.iter().find(|it| it.1.id == id).map(|it| *it.0);
+        let number = turn.unwrap_or(self.number + 1);
+        self.number = self.number.max(number);
+        let rivals = self.turns.range(..number).filter(|it| it.1.is_for_any(registers.clone()));
+        let last_rival = rivals.map(|it| *it.0).next_back();
+        let taken =
+            registers.clone().filter_map(|it| self.numbers.get(it.0 as usize).copied()).max();
+        // A confirmed read replaces nothing, so it may be as late as it likes.
+        let is_write = matches!(arrival.request.operation, Operation::Write { .. });
+        let is_overtaken = is_write && taken.max(last_rival) > Some(seen);
+        if !is_overtaken && last_rival.is_none() {
+            drop(registers);
+            self.turns.remove(&number);
+            return Admission::Append(self.land(number, arrival));
         }
-        // Our own clients were seen waiting after all that has been appended.
-        let seen = if id.copy == node.me.copy { self.number } else { seen };
-        if written.clone().any(|it| self.numbers.get(it.0 as usize) > Some(&seen)) {
-            if own.is_some() || written.len() > FEW_VALUES {
-                self.reserve(node, id, written.collect());
+        let until = node.now() + (node.peers.timeout(id.copy) * 2).min(LONGEST_TURN);
+        let turn = self.turns.entry(number).or_insert_with(|| Turn {
+            id,
+            registers: registers.collect(),
+            until,
+            arrival: None,
+        });
+        if is_overtaken {
+            return Admission::Retry(number);
+        }
+        turn.arrival = Some(arrival);
+        Admission::Held
+    }
+
+    /// A request that was held, once no earlier turn is for any of its registers.
+    pub fn next_in_turn(&mut self, node: &Node) -> Option<Arrival> {
+        let now = Stamp::new(node.me.boot, node.now());
+        self.turns.retain(|_, turn| match &turn.arrival {
+            Some(arrival) => now.precedes(arrival.deadline),
+            None => !node.timer.has_come(turn.until),
+        });
+        let is_free = |&(&number, turn): &(&u64, &Turn)| {
+            turn.arrival.is_some()
+                && !self
+                    .turns
+                    .range(..number)
+                    .any(|it| it.1.is_for_any(turn.registers.iter().copied()))
+        };
+        let number = *self.turns.iter().find(is_free)?.0;
+        let arrival = self.turns.remove(&number)?.arrival?;
+        Some(self.land(number, arrival))
+    }
+
+    fn land(&mut self, number: u64, arrival: Arrival) -> Arrival {
+        for register in registers_of(&arrival.request) {
+            if let Some(taken) = self.numbers.get_mut(register.0 as usize) {
+                *taken = number.max(*taken);
             }
-            return Admission::Retry;
         }
-
-        // With numbers of their own, requests that were overtaken together do not overtake each other.
-        let number = own.filter(|&own| own <= self.number).unwrap_or_else(|| self.draw());
-        for register in registers {
-            self.numbers
-                .get_mut(register.0 as usize)
-                .into_iter()
-                .for_each(|it| *it = number.max(*it));
-        }
-        self.reservations.retain(|it| it.id != id);
-        self.appended.insert(id);
-        self.order.push_back(id);
-        Admission::Append
+        self.appended.insert(arrival.id);
+        self.order.push_back(arrival.id);
+        arrival
     }
+}
 
-    fn reserve(&mut self, node: &Node, id: RequestId, registers: BTreeSet<Register>) {
-        if self.reservations.iter().all(|it| it.id != id) {
-            let until = node.now() + (node.peers.timeout(id.copy) * 3).min(LONGEST_RESERVATION);
-            self.reservations.push(Reservation { id, registers, until });
-        }
+impl Turn {
+    fn is_for_any(&self, mut registers: impl Iterator<Item = Register>) -> bool {
+        registers.any(|it| self.registers.contains(&it))
     }
+}
+
+/// Those that a request gives its number.
+fn registers_of(request: &Request) -> impl Iterator<Item = Register> + Clone {
+    let (written, confirmed): (&[_], &[_]) = match &request.operation {
+        Operation::Write { values, .. } => (values, &[]),
+        Operation::Confirm(registers) => (&[], registers),
+        _ => (&[], &[]),
+    };
+    written.iter().map(|it| it.0).chain(confirmed.iter().copied())
 }

@@ -147,8 +147,8 @@ impl Requests {
         }
     }
 
-    pub fn retry(&mut self, view: View, number: u64, ids: &[RequestId]) {
-        for &id in ids {
+    pub fn retry(&mut self, view: View, numbers: &[(RequestId, u64)]) {
+        for &(id, number) in numbers {
             let is_news = |it: &Attempt| it.view == view && it.own < Some(number);
             if let Some((attempt, repeat)) = self.attempt(id).filter(|it| is_news(it.0)) {
                 (attempt.own, *repeat) = (Some(number), Repeat::default());
@@ -262,7 +262,7 @@ impl Open {
             id: self.id,
             request: (!is_large).then(|| self.request.clone()),
             seen: moment.number.max(attempt.own.unwrap_or(0)),
-            own: attempt.own,
+
             deadline: moment.stamp_before(self.deadline),
         };
         Some((proposal, PROPOSAL_BYTES + if is_large { 0 } else { self.size }, sending))
