@@ -29,8 +29,8 @@ impl Fetcher {
         self.asking.take_if(|&mut (source, view, _)| wanted != Some((source, view)));
         let Some((source, for_view)) = wanted else { return };
         let (.., repeat) = self.asking.get_or_insert((source, for_view, Repeat::default()));
-        if let Some(sending) = repeat.poll(&node.timer, node.peers.timeout(source)) {
-            node.peers.ask(source, Body::Fetch { tip: node.history.tip(), for_view }, sending);
+        if repeat.poll(&node.timer, node.peers.timeout(source)).is_some() {
+            node.peers.ask(source, Body::Fetch { tip: node.history.tip(), for_view });
         }
     }
 

@@ -1,8 +1,8 @@
 //! The other copies: how their links stand, what they last said, and the way to each.
 //!
-//! A message goes straight to its recipient. If it is a repeat, or that link is suspect, it also goes through
-//! each other copy. That carries the log past a link that has failed one way, or both. It also makes those
-//! others ask the recipient, so that all come to suspect a dead leader at once.
+//! A link that is late is probed, both directly and through each other copy. That makes the others ask too, so all
+//! come to suspect a dead leader at once. If only the link has failed, one way or both, the probe is answered, and
+//! every message then takes that detour as well.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use baton_wire::{HEARTBEAT, Health, LinkTable};
 
 use crate::entry::size_of;
 use crate::message::{Body, Message, News, ROOM, Route};
-use crate::timer::{Repeat, Sending, Timer};
+use crate::timer::{Repeat, Timer};
 use crate::{Effect, Subject};
 
 /// One life of a copy.
@@ -46,7 +46,7 @@ struct Letter {
     to: CopyId,
     body: Body,
     is_question: bool,
-    is_repeat: bool,
+    is_probe: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -122,13 +122,12 @@ impl Peers {
 
     /// Sends something that needs no answer at once.
     pub fn send(&mut self, to: CopyId, body: Body) {
-        self.letters.push(Letter { to, body, is_question: false, is_repeat: false });
+        self.letters.push(Letter { to, body, is_question: false, is_probe: false });
     }
 
     /// Sends something that is answered at once, if only by a [`Body::Ping`].
-    pub fn ask(&mut self, to: CopyId, body: Body, sending: Sending) {
-        let is_repeat = sending == Sending::Again;
-        self.letters.push(Letter { to, body, is_question: true, is_repeat });
+    pub fn ask(&mut self, to: CopyId, body: Body) {
+        self.letters.push(Letter { to, body, is_question: true, is_probe: false });
     }
 
     /// Takes a message. Returns it with its author, unless it is for another copy or makes no sense.
@@ -196,7 +195,7 @@ impl Peers {
             let is_owed = self.peers[copy.index()].asked_by_detour;
             match self.letters.iter_mut().find(|it| it.to == copy && subject(&it.body).is_none()) {
                 Some(letter) => letter.is_question |= is_due,
-                None if is_due => self.ask(copy, Body::Ping, Sending::First),
+                None if is_due => self.ask(copy, Body::Ping),
                 None if is_owed => self.send(copy, Body::Ping),
                 None => {}
             }
@@ -236,30 +235,20 @@ impl Peers {
         }
     }
 
-    /// Asks again while a link is late, unless something else does. Otherwise a lost heartbeat would count as a
-    /// lateness of 300 ms, and make the link as patient as it can be.
-    fn probe(&mut self, timer: &Timer, copy: CopyId) {
-        let link = self.links.link(copy);
-        let is_asked = self.letters.iter().any(|it| it.to == copy && it.is_question);
-        let probe = &mut self.peers[copy.index()].probe;
+    /// Otherwise a lost heartbeat would count as a lateness of 300 ms, and make the link as patient as it can be.
+    fn probe(&mut self, timer: &Timer, to: CopyId) {
+        let (link, probe) = (self.links.link(to), &mut self.peers[to.index()].probe);
         probe.take_if(|_| link.late_since().is_none());
-        match probe {
-            Some(repeat) if is_asked => repeat.note_sent(timer),
-            Some(repeat) => {
-                if repeat.poll(timer, link.timeout()).is_some() {
-                    self.ask(copy, Body::Ping, Sending::Again);
-                }
-            }
-            None => {}
+        if probe.as_mut().and_then(|it| it.poll(timer, link.timeout())).is_some() {
+            self.letters.push(Letter { to, body: Body::Ping, is_question: true, is_probe: true });
         }
     }
 
     fn detours(&self, timer: &Timer, letter: &Letter) -> Copies {
-        let is_suspect = self.is_suspect(timer.now.local, letter.to);
-        let is_wanted = match subject(&letter.body) {
-            None => letter.is_repeat || is_suspect || self.peers[letter.to.index()].asked_by_detour,
-            Some(_) => is_suspect && !self.is_lost(timer, letter.to),
-        };
+        let is_cut = self.is_suspect(timer.now.local, letter.to) && !self.is_lost(timer, letter.to);
+        let is_reply =
+            self.peers[letter.to.index()].asked_by_detour && subject(&letter.body).is_none();
+        let is_wanted = letter.is_probe || is_cut || is_reply;
         let is_usable =
             |&copy: &CopyId| copy != letter.to && !self.is_suspect(timer.now.local, copy);
         self.others().filter(|_| is_wanted).filter(is_usable).collect()

@@ -66,9 +66,9 @@ impl Surveys {
         let Some(newest) = self.open.back() else { return };
         let silent = node.peers.others().filter(|copy| newest.answers[copy.index()].is_none());
         let timeout = silent.clone().map(|copy| node.peers.timeout(copy)).min();
-        if let Some(sending) = timeout.and_then(|it| self.repeat.poll(&node.timer, it)) {
+        if timeout.and_then(|it| self.repeat.poll(&node.timer, it)).is_some() {
             let question = Question(node.me.boot, newest.number);
-            silent.for_each(|copy| node.peers.ask(copy, Body::Ask(question), sending));
+            silent.for_each(|copy| node.peers.ask(copy, Body::Ask(question)));
         }
     }
 }

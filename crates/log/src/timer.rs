@@ -44,7 +44,7 @@ pub(crate) struct Repeat {
 }
 
 /// Whether something has been sent before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sending {
     First,
     Again,
@@ -57,11 +57,6 @@ impl Repeat {
     /// One that has just been sent.
     pub fn begun(timer: &Timer) -> Self {
         Self { sent: Some((timer.now.local, timer.now.local)) }
-    }
-
-    /// Something else has been sent that serves as well.
-    pub fn note_sent(&mut self, timer: &Timer) {
-        self.sent = self.sent.map(|(first, _)| (first, timer.now.local));
     }
 
     /// Says whether to send it now, and takes it that we do.

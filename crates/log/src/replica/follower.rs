@@ -82,9 +82,9 @@ impl Follower {
         chief.is_trusted(node).then_some(chief.life.copy)
     }
 
-    /// The leader's last word, even if it seems lost. Requests find that out, or find it back.
-    pub fn moment(&self) -> Option<Moment> {
-        self.following()?.1.moment
+    /// The leader's last word, unless it is lost. To go on sending it requests would only fill the network's queue.
+    pub fn moment(&self, node: &Node) -> Option<Moment> {
+        self.following().filter(|it| it.0.is_trusted(node))?.1.moment
     }
 
     pub fn lacks_a_request(&self) -> bool {
@@ -129,7 +129,7 @@ impl Follower {
         self.chief.take_if(|it| it.life == from && it.view <= promised);
         if let Some(chief) = self.chief.as_ref().filter(|it| it.is_trusted(node)) {
             // Our own link to it decides. That is late only if we ask something.
-            node.peers.ask(chief.life.copy, Body::Ping, Sending::First);
+            node.peers.ask(chief.life.copy, Body::Ping);
             return;
         }
         // The best log saves a fetch, so its copy has the first try.
@@ -241,7 +241,7 @@ impl Chief {
                 // Nothing else is asked of a candidate, so its death would go unnoticed.
                 if self.probe.poll(&node.timer, node.peers.timeout(to) * 2) == Some(Sending::Again)
                 {
-                    node.peers.ask(to, Body::Ping, Sending::Again);
+                    node.peers.ask(to, Body::Ping);
                 }
             }
         }
@@ -342,10 +342,10 @@ impl Canvass {
             return self.supporters.iter().map(|it| it.1).chain([floor]).max();
         }
         let quickest = node.peers.others().map(|copy| node.peers.timeout(copy)).min()?;
-        let sending = self.repeat.poll(&node.timer, quickest.min(ELECTION_TIMEOUT))?;
+        self.repeat.poll(&node.timer, quickest.min(ELECTION_TIMEOUT))?;
         let pre_vote =
             Body::PreVote { round: self.round, promised: node.label.promised, rank: node.rank() };
-        node.peers.others().for_each(|copy| node.peers.ask(copy, pre_vote.clone(), sending));
+        node.peers.others().for_each(|copy| node.peers.ask(copy, pre_vote.clone()));
         None
     }
 }

@@ -406,7 +406,7 @@ impl Replica {
     fn forward(&mut self) {
         let Self { node, role, requests, .. } = self;
         let moment: Option<Moment> = match role {
-            Role::Follower(follower) => follower.moment(),
+            Role::Follower(follower) => follower.moment(node),
             Role::Candidate(_) => None,
             Role::Leader(leader) => leader.moment(node),
         };

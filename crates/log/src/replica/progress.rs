@@ -7,7 +7,7 @@ use crate::View;
 use crate::history::Chained;
 use crate::message::{Append, Body, Invitation, Membership, ROOM};
 use crate::node::{CYCLE, Node};
-use crate::timer::{Repeat, Sending};
+use crate::timer::Repeat;
 use crate::writes::Moment;
 
 /// The bytes of entries that may be on their way to one follower.
@@ -137,17 +137,11 @@ impl Progress {
         let is_due = || urgency == Urgency::AtOnce || node.timer.has_come(self.sent_at + CYCLE);
         if is_late || is_idle {
             self.sent = self.held;
-            self.send(
-                node,
-                view,
-                moment,
-                urgency,
-                Some(if is_late { Sending::Again } else { Sending::First }),
-            );
+            self.send(node, view, moment, urgency, true);
         } else if self.needs_reminder || has_news && is_due() {
-            self.send(node, view, moment, urgency, None);
+            self.send(node, view, moment, urgency, false);
             while self.member.is_some() && self.has_more(node) {
-                self.send(node, view, moment, urgency, None);
+                self.send(node, view, moment, urgency, false);
             }
         }
         self.repeat.as_mut().map(|it| it.poll(&node.timer, timeout));
@@ -155,10 +149,14 @@ impl Progress {
         is_late && urgency == Urgency::AtOnce
     }
 
+    fn takes_entries(&self, node: &Node) -> bool {
+        !self.is_barred && !node.peers.is_lost(&node.timer, self.copy)
+    }
+
     /// Whether there are entries to send, and room for them.
     fn has_more(&self, node: &Node) -> bool {
         let in_flight = node.history.after(self.held).take((self.sent - self.held) as usize);
-        !self.is_barred
+        self.takes_entries(node)
             && self.sent < node.history.tip().index()
             && node.history.mark_at(self.held).is_some()
             && in_flight.map(size_as_sent).sum::<usize>() < WINDOW
@@ -172,7 +170,7 @@ impl Progress {
         view: View,
         moment: Option<Moment>,
         urgency: Urgency,
-        question: Option<Sending>,
+        is_question: bool,
     ) {
         let history = &node.history;
         if self.member.is_none() {
@@ -189,7 +187,7 @@ impl Progress {
         };
         let from = if reach(self.held) == history.tip().index() { self.held } else { self.sent };
         // One that is further behind than we keep entries, or that cannot join, fetches what it needs.
-        let (after, end) = match history.mark_at(from).filter(|_| !self.is_barred) {
+        let (after, end) = match history.mark_at(from).filter(|_| self.takes_entries(node)) {
             Some(after) => (after, reach(from)),
             None => (history.tip(), history.tip().index()),
         };
@@ -198,7 +196,7 @@ impl Progress {
             |it: &Chained| it.entry.map(|_, request| Some((!it.is_large).then(|| request.clone())));
         let mut tell =
             if urgency == Urgency::AtOnce { self.waiting(node) } else { Copies::default() };
-        if question.is_some() {
+        if is_question {
             tell.insert(node.me.copy);
         }
         let append = Append {
@@ -209,9 +207,7 @@ impl Progress {
             moment: moment.map(|it| (it.number, it.stamp)),
             tell,
         };
-        if !self.is_barred
-            && (!append.entries.is_empty() || question.is_some() || self.synced.is_none())
-        {
+        if !self.is_barred && (!append.entries.is_empty() || is_question || self.synced.is_none()) {
             self.repeat.get_or_insert(Repeat::begun(&node.timer));
         }
         if !append.entries.is_empty() {
@@ -219,9 +215,9 @@ impl Progress {
         }
         (self.told, self.sent_at, self.needs_reminder) =
             (history.committed().index(), node.now(), false);
-        match question {
-            Some(sending) => node.peers.ask(self.copy, Body::Append(append), sending),
-            None => node.peers.send(self.copy, Body::Append(append)),
+        match is_question {
+            true => node.peers.ask(self.copy, Body::Append(append)),
+            false => node.peers.send(self.copy, Body::Append(append)),
         }
     }
 

@@ -59,7 +59,7 @@ pub(super) fn spread(
     for copy in chosen.without(holders).iter() {
         node.peers.send(copy, Body::Large(id, Some(request.clone())));
         if sending == Sending::Again {
-            node.peers.ask(copy, Body::Large(id, None), Sending::First);
+            node.peers.ask(copy, Body::Large(id, None));
         }
     }
     chosen == holders && in_sync.is_quorum(node.roster(), holders)

@@ -14,7 +14,7 @@ pub(crate) use self::unsaved::Unsaved;
 use crate::entry::{RequestId, size_of};
 use crate::message::{Body, LARGE, Proposal, ROOM};
 use crate::node::Node;
-use crate::timer::{Repeat, Sending};
+use crate::timer::Repeat;
 use crate::{Effect, Error, Operation, Request, Ticket, Verdict, View};
 
 /// Every request is answered within this, which leaves its client 2 s even on a slow clock.
@@ -177,7 +177,7 @@ impl Requests {
             false
         });
         // Any message tells them of the commit, and any answer tells us that they know.
-        doubters.iter().for_each(|copy| node.peers.ask(copy, Body::Ping, Sending::First));
+        doubters.iter().for_each(|copy| node.peers.ask(copy, Body::Ping));
     }
 
     /// Sends the leader what is due. If that is ourselves, returns it instead, after our oldest open serial.
@@ -196,12 +196,12 @@ impl Requests {
         }
         let mut due = due.into_iter().peekable();
         while due.peek().is_some() {
-            let (mut proposals, mut bytes, mut sending) = (Vec::new(), 0, Sending::First);
-            while let Some((proposal, size, how)) = due.next_if(|it| bytes + it.1 <= ROOM) {
+            let (mut proposals, mut bytes) = (Vec::new(), 0);
+            while let Some((proposal, size)) = due.next_if(|it| bytes + it.1 <= ROOM) {
                 proposals.push(proposal);
-                (bytes, sending) = (bytes + size, sending.max(how));
+                bytes += size;
             }
-            node.peers.ask(leader, Body::Forward { view, oldest_open, proposals }, sending);
+            node.peers.ask(leader, Body::Forward { view, oldest_open, proposals });
         }
         Default::default()
     }
@@ -236,7 +236,7 @@ impl Open {
     }
 
     /// Its proposal and that one's size, if it is due.
-    fn propose(&mut self, node: &mut Node, moment: Moment) -> Option<(Proposal, usize, Sending)> {
+    fn propose(&mut self, node: &mut Node, moment: Moment) -> Option<(Proposal, usize)> {
         let Stage::Proposing(attempt) = &mut self.stage else { return None };
         let leader = moment.view.leader();
         if attempt.view != moment.view {
@@ -265,6 +265,6 @@ impl Open {
 
             deadline: moment.stamp_before(self.deadline),
         };
-        Some((proposal, PROPOSAL_BYTES + if is_large { 0 } else { self.size }, sending))
+        Some((proposal, PROPOSAL_BYTES + if is_large { 0 } else { self.size }))
     }
 }
