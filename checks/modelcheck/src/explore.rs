@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::mem::discriminant;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
@@ -47,6 +48,43 @@ pub fn explore<S: Specification>(specification: &S) -> Result<Coverage, Countere
 /// It uses one thread, because several would not keep to the order of depth.
 pub fn refute<S: Specification>(specification: &S, guarantee: Guarantee) -> Option<Counterexample> {
     search(specification, Some(guarantee), 1).err()
+}
+
+/// Takes so many random paths, for bounds at which the states are too many to visit. Each kind of step is as
+/// likely as any other, however many steps there are of it.
+pub fn wander<S: Specification>(specification: &S, paths: u64) -> Option<Counterexample> {
+    const TRIES: usize = 6_000;
+    let mut kinds = Vec::<Vec<S::Step>>::new();
+    for step in specification.steps() {
+        match kinds.iter_mut().find(|kind| discriminant(&kind[0]) == discriminant(&step)) {
+            Some(kind) => kind.push(step),
+            None => kinds.push(vec![step]),
+        }
+    }
+    (0..paths).find_map(|seed| {
+        let (mut rng, mut state, mut steps) =
+            (fastrand::Rng::with_seed(seed), specification.start(), Vec::new());
+        // Each path has its own favourites, so that scarce steps, such as faults, are not always used up first.
+        let odds: Vec<_> = kinds.iter().map(|_| 1 << rng.u8(..5)).collect();
+        for _ in 0..TRIES {
+            let kind = rng.usize(..kinds.len());
+            let Some(&step) = rng.choice(&kinds[kind]).filter(|_| rng.u8(..odds[kind]) == 0) else {
+                continue;
+            };
+            let (mut next, mut seen) = (state, Observer::default());
+            if specification.take(&mut next, step, &mut seen).is_some() && next != state {
+                state = next;
+                steps.push(step);
+            }
+            if let Some(&broken) = seen.broken.first() {
+                return Some(Counterexample {
+                    broken,
+                    steps: steps.iter().map(|it| format!("{it:?}")).collect(),
+                });
+            }
+        }
+        None
+    })
 }
 
 fn search<S: Specification>(

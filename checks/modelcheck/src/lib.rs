@@ -17,6 +17,7 @@ pub mod handback;
 pub mod held_up;
 pub mod lease;
 pub mod lineage;
+pub mod log;
 pub mod order;
 pub mod outlines;
 pub mod points;
@@ -32,6 +33,6 @@ mod faults;
 mod set;
 mod specification;
 
-pub use explore::{Counterexample, Coverage, explore, refute};
+pub use explore::{Counterexample, Coverage, explore, refute, wander};
 pub use faults::{Budget, Clocks, Disks, Restart, Takeover};
 pub use specification::{Guarantee, Observer, Specification};
