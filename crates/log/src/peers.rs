@@ -15,6 +15,9 @@ use crate::message::{Body, Message, News, ROOM, Route};
 use crate::timer::{Repeat, Timer};
 use crate::{Effect, Subject};
 
+/// A few very late answers leave a link's timeout long for seconds, in which a request could not be repeated in time.
+const LONGEST_TIMEOUT: Duration = Duration::from_millis(400);
+
 /// One life of a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Life {
@@ -99,7 +102,11 @@ impl Peers {
     }
 
     pub fn timeout(&self, copy: CopyId) -> Duration {
-        self.links.link(copy).timeout()
+        self.links.link(copy).timeout().min(LONGEST_TIMEOUT)
+    }
+
+    pub fn least_timeout(&self) -> Duration {
+        self.others().map(|copy| self.timeout(copy)).min().unwrap_or(LONGEST_TIMEOUT)
     }
 
     /// How long a rival of that copy leaves it, when it may be about to show itself as a candidate or a leader.
@@ -229,17 +236,19 @@ impl Peers {
             let link = self.links.link(copy);
             timer.has_come(link.next_heartbeat());
             if link.late_since().is_some() {
+                let timeout = self.timeout(copy);
                 let probe = self.peers[copy.index()].probe.get_or_insert(Repeat::begun(timer));
-                probe.poll(timer, link.timeout());
+                probe.poll(timer, timeout);
             }
         }
     }
 
     /// Otherwise a lost heartbeat would count as a lateness of 300 ms, and make the link as patient as it can be.
     fn probe(&mut self, timer: &Timer, to: CopyId) {
+        let timeout = self.timeout(to);
         let (link, probe) = (self.links.link(to), &mut self.peers[to.index()].probe);
         probe.take_if(|_| link.late_since().is_none());
-        if probe.as_mut().and_then(|it| it.poll(timer, link.timeout())).is_some() {
+        if probe.as_mut().and_then(|it| it.poll(timer, timeout)).is_some() {
             self.letters.push(Letter { to, body: Body::Ping, is_question: true, is_probe: true });
         }
     }

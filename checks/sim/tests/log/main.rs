@@ -1,6 +1,7 @@
 //! The ordered log, simulated by itself. `examples/log_seeds.rs` runs many more seeds.
 
 mod linearizable;
+mod progress;
 
 use baton_sim::log::run;
 

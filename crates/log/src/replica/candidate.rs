@@ -146,8 +146,7 @@ impl Candidate {
     }
 
     fn ask(&mut self, node: &mut Node) {
-        let quickest = node.peers.others().map(|copy| node.peers.timeout(copy)).min();
-        let timeout = quickest.unwrap_or_default().min(ELECTION_TIMEOUT);
+        let timeout = node.peers.least_timeout().min(ELECTION_TIMEOUT);
         if self.repeat.poll(&node.timer, timeout).is_some() {
             let elect = Body::Elect { view: self.view, serial: self.serial };
             node.peers.others().for_each(|copy| node.peers.ask(copy, elect.clone()));

@@ -54,8 +54,8 @@ struct Following {
     early: VecDeque<Run>,
     /// Whether we have had all that it had committed, at some time.
     has_the_bulk: bool,
-    /// Whether it has sent an entry without a request that we lack.
-    lacks_a_request: bool,
+    /// The last entry that it has sent without a request that we lack.
+    hollow: u64,
     acknowledged: Option<Mark>,
     /// Who waits for our word.
     tell: Copies,
@@ -87,19 +87,19 @@ impl Follower {
         self.following().filter(|it| it.0.is_trusted(node))?.1.moment
     }
 
-    pub fn lacks_a_request(&self) -> bool {
-        self.following().is_some_and(|(_, it)| it.lacks_a_request)
-    }
-
     fn following(&self) -> Option<(&Chief, &Following)> {
         let chief = self.chief.as_ref()?;
         if let Office::Leader(it) = &chief.office { Some((chief, it)) } else { None }
     }
 
-    /// The leader's log, if we could join its view with that, or must have the bulk before asking for another.
+    /// The leader's log, if we lack a large request in it, could join its view with it, or must have the bulk
+    /// before asking for another view.
     pub fn need(&self, node: &Node) -> Option<Need> {
-        let (chief, following) = self.following().filter(|(it, _)| !node.is_in(it.view))?;
-        let is_wanted = following.start(node).is_some() || !following.has_the_bulk;
+        let (chief, following) = self.following()?;
+        let is_wanted = match node.is_in(chief.view) {
+            true => following.hollow > node.history.tip().index(),
+            false => following.start(node).is_some() || !following.has_the_bulk,
+        };
         (is_wanted && chief.is_trusted(node)).then_some((chief.life.copy, chief.view))
     }
 
@@ -267,7 +267,9 @@ impl Following {
         }
         let whole = entries.iter().map_while(|it| it.map(|id, sent| node.large.fill(id, sent)));
         let run = Run::new(after, whole);
-        self.lacks_a_request = run.end().index() - after.index() < entries.len() as u64;
+        if run.end().index() - after.index() < entries.len() as u64 {
+            self.hollow = self.hollow.max(run.end().index() + 1);
+        }
         self.take_run(node, view, run);
         node.learn(news);
         self.has_the_bulk |= node.history.contains(news.committed);
@@ -341,8 +343,8 @@ impl Canvass {
             };
             return self.supporters.iter().map(|it| it.1).chain([floor]).max();
         }
-        let quickest = node.peers.others().map(|copy| node.peers.timeout(copy)).min()?;
-        self.repeat.poll(&node.timer, quickest.min(ELECTION_TIMEOUT))?;
+
+        self.repeat.poll(&node.timer, node.peers.least_timeout().min(ELECTION_TIMEOUT))?;
         let pre_vote =
             Body::PreVote { round: self.round, promised: node.label.promised, rank: node.rank() };
         node.peers.others().for_each(|copy| node.peers.ask(copy, pre_vote.clone()));

@@ -28,7 +28,9 @@ pub(super) struct Leader {
     epoch: (u64, PatientTime),
     followers: Vec<Progress>,
     sequencer: Sequencer,
-    /// Until then every follower gets entries at once, because one was late.
+    /// The last commit, and since when later entries have waited.
+    waiting: Option<(u64, LocalTime)>,
+    /// Until then every follower gets entries at once, because a commit was late.
     spreads_until: LocalTime,
     /// The lives that cannot join this view and want another, with what they have promised.
     petitions: Vec<(Life, View)>,
@@ -59,6 +61,7 @@ impl Leader {
                 .map(|it| Progress::new(node, it, invitation(it)))
                 .collect(),
             sequencer: Sequencer::default(),
+            waiting: None,
             spreads_until: node.now(),
             petitions: Vec::new(),
         }
@@ -200,15 +203,26 @@ impl Leader {
         if let Some(in_sync) = self.next_in_sync(node) {
             self.append(node, Content::InSync(in_sync));
         }
+        if self.is_commit_late(node) {
+            self.spreads_until = node.now() + TERM_OF_GRACE;
+        }
         let (eager, moment) = (self.eager(node), self.moment(node));
         for follower in &mut self.followers {
             let urgency =
                 if eager.contains(follower.copy) { Urgency::AtOnce } else { Urgency::EachCycle };
-            if follower.advance(node, self.view, moment, urgency) {
-                self.spreads_until = node.now() + TERM_OF_GRACE;
-            }
+            follower.advance(node, self.view, moment, urgency);
         }
         None
+    }
+
+    /// Whether a datagram seems lost, or a disk slow. That may be our own.
+    fn is_commit_late(&mut self, node: &Node) -> bool {
+        let committed = node.history.committed().index();
+        self.waiting.take_if(|it| it.0 < committed);
+        committed < node.history.tip().index() && {
+            let (_, since) = *self.waiting.get_or_insert((committed, node.now()));
+            node.timer.has_come(since + node.peers.least_timeout() + node.saver.allowance())
+        }
     }
 
     /// Who gets entries at once: those whose clients or control wait for them, and enough more for a quorum.

@@ -382,9 +382,7 @@ impl Replica {
         self.forward();
         while self.advance_role() {}
 
-        let lacks_a_request = matches!(&self.role, Role::Follower(it) if it.lacks_a_request());
-        let is_urgent = lacks_a_request || self.surveys.is_behind(&self.node);
-        let need = self.need();
+        let (need, is_urgent) = (self.need(), self.surveys.is_behind(&self.node));
         self.fetcher.advance(&mut self.node, need, is_urgent);
         self.surveys.advance(&mut self.node);
 

@@ -118,14 +118,14 @@ impl Progress {
         }
     }
 
-    /// Sends whatever is due. Returns whether an answer that was wanted at once is late.
+    /// Sends whatever is due.
     pub fn advance(
         &mut self,
         node: &mut Node,
         view: View,
         moment: Option<Moment>,
         urgency: Urgency,
-    ) -> bool {
+    ) {
         let timeout = node.peers.timeout(self.copy) + node.saver.allowance();
         let is_late =
             self.repeat.as_mut().is_some_and(|it| it.poll(&node.timer, timeout).is_some());
@@ -146,7 +146,6 @@ impl Progress {
         }
         self.repeat.as_mut().map(|it| it.poll(&node.timer, timeout));
         node.timer.has_come(self.sent_at + HEARTBEAT);
-        is_late && urgency == Urgency::AtOnce
     }
 
     fn takes_entries(&self, node: &Node) -> bool {

@@ -1,1 +1,146 @@
+use baton_model::{BootId, CopyId, LocalTime, Stamp};
 
+use super::*;
+use crate::history::History;
+
+const X: Register = Register(0);
+const Y: Register = Register(1);
+
+struct Log {
+    history: History,
+    time: Duration,
+}
+
+impl Log {
+    fn new() -> Self {
+        let registers = ["x", "y"].map(|name| (name.into(), Cell::default()));
+        let first = State::first(Roster { copies: 3, gateways: 0 }, registers);
+        Self { history: History::new(first.into()), time: Duration::ZERO }
+    }
+
+    fn apply(&mut self, request: impl Into<Request>) -> (Verdict, Change) {
+        let serial = self.history.tip().index() + 1;
+        let id = RequestId { copy: CopyId(0), life: View(8), serial };
+        let content = Content::Request { id, oldest_open: serial, request: request.into().into() };
+        self.history.append(Entry { view: View(8), time: self.time.as_millis() as u64, content });
+        let change = self.history.commit_toward(serial).unwrap();
+        (self.state().verdict(id).unwrap(), change)
+    }
+
+    fn state(&self) -> &State {
+        self.history.state()
+    }
+
+    fn merge(&mut self, serial: (u32, u64), value: f64, replaced: Version) -> f64 {
+        self.apply(Operation::Merge(Merge { serial, values: vec![(X, value, replaced)] }));
+        self.state()[X].value
+    }
+}
+
+fn write(values: &[(Register, f64)], conditions: &[(Register, Version)]) -> Operation {
+    Operation::Write { values: values.into(), conditions: conditions.into() }
+}
+
+fn keyed(key: impl ToString, value: f64) -> Request {
+    Request { key: Some(key.to_string()), operation: write(&[(X, value)], &[]) }
+}
+
+fn dose(id: &str, value: f32, boot: u64) -> Operation {
+    let stamp = Stamp::new(BootId(boot), LocalTime::default());
+    Operation::Act(
+        ActionId(id.into()),
+        Dose { actuator: Y, value, duration: RETENTION / 100, stamp },
+    )
+}
+
+#[test]
+fn one_stale_condition_or_undeclared_register_refuses_the_whole_batch() {
+    let mut log = Log::new();
+    let seen = Version::of(log.apply(write(&[(X, 1.0)], &[])).0.position);
+    let before = [log.state()[X], log.state()[Y]];
+    let stale = log.apply(write(&[(X, 2.0), (Y, 2.0)], &[(X, seen), (Y, seen)])).0;
+    let unknown = log.apply(write(&[(X, 2.0), (Register(2), 2.0)], &[])).0;
+    assert_eq!(stale.refusal, Some(Refusal::Condition(Y)));
+    assert_eq!(unknown.refusal, Some(Refusal::Undeclared(Register(2))));
+    assert_eq!([log.state()[X], log.state()[Y]], before);
+    assert_eq!(log.apply(write(&[(Y, 3.0)], &[(X, seen)])).1.values, [(Y, 3.0)]);
+}
+
+#[test]
+fn a_name_keeps_its_register_and_its_value_when_it_is_declared_again() {
+    let mut log = Log::new();
+    log.apply(write(&[(Y, 1.0)], &[]));
+    log.apply(Operation::Declare(vec!["z".into(), "y".into()]));
+    assert_eq!(["y", "z"].map(|name| log.state().register(name)), [Some(Y), Some(Register(2))]);
+    assert_eq!(log.state()[Y].value, 1.0);
+}
+
+#[test]
+fn a_key_is_remembered_for_its_time_and_a_new_one_is_never_refused() {
+    let mut log = Log::new();
+    let first = log.apply(keyed("first", 1.0)).0;
+    log.time = RETENTION;
+    assert_eq!(log.apply(keyed("first", 1.0)).0, Verdict { is_repeat: true, ..first });
+    log.time += Duration::from_millis(1);
+    assert!(!log.apply(keyed("first", 1.0)).0.is_repeat);
+    assert!((0..=MOST_KEYS).all(|key| log.apply(keyed(key, 2.0)).0.refusal.is_none()));
+    assert!(log.apply(keyed(1, 2.0)).0.is_repeat && !log.apply(keyed(0, 2.0)).0.is_repeat);
+}
+
+#[test]
+fn an_id_keeps_its_first_action_and_stamp_and_the_most_that_was_reported() {
+    let (mut log, id) = (Log::new(), ActionId("dose".into()));
+    assert_eq!(log.apply(dose("dose", 40.0, 1)).1.action, Some(id.clone()));
+    let (again, change) = log.apply(dose("dose", 40.0, 2));
+    assert!(again.is_repeat && change.action.is_none());
+    assert_eq!(log.apply(dose("dose", 41.0, 1)).0.refusal, Some(Refusal::IdReused));
+    for outcome in [Outcome::Running, Outcome::Done, Outcome::Unknown] {
+        log.apply(Operation::Report(id.clone(), outcome));
+    }
+    let (kept, outcome) = log.state().action(&id).unwrap();
+    assert_eq!((kept.stamp.boot(), outcome), (BootId(1), Some(Outcome::Done)));
+}
+
+#[test]
+fn a_full_ledger_refuses_new_actions_and_forgets_none_before_its_time() {
+    let mut log = Log::new();
+    (0..MOST_ACTIONS).for_each(|id| _ = log.apply(dose(&id.to_string(), 1.0, 1)));
+    log.time = RETENTION + baton_model::Action::LONGEST;
+    assert_eq!(log.apply(dose("new", 1.0, 1)).0.refusal, Some(Refusal::TooManyActions));
+    assert!(log.apply(dose("0", 1.0, 1)).0.is_repeat);
+    log.time += Duration::from_millis(1);
+    assert_eq!(log.apply(dose("new", 1.0, 1)).0.refusal, None);
+}
+
+#[test]
+fn an_era_only_rises() {
+    let mut log = Log::new();
+    let changes =
+        [5.0, 4.0, 5.0, 6.0].map(|era| log.apply(Operation::Raise(X, era)).1.values.len());
+    assert_eq!((changes, log.state()[X].value), ([1, 0, 0, 1], 6.0));
+}
+
+#[test]
+fn a_merge_lands_once_and_over_an_earlier_merge_but_never_over_a_later_write() {
+    let mut log = Log::new();
+    assert_eq!(log.merge((1, 2), 12.0, Version::INITIAL), 12.0);
+    assert_eq!(log.merge((1, 1), 11.0, Version::INITIAL), 12.0);
+    assert_eq!(log.merge((2, 1), 21.0, Version::INITIAL), 21.0);
+    let later = Version::of(log.apply(write(&[(X, 5.0)], &[])).0.position);
+    assert_eq!(log.merge((2, 1), 21.0, later), 5.0);
+    assert_eq!(log.merge((3, 2), 32.0, Version::INITIAL), 5.0);
+    // That refusal was a judgement too.
+    assert_eq!(log.merge((3, 1), 31.0, later), 5.0);
+    assert_eq!(log.merge((4, 1), 41.0, later), 41.0);
+}
+
+#[test]
+fn a_snapshot_is_read_back_as_it_was() {
+    let mut log = Log::new();
+    log.apply(keyed("b", 1.0));
+    log.apply(keyed("a", 2.0));
+    log.apply(dose("dose", 1.0, 1));
+    log.merge((1, 1), 3.0, Version::INITIAL);
+    let bytes = postcard::to_stdvec(log.state()).unwrap();
+    assert_eq!(&postcard::from_bytes::<State>(&bytes).unwrap(), log.state());
+}

@@ -243,12 +243,11 @@ impl Open {
             *attempt = Attempt { view: moment.view, ..Attempt::default() };
             self.repeat = Repeat::default();
         }
-        let timeout = node
-            .peers
-            .others()
-            .filter(|&it| it == leader || leader == node.me.copy)
-            .map(|it| node.peers.timeout(it))
-            .min()?;
+        let timeout = if leader == node.me.copy {
+            node.peers.least_timeout()
+        } else {
+            node.peers.timeout(leader)
+        };
         let wait = if attempt.is_in_our_log { timeout + node.saver.allowance() } else { timeout };
         let sending = self.repeat.poll(&node.timer, wait)?;
         let is_large = self.size > LARGE;
