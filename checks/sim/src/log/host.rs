@@ -8,7 +8,8 @@ use std::time::Duration;
 use baton_audit::Time;
 use baton_log::disk::MemoryDisk;
 use baton_log::{
-    Effect, Message, Options, Replica, Request, Save, State, Store, Subject, Ticket, Trust,
+    Effect, Message, Options, Register, Replica, Request, Save, State, Store, Subject, Ticket,
+    Trust,
 };
 use baton_model::{BootId, Clock, CopyId, LocalTime, NodeId, Now, Owner};
 use baton_wire::{Packet, ReliableTransport};
@@ -37,6 +38,8 @@ pub(super) enum Input {
     Submit(usize, Request, Duration),
     Survey,
     Relax(Trust),
+    OldDisk,
+    WriteAlone(u32, Vec<(Register, f64)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -235,6 +238,8 @@ impl Host {
                 it.replica.survey(it.now);
             }
             Input::Relax(trust) => it.replica.relax(it.now, trust),
+            Input::OldDisk => it.replica.handle_old_disk(it.now),
+            Input::WriteAlone(token, values) => _ = it.replica.write_alone(it.now, token, &values),
         }
         for (ticket, _) in it.calls.extract_if(.., |_, call| it.hung_up.contains(call)) {
             it.replica.handle_hang_up(ticket);

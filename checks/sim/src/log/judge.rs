@@ -163,6 +163,16 @@ impl Judge {
             return;
         }
         self.calls[number].answer = Some(answer);
+        if let Some(attempts) = self.calls[number].value().map(|it| &self.attempts[&it]) {
+            self.require(
+                self.calls[attempts[0]].landed.is_none()
+                    || attempts
+                        .iter()
+                        .map(|&it| self.calls[it].answer)
+                        .any(|it| matches!(it, None | Some(Ok(_) | Err(Error::NoMajority)))),
+                "what has landed is never said to have changed nothing",
+            );
+        }
         let (Ok(verdict), Some(state)) = (answer, state) else { return };
         let (call, index) = (&self.calls[number], verdict.position.index);
         let change = self.changes.get(index as usize - 1);

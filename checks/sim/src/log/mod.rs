@@ -12,7 +12,7 @@ mod wires;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_log::{Cell, Effect, Options, Register, Replica, Request, State, Trust};
+use baton_log::{Cell, Effect, Event, Message, Options, Register, Replica, Request, State, Trust};
 use baton_model::{CopyId, Roster};
 use fastrand::Rng;
 
@@ -67,6 +67,17 @@ impl From<CopyId> for At {
     }
 }
 
+/// A message that was [recorded](Plant::record), whether or not it arrived.
+#[derive(Clone, Debug)]
+pub struct Sent {
+    /// The copy that sent it.
+    pub from: At,
+    /// The copy of the same line that it was sent to.
+    pub to: CopyId,
+    /// What it said.
+    pub message: Message,
+}
+
 /// Lines of copies, and everything around them.
 pub struct Plant {
     setup: Setup,
@@ -78,6 +89,8 @@ pub struct Plant {
     judges: Vec<Judge>,
     wires: Wires,
     syncs: usize,
+    events: Vec<(At, Event)>,
+    recording: Option<Vec<Sent>>,
     is_traced: bool,
 }
 
@@ -100,6 +113,8 @@ impl Plant {
             judges: (0..setup.lines).map(|_| Judge::new(setup)).collect(),
             wires: Wires::new(setup.lines),
             syncs: 0,
+            events: Vec::new(),
+            recording: None,
             is_traced: false,
         };
         plant.everyone().for_each(|at| plant.start(at));
@@ -154,6 +169,24 @@ impl Plant {
         (self.wires.take_traffic(), std::mem::take(&mut self.syncs))
     }
 
+    /// Whether any life of a copy has reported this.
+    pub fn has_reported(&self, at: impl Into<At>, event: Event) -> bool {
+        self.events.contains(&(at.into(), event))
+    }
+
+    /// Returns the messages of one datagram that are sent while something is done.
+    pub fn record(&mut self, act: impl FnOnce(&mut Self)) -> Vec<Sent> {
+        self.recording = Some(Vec::new());
+        act(self);
+        self.recording.take().expect("recordings are not nested")
+    }
+
+    /// Delivers a message now, however old it is, and even over a link that is cut.
+    pub fn replay(&mut self, Sent { from, to, message }: &Sent) {
+        self.note(*from, format_args!("is heard late by {}: {message}", name(*to)));
+        self.deliver(At { copy: *to, ..*from }, Input::Datagram(from.copy, host::whole(message)));
+    }
+
     /// Lets time pass.
     pub fn run_for(&mut self, span: Duration) {
         let limit = self.now + span;
@@ -193,6 +226,11 @@ impl Plant {
         self.submit(at, write.into(), ms(2_000))
     }
 
+    /// Has a copy take a write as the survivor of this token. No call should have the same values.
+    pub fn write_alone(&mut self, at: impl Into<At>, token: u32, values: &[(Register, f64)]) {
+        self.deliver(at.into(), Input::WriteAlone(token, values.to_vec()));
+    }
+
     /// The client of a call goes away, unless it has had its answer.
     pub fn hang_up(&mut self, line: usize, call: usize) {
         if let Some(copy) = self.judges[line].give_up(self.now, call) {
@@ -217,6 +255,13 @@ impl Plant {
         let at = at.into();
         self.judges[at.line].excuse();
         self.deliver(at, Input::Relax(trust));
+    }
+
+    /// Tells a copy that another node remembers more than its disk holds.
+    pub fn expose_old_disk(&mut self, at: impl Into<At>) {
+        let at = at.into();
+        self.hosts[at.line][at.copy.index()].is_damaged = true;
+        self.deliver(at, Input::OldDisk);
     }
 
     /// Changes how every link behaves.
@@ -350,6 +395,9 @@ impl Plant {
         let (host, judge) = (&mut self.hosts[at.line][at.copy.index()], &mut self.judges[at.line]);
         match effect {
             Effect::Send(to, message) => {
+                if let Some(recording) = &mut self.recording {
+                    recording.push(Sent { from: at, to, message: message.clone() });
+                }
                 self.wires.send(
                     self.now,
                     (at, to),
@@ -374,7 +422,10 @@ impl Plant {
             }
             Effect::Applied(change) => judge.apply(self.now, &change),
             Effect::Replaced => judge.compare(host.replica().expect("it runs").state()),
-            Effect::Event(event) => judge.hear(&event),
+            Effect::Event(event) => {
+                judge.hear(&event);
+                self.events.push((at, event));
+            }
             Effect::Kept(_) => {}
         }
     }

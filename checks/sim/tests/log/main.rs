@@ -1,7 +1,11 @@
 //! The ordered log, simulated by itself. `examples/log_seeds.rs` runs many more seeds.
 
+mod forks;
+mod late_messages;
 mod linearizable;
+mod merges;
 mod progress;
+mod steps;
 
 use baton_sim::log::run;
 

@@ -1,0 +1,67 @@
+//! A survivor's writes, and their way into the log.
+
+use baton_known::still_fails;
+use baton_log::Register;
+use baton_sim::ms;
+
+use crate::steps::{SETTLE, expect_one_state, isolate, line, mute, replica, save, status, value};
+
+#[test]
+fn a_survivors_writes_outlast_its_power_and_lose_only_to_later_ones() {
+    let (mut plant, [a, b, _]) = line();
+    isolate(&mut plant, a);
+    plant.write_alone(a, 1, &[(Register(0), -1.0), (Register(1), -1.0)]);
+    plant.write_alone(a, 1, &[(Register(0), -2.0)]);
+    plant.run_for(SETTLE);
+    plant.kill(a, true);
+    let later = save(&mut plant, b, 1);
+    plant.mend_links();
+    plant.start(a);
+    expect_one_state(&mut plant);
+    assert_eq!([0, 1].map(|register| value(&plant, b, register)), [-2.0, later]);
+    assert_eq!(replica(&plant, a).unsaved(), []);
+}
+
+#[test]
+fn an_earlier_survivor_that_returns_last_does_not_replace_a_later_one() {
+    let (mut plant, [a, b, c]) = line();
+    isolate(&mut plant, a);
+    plant.write_alone(a, 1, &[(Register(0), -1.0)]);
+    plant.write_alone(b, 2, &[(Register(0), -2.0)]);
+    plant.run_for(SETTLE);
+    plant.mend_links();
+    expect_one_state(&mut plant);
+    assert_eq!(value(&plant, c, 0), -2.0);
+}
+
+/// So it is when a reseed has given up the entry that declared the register.
+#[test]
+fn a_merge_of_a_register_that_the_line_lacks_is_not_appended_for_ever() {
+    still_fails("a-refused-merge-is-repeated-for-ever", "entries in a second", || {
+        let (mut plant, [_, b, _]) = line();
+        plant.write_alone(b, 1, &[(Register(0), -1.0), (Register(9_999), -1.0)]);
+        plant.run_for(ms(1_000));
+        let entries = status(&plant, b).tip.index;
+        assert!(entries <= 1, "one merge has taken {entries} entries in a second");
+    });
+}
+
+#[test]
+fn a_write_that_was_given_up_does_not_replace_a_later_merge() {
+    still_fails("an-abandoned-write-replaces-a-merge", "has replaced a merge", || {
+        let (mut plant, [a, b, c]) = line();
+        mute(&mut plant, b);
+        let held_up = plant.record(|plant| {
+            let call = plant.write(b, [0]);
+            plant.hang_up(0, call);
+        });
+        plant.mend_links();
+        plant.run_for(ms(1));
+        plant.write_alone(c, 1, &[(Register(0), -1.0)]);
+        plant.run_for(ms(100));
+        assert_eq!(value(&plant, a, 0), -1.0);
+        held_up.iter().for_each(|it| plant.replay(it));
+        expect_one_state(&mut plant);
+        assert_eq!(value(&plant, a, 0), -1.0, "a write that was given up has replaced a merge");
+    });
+}
