@@ -53,6 +53,7 @@ fn limit_an_epoch_falls_if_the_arbiter_loses_its_records_as_a_gateway_does_its_d
     falls_beyond(Limit::LostRecords, LONE);
 }
 
+// Limit: a-running-gateways-memory-goes-back
 #[test]
 fn limit_any_epoch_falls_if_a_running_gateways_memory_goes_back() {
     falls_beyond(Limit::MemorySnapshot, LONE);

@@ -29,10 +29,6 @@ pub(crate) struct DataDir {
     pub positions: KnownPositions,
     pub positions_in_flight: Option<KnownPositions>,
     pub was_damaged: bool,
-    /// Whether the fence's file shows that it came from a backup, as it does until it is next written.
-    pub looks_restored: bool,
-    /// Whether that file was last written in this boot of the machine, and shows no sign of an image.
-    pub is_sealed: bool,
     backups: Vec<(Option<Epoch>, MemoryDisk, KnownPositions)>,
     store: Option<Store<Handle>>,
     /// Whether the point log waits for the epoch's file to be removed.
@@ -56,8 +52,6 @@ impl DataDir {
             positions: KnownPositions::default(),
             positions_in_flight: None,
             was_damaged: false,
-            looks_restored: false,
-            is_sealed: true,
             backups: Vec::new(),
             store: None,
             epoch_is_condemned: false,
@@ -84,8 +78,6 @@ impl DataDir {
 
     pub fn finish_epoch(&mut self) -> Option<Epoch> {
         self.epoch = self.epoch.max(self.epoch_in_flight);
-        self.looks_restored &= self.epoch_in_flight.is_none();
-        self.is_sealed |= self.epoch_in_flight.is_some();
         self.epoch_in_flight.take()
     }
 
@@ -118,7 +110,6 @@ impl DataDir {
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng) {
-        self.is_sealed = false;
         self.points.borrow_mut().lose_power(rng.u64(..));
     }
 
@@ -132,7 +123,6 @@ impl DataDir {
 
     /// Its files become new ones with the same contents.
     pub fn copy_files(&mut self) {
-        self.looks_restored = true;
         self.points.borrow_mut().copy_file();
     }
 
@@ -145,7 +135,7 @@ impl DataDir {
     }
 
     pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
-        (self.was_damaged, self.is_sealed) = (true, false);
+        self.was_damaged = true;
         let mut points = self.points.borrow_mut();
         match damage {
             Damage::Empty => (self.epoch, *points, self.positions) = Default::default(),

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_lease::{GatewayView, Pass, Token, TokenError};
+use baton_lease::{GatewayView, Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
 use baton_points::{
@@ -32,7 +32,6 @@ pub(crate) enum Input {
     HandOver(Option<CopyId>),
     Leave,
     Token(Token),
-    Pass(Box<Pass>),
     Write(CallId, Vec<(PointId, f64)>, Vec<Option<Stamp>>),
     HangUp(CallId),
     Act(CallId, Dose, Option<Heard>),
@@ -221,7 +220,6 @@ fn feed_driver(driver: &mut Driver, now: Now, input: Input) -> Option<Output> {
         // The order may come at a time when there is nothing to hand over.
         Input::HandOver(to) => driver.elector_mut().hand_over(now, to).unwrap_or_default(),
         // The gateway may have restarted meanwhile.
-        Input::Pass(pass) => driver.elector_mut().handle_pass(now, *pass).unwrap_or_default(),
         Input::Token(token) => {
             return driver.elector_mut().handle_token(now, token).err().map(Output::TokenRefused);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_lease::{Pass, Petition, Token};
+use baton_lease::{Petition, Token};
 use baton_model::Domain;
 use baton_wire::Editions;
 use serde::{Deserialize, Serialize};
@@ -441,14 +441,6 @@ pub struct TokenRequest {
 pub struct TokenDelivery {
     /// The signed token.
     pub token: Token,
-}
-
-/// The arbiter's pass for a gateway.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct PassDelivery {
-    /// The signed pass.
-    pub pass: Pass,
 }
 
 /// Any error, as RFC 9457 describes them.

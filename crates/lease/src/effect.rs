@@ -18,7 +18,7 @@ pub enum Effect {
 /// A turn in a node's life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// The node has learned that no epoch before its start was later than this.
+    /// The node has learned that no epoch before its start was later than this. For a gateway, that is its floor.
     Recalled(Epoch),
     /// A majority has promised us this epoch.
     Elected(Epoch, Cause),

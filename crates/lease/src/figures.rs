@@ -178,7 +178,7 @@ pub const LONGEST_QUEUE: Duration = ms(500);
 
 // Voters.
 
-/// A starting copy backs a candidate for this long either side of the end of its silence, which is
+/// A starting copy backs a candidate from this long before the end of its silence, which is
 /// when the gateways' word is due.
 pub const EARLY_BACKING_CYCLES: u32 = 4;
 

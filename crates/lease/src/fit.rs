@@ -3,8 +3,9 @@
 
 use baton_model::{Epoch, GatewayId, Gateways, Roster};
 
+use crate::floor::Recollection;
 use crate::message::Case;
-use crate::{Awaited, Lease, Message, Quote, Report, Terms};
+use crate::{Lease, Message, Quote, Report, Start, Terms};
 
 impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
@@ -18,10 +19,17 @@ impl Message {
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => true,
-            Self::Memory { memory, token, .. } => {
-                memory.epoch().iter().chain([token]).all(|&e| roster.could_draw(e))
+            Self::Memory { memory, .. } => memory.epoch().is_none_or(|it| roster.could_draw(it)),
+            Self::AskFloor(question) => {
+                has(roster, question.gateway)
+                    && question.lacks.iter().all(|it| it.0 < roster.copies)
             }
-            Self::Admit(pass) => roster.could_draw(pass.terms.fence),
+            Self::Floor(answer) => {
+                let Recollection { gateway, copy, promised, token, .. } = answer.body;
+                has(roster, gateway)
+                    && copy.0 < roster.copies
+                    && [promised, token].into_iter().all(|it| roster.could_draw(it))
+            }
             Self::PreVote(pre_vote) => {
                 roster.could_draw(pre_vote.suspect)
                     && has_all(&pre_vote.reach)
@@ -33,7 +41,7 @@ impl Message {
             Self::Echo(_, report) | Self::Word(_, report) => {
                 report.fits(roster, report.quote.gateway)
             }
-            Self::Fence(certificate) => roster.could_draw(certificate.body),
+            Self::Fence(certificate, _) => roster.could_draw(certificate.body),
             Self::Renew { lease, case: Case { reach, serving, present, .. }, .. } => {
                 lease.fits(roster)
                     && has_all(reach)
@@ -55,6 +63,7 @@ impl Message {
             | Self::Outranked(epoch)
             | Self::ClaimAbove(epoch)
             | Self::TokenRefused { epoch, .. }
+            | Self::Reminder { token: epoch, .. }
             | Self::Invite { epoch, .. } => roster.could_draw(*epoch),
         }
     }
@@ -70,12 +79,13 @@ impl Message {
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => Epoch::NONE,
-            Self::Memory { memory, token, .. } => memory.epoch().unwrap_or_default().max(*token),
-            Self::Admit(pass) => pass.terms.fence,
+            Self::AskFloor(_) => Epoch::NONE,
+            Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
+            Self::Floor(answer) => answer.body.promised.max(answer.body.token),
             Self::Offer(token) => token.terms.epoch,
             Self::PreVote(pre_vote) => pre_vote.suspect,
             Self::Echo(_, report) | Self::Word(_, report) => report.highest_epoch(),
-            Self::Fence(certificate) => certificate.body,
+            Self::Fence(certificate, _) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)
             }
@@ -89,6 +99,7 @@ impl Message {
             | Self::Outranked(epoch)
             | Self::ClaimAbove(epoch)
             | Self::TokenRefused { epoch, .. }
+            | Self::Reminder { token: epoch, .. }
             | Self::Invite { epoch, .. } => *epoch,
         }
     }
@@ -96,18 +107,18 @@ impl Message {
 
 impl Report {
     pub(crate) fn fits(&self, roster: Roster, from: GatewayId) -> bool {
-        let exist = |Awaited { copies, gateways, .. }| {
-            copies.iter().all(|copy| copy.0 < roster.copies)
-                && gateways.iter().all(|gateway| has(roster, gateway))
-        };
         self.quote.gateway == from
             && self.quote.fits(roster)
-            && roster.could_draw(self.floor())
-            && self.awaited.is_none_or(exist)
+            && roster.could_draw(self.floor.unwrap_or_default())
+            && roster.could_draw(self.token())
     }
 
     pub(crate) fn highest_epoch(&self) -> Epoch {
-        self.quote.fence.max(self.floor())
+        self.quote.fence.max(self.floor.unwrap_or_default()).max(self.token())
+    }
+
+    fn token(&self) -> Epoch {
+        if let Start::Undriven { token, .. } = self.start { token } else { Epoch::NONE }
     }
 }
 

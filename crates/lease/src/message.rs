@@ -7,19 +7,24 @@ use baton_wire::{Heartbeat, Padding};
 use serde::{Deserialize, Serialize};
 
 use crate::figures;
+use crate::floor::{FloorAnswer, FloorQuestion};
 use crate::grants::{Release, Remainder};
-use crate::{Certificate, Lease, Pass, Quote, Signature, Tenure, Token, TokenError};
+use crate::{Certificate, Lease, Quote, Signature, Tenure, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Message {
-    /// A starting node, in its life `asker`, asks what the newest epoch is.
+    /// A starting copy, in its life `asker`, asks what the newest epoch is.
     Recall { asker: BootId },
-    /// The answer to `Recall`, with the newest `token` of which the sender knows, for a gateway's handback.
-    Memory { asker: BootId, memory: Memory, token: Epoch },
-    /// A copy brings a starting gateway the arbiter's pass.
-    Admit(Box<Pass>),
+    /// The answer to `Recall`.
+    Memory { asker: BootId, memory: Memory },
+    /// A starting gateway asks the copies for its floor, and its siblings for any token.
+    AskFloor(FloorQuestion),
+    /// A copy's answer, from that copy or by way of another.
+    Floor(Box<FloorAnswer>),
+    /// A sibling's answer to that `life`: the newest `token` that it knows of, and whether it `has_fence` to know one by.
+    Reminder { life: BootId, has_fence: bool, token: Epoch },
 
     /// A candidate asks a copy whether it would be backed.
     PreVote(PreVote),
@@ -42,8 +47,9 @@ pub enum Message {
     /// The promise. The voter has promised no other copy anything after `rival`, and has signed no
     /// lease between `leased` and this epoch.
     Promise { epoch: Epoch, signature: Signature, rival: Epoch, leased: Epoch, tenure: Tenure },
-    /// A majority has promised: the gateway is to accept nothing older.
-    Fence(Certificate<Epoch>),
+    /// A majority has promised: the gateway is to accept nothing older. To take it to a later era, this needs a
+    /// *date*: a stamp of the gateway's, from before a majority last spoke for the epoch.
+    Fence(Certificate<Epoch>, Option<Stamp>),
     /// The owner of this epoch was elected, and has given up. No copy need wait for it any longer.
     Withdraw(Epoch),
 
@@ -117,43 +123,26 @@ impl Message {
     }
 }
 
-/// What a node knows of past epochs.
+/// What a copy knows of past epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Memory {
-    /// It is at work, and has promised or fenced this epoch.
+    /// It votes, and has promised this epoch.
     Live(Epoch),
-    /// The same, from a copy that has not heard the asking gateway at work in this life. Its disk may be old.
-    Restarted(Epoch),
-    /// The same, from a copy that has lost a disk, and that the asking gateway has not reminded since.
-    Incomplete(Epoch),
-    /// It drives under the token of this epoch, which lets lost disks be written off.
+    /// It drives under a token that lets lost disks be written off, and this starts the generation that follows.
     Reseed(Epoch),
     /// It is starting too, and has only its disk.
     Disk {
-        /// A copy's ceiling or a gateway's fence, if the disk still has it.
+        /// Its ceiling, if the disk still has it.
         saved: Option<Epoch>,
         /// Whether its points have caught up, which they do not from a disk known to be old.
         caught_up: bool,
     },
-    /// As `Live`, from a copy that the asking gateway obeyed so lately that no token can have come since.
-    JustDriven(Epoch),
-    /// As `Live`, from a copy that has heard it obey another as lately. Reports can be late, so this only seconds that.
-    JustSeenDriven(Epoch),
-    /// It is starting too, and answers a gateway from a disk that may be an image: a gateway's fence, or a
-    /// copy's trace of the last generation.
-    Doubted(Epoch),
 }
 
 impl Memory {
     pub(crate) fn epoch(self) -> Option<Epoch> {
         match self {
-            Self::Live(epoch)
-            | Self::JustDriven(epoch)
-            | Self::JustSeenDriven(epoch)
-            | Self::Restarted(epoch)
-            | Self::Incomplete(epoch)
-            | Self::Doubted(epoch)
-            | Self::Reseed(epoch) => Some(epoch),
+            Self::Live(epoch) | Self::Reseed(epoch) => Some(epoch),
             Self::Disk { saved, .. } => saved,
         }
     }
@@ -197,16 +186,17 @@ pub struct Case {
 pub struct Report {
     /// Its stamp and fence.
     pub quote: Quote,
-    /// Whether it has learned the newest epoch since it started. Until then only the arbiter helps.
+    /// Whether it takes commands: it has a floor, or a token.
     pub ready: bool,
-    /// Whether it has obeyed a command since it started, or what it asks of the first.
+    /// It obeys no majority below this, whatever its fence, and none at all until it knows. It is
+    /// [`Epoch::NONE`] once it has obeyed one.
+    pub floor: Option<Epoch>,
+    /// Whether it has obeyed a command since it started, or else what it knows of its earlier lives.
     pub start: Start,
     /// Whether it is sure to know of every action that it has decided, for as long as an id is kept.
     pub knows_its_actions: bool,
     /// Whether it has accepted computed outputs within the last lease. A command that only holds does not count.
     pub is_controlled: bool,
-    /// What it waits for, until it is ready.
-    pub awaited: Option<Awaited>,
     /// The time since the last command, if the window of the fence's epoch is open.
     #[serde(deserialize_with = "baton_model::bounded::optional_span")]
     pub idle: Option<Duration>,
@@ -224,39 +214,20 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {
     /// It has obeyed nobody.
-    Undriven,
-    /// Nor will it in the present era, at whose top it may have forgotten a token.
-    NeedsEra {
-        /// The lowest epoch of the next.
-        floor: Epoch,
-        /// Whether it has some word that it has not. That is enough for its last holder's state to be exact.
+    Undriven {
+        /// The newest token that it knows of.
+        token: Epoch,
+        /// Whether it would know of any that an earlier life obeyed.
         is_witnessed: bool,
     },
-    /// It has obeyed a command, so no earlier life obeyed a later epoch.
+    /// It has obeyed a command.
     Driven,
-    /// It has obeyed nobody, and knows of this token, which a majority's later fence would hide from its holder.
-    AfterToken(Epoch),
 }
 
 impl Start {
     /// Whether a survivor may have driven an earlier life after this epoch, though the fence does not show it.
     pub fn doubts(self, epoch: Epoch) -> bool {
-        match self {
-            Self::NeedsEra { is_witnessed, .. } => !is_witnessed,
-            Self::AfterToken(token) => token > epoch,
-            Self::Undriven | Self::Driven => false,
-        }
-    }
-
-    pub(crate) fn after(self, token: Epoch) -> Self {
-        match self {
-            Self::NeedsEra { floor, .. } => Self::NeedsEra { floor, is_witnessed: false },
-            _ => Self::AfterToken(token),
-        }
-    }
-
-    pub(crate) fn floor(self) -> Epoch {
-        if let Self::NeedsEra { floor, .. } = self { floor } else { Epoch::NONE }
+        matches!(self, Self::Undriven { token, is_witnessed } if token > epoch || !is_witnessed)
     }
 }
 
@@ -265,9 +236,9 @@ impl Report {
         self.start == Start::Driven
     }
 
-    /// It obeys no lower epoch, whatever its fence.
-    pub(crate) fn floor(&self) -> Epoch {
-        self.start.floor()
+    /// Whether no earlier life can have obeyed a later epoch than its fence. A token shows no such thing.
+    pub(crate) fn has_met_its_floor(&self) -> bool {
+        self.has_obeyed() && self.floor == Some(Epoch::NONE)
     }
 
     /// Whether its network loses and delays next to nothing.
@@ -279,19 +250,6 @@ impl Report {
     pub fn is_slow(&self, cycle: Duration) -> bool {
         figures::is_slow(self.response_timeout, cycle)
     }
-}
-
-/// The answers that a starting gateway lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Awaited {
-    /// Whether it found no fence on its disk, and so needs them all.
-    pub has_forgotten: bool,
-    /// Whether its files may be an image, so that it needs most gateways or every copy.
-    pub doubts_disk: bool,
-    /// The copies that have not answered.
-    pub copies: Copies,
-    /// The gateways that have not or, if it has a fence, that have none to confirm it with.
-    pub gateways: Gateways,
 }
 
 /// One of a gateway's complaints. They come one response timeout apart, however often each is sent.

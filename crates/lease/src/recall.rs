@@ -1,9 +1,9 @@
-//! How a starting node learns the newest epoch, given that its own disk may be empty or old.
+//! How a starting copy learns the newest epoch, given that its own disk may be empty or old.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Copies, Epoch, LocalTime, NodeId, Now, PatientTime};
+use baton_model::{CopyId, Epoch, LocalTime, Now, PatientTime};
 
 use crate::Message;
 use crate::message::Memory;
@@ -16,25 +16,12 @@ use crate::outbox::Outbox;
 pub(crate) struct Recall {
     silent_until: PatientTime,
     next_ask: LocalTime,
-    answers: BTreeMap<NodeId, (Memory, LocalTime)>,
-    /// When a source last answered that had not before.
-    pub grew_at: LocalTime,
-    /// The newest token that any answer has named, for a gateway.
-    pub newest_token: Epoch,
-    /// The copies that have answered a gateway before they could vote. They count toward no majority.
-    pub starting: Copies,
+    answers: BTreeMap<CopyId, (Memory, LocalTime)>,
 }
 
 impl Recall {
     pub fn new(now: Now, silence: Duration) -> Self {
-        Self {
-            silent_until: now.patient + silence,
-            next_ask: now.local,
-            answers: BTreeMap::new(),
-            grew_at: now.local,
-            newest_token: Epoch::NONE,
-            starting: Copies::default(),
-        }
+        Self { silent_until: now.patient + silence, next_ask: now.local, answers: BTreeMap::new() }
     }
 
     /// How much of the silence is left.
@@ -52,14 +39,13 @@ impl Recall {
     }
 
     /// Asks every source, once the silence is over.
-    pub fn ask(&mut self, now: Now, sources: impl Iterator<Item = NodeId>, out: &mut Outbox) {
+    pub fn ask(&mut self, now: Now, sources: impl Iterator<Item = CopyId>, out: &mut Outbox) {
         if self.is_silent(now) {
             return out.wake_at(now.local + self.silence_left(now).max(Duration::from_millis(1)));
         }
         // Disks that were never all in that state together must not add up to a cold start.
         let is_fresh = |at: LocalTime| now.local - at < out.timing.cycle * 5;
-        let is_of_disk =
-            |memory: &Memory| matches!(memory, Memory::Disk { .. } | Memory::Doubted(_));
+        let is_of_disk = |memory: &Memory| matches!(memory, Memory::Disk { .. });
         self.answers.retain(|_, (memory, at)| !is_of_disk(memory) || is_fresh(*at));
         if out.fires(now.local, &mut self.next_ask, out.timing.retry) {
             for source in sources {
@@ -69,29 +55,25 @@ impl Recall {
     }
 
     /// A source that asks us has ended its silence, so its answer need not wait for our next round.
-    pub fn hear_question(&self, now: Now, source: NodeId, out: &mut Outbox) {
+    pub fn hear_question(&self, now: Now, source: CopyId, out: &mut Outbox) {
         if !self.is_silent(now) && self.answer_of(source).is_none() {
             out.send(source, Message::Recall { asker: out.boot });
         }
     }
 
-    pub fn hear(&mut self, now: Now, source: NodeId, memory: Memory) {
+    pub fn hear(&mut self, now: Now, source: CopyId, memory: Memory) {
         let is_news = !self.is_live(source) || matches!(memory, Memory::Reseed(_));
         if is_news && !self.is_silent(now) {
-            let is_first = self.answers.insert(source, (memory, now.local)).is_none();
-            self.grew_at = if is_first { now.local } else { self.grew_at };
+            self.answers.insert(source, (memory, now.local));
         }
     }
 
-    pub fn answer_of(&self, source: impl Into<NodeId>) -> Option<Memory> {
-        self.answers.get(&source.into()).map(|&(memory, _)| memory)
+    pub fn answer_of(&self, source: CopyId) -> Option<Memory> {
+        self.answers.get(&source).map(|&(memory, _)| memory)
     }
 
-    pub fn is_live(&self, source: impl Into<NodeId>) -> bool {
-        matches!(
-            self.answer_of(source),
-            Some(Memory::Live(_) | Memory::JustDriven(_) | Memory::JustSeenDriven(_))
-        )
+    pub fn is_live(&self, source: CopyId) -> bool {
+        matches!(self.answer_of(source), Some(Memory::Live(_)))
     }
 
     pub fn answers(&self) -> impl Iterator<Item = Memory> + Clone {

@@ -74,18 +74,18 @@ pub struct Petition {
     pub newest: Epoch,
     /// A stamp from each gateway that it hears.
     pub stamps: Vec<(GatewayId, Stamp)>,
-    /// The line's highest fence, if every gateway has obeyed since it started and the copy knows of no later
-    /// era. One that has just started may have forgotten an era, and one that is unheard may have reached a new one.
-    pub top_fence: Option<Epoch>,
+    /// The highest fence that it has heard. Unlike a promise, that is in an era which a majority has won.
+    pub fence: Epoch,
+    /// Whether any gateway that it hears has been driven since it started. If not, the fence rests on their disks.
+    pub is_any_driven: bool,
     /// The newest write that it holds.
     pub write: NewestWrite,
 }
 
 impl Petition {
-    /// Asks for a token without this gateway, which may then have reached any era.
+    /// Asks for a token without this gateway.
     pub fn leave_out(&mut self, gateway: GatewayId) {
         self.stamps.retain(|&(heard, _)| heard != gateway);
-        self.top_fence = None;
     }
 
     /// The terms of a token that answers this petition. `None` if the numbers are used up.
@@ -94,8 +94,8 @@ impl Petition {
     /// physically isolated.
     pub fn terms(&self, tally: Tally, duration: Duration, reseed: bool) -> Option<Terms> {
         let number = tally.number.max(self.generation()).checked_add(1)?;
-        // Copies with lost disks may have forgotten an era.
-        let fence = self.top_fence.filter(|_| !reseed);
+        // With no fence at all there is no era to stay in, and any would be a guess.
+        let fence = Some(self.fence).filter(|&fence| fence > Epoch::NONE);
         let in_era = fence.and_then(|fence| fence.max(tally.epoch).next_token_for(self.survivor));
         (number <= Epoch::LAST_GENERATION).then(|| Terms {
             line: self.line.clone(),
@@ -111,7 +111,7 @@ impl Petition {
 
     /// The newest generation that it names.
     pub fn generation(&self) -> u32 {
-        self.newest.max(self.top_fence.unwrap_or_default()).generation()
+        self.newest.max(self.fence).generation()
     }
 }
 
@@ -120,7 +120,7 @@ impl Petition {
 pub struct Terms {
     /// The line's name.
     pub line: String,
-    /// Its place among the line's tokens, from 1.
+    /// Its place among the line's tokens, from 1. Any generation that it opens has this number.
     pub number: u32,
     /// The epoch that the token opens, which names the survivor.
     pub epoch: Epoch,

@@ -18,8 +18,8 @@ const TOKEN_ROUNDS: u64 = 1 << 8;
 ///
 /// No two copies can draw the same epoch, whatever they forget. The rounds are grouped in *eras*. The
 /// last rounds of each belong to the arbiter's tokens, so a majority that opens the next era is above
-/// them without having heard of any. Round 0 of a generation is a token's too, and is above every era
-/// before it.
+/// them without having heard of any. Round 0 of a generation is above every era before it, and belongs to a
+/// token that had no era to go in.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -54,6 +54,11 @@ impl Epoch {
         (next < self.next_era()).then(|| next.owned_by(survivor))
     }
 
+    /// How many more tokens fit in its era, above it.
+    pub fn tokens_left(self) -> u64 {
+        ((self.next_era().0 - self.rounds_later(1).0) >> COPY_BITS).min(TOKEN_ROUNDS)
+    }
+
     /// This epoch if a majority can draw it, and otherwise the lowest above it that one can.
     pub fn past_tokens(self) -> Self {
         match self {
@@ -82,17 +87,12 @@ impl Epoch {
         Self(((self.0 >> COPY_BITS) + rounds) << COPY_BITS)
     }
 
-    /// The lowest epoch of the round before this one.
-    pub fn round_before(self) -> Self {
-        Self(self.rounds_later(0).0.saturating_sub(1 << COPY_BITS))
-    }
-
     /// The only copy that can hold this epoch.
     pub fn owner(self) -> CopyId {
         CopyId((self.0 % (1 << COPY_BITS)) as u8)
     }
 
-    /// The number of the last token that opened a generation before this epoch was drawn.
+    /// The number of the last token that opened a generation, for itself or by a reseed, before this epoch was drawn.
     pub fn generation(self) -> u32 {
         (self.0 >> GENERATION_SHIFT) as u32
     }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::Verdicts;
-use crate::conditions::{Conditions, on_slowest_clock};
+use crate::conditions::Conditions;
 use crate::output::Output;
 use crate::{Fault, FaultKind, GatewayLog, LogRecord, Name, Promise, Records, Run, Time};
 
@@ -98,7 +98,6 @@ fn first_fair_chance(
     starts.push(latest - Duration::from_nanos(1));
     starts.sort_unstable();
     (starts.into_iter().map(|start| Chance::new(records, conditions, run, start)))
-        .skip_while(|chance| is_first && !chance.can_learn_the_epoch(gateway))
         .find(|chance| chance.is_fair(gateway) && (!is_first || chance.can_begin(gateway)))
         .map(|chance| chance.from)
 }
@@ -148,56 +147,6 @@ impl<'a> Chance<'a> {
         (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
 
-    /// A gateway that restarts on a sound disk, within one boot of its machine, needs only the majority that is to drive it.
-    /// For G1's sake, one that has rebooted must hear from most gateways or from every copy, and a strict line's
-    /// only gateway is not "most", nor are gateways that have all rebooted while a copy is away.
-    /// One that has lost its disk must hear from every node. A node that has lost its own may be no help.
-    /// Those waits are the known issue `a-gateway-stays-dark-beside-a-dead-copy`.
-    fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
-        let Run { copies, gateways, .. } = self.run;
-        let before = self.from - on_slowest_clock(self.run.lease());
-        let siblings = || gateways.iter().filter(|&sibling| sibling != gateway);
-        let sibling_answers = |sibling: &Name| {
-            self.are_linked(gateway, sibling)
-                && self.is_fit(sibling)
-                && !self.conditions.was_down(sibling, before, self.until)
-        };
-        let copy_answers = |copy: &Name| {
-            self.are_linked(gateway, copy)
-                && self.conditions.was_caught_up(copy, self.from, self.until)
-        };
-        let is_blank = self.may_be_blank(gateway);
-        let may_guess = gateways.len() == 1 && !self.run.is_strict;
-        if !is_blank && (may_guess || !self.may_be_unsealed(gateway)) {
-            return true;
-        }
-        let copies_answer = copies.iter().all(copy_answers);
-        let copies_vouch = copies_answer && !copies.iter().any(|copy| self.may_be_blank(copy));
-        let sound = || siblings().filter(|sibling| !self.may_be_blank(sibling));
-        let is_enough = if is_blank {
-            let copies_recall = copies_vouch && !copies.iter().any(|c| self.may_be_unreminded(c));
-            let has_source = copies_recall || sound().next().is_some();
-            siblings().all(sibling_answers) && copies_answer && has_source
-        } else {
-            let heard = 1 + sound().filter(|sibling| sibling_answers(sibling)).count();
-            let is_sure = |sibling| sibling_answers(sibling) && !self.may_be_unsealed(sibling);
-            let none_is_away =
-                copies.iter().all(|copy| copy_answers(copy) || sibling_answers(copy));
-            let is_more_than_images = !self.run.is_strict || none_is_away || sound().any(is_sure);
-            copies_vouch || heard > 1 && 2 * heard > gateways.len() && is_more_than_images
-        };
-        self.is_calm_for(gateway) && is_enough
-    }
-
-    /// Whether a gateway may not have saved its fence since its machine last booted.
-    fn may_be_unsealed(&self, gateway: &Name) -> bool {
-        let reboots = self.conditions.faults.iter().filter(|fault| {
-            matches!(&fault.what, FaultKind::Rebooted(of) if of == gateway)
-                && fault.from < self.until
-        });
-        reboots.map(|fault| fault.from).max().is_some_and(|t| !self.is_made_good(gateway, t))
-    }
-
     /// A gateway that has just started has no state. Unless its holder has kept it, control must not
     /// begin without the saved settings.
     fn can_begin(&self, gateway: &Name) -> bool {
@@ -241,52 +190,6 @@ impl<'a> Chance<'a> {
             }
         }
         spared.len() >= self.run.majority()
-    }
-
-    /// Whether the node's disk was lost, and may not have been made good. A gateway's is once it has
-    /// obeyed, and a copy's once it has caught up and every gateway has. Each is given a lease to sync.
-    fn may_be_blank(&self, node: &Name) -> bool {
-        let losses = self.conditions.faults.iter().filter(|fault| match &fault.what {
-            FaultKind::DiskLost(of) | FaultKind::DiskRolledBack(of) => {
-                of == node && fault.from < self.until
-            }
-            _ => false,
-        });
-        losses.map(|fault| fault.from).max().is_some_and(|lost| !self.is_made_good(node, lost))
-    }
-
-    /// Whether a copy may not have heard the gateways at work since it last started.
-    /// That is the known issue `an-emptied-gateway-waits-beside-a-restart`.
-    fn may_be_unreminded(&self, copy: &Name) -> bool {
-        let outages = self.conditions.faults.iter().filter(|fault| {
-            matches!(&fault.what, FaultKind::Down(down) if down == copy) && fault.from < self.until
-        });
-        !self.is_made_good(copy, outages.map(|fault| fault.from).max().unwrap_or(self.run.from))
-    }
-
-    fn is_made_good(&self, node: &Name, lost: Time) -> bool {
-        let is_copy = self.run.copies.contains(node);
-        let sources = self.run.gateways.iter().filter(|&gateway| is_copy || gateway == node);
-        let hinders = |what: &FaultKind| match what {
-            FaultKind::DiskStalled(of) | FaultKind::DiskFull(of) => of == node,
-            FaultKind::Network { severe } => *severe,
-            _ => {
-                what.halts(node)
-                    || sources
-                        .clone()
-                        .any(|g| what.halts(g) || what.blocks(g, node) || what.blocks(node, g))
-            }
-        };
-        let is_made_good = |t: Time| {
-            let until = t + self.run.lease();
-            !self.conditions.faults.iter().any(|f| f.overlaps(t, until) && hinders(&f.what))
-                && (!is_copy || self.conditions.was_caught_up(node, t, until))
-                && sources
-                    .clone()
-                    .all(|gateway| self.has_obeyed(gateway, t, t + self.run.lease() / 2))
-        };
-        let tries = (1..).map(|leases| lost + self.run.lease() * leases);
-        tries.take_while(|&t| t + self.run.lease() < self.from).any(is_made_good)
     }
 
     fn has_obeyed(&self, gateway: &Name, from: Time, until: Time) -> bool {

@@ -311,7 +311,7 @@ fn no_takeover_is_owed_that_would_leave_dark_a_gateway_that_is_being_driven() {
 }
 
 #[test]
-fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it_unless_it_has_rebooted() {
+fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it() {
     let never_driven = |absent: &[&str], cut_off: &[&str]| {
         let mut story = Story::watched(9000);
         story.0.run.as_mut().unwrap().gateways.push("g3".into());
@@ -331,13 +331,13 @@ fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it_unless_it_h
         story.fault(0..1, FaultKind::Rebooted("g3".into()));
         story
     };
-    rebooted(&["c"], &["g1", "g2"]).keeps(G1);
+    rebooted(&["c"], &["g1", "g2"]).breaks(&[G4]);
     rebooted(&["c"], &["g1"]).breaks(&[G4]);
     rebooted(&[], &["g1", "g2"]).breaks(&[G4]);
 }
 
 #[test]
-fn gateways_that_have_all_rebooted_are_owed_output_unless_a_strict_line_lacks_a_copy() {
+fn gateways_that_have_all_rebooted_are_owed_output_beside_a_dead_copy() {
     let rebooted = |absent: &[&str], is_strict| {
         let mut story = Story::watched(9000);
         story.0.run.as_mut().unwrap().is_strict = is_strict;
@@ -352,7 +352,7 @@ fn gateways_that_have_all_rebooted_are_owed_output_unless_a_strict_line_lacks_a_
         }
         story
     };
-    rebooted(&["c"], true).keeps(G1);
+    rebooted(&["c"], true).breaks(&[G4]);
     rebooted(&["c"], false).breaks(&[G4]);
     rebooted(&[], true).breaks(&[G4]);
 }

@@ -15,7 +15,7 @@ impl Judge {
         self.watch_commands(t, gateway, &record);
         match record {
             Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
-                self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);
+                self.unheard_generation.take_if(|token| !epoch.is_token() && epoch > *token);
                 self.windows.insert(gateway, epoch);
             }
             Record::WindowClosed { .. } => drop(self.windows.remove(&gateway)),

@@ -75,8 +75,8 @@ pub(crate) struct Judge {
     damaged: BTreeMap<NodeId, Damage>,
     /// Those of them that are old, as every gateway's disk shows. They excuse no more than lost ones.
     known_old: BTreeSet<NodeId>,
-    /// The damage since each token that no majority has followed yet.
-    lost_since_token: BTreeMap<Epoch, Vec<(NodeId, Damage)>>,
+    /// The last token that opened a generation, until a majority is obeyed above it.
+    unheard_generation: Option<Epoch>,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
     /// From when on an old disk may have passed for a sound one, or the disks that knew of a token are lost.
@@ -110,7 +110,7 @@ impl Judge {
             left_out: BTreeSet::new(),
             damaged: BTreeMap::new(),
             known_old: BTreeSet::new(),
-            lost_since_token: BTreeMap::new(),
+            unheard_generation: None,
             beyond_assumptions: None,
             misled_since: Time::NEVER,
             given_up: Vec::new(),
@@ -210,7 +210,9 @@ impl Judge {
             reseed: terms.reseed,
         };
         self.record_fault(t, t + terms.duration, token);
-        self.lost_since_token.insert(terms.epoch, Vec::new());
+        if terms.epoch.opens_generation() {
+            self.unheard_generation = Some(terms.epoch);
+        }
         if terms.reseed {
             self.reseeds_until = self.reseeds_until.max(t + terms.duration);
             self.give_up_writes(t);
@@ -226,7 +228,7 @@ impl Judge {
         damage: Damage,
         is_known_old: bool,
     ) -> bool {
-        let is_allowed = self.may_damage(node, damage);
+        let is_allowed = self.may_damage(node);
         let may_pass = damage == Damage::Old && !is_known_old;
         let kind = if may_pass { FaultKind::DiskRolledBack } else { FaultKind::DiskLost };
         self.record_fault(t, t, kind(self.name(node)));
@@ -241,7 +243,6 @@ impl Judge {
         // A changed byte does not make an old disk any less old.
         let earlier = self.damaged.get(&node).filter(|_| damage == Damage::Corrupt);
         self.damaged.insert(node, earlier.copied().unwrap_or(damage));
-        self.lost_since_token.values_mut().for_each(|lost| lost.push((node, damage)));
         let is_only_lost = matches!(node, NodeId::Copy(_)) && !self.has_a_copy_with_an_old_disk();
         if !is_allowed && !is_only_lost {
             self.misled_since = self.misled_since.min(t);
@@ -265,38 +266,14 @@ impl Judge {
         self.damaged.get(&node).copied()
     }
 
-    /// The guarantees allow for a minority of the copies' disks, and one gateway's. But see
-    /// [`Self::hides_token`].
-    pub fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
+    /// The guarantees allow for a minority of the copies' disks, and one gateway's. They allow for no gateway's
+    /// between a token that opens a generation and a majority's next command.
+    pub fn may_damage(&self, node: NodeId) -> bool {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
         let roster = self.line.roster();
         let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
-        let hides = |(&token, lost): (&Epoch, &Vec<_>)| {
-            self.hides_token(token, &[&lost[..], &[(node, damage)]].concat())
-        };
-        others.count() < most && !self.lost_since_token.iter().any(hides)
-    }
-
-    /// Whether, after this damage, a gateway and all that it waits for may look as if there had been
-    /// no token. These are the model check's limits. A gateway's log is taken to go with its disk.
-    fn hides_token(&self, token: Epoch, lost: &[(NodeId, Damage)]) -> bool {
-        let worst = |of: &dyn Fn(NodeId) -> bool| {
-            let damage = lost.iter().filter(|(node, _)| of(*node)).map(|&(_, damage)| damage);
-            damage.max_by_key(|&damage| damage == Damage::Old)
-        };
-        let gateways = self.line.roster().gateways;
-        let guesses = gateways == 1 && self.line.restart == Restart::Provisional;
-        let names_one_of_two = gateways == 2 && self.left_out.iter().any(|&(of, _)| of == token);
-        let survivor = worst(&|node| node == token.owner().into());
-        match worst(&|node| matches!(node, NodeId::Gateway(_))) {
-            Some(Damage::Old) => {
-                names_one_of_two
-                    || token.opens_generation() && (guesses || survivor == Some(Damage::Old))
-            }
-            Some(_) => names_one_of_two && survivor.is_some(),
-            None => false,
-        }
+        others.count() < most && (is_copy(&node) || self.unheard_generation.is_none())
     }
 
     pub fn is_beyond_assumptions(&self) -> bool {

@@ -32,7 +32,7 @@ impl Path {
             Message::Command(command) if command.computed.is_none() => Self::OutputsHeld,
             Message::Lease(Lease::Claim(..)) => Self::Claimed,
             Message::Lease(Lease::Promise { .. }) => Self::Promised,
-            Message::Lease(Lease::Fence(_)) => Self::FenceSent,
+            Message::Lease(Lease::Fence(..)) => Self::FenceSent,
             Message::Lease(Lease::Vote { .. }) => Self::Voted,
             _ => return None,
         })

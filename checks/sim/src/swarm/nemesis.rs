@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_lease::{Notary, Pass, Signer, Token};
+use baton_lease::{Notary, Signer, Token};
 use baton_model::{CopyId, GatewayId, NodeId};
 
 use super::dice::Dice;
@@ -56,8 +56,6 @@ pub(super) enum Task {
     Heal(FaultId),
     Petition(CopyId),
     Present(CopyId, Box<Token>),
-    SignPass(GatewayId),
-    DeliverPass(Box<Pass>),
 }
 
 impl Nemesis {
@@ -113,8 +111,6 @@ impl Nemesis {
                 Task::Heal(id) => world.heal(id),
                 Task::Petition(copy) => self.petition(world, copy),
                 Task::Present(copy, token) => world.present(copy, *token),
-                Task::SignPass(gateway) => self.sign_pass(world, gateway),
-                Task::DeliverPass(pass) => world.deliver_pass(self.dice.pick(&self.copies), *pass),
             }
         }
     }
@@ -171,14 +167,6 @@ impl Nemesis {
         self.strike(world, strike, victim);
     }
 
-    /// The arbiter admits a gateway whether or not it waits. The pass is carried slowly, and again.
-    fn sign_pass(&mut self, world: &mut World, gateway: GatewayId) {
-        let Some(pass) = world.sign_pass(self.dice.pick(&self.copies), gateway) else { return };
-        for longest in [ms(100), ms(8_000)] {
-            self.within(world, longest, Task::DeliverPass(pass.clone().into()));
-        }
-    }
-
     /// The arbiter signs for anyone at any time, but never lies about a gateway that it leaves out.
     /// Its tokens are carried slowly, presented again, and presented to the wrong copy.
     fn petition(&mut self, world: &mut World, copy: CopyId) {
@@ -186,6 +174,9 @@ impl Nemesis {
         let Some(mut terms) = world.petition(copy, duration, false) else { return };
         let is_named = |gateway| terms.stamps.iter().any(|&(named, _)| named == gateway);
         if !world.line.roster().gateway_ids().all(|g| is_named(g) || Some(g) == self.dead_gateway) {
+            return;
+        }
+        if world.forgets_an_era(&terms) {
             return;
         }
         let token = match self.dice.between(0, 15) {

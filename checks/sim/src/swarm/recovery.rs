@@ -97,8 +97,6 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
     let probe = [*world.writable_points().last().expect("there are points")];
     let mut writes: Vec<Option<CallId>> = vec![None; copies.len()];
     eventually(world, |world| {
-        check_accounts(world, copies[0], gateways);
-        admit_where_needed(world, copies, gateways);
         let mut progress = Ok(());
         for (&copy, write) in copies.iter().zip(&mut writes) {
             match write.map(|call| world.answer(call)) {
@@ -117,51 +115,6 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
         }
         progress
     })
-}
-
-/// The arbiter is called only for a gateway that these nodes alone may not be able to start.
-fn admit_where_needed(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
-    let roster = world.line.roster();
-    let are_all = copies.len() == usize::from(roster.copies)
-        && gateways.len() == usize::from(roster.gateways);
-    let sound = gateways.iter().filter(|&&gateway| world.epoch_on_disk(gateway.into()).is_some());
-    let is_lone_and_strict = roster.gateways == 1 && world.line.restart == Restart::Strict;
-    let may_all_be_images = world.line.restart == Restart::Strict
-        && copies.len() < roster.copies.into()
-        && !sound.clone().any(|&gateway| world.is_sealed(gateway));
-    let are_enough = match is_lone_and_strict {
-        true => are_all,
-        false => 2 * sound.count() > roster.gateways.into() && !may_all_be_images,
-    };
-    for &gateway in gateways {
-        let Some(awaited) = world.awaited_by(gateway, copies[0]) else { continue };
-        let have_all_answered = awaited.copies.is_empty() && awaited.gateways.is_empty();
-        let is_needed = match awaited.has_forgotten {
-            true => have_all_answered || !are_all,
-            false => !world.is_sealed(gateway) && (have_all_answered || !are_enough),
-        };
-        if is_needed {
-            world.admit(copies[0], gateway);
-        }
-    }
-}
-
-/// A gateway's own account of why it waits is believed only as far as the faults bear it out.
-fn check_accounts(world: &mut World, asked: CopyId, gateways: &[GatewayId]) {
-    let roster = world.line.roster();
-    // A line's only gateway has no sibling to ask, so it relies on the copies' disks too.
-    let matters = |node: &NodeId| matches!(node, NodeId::Gateway(_)) || roster.gateways == 1;
-    let is_any_damaged = roster.node_ids().filter(matters).any(|node| world.has_had_damage(node));
-    for &gateway in gateways {
-        let Some(awaited) = world.awaited_by(gateway, asked) else { continue };
-        let have_all_answered = awaited.copies.is_empty() && awaited.gateways.is_empty();
-        if awaited.has_forgotten && !world.has_had_damage(gateway.into())
-            || have_all_answered && !is_any_damaged
-        {
-            let what = format!("needless wait: {gateway:?} has a sound disk, but says {awaited:?}");
-            world.judge.accuse(world.now(), what);
-        }
-    }
 }
 
 fn follows_setpoint(world: &mut World, copy: CopyId, gateway: GatewayId, output: f64) -> Progress {

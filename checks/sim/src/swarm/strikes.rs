@@ -224,11 +224,8 @@ impl Nemesis {
     fn damage(&mut self, world: &mut World, victim: NodeId, damage: Damage) {
         let span = if self.dice.one_in(2) { self.span() } else { self.dice.up_to(ms(50)) };
         self.inject(world, Fault::PowerCut(victim), span);
-        if world.judge.may_damage(victim, damage) {
+        if world.judge.may_damage(victim) {
             world.damage(victim, damage);
-        }
-        if let NodeId::Gateway(gateway) = victim {
-            self.within(world, span + ms(5_000), Task::SignPass(gateway));
         }
     }
 

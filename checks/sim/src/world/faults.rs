@@ -94,8 +94,8 @@ impl World {
     }
 
     /// Whether the guarantees would still hold after this damage.
-    pub fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
-        self.judge.may_damage(node, damage)
+    pub fn may_damage(&self, node: NodeId) -> bool {
+        self.judge.may_damage(node)
     }
 
     /// Damages the disk of a node that is down.
@@ -117,23 +117,6 @@ impl World {
         self.damage(node.into(), Damage::Old);
         let at = self.position(node.into());
         self.hosts[at].disk.copy_files();
-    }
-
-    /// Rolls a gateway's volume back with no reboot. The second copy of its fence is elsewhere, and stays.
-    pub fn restore_volume(&mut self, gateway: GatewayId) {
-        let at = self.position(gateway);
-        let disk = &self.hosts[at].disk;
-        let second_copy = disk.epoch.filter(|_| disk.is_sealed);
-        self.restore_snapshot(gateway);
-        let disk = &mut self.hosts[at].disk;
-        disk.epoch = disk.epoch.map(|epoch| epoch.max(second_copy.unwrap_or_default()));
-    }
-
-    /// Rolls a gateway's whole machine back, memory and all, which leaves no sign.
-    pub fn restore_snapshot(&mut self, gateway: GatewayId) {
-        self.damage(gateway.into(), Damage::Old);
-        let at = self.position(gateway);
-        self.hosts[at].disk.is_sealed = true;
     }
 
     /// Makes a node's clocks jump forward, or back if `millis` is negative.
@@ -180,16 +163,6 @@ impl World {
             host.disk.interrupt(host.faults.disk_is_full, &mut self.rng);
             self.judge.node_stopped(self.now, host.node);
         }
-    }
-
-    /// Whether a node's disk has been damaged at any time.
-    pub(crate) fn has_had_damage(&self, node: NodeId) -> bool {
-        self.hosts[self.position(node)].disk.was_damaged
-    }
-
-    /// Whether a gateway's fence shows that it is no image.
-    pub(crate) fn is_sealed(&self, gateway: GatewayId) -> bool {
-        self.hosts[self.position(gateway)].disk.is_sealed
     }
 
     /// Whether a gateway has lost its disk, and has yet to save that it has heard a copy caught up.

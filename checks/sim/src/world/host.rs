@@ -105,11 +105,6 @@ impl Host {
                 let outputs = &field.devices.outputs;
                 let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
-                if self.disk.looks_restored {
-                    gateway.handle_restored();
-                } else if !self.disk.is_sealed {
-                    gateway.handle_unsealed();
-                }
                 let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
                 gateway.handle_logged_actions(now, actions);
                 let safe_at = *self

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use baton_audit::State;
-use baton_lease::{Awaited, Notary, Pass, Signer, Terms, Token};
-use baton_model::{ActionId, CopyId, GatewayId, PointId};
+use baton_lease::{Notary, Signer, Terms, Token};
+use baton_model::{ActionId, CopyId, Epoch, GatewayId, PointId};
 use baton_points::{Heard, Reading, Status};
 
 use super::effects::state;
@@ -171,6 +171,17 @@ impl World {
         elector.petition(now, counter).terms(self.tokens, duration, reseed)
     }
 
+    /// Whether this token would be below an era that nobody who takes part knows of: one that a gateway's disk
+    /// lacks, or that only a gateway which it leaves out has obeyed. The guarantees end there.
+    pub fn forgets_an_era(&self, terms: &Terms) -> bool {
+        self.line.roster().gateway_ids().any(|gateway| {
+            let obeyed = self.last_accepted(gateway).map_or(Epoch::NONE, |last| last.epoch);
+            let is_named = terms.stamps.iter().any(|&(named, _)| named == gateway);
+            let saved = self.epoch_on_disk(gateway.into()).filter(|_| is_named).unwrap_or_default();
+            obeyed >= terms.epoch.next_era() && obeyed >= saved.next_era()
+        })
+    }
+
     /// Has the arbiter sign terms that were petitioned for just now.
     pub fn grant(&mut self, terms: Terms) -> Token {
         self.tokens = terms.tally();
@@ -179,32 +190,6 @@ impl World {
             self.reach(Path::BeyondAssumptions, terms.epoch.owner().into());
         }
         terms.sign(|text| HashNotary(Signer::Arbiter).sign(text))
-    }
-
-    /// What a copy's status says that a starting gateway waits for.
-    pub fn awaited_by(&mut self, gateway: GatewayId, asked: CopyId) -> Option<Awaited> {
-        let view = self.lease_status(asked)?.gateways[gateway.index()]?;
-        view.report.awaited.filter(|_| view.age < self.line.timing.lease)
-    }
-
-    /// Has the arbiter sign a pass for a gateway, if this copy answers and hears it.
-    pub fn sign_pass(&mut self, copy: CopyId, gateway: GatewayId) -> Option<Pass> {
-        let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
-        let terms = elector.petition(now, 0).pass_terms(gateway, self.tokens)?;
-        trace!(self, Story, None, "PASS {terms:?}");
-        Some(terms.sign(|text| HashNotary(Signer::Arbiter).sign(text)))
-    }
-
-    /// Has a copy take a pass to its gateway.
-    pub fn deliver_pass(&mut self, copy: CopyId, pass: Pass) {
-        self.ask(copy, Plane::Lease, Input::Pass(pass.into()));
-    }
-
-    /// Both of those at once.
-    pub fn admit(&mut self, copy: CopyId, gateway: GatewayId) {
-        if let Some(pass) = self.sign_pass(copy, gateway) {
-            self.deliver_pass(copy, pass);
-        }
     }
 
     /// Hands a token to a copy, whatever it is worth.

@@ -1,9 +1,9 @@
-//! The steps that need the network: fetching a petition, and delivering its token or pass.
+//! The steps that need the network: fetching a petition, and delivering its token.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lease::{Pass, Petition, Token};
+use baton_lease::{Petition, Token};
 use baton_model::Epoch;
 use tokio::time::{Instant, sleep};
 
@@ -95,45 +95,27 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
     }
 }
 
-/// Asks for a petition from a copy that hears `gateway`, which may have only just been started.
-pub async fn request_for_gateway(line: &LineClient, gateway: &str) -> Result<Petition> {
+/// Waits until `gateway` is driven, which takes nothing but a majority. Returns the status that shows it.
+pub async fn await_gateway(line: &LineClient, gateway: &str) -> Result<Status> {
     let deadline = Instant::now() + SETTLING;
     loop {
-        for (copy, status) in line.copies().iter().zip(line.statuses().await) {
-            let Ok(Status { gateways, .. }) = status else { continue };
-            let position = gateways.iter().position(|node| node.name == gateway);
-            let position = position.with_context(|| {
-                let names: Vec<_> = gateways.iter().map(|node| node.name.as_str()).collect();
-                format!(
-                    "{} has no gateway {gateway}: choose from {}",
-                    line.name(),
-                    names.join(", ")
-                )
-            })?;
-            let quotes_it = |petition: &Petition| {
-                petition.stamps.iter().any(|(heard, _)| heard.index() == position)
-            };
-            if let Some(petition) = copy.petition().await.ok().filter(quotes_it) {
-                return Ok(petition);
+        for status in line.statuses().await.into_iter().flatten() {
+            let names: Vec<_> = status.gateways.iter().map(|node| node.name.as_str()).collect();
+            let (line, choices) = (line.name(), names.join(", "));
+            ensure!(
+                names.contains(&gateway),
+                "{line} has no gateway {gateway}: choose from {choices}"
+            );
+            if status.driven.iter().any(|driven| driven == gateway) {
+                return Ok(status);
             }
         }
-        if Instant::now() >= deadline {
-            bail!("no copy that answers hears {gateway}: start it, and a copy that can reach it");
-        }
+        ensure!(
+            Instant::now() < deadline,
+            "{gateway} is NOT driven. It needs no admission, only a majority of copies: see `baton status`"
+        );
         sleep(POLL).await;
     }
-}
-
-/// Offers a pass to each copy in turn, until one says that its gateway has started.
-pub async fn deliver_pass(line: &LineClient, pass: &Pass) -> Result<Status> {
-    let mut why_not = String::new();
-    for copy in line.copies() {
-        match copy.offer_pass(pass).await {
-            Ok(status) => return Ok(status),
-            Err(error) => why_not += &format!("\n  {}: {error}", copy.id()),
-        }
-    }
-    bail!("the gateway has NOT been admitted{why_not}")
 }
 
 fn majority_holder(status: &Status) -> Option<&str> {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use baton_files::layout::PlantDir;
 use baton_files::provision;
-use baton_lease::{Pass, Petition, Tally, Token};
+use baton_lease::{Petition, Tally, Terms, Token};
 use baton_model::{Epoch, GatewayId, Line, NodeId};
 use baton_wire::ArbiterKey;
 use serde_json::json;
@@ -17,6 +17,9 @@ use crate::files;
 /// A request is not signed, so whoever carries it can alter it. Honestly it is ahead of the arbiter's
 /// count only if records were lost. This many generations can be wasted thousands of times over.
 const MOST_UNCOUNTED_GENERATIONS: u32 = 16;
+
+/// Hourly tokens take over a day to use so many.
+const FEW_TOKENS: u64 = 32;
 
 /// The arbiter of one plant. It needs its own directory and the lines' configuration, and no more.
 pub struct Arbiter {
@@ -34,6 +37,17 @@ pub struct Proposal {
     pub survivor: String,
     /// The gateways that the token would not cover.
     pub left_out: Vec<String>,
+}
+
+/// How a token could let a gateway's epoch fall.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Risk {
+    /// No gateway has been driven since it started, so its era rests on their disks.
+    RestsOnDisks,
+    /// Its era has room for only so many more.
+    FewLeft(u64),
+    /// It has no era to go in. A majority that has not heard of it stays below it.
+    OpensGeneration,
 }
 
 impl Arbiter {
@@ -89,9 +103,7 @@ impl Arbiter {
     pub fn sign(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Token> {
         let _turn = self.take_turn()?;
         let grants = self.grants(proposal.line());
-        let terms = proposal.petition.terms(self.tally_for(&proposal.petition)?, duration, reseed);
-        let terms =
-            terms.context("the line has used its last generation: make it anew with init")?;
+        let terms = self.terms(proposal, duration, reseed)?;
         // Counted before it is signed: a crash can skip a number, but never repeat one.
         let record = json!({
             "time": humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
@@ -103,17 +115,20 @@ impl Arbiter {
         Ok(terms.sign(|text| self.key.sign(text).into()))
     }
 
-    /// Signs a pass, which tells the gateway of that name what the last token was.
-    pub fn admit(&self, petition: &Petition, name: &str) -> Result<Pass> {
-        let gateway = gateway(&self.line_of(petition)?, name)?;
-        let _turn = self.take_turn()?;
-        let terms = petition.pass_terms(gateway, self.tally_for(petition)?);
-        let terms = terms.with_context(|| {
-            format!(
-                "the request is from a copy that does not hear {name}: ask with --gateway {name}"
-            )
-        })?;
-        Ok(terms.sign(|text| self.key.sign(text).into()))
+    /// What the operator should know before the next token is signed for this proposal.
+    pub fn risks(&self, proposal: &Proposal) -> Result<Vec<Risk>> {
+        let epoch = self.terms(proposal, Duration::ZERO, false)?.epoch;
+        if epoch.opens_generation() {
+            return Ok(vec![Risk::OpensGeneration]);
+        }
+        let undriven = (!proposal.petition.is_any_driven).then_some(Risk::RestsOnDisks);
+        let few = Some(epoch.tokens_left()).filter(|&left| left < FEW_TOKENS).map(Risk::FewLeft);
+        Ok(undriven.into_iter().chain(few).collect())
+    }
+
+    fn terms(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Terms> {
+        let terms = proposal.petition.terms(self.tally_for(&proposal.petition)?, duration, reseed);
+        terms.context("the line has used its last generation: make it anew with init")
     }
 
     /// Our last token, unless the request is too far ahead of it to be believed.
@@ -204,7 +219,16 @@ mod tests {
         let asked = Stamp::new(BootId(1), LocalTime::default());
         let stamps = heard.iter().map(|&gateway| (GatewayId(gateway), asked)).collect();
         let (line, survivor) = ("line-01".into(), CopyId(1));
-        Petition { line, survivor, asked, newest, stamps, top_fence: None, write: write(0) }
+        Petition {
+            line,
+            survivor,
+            asked,
+            newest,
+            stamps,
+            fence: Epoch::NONE,
+            is_any_driven: false,
+            write: write(0),
+        }
     }
 
     fn write(counter: u64) -> NewestWrite {
@@ -216,26 +240,66 @@ mod tests {
         arbiter.sign(&arbiter.consider(petition, isolated)?, Duration::from_secs(60), false)
     }
 
-    #[test]
-    fn tokens_stay_in_their_era_until_one_covers_a_gateway_that_has_just_started() {
-        let (dir, fence) = (plant(), Epoch(8_201));
-        let for_driven = |are_all_driven: bool| {
-            let top_fence = are_all_driven.then_some(fence);
-            let petition = Petition { top_fence, ..petition(&[0, 1, 2, 3], fence) };
-            grant(&dir, petition, &[]).unwrap().terms.epoch
-        };
-        let [first, second, third, fourth] = [true, true, false, true].map(for_driven);
-        assert!(fence < first && first < second && second < fence.next_era());
-        assert_eq!(third, Epoch::of_token(3, CopyId(1)));
-        assert!(third < fourth && fourth < third.next_era() && fourth.is_token());
+    const FENCE: Epoch = Epoch(8_201);
+
+    fn in_an_era(is_any_driven: bool) -> Petition {
+        Petition { fence: FENCE, is_any_driven, ..petition(&[0, 1, 2, 3], FENCE) }
+    }
+
+    fn risks(dir: &TempDir, petition: Petition) -> Vec<Risk> {
+        let arbiter = Arbiter::open(dir.path()).unwrap();
+        arbiter.risks(&arbiter.consider(petition, &[]).unwrap()).unwrap()
     }
 
     #[test]
-    fn a_token_opens_a_generation_if_the_operator_leaves_out_a_gateway_that_was_heard() {
-        let fence = Epoch(8_201);
-        let petition = Petition { top_fence: Some(fence), ..petition(&[0, 1, 2, 3], fence) };
-        let token = grant(&plant(), petition, &["g4".into()]).unwrap();
-        assert!(token.terms.epoch.opens_generation());
+    fn tokens_stay_in_their_era_though_gateways_have_just_started_or_are_left_out_or_they_reseed() {
+        let dir = plant();
+        let arbiter = Arbiter::open(dir.path()).unwrap();
+        let reseed = |proposal| arbiter.sign(&proposal, Duration::from_secs(60), true);
+        let tokens = [
+            grant(&dir, in_an_era(true), &[]),
+            grant(&dir, in_an_era(false), &[]),
+            grant(&dir, in_an_era(true), &["g4".into()]),
+            arbiter.consider(in_an_era(true), &[]).and_then(reseed),
+        ];
+        let epochs = tokens.map(|token| token.unwrap().terms.epoch);
+        assert!(
+            epochs.is_sorted_by(|a, b| a < b) && FENCE < epochs[0] && epochs[3] < FENCE.next_era()
+        );
+    }
+
+    #[test]
+    fn the_arbiter_warns_of_a_token_that_rests_on_disks_or_has_no_era() {
+        let dir = plant();
+        assert_eq!(risks(&dir, in_an_era(true)), []);
+        assert_eq!(risks(&dir, in_an_era(false)), [Risk::RestsOnDisks]);
+        assert_eq!(risks(&dir, petition(&[0, 1, 2, 3], FENCE)), [Risk::OpensGeneration]);
+    }
+
+    #[test]
+    fn the_arbiter_warns_before_an_era_is_full_and_then_still_signs() {
+        let dir = plant();
+        let after =
+            |rounds| Petition { fence: Epoch(8_192).rounds_later(rounds), ..in_an_era(true) };
+        assert_eq!(risks(&dir, after(990)), []);
+        assert_eq!(risks(&dir, after(991)), [Risk::FewLeft(31)]);
+        assert_eq!(risks(&dir, after(1_022)), [Risk::FewLeft(0)]);
+        assert_eq!(risks(&dir, after(1_023)), [Risk::OpensGeneration]);
+        assert!(grant(&dir, after(1_023), &[]).unwrap().terms.epoch.opens_generation());
+    }
+
+    /// Releases before floors opened a generation for any gateway that had just started, and the first had no eras.
+    #[test]
+    fn a_token_is_above_a_generation_in_the_records_of_an_earlier_release() {
+        let last = Epoch::of_token(3, CopyId(2));
+        for terms in [json!({ "generation": 3 }), json!({ "number": 3, "epoch": last })] {
+            let dir = plant();
+            let grants = dir.path().join("arbiter/grants/line-01");
+            files::create_dir(&grants).unwrap();
+            files::write_json(&record_of(&grants, 3), &json!({ "terms": terms })).unwrap();
+            let Terms { number, epoch, .. } = grant(&dir, in_an_era(true), &[]).unwrap().terms;
+            assert!(number == 4 && epoch > last && epoch.is_token());
+        }
     }
 
     #[test]
@@ -267,13 +331,12 @@ mod tests {
     }
 
     #[test]
-    fn a_request_that_is_far_ahead_of_the_count_gets_neither_token_nor_pass_and_uses_nothing_up() {
+    fn a_request_that_is_far_ahead_of_the_count_gets_no_token_and_uses_nothing_up() {
         let dir = plant();
         for generation in [Epoch::LAST_GENERATION - 1, 100_000, 17] {
             let altered = || petition(&[0, 1, 2, 3], Epoch::of_generation(generation));
             let refusal = grant(&dir, altered(), &[]).unwrap_err().to_string();
             assert!(refusal.contains("--line-epoch"), "{refusal}");
-            assert!(Arbiter::open(dir.path()).unwrap().admit(&altered(), "g1").is_err());
         }
         let honest = grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap();
         assert_eq!(honest.terms.epoch.generation(), 1);
@@ -295,15 +358,6 @@ mod tests {
     fn an_arbiter_that_has_not_heard_of_a_new_gateway_does_not_leave_it_out() {
         let refusal = grant(&plant(), petition(&[0, 1, 2, 3, 4], Epoch::NONE), &[]).unwrap_err();
         assert!(refusal.to_string().contains("does not know"), "{refusal}");
-    }
-
-    #[test]
-    fn a_pass_carries_the_last_generation_and_uses_none() {
-        let (dir, heard) = (plant(), || petition(&[0, 1, 2, 3], Epoch::NONE));
-        let admit = || Arbiter::open(dir.path()).unwrap().admit(&heard(), "g2").unwrap().terms;
-        assert_eq!(admit().fence, Epoch::NONE);
-        assert_eq!(grant(&dir, heard(), &[]).unwrap().terms.epoch.generation(), 1);
-        assert_eq!((admit().fence, admit().gateway), (Epoch::of_generation(1), GatewayId(1)));
     }
 
     #[test]

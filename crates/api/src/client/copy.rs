@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_lease::{Pass, Petition, Token};
+use baton_lease::{Petition, Token};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
@@ -208,11 +208,6 @@ impl CopyClient {
     /// Hands the copy a token.
     pub async fn offer_token(&self, token: &Token) -> Result<Status, Error> {
         self.call(Method::POST, "/v1/arbiter/token", token).await
-    }
-
-    /// Has the copy take a pass to its gateway.
-    pub async fn offer_pass(&self, pass: &Pass) -> Result<Status, Error> {
-        self.call(Method::POST, "/v1/arbiter/pass", pass).await
     }
 
     /// The copy's metrics, as Prometheus text.

@@ -1,17 +1,16 @@
 //! `baton arbiter`.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use baton_admin::arbiter::{self, Arbiter, Pass, Petition, Proposal, Token};
+use baton_admin::arbiter::{self, Arbiter, Petition, Proposal, Risk, Token};
 use baton_admin::client::LineClient;
 use baton_admin::files;
 use baton_model::Epoch;
 use humantime::format_duration;
-use serde::Deserialize;
 use serde_json::json;
 
 use crate::block_on;
@@ -41,9 +40,10 @@ enum Step {
         #[command(flatten)]
         terms: Terms,
     },
-    /// Let a gateway that has lost its memory start without waiting for absent nodes
+    /// Wait until a gateway is driven. It needs no admission, only a majority, so nothing is signed
+    #[command(hide = true)]
     Admit {
-        /// The plant's directory, with the arbiter's key in it
+        /// The plant's directory
         #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
         dir: PathBuf,
         /// A line's name or number; needless if the plant has one line
@@ -52,27 +52,17 @@ enum Step {
         /// The gateway that waits
         #[arg(long)]
         gateway: String,
-        /// Sign without asking, even at a terminal
+        /// Has no effect
         #[arg(short, long)]
         yes: bool,
     },
-    /// By files, step 1: fetch a request for a survivor's token, or for a gateway's pass
+    /// By files, step 1: fetch a request for a survivor's token
     Request {
         /// The plant's directory; it needs no key
         #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
         dir: PathBuf,
-        /// A line's name or number; needless if the plant has one line
-        #[arg(short, long)]
-        line: Option<String>,
-        /// The copy that shall drive alone
-        #[arg(long, value_name = "COPY", required_unless_present = "gateway")]
-        survivor: Option<String>,
-        /// The gateway that shall be admitted
-        #[arg(long, conflicts_with = "survivor")]
-        gateway: Option<String>,
-        /// Go on though the survivor's disk has lost data, so that its settings may be old
-        #[arg(long, conflicts_with = "gateway")]
-        accept_lost_disk: bool,
+        #[command(flatten)]
+        survivor: Survivor,
         /// Where to write the request
         #[arg(short, long, value_name = "FILE", default_value = "request.json")]
         out: PathBuf,
@@ -85,14 +75,11 @@ enum Step {
         request: PathBuf,
         #[command(flatten)]
         terms: Terms,
-        /// Sign a pass that admits this gateway, and no token
-        #[arg(long, conflicts_with_all = ["duration", "isolated", "reseed"])]
-        gateway: Option<String>,
-        /// Where to write the token or the pass
+        /// Where to write the token
         #[arg(short, long, value_name = "FILE", default_value = "token.json")]
         out: PathBuf,
     },
-    /// By files, step 3: deliver a token or a pass, and see that it works
+    /// By files, step 3: deliver a token, and see that it works
     Deliver {
         /// The plant's directory; it needs no key
         dir: PathBuf,
@@ -130,14 +117,6 @@ struct Terms {
     yes: bool,
 }
 
-/// What `sign` writes.
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "`baton arbiter sign` did not write it")]
-enum Signed {
-    Token(Token),
-    Pass(Pass),
-}
-
 pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
     let open = |dir: &Path| {
         Arbiter::open(dir).map(|arbiter| arbiter.with_confirmed(line_epoch.map(Epoch)))
@@ -148,45 +127,31 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
             let token = sign(&arbiter, request(&dir, &survivor, &terms)?, &terms)?;
             deliver(&dir, &token, format)?;
         }
-        Step::Admit { dir, line, gateway, yes } => {
-            let (arbiter, line) = (open(&dir)?, client(&dir, line.as_deref())?);
-            let petition = block_on(arbiter::request_for_gateway(&line, &gateway))?;
-            deliver_pass(&dir, &sign_pass(&arbiter, &petition, &gateway, yes)?, format)?;
-        }
-        Step::Request { dir, line, survivor, gateway, accept_lost_disk, out } => {
+        Step::Admit { dir, line, gateway, yes: _ } => {
             let line = client(&dir, line.as_deref())?;
-            let petition = match &gateway {
-                Some(gateway) => block_on(arbiter::request_for_gateway(&line, gateway))?,
-                None => block_on(arbiter::request(
-                    &line,
-                    &survivor.unwrap_or_default(),
-                    &[],
-                    accept_lost_disk,
-                ))?,
-            };
-            files::write_named(&out, &petition)?;
-            let (file, flag) = (out.display(), gateway.map(|name| format!(" --gateway {name}")));
-            let next = format!("Carry {file} to the arbiter: baton arbiter sign DIR {file}");
-            format.report(&json!({ "request": out }), next + &flag.unwrap_or_default())?;
+            let status = block_on(arbiter::await_gateway(&line, &gateway))?;
+            format.report(&status, format!("{gateway} is driven. It needed no admission."))?;
         }
-        Step::Sign { dir, request, terms, gateway, out } => {
+        Step::Request { dir, survivor: Survivor { line, copy, accept_lost_disk }, out } => {
+            let line = client(&dir, line.as_deref())?;
+            files::write_named(
+                &out,
+                &block_on(arbiter::request(&line, &copy, &[], accept_lost_disk))?,
+            )?;
+            let next =
+                format!("Carry {0} to the arbiter: baton arbiter sign DIR {0}", out.display());
+            format.report(&json!({ "request": out }), next)?;
+        }
+        Step::Sign { dir, request, terms, out } => {
             let petition = files::read_json(&request, "a survivor's request")?;
-            let arbiter = open(&dir)?;
-            let signed = if let Some(gateway) = gateway {
-                files::write_named(&out, &sign_pass(&arbiter, &petition, &gateway, terms.yes)?)?;
-                json!({ "pass": out })
-            } else {
-                let token = sign(&arbiter, petition, &terms)?;
-                files::write_named(&out, &token)?;
-                json!({ "token": out, "epoch": token.terms.epoch })
-            };
+            let token = sign(&open(&dir)?, petition, &terms)?;
+            files::write_named(&out, &token)?;
             let next = format!("Carry {0} back: baton arbiter deliver DIR {0}", out.display());
-            format.report(&signed, next)?;
+            format.report(&json!({ "token": out, "epoch": token.terms.epoch }), next)?;
         }
-        Step::Deliver { dir, token } => match files::read_json(&token, "a token or a pass")? {
-            Signed::Token(token) => deliver(&dir, &token, format)?,
-            Signed::Pass(pass) => deliver_pass(&dir, &pass, format)?,
-        },
+        Step::Deliver { dir, token } => {
+            deliver(&dir, &files::read_json(&token, "a token")?, format)?
+        }
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -203,24 +168,14 @@ fn request(dir: &Path, survivor: &Survivor, terms: &Terms) -> Result<Petition> {
 fn sign(arbiter: &Arbiter, petition: Petition, terms: &Terms) -> Result<Token> {
     let proposal = arbiter.consider(petition, &terms.isolated)?;
     warn(&proposal, terms);
-    confirm("token", terms.yes)?;
+    arbiter.risks(&proposal)?.into_iter().for_each(|risk| print::warning(explain(risk)));
+    confirm(terms.yes)?;
     arbiter.sign(&proposal, terms.duration, terms.reseed)
 }
 
-fn sign_pass(arbiter: &Arbiter, petition: &Petition, gateway: &str, yes: bool) -> Result<Pass> {
-    print::warning(format!(
-        "{gateway} will take this arbiter's word for how many tokens {} has had. That is safe if no \
-         other copy of the key has signed one, and arbiter/grants has not been lost or restored.",
-        petition.line
-    ));
-    // Unlike a token, a pass lets nobody drive. So a script, which cannot be asked, is not refused.
-    confirm("pass", yes || !io::stdin().is_terminal())?;
-    arbiter.admit(petition, gateway)
-}
-
-fn confirm(paper: &str, yes: bool) -> Result<()> {
+fn confirm(yes: bool) -> Result<()> {
     if !yes {
-        write!(anstream::stderr(), "Sign the {paper}? Type yes: ")?;
+        write!(anstream::stderr(), "Sign the token? Type yes: ")?;
         let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
         let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
         ensure!(agreed, "nothing was signed: answer yes, or give --yes");
@@ -250,6 +205,23 @@ fn warn(proposal: &Proposal, terms: &Terms) {
     }
 }
 
+fn explain(risk: Risk) -> String {
+    match risk {
+        Risk::RestsOnDisks => "no gateway has been driven since it started. If their disks were \
+            restored from backups, this token's epoch may be lower than one that they have obeyed."
+            .into(),
+        Risk::FewLeft(left) => format!(
+            "this era has room for {left} more tokens. Bring a majority back, or give a longer --duration."
+        ),
+        Risk::OpensGeneration => {
+            "no gateway remembers an era, or it has no room for another token, so \
+            this one opens a generation. Replace or restore no gateway's disk until a majority has \
+            driven again: its epoch could fall."
+                .into()
+        }
+    }
+}
+
 fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
     let line = client(dir, Some(&token.terms.line))?;
     let status = block_on(arbiter::deliver(&line, token))?;
@@ -258,14 +230,6 @@ fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
         "{holder} is driving {}, in epoch {}. The line returns to its majority unaided.",
         status.line, status.epoch
     );
-    Ok(format.report(&status, text)?)
-}
-
-fn deliver_pass(dir: &Path, pass: &Pass, format: Format) -> Result<()> {
-    let line = client(dir, Some(&pass.terms.line))?;
-    let status = block_on(arbiter::deliver_pass(&line, pass))?;
-    let gateway = status.gateways.get(pass.terms.gateway.index()).map_or("it", |node| &node.name);
-    let text = format!("{gateway} has started, and obeys whoever drives {}.", status.line);
     Ok(format.report(&status, text)?)
 }
 

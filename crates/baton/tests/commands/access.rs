@@ -279,11 +279,6 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/handover" => json!({ "to": "b" }),
             "/v1/adapters/{kind}" => json!({ "life": 1, "ready": true }),
             "/v1/arbiter/token" => token.clone(),
-            "/v1/arbiter/pass" => {
-                let (line, stamp) = (&token["terms"]["line"], &token["terms"]["asked"]);
-                let terms = json!({ "line": line, "gateway": 0, "stamp": stamp, "fence": 0 });
-                json!({ "terms": terms, "signature": token["signature"] })
-            }
             _ if calls.as_object().unwrap().keys().eq(["get"]) => continue,
             _ => panic!("this test does not know {path}"),
         };

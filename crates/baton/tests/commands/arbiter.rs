@@ -354,15 +354,8 @@ fn forget_a_token(plant: &Plant) -> u64 {
     for dir in [&plant.process("c").data, &g1.data, g1.log.as_ref().unwrap()] {
         fs::remove_dir_all(dir).unwrap();
     }
+    fs::create_dir(g1.log.as_ref().unwrap()).unwrap();
     plant.restart(&["a", "b", "c", "g1"]);
-    eventually(|| {
-        let status = text(plant.site.output("status").stdout);
-        let names_both = status.contains("gateway g1 has lost its memory, and waits for g2 to")
-            && status.contains("baton arbiter admit --line line-01 --gateway g1");
-        names_both.then_some(()).ok_or(status)
-    });
-    sleep(Duration::from_secs(4));
-    assert_eq!(plant.commands("g1"), []);
     token
 }
 
@@ -371,75 +364,45 @@ fn first_epoch_at_g1(plant: &Plant) -> u64 {
 }
 
 #[test]
-fn a_gateway_that_has_forgotten_a_token_waits_for_all_who_could_remember() {
+fn a_gateway_that_has_forgotten_a_token_is_driven_above_it_with_no_sibling() {
     let plant = without_majority("");
     let token = forget_a_token(&plant);
-    plant.restart(&["g2"]);
     assert!(first_epoch_at_g1(&plant) > token);
 }
 
 #[test]
-fn beside_a_dead_machine_only_a_gateway_that_was_rebooted_or_restored_needs_the_arbiter() {
+fn beside_a_dead_machine_a_gateway_is_driven_in_a_new_era_on_any_disk() {
     let plant = Plant::start("");
     let last_epoch = || plant.commands("g1").last().map_or(Epoch::NONE, |&(epoch, _)| Epoch(epoch));
     let wait_for = |least: Epoch| {
         eventually(|| (last_epoch() >= least).then_some(()).ok_or(format!("epoch {least}")));
     };
     wait_for(Epoch(1));
-    plant.kill(&["c", "g1", "g2"]);
-    let floor = last_epoch().next_era();
-    plant.restart(&["g1"]);
-    wait_for(floor);
-
-    // The first changes the boot that the seal names.
+    plant.kill(&["c", "g2"]);
+    // An earlier release left a seal beside the fence.
     for script in
-        ["sed -i s/^./x/ fence.seal", "cp fence image; cp image fence", "touch -d @0 fence"]
+        ["cp fence ../image; echo old >fence.seal", "cp ../image fence", "echo >fence", "rm ./*"]
     {
         plant.kill(&["g1"]);
-        let (before, data) = (plant.commands("g1").len(), plant.process("g1").data.clone());
+        let (floor, data) = (last_epoch().next_era(), plant.process("g1").data.clone());
         let mut shell = std::process::Command::new("sh");
         assert!(shell.args(["-ec", script]).current_dir(data).status().unwrap().success());
         plant.restart(&["g1"]);
-        eventually(|| {
-            let status = text(plant.site.output("status").stdout);
-            let says = "gateway g1 was rebooted or restored, and needs most gateways or every copy, but lacks c";
-            status.contains(says).then_some(()).ok_or(status)
-        });
-        assert_eq!(plant.commands("g1").len(), before, "{script}");
-        plant.site.ok("arbiter admit plant --line line-01 --gateway g1");
-        eventually(|| {
-            (plant.commands("g1").len() > before).then_some(()).ok_or("a command".into())
-        });
+        wait_for(floor);
     }
 }
 
 #[test]
-fn gateways_that_reboot_together_beside_a_dead_copy_say_what_ends_their_wait() {
-    let (plant, gateways) = (Plant::start(""), ["g1", "g2"]);
-    let obeys = |gateway, before| {
-        eventually(|| {
-            (plant.commands(gateway).len() > before).then_some(()).ok_or("a command".into())
-        })
-    };
-    gateways.into_iter().for_each(|gateway| obeys(gateway, 0));
-    plant.kill(&["c", "g1", "g2"]);
-    let before = gateways.map(|gateway| plant.commands(gateway).len());
-    for gateway in gateways {
-        fs::remove_file(plant.process(gateway).data.join("fence.seal")).unwrap();
-    }
-    // A reboot takes longer than a token would.
-    sleep(Duration::from_secs(3));
-    plant.restart(&gateways);
+fn a_gateway_that_waits_for_a_majority_names_only_the_copy_that_is_away() {
+    let plant = Plant::start("");
+    plant.kill(&["a", "b", "c", "g1", "g2"]);
+    plant.restart(&["a", "c", "g1", "g2"]);
     eventually(|| {
-        let status = text(plant.site.output("status").stdout);
-        let says = "gateway g1 was rebooted or restored, and needs every copy, but lacks c";
-        (status.contains(says) && status.contains("baton arbiter admit"))
-            .then_some(())
-            .ok_or(status)
+        let waits = plant.site.status()["copies"][0]["status"]["waiting"].to_string();
+        let says = waits.contains("gateway g1 is starting, and waits for a majority of copies")
+            && waits.contains("if this lasts, start or reconnect b\"");
+        says.then_some(()).ok_or(waits)
     });
-    assert_eq!(gateways.map(|gateway| plant.commands(gateway).len()), before);
-    plant.site.ok("arbiter admit plant --line line-01 --gateway g1");
-    gateways.into_iter().zip(before).for_each(|(gateway, before)| obeys(gateway, before));
 }
 
 #[test]
@@ -452,9 +415,11 @@ fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reb
     plant.restart(&nodes);
     eventually(|| {
         let output = plant.site.output(&format!("{GRANT} --yes"));
-        output.status.success().then_some(()).ok_or(text(output.stderr))
+        let said = text(output.stderr);
+        let warns = said.contains("no gateway has been driven since it started");
+        (output.status.success() && warns).then_some(()).ok_or(said)
     });
-    let token = || plant.commands("g1").pop().filter(|&(epoch, _)| Epoch(epoch).opens_generation());
+    let token = || plant.commands("g1").pop().filter(|&(epoch, _)| Epoch(epoch).is_token());
     let (token, _) = eventually(|| token().ok_or("a command under the token".into()));
 
     plant.kill(&nodes);
@@ -469,40 +434,14 @@ fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reb
 }
 
 #[test]
-fn the_arbiter_admits_a_gateway_that_has_forgotten_a_token() {
+fn admit_only_waits_until_the_gateway_is_driven() {
     let plant = without_majority("");
-    let token = forget_a_token(&plant);
+    forget_a_token(&plant);
     let admit = "arbiter admit plant --line line-01 --gateway";
-    plant.site.fails(&format!("{admit} g9 --yes"), "choose from g1, g2");
-    plant.site.fails(&format!("{admit} g2 --yes"), "no copy that answers hears g2");
-    assert_eq!(plant.commands("g1"), []);
-
-    plant.site.ok(&format!("{admit} g1"));
-    assert!(first_epoch_at_g1(&plant) > token);
+    first_epoch_at_g1(&plant);
     plant.site.ok(&format!("{admit} g1 --yes"));
-}
-
-#[test]
-fn a_carried_pass_admits_only_the_life_that_it_names_and_only_from_this_arbiter() {
-    let plant = without_majority("");
-    let (site, token) = (&plant.site, forget_a_token(&plant));
-    let carry = |arbiter: &str| {
-        site.ok("arbiter request plant --gateway g1");
-        site.ok(&format!("arbiter sign {arbiter} request.json --gateway g1 --yes --out pass.json"));
-    };
-    site.ok(&format!("init other {SMALL}"));
-    carry("other");
-    site.fails("arbiter deliver plant pass.json", "not signed by this plant's arbiter");
-
-    carry("plant");
-    plant.restart(&["g1"]);
-    sleep(Duration::from_secs(3));
-    site.fails("arbiter deliver plant pass.json", "has restarted");
-    assert_eq!(plant.commands("g1"), []);
-
-    carry("plant");
-    site.ok("arbiter deliver plant pass.json");
-    assert!(first_epoch_at_g1(&plant) > token);
+    plant.site.fails(&format!("{admit} g9"), "choose from g1, g2");
+    plant.site.fails(&format!("{admit} g2"), "g2 is NOT driven");
 }
 
 #[test]

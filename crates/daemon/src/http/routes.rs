@@ -8,8 +8,8 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use baton_api::{
     ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog,
-    HandoverRequest, Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery,
-    TokenRequest, TokensInForce, WriteRequest, Written,
+    HandoverRequest, Identity, Problem, ReadRequest, Readings, Status, TokenDelivery, TokenRequest,
+    TokensInForce, WriteRequest, Written,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -47,7 +47,6 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(handover))
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
-        .routes(routes!(deliver_pass))
         .routes(routes!(adapter))
         .merge(super::operator::documented())
         .routes(routes!(metrics))
@@ -188,19 +187,6 @@ async fn deliver_token(
     JsonBody(delivery): JsonBody<TokenDelivery>,
 ) -> Answer<Status> {
     Ok(Json(service.deliver_token(&caller, delivery).await?))
-}
-
-/// Has this copy take the arbiter's pass to its gateway, and answers once that has started.
-#[utoipa::path(
-    post, path = "/v1/arbiter/pass", request_body = Object,
-    responses((status = OK, body = Status, description = "The status.")),
-)]
-async fn deliver_pass(
-    State(service): State<Service>,
-    Extension(caller): Extension<Caller>,
-    JsonBody(delivery): JsonBody<PassDelivery>,
-) -> Answer<Status> {
-    Ok(Json(service.deliver_pass(&caller, delivery.pass).await?))
 }
 
 /// Hears one of this copy's adapters, and tells it its settings. Only that adapter's own token may ask.

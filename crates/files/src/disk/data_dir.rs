@@ -10,7 +10,7 @@ use baton_os::retry::once_released;
 use baton_points::{Disk, FileDisk, Store};
 use baton_wire::{Origin, Origins};
 
-use super::{EpochFile, OriginsFile, fence_copy, positions_file, receipt_link, seal, sync_entry};
+use super::{EpochFile, OriginsFile, positions_file, receipt_link, run_dir, sync_entry};
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]
@@ -48,7 +48,6 @@ impl DataDir {
         };
         check_owner(&path, line, node)?;
         let epoch_file = EpochFile::new(&path, line, node);
-        seal::break_if_moved(epoch_file.path()).with_context(|| cannot_use(&path))?;
         if line.predates_identities {
             adopt(&path, line, node).with_context(|| format!("cannot adopt {shown}"))?;
         }
@@ -67,7 +66,7 @@ impl DataDir {
     pub fn point_log(&self, line: &Line, copy: CopyId) -> FileDisk {
         let disk = FileDisk::new(&self.path).with_companion(self.epoch_file.path());
         let receipt = Self::receipt_of(&self.path, line, copy);
-        match receipt_link::point_to(&self.path, receipt).zip(seal::host_boot()) {
+        match receipt_link::point_to(&self.path, receipt).zip(run_dir::host_boot()) {
             Some((receipt, boot)) => disk.with_receipt(&receipt, boot),
             None => disk,
         }
@@ -75,13 +74,13 @@ impl DataDir {
 
     /// Where that receipt lies, if this machine has a place for it.
     pub fn receipt_of(path: &Path, line: &Line, copy: CopyId) -> Option<PathBuf> {
-        fence_copy::place_for(&path.join("points"), &Owner::of(line, copy))
+        run_dir::place_for(&path.join("points"), &Owner::of(line, copy))
     }
 
     /// Where a gateway notes that it has yet to be commanded: here, and in a place that outlasts this directory.
     pub fn notes_of_waiting(&self, line: &Line, gateway: GatewayId) -> Vec<PathBuf> {
         let here = self.path.join("uncommanded");
-        fence_copy::place_for(&here, &Owner::of(line, gateway)).into_iter().chain([here]).collect()
+        run_dir::place_for(&here, &Owner::of(line, gateway)).into_iter().chain([here]).collect()
     }
 
     /// Says whether the node would refuse the directory, without taking it.

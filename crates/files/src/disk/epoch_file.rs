@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use baton_model::{Epoch, Foreign, Line, NodeId, Owner};
 
+use super::checked;
 use super::place::Place;
-use super::{checked, fence_copy, seal};
 
 const CEILING: &str = "ceiling";
 const FENCE: &str = "fence";
@@ -23,7 +23,7 @@ impl EpochFile {
     /// The file of `node`, in its data directory.
     pub fn new(data: &Path, line: &Line, node: NodeId) -> Self {
         // A ceiling is trusted with the point log beside it, so it is saved nowhere else. A fence is
-        // saved wherever it can be, since that also raises its second copy.
+        // saved wherever it can be.
         let (name, place) = match node {
             NodeId::Copy(_) => (CEILING, Place::of(data)),
             NodeId::Gateway(_) => (FENCE, Place::default()),
@@ -38,56 +38,20 @@ impl EpochFile {
 
     /// The saved epoch, or `None` if it has been lost.
     pub fn load(&self) -> Option<Epoch> {
-        let saved = self.read_ours(&self.path)?;
-        let copied = self.second_copy().and_then(|path| self.read_ours(&path));
-        Some(saved.max(copied.unwrap_or_default()))
-    }
-
-    fn read_ours(&self, path: &Path) -> Option<Epoch> {
-        read(path).filter(|(writer, _)| self.accept(writer).is_ok()).map(|(_, epoch)| epoch)
-    }
-
-    fn second_copy(&self) -> Option<PathBuf> {
-        self.is_fence().then(|| fence_copy::place_for(&self.path, &self.owner))?
-    }
-
-    /// Whether the file may have come from a backup. An image of a whole disk leaves no such sign.
-    pub fn looks_restored(&self) -> bool {
-        checked::was_put_back(&self.path)
-    }
-
-    /// Whether this is a fence that was last written in this boot of the machine, and not put back since.
-    pub fn is_sealed(&self) -> bool {
-        seal::is_intact(&self.path)
-    }
-
-    /// A copy's old disk is found out by other means.
-    fn is_fence(&self) -> bool {
-        self.path.ends_with(FENCE)
-    }
-
-    fn note_written(&self, epoch: Epoch) {
-        if self.is_fence() {
-            seal::renew(&self.path);
-        }
-        if epoch > Epoch::NONE
-            && let Some(path) = self.second_copy()
-        {
-            let _ = checked::write_unsynced(&path, &self.text(epoch));
-        }
+        read(&self.path).filter(|(writer, _)| self.accept(writer).is_ok()).map(|(_, epoch)| epoch)
     }
 
     /// Replaces the epoch, and syncs it.
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
         self.place.check()?;
-        checked::replace_and(&self.path, &self.text(epoch), || self.note_written(epoch))
+        checked::replace(&self.path, &self.text(epoch))
     }
 
     /// The same, if the last change to the file was a save that we saw succeed. Every gateway does
     /// this at a takeover, and new files would hold up the writes that share their disks.
     pub fn save_again(&self, epoch: Epoch) -> io::Result<()> {
         self.place.check()?;
-        checked::overwrite(&self.path, &self.text(epoch), || self.note_written(epoch))
+        checked::overwrite(&self.path, &self.text(epoch))
     }
 
     /// Every epoch takes the same room.

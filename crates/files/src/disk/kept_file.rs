@@ -65,8 +65,8 @@ fn keep_saving(place: &Place, path: &Path, progress: &Mutex<Progress>) {
     loop {
         thread::park_timeout(PROBE_EVERY);
         let Some(text) = lock(progress).begin() else { continue };
-        let save = if is_in_place { checked::overwrite } else { checked::replace_and };
-        let saved = place.check().and_then(|()| save(path, &text, || ()));
+        let save = if is_in_place { checked::overwrite } else { checked::replace };
+        let saved = place.check().and_then(|()| save(path, &text));
         is_in_place = saved.is_ok();
         let was_failing = lock(progress).finish(saved.is_err());
         if let Err(error) = saved {

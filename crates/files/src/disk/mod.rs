@@ -4,14 +4,13 @@ mod checked;
 mod data_dir;
 mod epoch_file;
 mod epoch_saver;
-mod fence_copy;
 mod kept_file;
 mod origins_file;
 mod outputs_file;
 mod place;
 mod positions_file;
 mod receipt_link;
-mod seal;
+mod run_dir;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -27,7 +26,7 @@ pub use kept_file::KeptFile;
 pub use origins_file::OriginsFile;
 pub use outputs_file::OutputsFile;
 pub use positions_file::PositionsFile;
-pub use seal::host_boot;
+pub use run_dir::host_boot;
 
 /// The mode of a file that only its owner may read.
 pub const SECRET: u32 = 0o600;

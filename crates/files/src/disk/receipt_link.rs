@@ -11,7 +11,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use super::fence_copy::unit_directory;
+use super::run_dir::unit_directory;
 
 pub const FILE_NAME: &str = "receipt-path";
 

@@ -12,7 +12,7 @@ use crate::figures;
 use crate::grants::Release;
 use crate::message::PreVote;
 use crate::outbox::Outbox;
-use crate::{Cause, Certificate, Event, Message, Signature};
+use crate::{Cause, Certificate, Event, Message, Quote, Signature};
 
 #[derive(Debug)]
 pub(super) struct Campaign {
@@ -31,6 +31,8 @@ pub(super) struct Campaign {
     bound: Vec<Option<Gateways>>,
     /// The backers that have not caught up.
     stand_ins: Copies,
+    /// What we had heard of the gateways when we claimed. It dates our fence.
+    claimed_after: Vec<Quote>,
     phase: Phase,
     phase_began: LocalTime,
     next_retry: LocalTime,
@@ -76,6 +78,7 @@ impl Campaign {
             is_out_of_touch: false,
             bound,
             stand_ins: Copies::default(),
+            claimed_after: Vec::new(),
             phase,
             phase_began: now,
             next_retry: now,
@@ -176,6 +179,9 @@ impl Campaign {
     ) -> Progress {
         self.ask_afresh_if_we_offer_less(now, detector, out);
         if let Some(next) = self.next_phase(now, needed_for, detector, out) {
+            if let Phase::Claiming(_) = next {
+                self.claimed_after = detector.quotes(now);
+            }
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
         match self.phase {
@@ -310,7 +316,8 @@ impl Campaign {
             }
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
                 out.tell(Event::Elected(claim.body, self.suspicion.cause));
-                let term = Box::new(Term::of_majority(now, self.began, claim.body, out));
+                let mut term = Box::new(Term::of_majority(now, self.began, claim.body, out));
+                term.claimed_after = self.claimed_after.clone();
                 Some(Phase::Elected { claim: claim.clone(), fencing_since: None, term })
             }
             _ => None,

@@ -9,10 +9,6 @@ use crate::outbox::Outbox;
 /// hang through at least 24,576 takeovers, or 32 new eras. Each blackout uses them all, and a generation has room for 131,072 of those.
 const HEADROOM_ROUNDS: u64 = 65_536;
 
-/// A ceiling is the first epoch of a round, so the bits that name an owner are free. On disk, this
-/// one says that an earlier ceiling was lost, and with it the trace of any token.
-const MARK: u64 = 1;
-
 #[derive(Debug)]
 pub(super) struct Ceiling {
     saved: Option<Epoch>,
@@ -24,24 +20,16 @@ pub(super) struct Ceiling {
     is_forgotten: bool,
     /// From then until that write is synced. A restart meanwhile would find a lost disk.
     is_missing: bool,
-    /// Whether it is saved with the [`MARK`].
-    is_marked: bool,
-    /// Whether it was missing or marked at our start, as opposed to found old since.
-    was_lost: bool,
 }
 
 impl Ceiling {
-    pub fn new(on_disk: Option<Epoch>) -> Self {
-        let saved = on_disk.map(unmarked);
-        let was_lost = on_disk.is_none_or(|ceiling| ceiling.0 & MARK != 0);
+    pub fn new(saved: Option<Epoch>) -> Self {
         Self {
             saved,
             wanted: saved.unwrap_or_default(),
             needed: Epoch::NONE,
             is_forgotten: false,
             is_missing: false,
-            is_marked: was_lost,
-            was_lost,
         }
     }
 
@@ -50,28 +38,12 @@ impl Ceiling {
     }
 
     pub fn handle_saved(&mut self, ceiling: Epoch) {
-        self.saved = self.saved.max(Some(unmarked(ceiling)));
+        self.saved = self.saved.max(Some(ceiling));
         self.is_missing &= self.is_forgotten;
     }
 
     pub fn forget(&mut self) {
-        (self.is_forgotten, self.is_missing, self.is_marked) = (true, true, true);
-    }
-
-    pub fn was_lost(&self) -> bool {
-        self.was_lost
-    }
-
-    pub fn is_marked(&self) -> bool {
-        self.is_marked
-    }
-
-    /// No token that we may have forgotten is above `newest`. A disk keeps only the highest ceiling,
-    /// so this one goes a round further.
-    pub fn unmark(&mut self, newest: Epoch, out: &mut Outbox) {
-        self.is_marked = false;
-        self.wanted = self.wanted.max(newest).rounds_later(1).past_tokens();
-        out.save(self.wanted);
+        (self.is_forgotten, self.is_missing) = (true, true);
     }
 
     /// Whether `epoch` may be signed now. If it is near the ceiling or above, raises the ceiling.
@@ -79,7 +51,7 @@ impl Ceiling {
         let is_near = epoch.rounds_later(HEADROOM_ROUNDS / 2) > self.wanted;
         if std::mem::take(&mut self.is_forgotten) || is_near {
             self.wanted = self.wanted.max(epoch.rounds_later(HEADROOM_ROUNDS).past_tokens());
-            out.save(Epoch(self.wanted.0 | if self.is_marked { MARK } else { 0 }));
+            out.save(self.wanted);
         }
         self.needed = self.needed.max(epoch);
         self.is_above(epoch)
@@ -93,8 +65,4 @@ impl Ceiling {
     fn is_above(&self, epoch: Epoch) -> bool {
         self.saved.is_some_and(|ceiling| epoch < ceiling)
     }
-}
-
-fn unmarked(Epoch(ceiling): Epoch) -> Epoch {
-    Epoch(ceiling & !MARK)
 }

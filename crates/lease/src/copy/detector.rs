@@ -127,9 +127,9 @@ impl Detector {
         {
             return false;
         }
-        // Lives have no order, but each begins with a long silence, and fences rise. So while we
+        // Lives have no order, but each begins with a long silence, and a floor above the last's fence. So while we
         // hear one life, another that has come no further is a straggler.
-        let progress = |report: Report| (report.quote.fence, report.ready);
+        let progress = |report: Report| (report.highest_epoch(), report.ready);
         let is_current = |other: Heard| {
             now - other.at < figures::current_for(self.timing.cycle)
                 && progress(other.report) >= progress(report)
@@ -241,7 +241,7 @@ impl Detector {
 
     /// The lowest epoch that every gateway in reach would obey, whatever its fence.
     pub fn floor(&self, now: LocalTime) -> Epoch {
-        self.ready(now).map(|heard| heard.report.floor()).max().unwrap_or_default()
+        self.ready(now).filter_map(|heard| heard.report.floor).max().unwrap_or_default()
     }
 
     /// Whether the line is vacant only because every gateway in reach has restarted.

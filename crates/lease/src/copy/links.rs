@@ -104,7 +104,7 @@ mod tests {
             start: Start::Driven,
             knows_its_actions: true,
             is_controlled: true,
-            awaited: None,
+            floor: Some(Epoch::NONE),
             idle: Some(Duration::from_millis(900)),
             reminded: None,
             complaint: None,

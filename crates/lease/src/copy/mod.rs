@@ -5,13 +5,13 @@ mod campaign;
 mod ceiling;
 mod claimant;
 mod detector;
+mod floors;
 mod handover;
 mod heartbeats;
 mod links;
 mod office;
 mod pacing;
 mod quoting;
-mod reminders;
 mod request;
 mod rivals;
 mod role;
@@ -36,8 +36,8 @@ use self::aging::Aging;
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
 use self::detector::Detector;
+use self::floors::Floors;
 pub use self::handover::HandoverError;
-use self::reminders::Reminders;
 use self::rivals::Rivals;
 use self::role::{Member, Role};
 use self::stand_in::StandIn;
@@ -47,7 +47,7 @@ use self::succession::Elections;
 use self::survival::{Offer, Survival};
 use self::term::Term;
 use self::voter::Voter;
-use crate::message::{Memory, PreVote};
+use crate::message::PreVote;
 use crate::outbox::Outbox;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
 
@@ -75,7 +75,7 @@ pub struct Elector {
     /// The newest epoch that this life signed for before it started again. The others see no new [life](crate::lives) in that.
     signed_before: Epoch,
     ceiling: Ceiling,
-    reminders: Reminders,
+    floors: Floors,
     detector: Detector,
     /// By gateway.
     aging: Vec<Aging>,
@@ -118,7 +118,7 @@ impl Elector {
             rivals: Rivals::default(),
             signed_before: Epoch::NONE,
             ceiling,
-            reminders: Reminders::default(),
+            floors: Floors::default(),
             detector: Detector::new(line, me),
             aging: vec![Aging::default(); line.gateways.len()],
             in_flight_for: Duration::ZERO,
@@ -146,7 +146,9 @@ impl Elector {
         }
         match (from, message) {
             (_, Message::Ping(heartbeat)) => self.out.send(from, Message::Pong(heartbeat)),
-            (_, Message::Recall { asker }) => self.handle_recall(now, from, asker),
+            (_, Message::AskFloor(question)) => self.handle_floor_question(now, from, question),
+            (NodeId::Copy(_), Message::Floor(answer)) => self.relay_floor(answer),
+            (NodeId::Copy(copy), Message::Recall { asker }) => self.handle_recall(now, copy, asker),
             (_, Message::Vote { epoch, asked, signature, remainders, tenure, .. }) => {
                 let elected =
                     self.role.member_mut().into_iter().flat_map(|it| it.office.terms_mut());
@@ -180,12 +182,6 @@ impl Elector {
                 self.detector.hear_echo(now.local, gateway, life);
                 self.role.campaign_mut().into_iter().for_each(|it| it.links.proven.insert(gateway));
             }
-            (
-                NodeId::Gateway(gateway),
-                Message::Memory { asker, memory: Memory::Live(fence), .. },
-            ) if asker == self.out.boot => {
-                self.reminders.hear(gateway, fence);
-            }
             (NodeId::Gateway(gateway), Message::WouldCosign(epoch)) => {
                 self.handle_would_cosign(gateway, epoch);
             }
@@ -215,7 +211,7 @@ impl Elector {
             if let Some(starting) = self.role.starting_mut() {
                 starting.witnesses.hear_report(&report, &self.out);
             }
-            self.reminders.hear_report(now.local, &report);
+            self.floors.hear_report(now.local, &report);
             self.elections.hear_report(self.me, &report);
             let held = self.role.member_mut().and_then(|member| member.office.term_mut());
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
@@ -261,7 +257,7 @@ impl Elector {
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
-            self.step_reminders(now.local);
+            self.step_floors(now);
             self.step_offer(now.local);
             self.step_survival(now);
             self.step_term(now);
@@ -362,16 +358,15 @@ impl Elector {
         }
     }
 
-    fn handle_recall(&mut self, now: Now, from: NodeId, asker: BootId) {
+    fn handle_recall(&mut self, now: Now, from: CopyId, asker: BootId) {
         if let Some(memory) = self.memory_for(now, from, asker) {
-            let token = self.reminders.newest_token();
-            self.out.send(from, Message::Memory { asker, memory, token });
+            self.out.send(from, Message::Memory { asker, memory });
         }
-        if let (NodeId::Copy(_), Some(recall)) = (from, self.role.recall()) {
+        if let Some(recall) = self.role.recall() {
             recall.hear_question(now, from, &mut self.out);
         }
-        if let (NodeId::Copy(copy), Some(campaign)) = (from, self.role.campaign_mut()) {
-            campaign.handle_recall(now.local, copy, &self.out);
+        if let Some(campaign) = self.role.campaign_mut() {
+            campaign.handle_recall(now.local, from, &self.out);
         }
     }
 
@@ -420,11 +415,14 @@ impl Elector {
         }
         let may_back = is_about_to_vote || may_vote && self.role.voter().is_some();
         self.rivals.hear(now.local, from, &message, may_back);
+        if let Message::Renew { lease, .. } = &message {
+            self.floors.hear_request(lease);
+        }
         let is_in_touch = self.is_in_touch(now.local);
         match message {
             Message::PreVote(pre_vote) if self.passes_over(now.local, from, pre_vote) => {}
             Message::Memory { asker, memory, .. } if asker == self.out.boot => {
-                self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from.into(), memory));
+                self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from, memory));
             }
             Message::Claim(epoch, _) | Message::Withdraw(epoch) if epoch.owner() != from => {}
             Message::PreVote(_)
@@ -454,7 +452,7 @@ impl Elector {
                 let out = &mut self.out;
                 // If it has to rise, it is synced by the time of our vote.
                 self.ceiling.covers(epoch, out);
-                self.reminders.note_backed(epoch);
+                self.floors.backed = self.floors.backed.max(epoch);
                 let (signature, tenure) = (out.sign(&epoch), out.lives.ours);
                 let (rival, leased) = (epoch, epoch);
                 out.send(from, Message::Promise { epoch, signature, rival, leased, tenure });

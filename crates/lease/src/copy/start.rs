@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, GatewayId, LocalTime, NodeId, Now, Restart, Roster};
+use baton_model::{BootId, CopyId, Epoch, LocalTime, Now, Restart, Roster};
 
 use super::Elector;
 use super::role::Role;
@@ -10,7 +10,7 @@ use super::stand_in::StandIn;
 use super::witnesses::Witnesses;
 use crate::message::Memory;
 use crate::recall::Recall;
-use crate::{Closure, Event, Message, Quote, figures};
+use crate::{Closure, Event, Message, figures};
 
 impl Elector {
     /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
@@ -57,7 +57,7 @@ impl Elector {
         let asks_gateways = self.asks_gateways();
         let Some(recall) = self.role.recall_mut() else { return };
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
-        recall.ask(now, others.map(NodeId::Copy), &mut self.out);
+        recall.ask(now, others, &mut self.out);
         let is_silent = recall.is_silent(now);
         if let Some(starting) = self.role.starting_mut().filter(|_| asks_gateways) {
             starting.witnesses.probe(now.local, &self.detector, &mut self.out);
@@ -73,19 +73,11 @@ impl Elector {
         let voter = self.role.advance(is_certain);
         voter.recall(promised.max(self.signed_before));
         self.ceiling.covers(voter.promised(), &mut self.out);
+        self.floors.begin_voting(voter.promised(), self.out.roster.gateway_ids().collect());
         self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));
         if let Some((from, request)) = early_request {
             self.handle_peer(now, from, request);
-        }
-        self.answer_starting_gateways(now);
-    }
-
-    /// A life that reports has ended its silence, and one that is not ready is asking us again and again.
-    fn answer_starting_gateways(&mut self, now: Now) {
-        let starting = self.detector.audible(now.local).filter(|heard| !heard.report.ready);
-        for Quote { gateway, stamp, .. } in starting.map(|it| it.report.quote).collect::<Vec<_>>() {
-            self.handle_message(now, gateway.into(), Message::Recall { asker: stamp.boot() });
         }
     }
 
@@ -94,7 +86,9 @@ impl Elector {
     /// stands still gains two round trips.
     pub(super) fn is_about_to_vote(&self, now: Now) -> bool {
         let span = self.out.timing.cycle * figures::EARLY_BACKING_CYCLES;
-        let is_near = |recall: &Recall| recall.silence_left(now).max(recall.asked_for(now)) < span;
+        // After its own silence it may be waiting for that of a copy which started later.
+        let is_near =
+            |it: &Recall| it.silence_left(now) < span && it.asked_for(now) < self.out.timing.lease;
         self.role.recall().is_some_and(is_near)
             && (self.is_caught_up || self.would_stand_in(now.local))
             && self.asks_gateways()
@@ -113,6 +107,13 @@ impl Elector {
         }
     }
 
+    /// What a provisional line's copy tells a starting gateway before it can vote. Its ceiling bounds what it promised as
+    /// well now as then, and the election during its silence can meet the floor.
+    pub(super) fn ceiling_to_guess_by(&self, now: LocalTime) -> Option<Epoch> {
+        let is_sound = self.is_caught_up || self.would_stand_in(now);
+        self.ceiling_found.filter(|_| is_sound && self.expects_to_guess())
+    }
+
     /// A gateway that has obeyed nobody since it started may answer us, but has no word to give.
     fn expects_to_guess(&self) -> bool {
         self.restart == Restart::Provisional && self.gateways_word(false).is_none()
@@ -126,7 +127,7 @@ impl Elector {
         self.witnesses()?.newest(is_silent)
     }
 
-    fn is_line_dark(&self, now: LocalTime) -> bool {
+    pub(super) fn is_line_dark(&self, now: LocalTime) -> bool {
         self.detector.served(now, |_| true).is_empty()
     }
 
@@ -167,29 +168,12 @@ impl Elector {
         if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 }
     }
 
-    /// Our answer to a starting node.
-    pub(super) fn memory_for(&mut self, now: Now, asker: NodeId, boot: BootId) -> Option<Memory> {
-        if let NodeId::Copy(copy) = asker
-            && let Some(reseed) = self.reseed_for(copy, boot)
-        {
-            return Some(reseed);
-        }
-        match (self.role.voter(), asker) {
-            (Some(voter), NodeId::Copy(_)) => Some(Memory::Live(voter.promised())),
-            (None, NodeId::Copy(_)) => {
-                self.role.recall().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
-            }
-            (Some(_), NodeId::Gateway(gateway)) => Some(self.memory_of_tokens(now.local, gateway)),
-            (None, NodeId::Gateway(gateway)) => self
-                .doubts_its_disk(now.local, gateway)
-                .then(|| Memory::Doubted(self.trace_of_generation())),
-        }
-    }
-
-    /// No other gateway has a use for the word of a copy that cannot vote yet.
-    fn doubts_its_disk(&self, now: LocalTime, gateway: GatewayId) -> bool {
-        let mut reports = self.detector.audible(now).map(|heard| heard.report);
-        reports.any(|it| it.quote.gateway == gateway && it.awaited.is_some_and(|it| it.doubts_disk))
+    /// Our answer to a starting copy.
+    pub(super) fn memory_for(&mut self, now: Now, asker: CopyId, boot: BootId) -> Option<Memory> {
+        self.reseed_for(asker, boot).or_else(|| match self.role.voter() {
+            Some(voter) => Some(Memory::Live(voter.promised().max(self.floors.backed))),
+            None => self.role.recall().filter(|it| !it.is_silent(now)).map(|_| self.disk_memory()),
+        })
     }
 
     pub(super) fn disk_memory(&self) -> Memory {

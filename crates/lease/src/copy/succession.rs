@@ -194,7 +194,7 @@ impl Elector {
     fn suspicion(&self, now: LocalTime, newest: Epoch) -> Option<Suspicion> {
         let for_all = |suspect, cause| Suspicion::proven(suspect, self.detector.reach(now), cause);
         if let Some(term) = self.role.term() {
-            let is_outranked = newest.max(self.detector.floor(now)) > term.epoch;
+            let is_outranked = newest.max(self.floor_to_meet(now)) > term.epoch;
             return is_outranked.then(|| for_all(term.epoch, Cause::Outranked));
         }
         let is_open = |&(epoch, at): &(Epoch, LocalTime)| {
@@ -202,9 +202,13 @@ impl Elector {
                 && now - at < figures::current_for(self.out.timing.cycle)
         };
         let invitation = self.role.member()?.invitation.filter(is_open);
+        let failure = self
+            .detector
+            .suspicion(now)
+            .filter(|it| !self.only_await_their_floors(now, it.unserved));
         invitation
             .map(|(epoch, _)| for_all(epoch, Cause::Handover))
-            .or(self.detector.suspicion(now).map(|it| self.with_all_that_will_lapse(now, it)))
+            .or(failure.map(|it| self.with_all_that_will_lapse(now, it)))
     }
 
     /// A holder that says that it hears no majority keeps its gateways only until its lease runs out.

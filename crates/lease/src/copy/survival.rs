@@ -7,7 +7,7 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, Now};
 use super::Elector;
 use super::term::Term;
 use crate::message::Memory;
-use crate::{Closure, Event, Message, NewestWrite, Petition, Report, Terms, Token, TokenError};
+use crate::{Closure, Event, Message, NewestWrite, Petition, Terms, Token, TokenError};
 
 /// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
 #[derive(Debug)]
@@ -30,17 +30,14 @@ impl Elector {
     /// What the arbiter needs in order to name this copy the survivor. `counter` is the point plane's.
     pub fn petition(&self, now: Now, counter: u64) -> Petition {
         let reports = self.detector.audible(now.local).map(|heard| heard.report);
-        let driven = reports.clone().filter(Report::has_obeyed).map(|report| report.quote);
-        let fence = driven.clone().map(|quote| quote.fence).max().unwrap_or_default();
-        let are_all_driven = driven.count() == usize::from(self.out.roster.gateways);
-        let is_newest_era = self.newest_epoch() < fence.next_era();
         Petition {
             line: self.out.line_name.clone(),
             survivor: self.me,
             asked: self.out.stamp(now.local),
             newest: self.newest_epoch().max(self.ceiling.saved().unwrap_or_default()),
-            stamps: reports.map(|report| (report.quote.gateway, report.quote.stamp)).collect(),
-            top_fence: (are_all_driven && is_newest_era).then_some(fence),
+            stamps: reports.clone().map(|it| (it.quote.gateway, it.quote.stamp)).collect(),
+            fence: self.detector.newest_fence(),
+            is_any_driven: reports.clone().any(|report| report.has_obeyed()),
             write: NewestWrite::sign(counter, self.me, &*self.out.notary),
         }
     }
@@ -91,6 +88,7 @@ impl Elector {
         } else if offer.undecided.is_empty() {
             self.end_survival(Closure::Fenced);
             let token = offer.token.terms.clone();
+            self.floors.hear_of(token.epoch);
             let term = Term::of_token(now, offer.token, &self.out);
             self.survival = Some(Survival { term, token, questions: BTreeMap::new() });
             self.token_refusal = None;
@@ -114,7 +112,9 @@ impl Elector {
             *first = question;
         }
         let is_confirmed = survival.term.was_granted_since(first.1);
-        is_confirmed.then_some(Memory::Reseed(newest.max(survival.token.epoch)))
+        // The lost ceilings may have been anywhere in the generations before.
+        let generation = Epoch::of_generation(survival.token.number).past_tokens();
+        is_confirmed.then_some(Memory::Reseed(newest.max(generation)))
     }
 
     fn check_token(&self, now: LocalTime, terms: &Terms) -> Result<(), TokenError> {
@@ -148,7 +148,7 @@ impl Elector {
             return self.end_survival(closure(why));
         }
         let Some(Survival { term, token, .. }) = &mut self.survival else { return };
-        // Our disk must remember the token, in case a gateway with no sibling loses its own.
+        // If it opens a generation, our ceiling tells the other copies of that after a blackout.
         if self.ceiling.covers(token.epoch, &mut self.out) {
             term.step(now, &self.detector, &mut self.rng, &mut self.out);
         }

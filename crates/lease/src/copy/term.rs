@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, LocalTime, NodeId, Now, Stamp};
+use baton_model::{Copies, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, Stamp};
 
 use super::detector::Detector;
 use super::quoting::Quoting;
@@ -26,6 +26,8 @@ pub(super) struct Term {
     token: Option<Token>,
     /// The majority's promises, once they may be shown to the gateways.
     claim: Option<Certificate<Epoch>>,
+    /// What the gateways had said before those promises were asked for.
+    pub claimed_after: Vec<Quote>,
     next_fence: LocalTime,
     /// Requests that lack votes, or whose votes do not count yet, oldest first.
     requests: VecDeque<Request>,
@@ -50,6 +52,7 @@ impl Term {
             voters: Voters::majority_of(out.roster),
             token: None,
             claim: None,
+            claimed_after: Vec::new(),
             next_fence: now,
             requests: VecDeque::new(),
             granted: None,
@@ -314,8 +317,26 @@ impl Term {
         if let Some(claim) = self.claim.as_ref().filter(|_| !unfenced.is_empty())
             && out.fires(now, &mut self.next_fence, detector.retry(now))
         {
-            unfenced.iter().for_each(|gateway| out.send(gateway, Message::Fence(claim.clone())));
+            for gateway in unfenced.iter() {
+                out.send(gateway, Message::Fence(claim.clone(), self.date(gateway, detector)));
+            }
         }
+    }
+
+    /// The gateway's newest stamp from before a majority last spoke for this epoch. Once any gateway has obeyed it, no
+    /// majority can forget it, and any stamp will do.
+    fn date(&self, gateway: GatewayId, detector: &Detector) -> Option<Stamp> {
+        let newest = detector.last_heard(gateway)?.report.quote.stamp;
+        if detector.newest_obeyed() >= self.epoch {
+            return Some(newest);
+        }
+        let leases = self.requests.iter().chain(&self.granted).map(|it| &it.certificate);
+        let signed = leases.filter(|lease| lease.signature_count() >= self.voters.needed);
+        let quotes = signed.flat_map(|lease| &lease.body.quotes).chain(&self.claimed_after);
+        quotes
+            .map(|it| it.stamp)
+            .filter(|it| it.boot() == newest.boot())
+            .max_by_key(|it| it.millis())
     }
 
     /// A stamp names its request, so two must differ even on a clock that stands still.
@@ -344,8 +365,8 @@ impl Term {
         let asked = asked.map(|request| &request.certificate.body);
         let mut quotes = self.quoting.quotes(now, is_starting, asked, detector, out)?;
         // A grant for a gateway that needs a later era is of no use, and would hold up that era everywhere.
-        let floor = |quote: &Quote| detector.last_heard(quote.gateway).map(|it| it.report.floor());
-        quotes.retain(|quote| floor(quote) <= Some(self.epoch));
+        let floor = |quote: &Quote| detector.last_heard(quote.gateway)?.report.floor;
+        quotes.retain(|quote| floor(quote).is_some_and(|floor| floor <= self.epoch));
         Some(quotes)
     }
 

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
+use baton_model::{CopyId, Epoch, Gateways, LocalTime, Now, PatientTime, Stamp};
 
 use super::ceiling::Ceiling;
 use super::claimant::Claimant;
 use super::detector::Detector;
 use crate::figures;
-use crate::grants::Grants;
+use crate::grants::{Grants, Release, Remainder};
 use crate::message::{Case, PreVote};
 use crate::outbox::Outbox;
 use crate::{Lease, Message, Quote};
@@ -61,6 +61,11 @@ impl Voter {
     /// The newest epoch in which we have signed a lease.
     pub fn signed(&self) -> Epoch {
         self.last_renewal.map_or(Epoch::NONE, |renewal| renewal.epoch)
+    }
+
+    /// Our grants that have not run out.
+    pub fn grants(&self, now: PatientTime) -> impl Iterator<Item = Remainder> {
+        self.grants.standing(now, &[], Release::Fence)
     }
 
     /// An earlier life may have promised this, or anything below it, to anybody.

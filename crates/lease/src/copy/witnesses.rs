@@ -49,11 +49,11 @@ impl Witnesses {
         Self { began: out.stamp(now), next_probe: now, probes_unheard_until, words }
     }
 
-    /// Only a gateway that has obeyed is worth asking. One whose word is due is asked again,
+    /// Only a gateway that has obeyed a majority is worth asking. One whose word is due is asked again,
     /// since its next report may be a cycle away.
     pub fn probe(&mut self, now: LocalTime, detector: &Detector, out: &mut Outbox) {
         let timing = out.timing;
-        let able = detector.audible(now).filter(|heard| heard.report.has_obeyed());
+        let able = detector.audible(now).filter(|heard| heard.report.has_met_its_floor());
         let able: Gateways = able.map(|heard| heard.report.quote.gateway).collect();
         let is_due = |&gateway: &GatewayId| match self.words[gateway.index()] {
             Word::Unheard => now < self.probes_unheard_until || able.contains(gateway),
@@ -77,17 +77,20 @@ impl Witnesses {
         let Quote { gateway, stamp, fence } = report.quote;
         let is_ours = asked.boot() == self.began.boot() && !asked.precedes(self.began);
         if is_ours && let word @ Word::Unheard = &mut self.words[gateway.index()] {
-            *word = Word::Echoed { stamp, at: now, fence: report.has_obeyed().then_some(fence) };
+            *word =
+                Word::Echoed { stamp, at: now, fence: report.has_met_its_floor().then_some(fence) };
         }
     }
 
     pub fn hear_report(&mut self, report: &Report, out: &Outbox) {
         let (word, stamp) = (&mut self.words[report.quote.gateway.index()], report.quote.stamp);
         let Word::Echoed { stamp: echoed, ref mut fence, .. } = *word else { return };
-        *fence = (*fence).max(report.has_obeyed().then_some(report.quote.fence));
+        *fence = (*fence).max(report.has_met_its_floor().then_some(report.quote.fence));
         if stamp.boot() != echoed.boot() {
             *word = Word::Unheard;
-        } else if report.has_obeyed() && stamp.since(echoed) >= Some(out.timing.usable_lease()) {
+        } else if report.has_met_its_floor()
+            && stamp.since(echoed) >= Some(out.timing.usable_lease())
+        {
             *word = Word::Given(report.quote.fence);
         }
     }

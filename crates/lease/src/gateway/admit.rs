@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Gate, LastCommand, Window};
 use crate::certificate::Voters;
-use crate::{Certificate, Lease, Start};
+use crate::{Certificate, Lease};
 
 /// What a command carries to show that it may be obeyed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub enum Admission {
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Rejection {
-    /// The gateway has not yet learned the newest epoch, or waits for a new era.
+    /// The gateway has no floor yet, or the epoch is below it.
     Starting,
     /// Its epoch is older than the fence.
     StaleEpoch,
@@ -124,7 +124,7 @@ impl Gate {
         certificate: &Certificate<Lease>,
     ) -> Result<LocalTime, Rejection> {
         let lease = &certificate.body;
-        if self.recall.is_some() || lease.epoch < self.start.floor() {
+        if !lease.epoch.is_token() && self.floor().is_none_or(|floor| lease.epoch < floor) {
             return Err(Rejection::Starting);
         }
         if lease.epoch < self.fence {
@@ -178,7 +178,6 @@ impl Gate {
     fn obeyed(&mut self, now: LocalTime, proof: &Proof) {
         let Lease { epoch, asked, .. } = proof.certificate.body;
         assert_eq!(epoch, self.fence, "obeyed an epoch other than the fence's");
-        self.start = Start::Driven;
         self.last_command = Some(LastCommand {
             epoch,
             boot: asked.boot(),
@@ -188,7 +187,7 @@ impl Gate {
         });
         self.unanswered = self.unanswered.filter(|&scan| scan != proof.scan);
         if !epoch.is_token() {
-            self.obeyed_majority_at = Some(now);
+            (self.obeyed_majority_at, self.inquiry) = (Some(now), None);
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The copy may have signed a lease in its last life, for an epoch that we have not seen yet. It is about to
 //! take our fence for the newest, so we never obey that lease. Its holder need only ask for another.
+//! Nor do we enter a later era on a claim that it may have backed, since a token could follow us there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -6,7 +6,7 @@ use baton_model::{BootId, CopyId, LocalTime, Now};
 use super::Gate;
 use super::handback::Handback;
 use crate::grants::Release;
-use crate::{Lease, Message, Proof, Start, Token, TokenError, token};
+use crate::{Lease, Message, Proof, Token, TokenError, token};
 
 /// A token that this gateway has accepted.
 #[derive(Debug)]
@@ -39,12 +39,11 @@ impl Gate {
             return;
         }
         let named = token.terms.stamps.iter().map(|&(gateway, _)| gateway).collect();
-        self.handback = Some(Handback::new(epoch, named, self.out.stamp(now.local)));
+        self.handback = Some(Handback::new(named, self.out.stamp(now.local).next()));
         self.token = Some(HeldToken { token, until });
-        // If we are starting, the token outranks every epoch before it, so there is nothing left to recall.
-        self.recall = None;
+        self.newest_token = self.newest_token.max(epoch);
         self.raise_fence(epoch);
-        // A majority may never hear of this epoch, so only gateways' disks will remember it.
+        // A majority may never hear of this epoch, so our disk must remember it.
         let is_saved = self.saved_fence.is_some_and(|saved| saved >= epoch);
         if is_saved && !self.hides_fence() && !self.cosigned.forbid(now.patient, lease) {
             let until = now.patient + self.out.timing.lease;
@@ -62,9 +61,7 @@ impl Gate {
     pub(super) fn token_stands(&mut self, now: Now, proof: &Proof) -> bool {
         let lease = &proof.certificate.body;
         let is_majority = !lease.epoch.is_token();
-        if is_majority && self.handback.take_if(|it| it.is_over(proof)).is_some() {
-            self.save_fence();
-        }
+        self.handback.take_if(|it| is_majority && it.is_over(proof));
         is_majority && self.handback.is_some() || self.cosigned.forbid(now.patient, lease)
     }
 
@@ -80,9 +77,7 @@ impl Gate {
         }
         let terms = &token.terms;
         let age = terms.stamp_of(self.me).and_then(|stamp| stamp.age(self.out.boot, now));
-        // Until we have obeyed, we cannot tell whether a token in an era is above all that we once did.
-        let is_above_our_past = self.start == Start::Driven || terms.epoch.opens_generation();
-        let age = age.filter(|_| survivor == terms.asked.boot() && is_above_our_past);
+        let age = age.filter(|_| survivor == terms.asked.boot());
         let age = age.ok_or(TokenError::Restarted)?;
         if age >= terms.duration {
             return Err(TokenError::Expired);

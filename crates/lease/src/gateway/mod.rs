@@ -8,7 +8,7 @@ mod pulse;
 mod start;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit, Stamp, Takeover,
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, SanityLimit, Stamp, Takeover,
 };
 
 pub use self::admit::{Admission, Proof, Rejection};
@@ -16,25 +16,22 @@ use self::bars::Bars;
 use self::cosign::HeldToken;
 use self::handback::Handback;
 use self::pulse::Pulse;
+use self::start::Inquiry;
 use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::Grants;
-use crate::message::Memory;
 use crate::outbox::Outbox;
-use crate::recall::Recall;
-use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report, Start};
+use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report};
 
 /// Decides, on the gateway's own clock, whose commands may move the actuators.
 pub struct Gate {
     me: GatewayId,
     out: Outbox,
     sanity_limit: SanityLimit,
-    /// Present until the newest epoch is known. Nothing is obeyed meanwhile.
-    recall: Option<Recall>,
-    /// Whether our files may be an image.
-    doubts_disk: bool,
-    restart: Restart,
-    start: Start,
+    /// Present until we obey a majority.
+    inquiry: Option<Inquiry>,
+    /// The newest token that we have taken, or been told of.
+    newest_token: Epoch,
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
     saved_fence: Option<Epoch>,
@@ -93,14 +90,13 @@ impl Gate {
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
+        let siblings = line.roster().gateway_ids().filter(|&gateway| gateway != me).collect();
         Self {
             me,
             sanity_limit: SanityLimit::new(saved_fence.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
-            recall: Some(Recall::new(now, line.timing.lease)),
-            doubts_disk: false,
-            restart: line.restart,
-            start: Start::Undriven,
+            inquiry: Some(Inquiry::new(now, line.timing.lease, line.roster(), saved_fence)),
+            newest_token: saved_fence.filter(|fence| fence.is_token()).unwrap_or_default(),
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
             unsettled: None,
@@ -111,7 +107,7 @@ impl Gate {
             verified: None,
             token: None,
             cosigned: Grants::default(),
-            handback: None,
+            handback: Some(Handback::new(siblings, Stamp::new(boot, now.local))),
             bars: Bars::default(),
             pulse: Pulse::new(line.timing.cycle),
             unanswered: None,
@@ -129,25 +125,18 @@ impl Gate {
         if let Message::Ping(heartbeat) = message {
             return self.out.send(from, Message::Pong(heartbeat));
         }
-        if self.is_silent(now) {
-            return;
-        }
         self.expire(now.local);
         match (from, message) {
-            (_, Message::Recall { asker }) => {
-                let token = self.handback.as_ref().map_or(Epoch::NONE, |handback| handback.token);
-                self.out.send(from, Message::Memory { asker, memory: self.memory(), token });
+            (NodeId::Copy(_), Message::Floor(answer)) => self.handle_answer(now.local, &answer),
+            (NodeId::Gateway(sibling), Message::AskFloor(question)) => {
+                self.remind(sibling, question)
             }
-            (NodeId::Copy(_), Message::Admit(pass)) => self.handle_pass(&pass),
-            (NodeId::Copy(copy), Message::Memory { asker, memory: Memory::Doubted(trace), .. }) => {
-                self.hear_starting_copy(copy, asker, trace)
+            (NodeId::Gateway(sibling), Message::Reminder { life, has_fence, token })
+                if life == self.out.boot =>
+            {
+                self.handle_reminder(sibling, has_fence, token)
             }
-            (_, Message::Memory { asker, memory, token }) if asker == self.out.boot => {
-                if let Some(recall) = &mut self.recall {
-                    recall.hear(now, from, memory);
-                    recall.newest_token = recall.newest_token.max(token);
-                }
-            }
+            _ if self.is_silent(now) => {}
             (NodeId::Gateway(_), Message::Doubt(epoch))
                 if epoch == self.fence && self.window.is_some() =>
             {
@@ -164,7 +153,9 @@ impl Gate {
             (NodeId::Copy(_), Message::LongProbe(asked, padding)) => {
                 self.out.send(from, Message::LongEcho(asked, self.out.boot, padding));
             }
-            (NodeId::Copy(_), Message::Fence(claim)) => self.handle_fence(&claim),
+            (NodeId::Copy(_), Message::Fence(claim, date)) => {
+                self.handle_fence(now.local, &claim, date)
+            }
             (NodeId::Copy(copy), Message::Offer(token)) => {
                 self.handle_offer(now.local, copy, &token)
             }
@@ -180,20 +171,11 @@ impl Gate {
     ///
     /// A log is not synced, so it can only add to what the disk and the other nodes remember.
     pub fn handle_logged(&mut self, epoch: Epoch) {
-        assert!(self.recall.is_some(), "the log was read after the start");
+        self.inquiry.as_mut().expect("the log is read at the start").add_logged(epoch);
         self.fence = self.fence.max(epoch);
-    }
-
-    /// The fence on the disk was put back from a backup. Call this before any other input.
-    pub fn handle_restored(&mut self) {
-        self.doubts_disk = true;
-    }
-
-    /// Nothing shows that the fence on the disk is not an image, as after any reboot. Call this before
-    /// any other input.
-    pub fn handle_unsealed(&mut self) {
-        let may_guess = self.out.roster.gateways == 1 && self.restart == Restart::Provisional;
-        self.doubts_disk |= !may_guess;
+        if epoch.is_token() {
+            self.newest_token = self.newest_token.max(epoch);
+        }
     }
 
     /// The fence of a [`Effect::Save`] is on disk.
@@ -229,7 +211,7 @@ impl Gate {
     pub fn handle_scan(&mut self, now: Now) -> Stamp {
         self.expire(now.local);
         let stamp = self.out.stamp(now.local);
-        if self.recall.is_none() {
+        if self.is_ready() {
             self.unanswered = Some(stamp);
             self.pulse.scanned(now.local, self.lease_is_failing(now.local));
         }
@@ -268,7 +250,7 @@ impl Gate {
 
     /// Whether the gateway is still keeping the silence with which it starts.
     pub fn is_silent(&self, now: Now) -> bool {
-        self.recall.as_ref().is_some_and(|recall| recall.is_silent(now))
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_silent(now))
     }
 
     /// Whether the latest scan still waits for its command.
@@ -285,12 +267,12 @@ impl Gate {
                 stamp: self.out.stamp(now),
                 fence: self.shown_fence(),
             },
-            ready: self.recall.is_none(),
-            start: self.start,
+            ready: self.is_ready(),
+            floor: self.floor(),
+            start: self.start(),
             // The gate keeps no actions and no outputs. Whoever does may know better.
             knows_its_actions: false,
             is_controlled: false,
-            awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             reminded: self
                 .last_command
@@ -311,12 +293,22 @@ impl Gate {
         self.shown_fence() < self.fence
     }
 
-    fn handle_fence(&mut self, claim: &Certificate<Epoch>) {
+    /// The fence of a claimant that we could not obey would only end a token.
+    fn handle_fence(&mut self, now: LocalTime, claim: &Certificate<Epoch>, date: Option<Stamp>) {
         let majority = Voters::majority_of(self.out.roster);
-        let is_news = self.recall.is_none() && claim.body > self.fence;
-        if is_news && claim.is_signed_by(&majority, &*self.out.notary) {
+        let is_news =
+            self.floor().is_some_and(|floor| claim.body >= floor) && claim.body > self.fence;
+        let may_enter = claim.body < self.fence.next_era()
+            || date.is_some_and(|date| self.is_current(now, claim.body, date));
+        if is_news && may_enter && claim.is_signed_by(&majority, &*self.out.notary) {
             self.raise_fence(claim.body);
         }
+    }
+
+    /// Whether the voters that backed this epoch after that stamp of ours must still know of it.
+    fn is_current(&self, now: LocalTime, epoch: Epoch, date: Stamp) -> bool {
+        date.age(self.out.boot, now).is_some_and(|age| age < self.out.timing.usable_lease())
+            && !self.bars.bar(epoch, date)
     }
 
     fn raise_fence(&mut self, epoch: Epoch) {
@@ -324,16 +316,8 @@ impl Gate {
             self.close_window(Closure::Fenced);
             self.fence = epoch;
             self.pulse.fenced();
-            self.save_fence();
+            self.out.save(epoch);
         }
-    }
-
-    /// Until a handback is over our disk keeps the token's epoch, so that our next life waits too.
-    /// A majority's epoch in the same generation needs no remembering.
-    fn save_fence(&mut self) {
-        let token = self.handback.as_ref().map(|handback| handback.token);
-        let token = token.filter(|token| token.generation() == self.fence.generation());
-        self.out.save(token.unwrap_or(self.fence));
     }
 
     /// Closes the window if its lease has run out.
@@ -359,7 +343,7 @@ impl Gate {
 
     fn schedule(&mut self, now: Now) {
         self.out.deadline = now.local + self.out.timing.lease;
-        self.continue_recall(now);
+        self.continue_start(now);
         let news = self.owes_news.then_some(now.local);
         let expiry = self.window.map(|window| window.until);
         for time in

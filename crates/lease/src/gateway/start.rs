@@ -1,211 +1,182 @@
-//! When a starting gateway knows enough to obey.
-//!
-//! A majority's epochs need no recalling, since a fresh certificate proves its own. A token's do.
-//! Most tokens sit at the top of an era in which a majority has elected. So a gateway that neither most
-//! gateways nor every copy can remind hears a majority of voters, and obeys only an era after all that they name.
-//!
-//! That does not pass a token which has opened a generation. It was saved by its survivor, by each
-//! gateway that it named, and by the arbiter, and a gateway waits for them unless it knows that its disk is no image.
+//! A gateway's start: its silence, its [floor](crate::floor), and what the others know of its earlier lives.
 
-use baton_model::{BootId, CopyId, Epoch, LocalTime, Now, Restart, Roster};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{Copies, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, PatientTime, Roster};
 
 use super::Gate;
-use super::handback::Handback;
-use crate::message::Memory;
-use crate::recall::Recall;
-use crate::{Awaited, Event, Pass, Start};
+use crate::floor::{FloorAnswer, FloorQuestion, Past, Recollection};
+use crate::{Event, Message, Start};
 
-/// How many times the absent are asked before the word of most is taken for enough.
-const ASKS_BEFORE_MOST_WILL_DO: u32 = 4;
+/// What a gateway has learned, until it obeys a majority.
+#[derive(Debug)]
+pub(super) struct Inquiry {
+    roster: Roster,
+    /// By then, whatever its last life co-signed has run out. Questions commit it to nothing, and go out meanwhile.
+    silent_until: PatientTime,
+    next_ask: LocalTime,
+    /// The fence on its disk or in its log, unless both are lost.
+    found: Option<Epoch>,
+    answers: BTreeMap<CopyId, Recollection>,
+    /// For each sibling that has answered, whether it has a fence to remember a token by.
+    siblings: BTreeMap<GatewayId, bool>,
+    /// When a majority had answered.
+    answered_at: Option<LocalTime>,
+    /// Whether it has begun to take a majority's commands.
+    is_ready: bool,
+}
 
-impl Gate {
-    pub(super) fn continue_recall(&mut self, now: Now) {
-        let Some(recall) = &mut self.recall else { return };
-        let others = self.out.roster.node_ids().filter(|&node| node != self.me.into());
-        recall.ask(now, others, &mut self.out);
-        if let Some(start) = self.recall.as_ref().and_then(|recall| self.settled_start(now, recall))
-        {
-            // Copies that have all restarted have no holder, and can elect none until they hear that we are ready.
-            let has_no_holder = self
-                .recall
-                .as_ref()
-                .is_some_and(|recall| !self.out.roster.copy_ids().any(|copy| recall.is_live(copy)));
-            self.start = start;
-            self.end_recall(Epoch::NONE);
-            if has_no_holder && matches!(start, Start::NeedsEra { .. }) {
-                self.pulse.doubt(now.local);
-            }
+impl Inquiry {
+    pub fn new(now: Now, silence: Duration, roster: Roster, found: Option<Epoch>) -> Self {
+        Self {
+            roster,
+            silent_until: now.patient + silence,
+            next_ask: now.local,
+            found,
+            answers: BTreeMap::new(),
+            siblings: BTreeMap::new(),
+            answered_at: None,
+            is_ready: false,
         }
     }
 
-    pub(super) fn handle_pass(&mut self, pass: &Pass) {
-        let is_ours = pass.terms.gateway == self.me && pass.terms.stamp.boot() == self.out.boot;
-        if is_ours && pass.is_genuine(&self.out.line_name, &*self.out.notary) {
-            self.end_recall(pass.terms.fence);
-        }
+    pub fn is_silent(&self, now: Now) -> bool {
+        now.patient < self.silent_until
     }
 
-    /// After a blackout a copy may take long to catch up, but its disk shows at once whether it was a survivor.
-    pub(super) fn hear_starting_copy(&mut self, copy: CopyId, asker: BootId, trace: Epoch) {
-        let is_wanted = self.doubts_disk && asker == self.out.boot;
-        if let Some(recall) = self.recall.as_mut().filter(|_| is_wanted) {
-            recall.starting.insert(copy);
-            if trace.generation() > self.fence.generation() {
-                self.fence = trace;
-            }
-        }
+    pub fn add_logged(&mut self, epoch: Epoch) {
+        self.found = self.found.max(Some(epoch));
     }
 
-    /// Our answer to a node that asks what the newest epoch is.
-    pub(super) fn memory(&self) -> Memory {
-        // Our log may know more than our disk, though it cannot stand in for a lost one.
-        let saved = self.saved_fence.map(|saved| saved.max(self.fence));
-        match (&self.recall, saved) {
-            (None, _) if self.start.floor() == Epoch::NONE => Memory::Live(self.fence),
-            (Some(_), Some(saved)) if self.doubts_disk => Memory::Doubted(saved),
-            _ => Memory::Disk { saved, caught_up: false },
-        }
+    /// Any majority will do, so the lowest is taken. A lone claim or ceiling then costs no era.
+    fn promised(&self) -> Option<Epoch> {
+        let mut promised: Vec<_> = self.answers.values().map(|answer| answer.promised).collect();
+        promised.sort_unstable();
+        promised.get(self.roster.majority() - 1).copied()
     }
 
-    pub(super) fn awaited(&self, recall: &Recall) -> Awaited {
-        let siblings = self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me);
-        let copies = self.out.roster.copy_ids();
-        let has_forgotten = self.saved_fence.is_none();
-        // A sibling that has lost its disk cannot confirm ours.
-        let is_awaited = |&gateway: &_| {
-            recall
-                .answer_of(gateway)
-                .is_none_or(|memory| memory.epoch().is_none() && !has_forgotten)
-        };
-        Awaited {
-            has_forgotten,
-            doubts_disk: self.doubts_disk && !has_forgotten,
-            copies: copies.filter(|&copy| recall.answer_of(copy).is_none()).collect(),
-            gateways: siblings.filter(is_awaited).collect(),
-        }
+    /// A token that has opened a generation is in no era that the majority knows, so one that anybody names counts too.
+    /// Before a line's first election there is no era for a token to be in, and so no floor.
+    fn floor(&self, token: Epoch) -> Option<Epoch> {
+        let newest = self.promised().filter(|_| self.is_ready)?;
+        let newest = newest.max(self.found.unwrap_or_default()).max(token);
+        Some(if newest == Epoch::NONE { newest } else { newest.next_era() })
     }
 
-    /// When a link comes back, the last copies' answers are just behind the majority's, and spare us a lease.
-    fn settled_start(&self, now: Now, recall: &Recall) -> Option<Start> {
-        let may_hear_more = now.local - recall.grew_at < self.out.timing.retry / 2;
-        self.start_on(now, recall)
-            .filter(|&start| !may_hear_more || self.token_out_of_hearing(start, recall).is_none())
+    fn count(&self, test: impl Fn(Past) -> bool) -> usize {
+        self.answers.values().filter(|answer| test(answer.past)).count()
     }
 
-    /// How we start, if these answers are enough.
-    fn start_on(&self, now: Now, recall: &Recall) -> Option<Start> {
-        let (roster, absent) = (self.out.roster, self.awaited(recall));
-        let has_asked = |times| recall.asked_for(now) >= self.out.timing.retry * times;
-        let has_heard_all = self.has_heard_all(recall, absent);
-        let most_confirm =
-            roster.gateways > 1 && 2 * absent.gateways.len() < roster.gateways.into();
-        let all_confirm = most_confirm && absent.gateways.is_empty() && has_asked(1);
-        let has_waited = has_heard_all || all_confirm || has_asked(ASKS_BEFORE_MOST_WILL_DO);
-        let has_sources = match absent {
-            Awaited { has_forgotten: true, .. } => has_heard_all,
-            Awaited { doubts_disk: true, .. } => {
-                most_confirm && self.is_more_than_images(recall) || self.do_copies_vouch(recall)
-            }
-            _ if most_confirm => return has_waited.then_some(Start::Undriven),
-            _ => true,
-        };
-        let has_majority = usize::from(roster.copies) - absent.copies.len() >= roster.majority();
-        if !has_majority && has_asked(ASKS_BEFORE_MOST_WILL_DO) {
-            return (has_sources && self.are_most_at_work(recall)).then_some(Start::Undriven);
-        }
-        (has_sources && has_majority && has_waited).then(|| self.start_on_voters_word(recall))
+    /// Whether some node would know of any token that an earlier life obeyed. The holder's word for a quick restart
+    /// rests on its clock, which may have stood still, so the rest of a majority must say the same by theirs.
+    fn is_witnessed(&self) -> bool {
+        let was_quick = self.count(|past| past == Past::JustDriven) > 0
+            && self.count(|past| past >= Past::JustSeenDriven) >= self.roster.majority();
+        was_quick
+            || self.siblings.values().any(|&has_fence| has_fence)
+            || self.count(|past| past >= Past::HeardAtWork) == self.roster.copies.into()
     }
 
-    /// Siblings that doubt their disks may have forgotten the same token as we. So one must be sure, unless
-    /// no copy is away that can have been its survivor, or a majority has seen no time pass for it.
-    fn is_more_than_images(&self, recall: &Recall) -> bool {
-        let roster = self.out.roster;
-        let is_sure = |it| matches!(it, Memory::Live(_) | Memory::Disk { saved: Some(_), .. });
-        let is_recent = |it: &_| matches!(it, Memory::JustDriven(_) | Memory::JustSeenDriven(_));
-        roster.gateway_ids().filter_map(|sibling| recall.answer_of(sibling)).any(is_sure)
-            || self.awaited(recall).copies.without(recall.starting).is_empty()
-            || recall.answers().filter(is_recent).count() >= roster.majority()
-            || self.restart == Restart::Provisional
+    /// When a link comes back, a witness may be just behind the majority. It saves the holder's state.
+    fn may_hear_a_witness(&self) -> bool {
+        !self.is_witnessed() && self.count(|past| past >= Past::HeardAtWork) > 0
     }
 
-    /// Whether we and the siblings that are at work make most of the gateways. Those have forgotten no token, in an era or not.
-    fn are_most_at_work(&self, recall: &Recall) -> bool {
-        let roster = self.out.roster;
-        let at_work = roster.gateway_ids().filter(|&sibling| recall.is_live(sibling)).count();
-        at_work > 0 && 2 * (at_work + 1) > roster.gateways.into()
-    }
-
-    /// Whether every node has answered, and some of them would remember any token.
-    fn has_heard_all(&self, recall: &Recall, absent: Awaited) -> bool {
-        absent.copies.is_empty()
-            && absent.gateways.iter().all(|gateway| recall.answer_of(gateway).is_some())
-            && (self.do_copies_vouch(recall) || self.has_heard_a_fence(recall))
-    }
-
-    fn has_heard_a_fence(&self, recall: &Recall) -> bool {
-        let has_fence = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
-        self.out.roster.gateway_ids().any(has_fence)
-    }
-
-    fn do_copies_vouch(&self, recall: &Recall) -> bool {
-        self.out.roster.copy_ids().all(|copy| match recall.answer_of(copy) {
-            Some(Memory::Restarted(_)) => self.saved_fence.is_some(),
-            _ => recall.is_live(copy),
-        })
-    }
-
-    /// One of a majority has promised each era in which we can have taken a token. We need no new one
-    /// if they have promised nothing, or if every copy has heard us at work and would name the token.
-    fn start_on_voters_word(&self, recall: &Recall) -> Start {
-        let roster = self.out.roster;
-        let promised = roster.copy_ids().filter_map(|copy| recall.answer_of(copy)?.epoch());
-        let promised = promised.max().unwrap_or_default();
-        // Only a line's first holder knows that a gateway is new, so its last gateways must not end that epoch.
-        let is_new_line = promised < Epoch::NONE.rounds_later(2)
-            && self.awaited(recall).copies.is_empty()
-            && roster.gateway_ids().any(|sibling| recall.is_live(sibling));
-        let all_recall = roster.copy_ids().all(|copy| recall.is_live(copy));
-        if promised == Epoch::NONE || all_recall || is_new_line {
-            return Start::Undriven;
-        }
-        // No machine is rebooted or restored that quickly, so their clocks must have stood still.
-        let was_quick = !self.doubts_disk && was_just_driven(recall, roster);
-        let is_witnessed = self.has_heard_a_fence(recall) || was_quick;
-        Start::NeedsEra { floor: promised.next_era(), is_witnessed }
-    }
-
-    fn end_recall(&mut self, least: Epoch) {
-        let Some(recall) = self.recall.take() else { return };
-        self.fence = recall.newest().max(self.fence).max(least);
-        // Our last life may have co-signed for a token, and our silence was timed on our own clock.
-        // Our disk would then hold its epoch, or be from before it.
-        let saved = self.saved_fence.unwrap_or_default();
-        let generation = Epoch::of_generation(self.fence.generation());
-        let known = [saved, self.fence, least, generation, recall.newest_token].into_iter();
-        let known = known.chain(self.token_out_of_hearing(self.start, &recall));
-        let token = known.filter(|epoch| epoch.is_token() && *epoch >= saved).max();
-        if let Some(hidden) = token.filter(|&token| token < self.fence && !self.fence.is_token()) {
-            self.start = self.start.after(hidden);
-        }
-        let (all, began) =
-            (self.out.roster.gateway_ids().collect(), self.out.stamp(LocalTime::default()));
-        self.handback = token.map(|token| Handback::new(token, all, began));
-        self.save_fence();
-        self.out.tell(Event::Recalled(self.fence));
-    }
-
-    /// The last that we can have forgotten, if an absent copy may be driving an absent sibling under it.
-    fn token_out_of_hearing(&self, start: Start, recall: &Recall) -> Option<Epoch> {
-        let Start::NeedsEra { floor, is_witnessed: false } = start else { return None };
-        let Awaited { copies, gateways, .. } = self.awaited(recall);
-        (!copies.is_empty() && !gateways.is_empty()).then(|| floor.round_before())
+    fn lacks(&self) -> Copies {
+        self.roster.copy_ids().filter(|copy| !self.answers.contains_key(copy)).collect()
     }
 }
 
-/// Whether our holder says that no token can have come since it drove us. That rests on its clock, which
-/// may have stood still, so the rest of a majority must say the same by theirs.
-fn was_just_driven(recall: &Recall, roster: Roster) -> bool {
-    let holders = recall.answers().filter(|it| matches!(it, Memory::JustDriven(_))).count();
-    let others = recall.answers().filter(|it| matches!(it, Memory::JustSeenDriven(_))).count();
-    holders > 0 && holders + others >= roster.majority()
+impl Gate {
+    /// The lowest epoch in which a majority may command us, once we know it.
+    pub(super) fn floor(&self) -> Option<Epoch> {
+        let Some(inquiry) = &self.inquiry else { return Some(Epoch::NONE) };
+        inquiry.floor(self.newest_token)
+    }
+
+    /// Whether anybody can command us. A token needs no floor.
+    pub(super) fn is_ready(&self) -> bool {
+        self.floor().is_some() || self.token.is_some()
+    }
+
+    pub(super) fn start(&self) -> Start {
+        match self.inquiry.as_ref().filter(|_| self.last_command.is_none()) {
+            Some(inquiry) => {
+                Start::Undriven { token: self.newest_token, is_witnessed: inquiry.is_witnessed() }
+            }
+            None => Start::Driven,
+        }
+    }
+
+    /// Whether a majority has said that no earlier life can have been driven. Ask before the first command.
+    pub fn is_first_life(&self) -> bool {
+        let is_new =
+            |it: &Inquiry| it.count(|past| past == Past::NeverLeased) >= it.roster.majority();
+        self.newest_token == Epoch::NONE && self.inquiry.as_ref().is_some_and(is_new)
+    }
+
+    pub(super) fn continue_start(&mut self, now: Now) {
+        self.ask_for_a_floor(now.local);
+        let Some(inquiry) = self.inquiry.as_mut().filter(|it| !it.is_ready) else { return };
+        if inquiry.is_silent(now) {
+            let left = inquiry.silent_until - now.patient;
+            return self.out.wake_at(now.local + left.max(Duration::from_millis(1)));
+        }
+        let Some(answered_at) = inquiry.answered_at else { return };
+        let enough = answered_at + self.out.timing.retry / 2;
+        if now.local < enough && inquiry.may_hear_a_witness() {
+            return self.out.wake_at(enough);
+        }
+        inquiry.is_ready = true;
+        // Nobody stands for our sake until they hear that we are ready, and the next scan may be a cycle away.
+        self.owes_news = true;
+        self.pulse.doubt(now.local);
+        self.out.tell(Event::Recalled(self.floor().expect("a majority has answered")));
+    }
+
+    fn ask_for_a_floor(&mut self, now: LocalTime) {
+        let Some(inquiry) = &mut self.inquiry else { return };
+        let (roster, lacks) = (self.out.roster, inquiry.lacks());
+        let is_unheard = |it: &GatewayId| *it != self.me && !inquiry.siblings.contains_key(it);
+        let siblings = roster.gateway_ids().filter(is_unheard).map(Into::into);
+        let copies = roster.copy_ids().filter(|_| !lacks.is_empty()).map(Into::into);
+        let asked: Vec<NodeId> = copies.chain(siblings).collect();
+        if !asked.is_empty() && self.out.fires(now, &mut inquiry.next_ask, self.out.timing.retry) {
+            let question = FloorQuestion { gateway: self.me, stamp: self.out.stamp(now), lacks };
+            asked.into_iter().for_each(|node| self.out.send(node, Message::AskFloor(question)));
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, now: LocalTime, answer: &FloorAnswer) {
+        let Some(inquiry) = &mut self.inquiry else { return };
+        let Recollection { gateway, life, copy, token, .. } = answer.body;
+        let is_wanted =
+            (gateway, life) == (self.me, self.out.boot) && inquiry.lacks().contains(copy);
+        if !is_wanted || !answer.is_genuine(&*self.out.notary) {
+            return;
+        }
+        inquiry.answers.insert(copy, answer.body);
+        inquiry.answered_at = inquiry.answered_at.or(inquiry.promised().map(|_| now));
+        self.newest_token = self.newest_token.max(token);
+        // Only a copy can be a survivor. One that votes has been running for longer than any lease of its last life.
+        let have_all_voted =
+            inquiry.count(|past| past != Past::Unknown) == self.out.roster.copies.into();
+        if have_all_voted && self.newest_token == Epoch::NONE {
+            self.handback = None;
+        }
+    }
+
+    pub(super) fn remind(&mut self, sibling: GatewayId, question: FloorQuestion) {
+        let has_fence = self.saved_fence.is_some() || self.last_command.is_some();
+        let (life, token) = (question.stamp.boot(), self.newest_token);
+        self.out.send(sibling, Message::Reminder { life, has_fence, token });
+    }
+
+    pub(super) fn handle_reminder(&mut self, sibling: GatewayId, has_fence: bool, token: Epoch) {
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.siblings.insert(sibling, has_fence);
+            self.newest_token = self.newest_token.max(token);
+        }
+    }
 }

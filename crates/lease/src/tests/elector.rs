@@ -72,13 +72,6 @@ impl Copy {
             Some(Message::Promise { .. })
         )
     }
-
-    fn tells(&mut self, gateway: GatewayId) -> Memory {
-        match self.hear(gateway, Message::Recall { asker: THEIRS }) {
-            Some(Message::Memory { memory, .. }) => memory,
-            other => panic!("it answers {other:?}"),
-        }
-    }
 }
 
 #[test]
@@ -188,7 +181,8 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
     for (&gateway, round) in gateways.iter().zip(5..) {
         let report = |millis| Report {
             quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
-            start: if has_obeyed { crate::Start::Driven } else { crate::Start::Undriven },
+            start: crate::Start::Driven,
+            floor: has_obeyed.then_some(Epoch::NONE),
             ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)
         };
         copy.hear(gateway, Message::Word(Stamp::new(OURS, at(0).local), report(0)));
@@ -234,21 +228,6 @@ fn but_it_does_not_forget_what_it_has_signed() {
         copy.hear(witness, answer(Memory::Live(epoch(5, B))));
     }
     assert!(!copy.promises(epoch(7, B)) && copy.promises(epoch(9, B)));
-}
-
-#[test]
-fn a_copy_that_lost_its_ceiling_vouches_for_nothing_until_it_is_reminded_even_after_a_restart() {
-    let (mut copy, token) = (Copy::voting(None), Epoch::of_token(1, A));
-    copy.hear(G1, answer(Memory::Live(token)));
-    assert_eq!([copy.tells(G1), copy.tells(G2)], [Memory::Live(token), Memory::Incomplete(token)]);
-    copy.sync();
-    assert!(matches!(Copy::voting(copy.on_disk).tells(G1), Memory::Incomplete(_)));
-
-    copy.hear(G2, answer(Memory::Live(Epoch::NONE)));
-    copy.sync();
-    assert!(
-        matches!(Copy::voting(copy.on_disk).tells(G1), Memory::Restarted(newest) if newest > token)
-    );
 }
 
 #[test]

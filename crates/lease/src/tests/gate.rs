@@ -1,4 +1,5 @@
 use super::*;
+use crate::floor::{FloorAnswer, Past, Recollection};
 
 const SILENCE: u64 = 1_500;
 /// When a gate is at work.
@@ -8,23 +9,32 @@ fn starting(saved_fence: Option<Epoch>) -> Gate {
     Gate::new(&line(), G1, OURS, saved_fence, seal_of(G1), at(0))
 }
 
-fn is_ready_after(gate: &mut Gate, millis: u64, answers: &[(NodeId, Memory)]) -> bool {
-    answers
-        .iter()
-        .for_each(|&(from, memory)| gate.handle_message(at(millis), from, answer(memory)));
+fn recollection(copy: CopyId, promised: Epoch) -> Recollection {
+    Recollection {
+        gateway: G1,
+        life: OURS,
+        copy,
+        promised,
+        token: Epoch::NONE,
+        past: Past::NeverLeased,
+    }
+}
+
+/// Hands the gate these answers, all by way of A, and returns its floor.
+fn floor_after(gate: &mut Gate, millis: u64, answers: &[Recollection]) -> Option<Epoch> {
+    for &body in answers {
+        let answer = FloorAnswer { body, signature: seal_of(body.copy).sign(&body.text()) };
+        gate.handle_message(at(millis), A.into(), Message::Floor(answer.into()));
+    }
     gate.handle_timeout(at(millis));
-    gate.report(at(millis).local).ready
+    gate.report(at(millis).local).floor
 }
 
-fn all_copies(memory: Memory) -> [(NodeId, Memory); 3] {
-    [A, B, C].map(|copy| (copy.into(), memory))
-}
-
-const SIBLING: [(NodeId, Memory); 1] = [(NodeId::Gateway(G2), Memory::Live(Epoch::NONE))];
-
+/// On a line that has elected nobody yet.
 fn at_work() -> Gate {
     let mut gate = starting(Some(Epoch::NONE));
-    assert!(is_ready_after(&mut gate, LATER, &SIBLING));
+    let answers = [A, B, C].map(|copy| recollection(copy, Epoch::NONE));
+    assert_eq!(floor_after(&mut gate, LATER, &answers), Some(Epoch::NONE));
     gate
 }
 
@@ -57,7 +67,7 @@ fn its_word_to_a_starting_copy_bars_the_leases_of_later_epochs_that_are_on_their
     assert!(admit(gate, LATER, &proof(epoch(1, A), 1, LATER)).is_ok());
     gate.handle_message(at(LATER + 5), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
     assert!(admit(gate, LATER + 6, &proof(epoch(1, A), 2, LATER)).is_ok());
-    gate.handle_message(at(LATER + 7), B.into(), Message::Fence(signed(later, &[B, C])));
+    gate.handle_message(at(LATER + 7), B.into(), Message::Fence(signed(later, &[B, C]), None));
     gate.handle_message(at(LATER + 8), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
     assert_eq!(admit(gate, LATER + 9, &proof(later, 1, LATER)), Err(Rejection::NotCovered));
 
@@ -91,53 +101,77 @@ fn only_a_majoritys_fence_closes_the_window() {
     let gate = &mut at_work();
     for (cycle, voters) in [(1, &[B][..]), (2, &[B, C])] {
         assert!(admit(gate, LATER, &proof(epoch(1, A), cycle, LATER)).is_ok());
-        gate.handle_message(at(LATER), B.into(), Message::Fence(signed(epoch(2, B), voters)));
+        gate.handle_message(at(LATER), B.into(), Message::Fence(signed(epoch(2, B), voters), None));
     }
     assert_eq!(admit(gate, LATER, &proof(epoch(1, A), 3, LATER)), Err(Rejection::StaleEpoch));
     let closed = Effect::Event(Event::WindowClosed(epoch(1, A), Closure::Fenced));
     assert!(std::iter::from_fn(|| gate.poll_effect()).any(|effect| effect == closed));
 }
 
+const SECOND_ERA: Epoch = Epoch(8_192);
+
 #[test]
-fn answers_that_come_during_the_silence_count_for_nothing() {
+fn answers_that_come_during_the_silence_count_only_once_it_is_over() {
     let gate = &mut starting(Some(Epoch::NONE));
-    assert!(!is_ready_after(gate, SILENCE - 1, &SIBLING) && !is_ready_after(gate, LATER, &[]));
-    assert_eq!(admit(gate, LATER, &proof(epoch(1, A), 1, LATER)), Err(Rejection::Starting));
+    let answers = [A, B, C].map(|copy| recollection(copy, Epoch::NONE));
+    assert_eq!(floor_after(gate, SILENCE - 1, &answers), None);
+    assert_eq!(admit(gate, SILENCE - 1, &proof(epoch(1, A), 1, 0)), Err(Rejection::Starting));
+    assert_eq!(floor_after(gate, SILENCE, &[]), Some(Epoch::NONE));
 }
 
 #[test]
-fn a_blank_gateway_needs_every_node_and_takes_the_highest_answer() {
-    let (gate, token) = (&mut starting(None), Epoch::of_token(1, C));
-    assert!(!is_ready_after(gate, 9_000, &all_copies(Memory::Live(epoch(1, A)))));
-    assert!(is_ready_after(gate, 9_000, &[(G2.into(), Memory::Live(token))]));
-    assert_eq!(gate.report(at(9_000).local).quote.fence, token);
+fn the_floor_is_the_era_after_a_majoritys_promises_and_raises_no_fence() {
+    let gate = &mut starting(None);
+    assert_eq!(floor_after(gate, LATER, &[recollection(A, epoch(1, A))]), None);
+    let lone_claim = recollection(B, SECOND_ERA);
+    assert_eq!(floor_after(gate, LATER, &[lone_claim]), Some(SECOND_ERA.next_era()));
+    assert_eq!(floor_after(gate, LATER, &[recollection(C, epoch(2, A))]), Some(SECOND_ERA));
+    assert_eq!(gate.report(at(LATER).local).quote.fence, Epoch::NONE);
+    assert_eq!(admit(gate, LATER, &proof(epoch(3, A), 1, LATER)), Err(Rejection::Starting));
+    assert!(admit(gate, LATER, &proof(SECOND_ERA, 1, LATER)).is_ok());
 }
 
 #[test]
-fn copies_confirm_a_restored_disk_only_if_none_may_have_forgotten() {
-    let gate = &mut starting(Some(Epoch::NONE));
-    gate.handle_restored();
-    assert!(!is_ready_after(gate, 9_000, &all_copies(Memory::Incomplete(Epoch::NONE))));
-    assert!(is_ready_after(gate, 9_000, &all_copies(Memory::Live(Epoch::NONE))));
+fn the_floor_is_above_a_generation_that_an_earlier_release_left_on_the_disk() {
+    let token = Epoch::of_token(3, C);
+    let answers = [A, B].map(|copy| recollection(copy, epoch(1, A)));
+    assert_eq!(floor_after(&mut starting(Some(token)), LATER, &answers), Some(token.next_era()));
 }
 
 #[test]
-fn a_pass_counts_only_from_the_arbiter_for_this_life_of_this_gateway() {
-    let stamp = |boot| Stamp::new(boot, at(LATER).local);
-    let fence = Epoch::of_token(3, A);
-    let good = PassTerms { line: line().name, gateway: G1, stamp: stamp(OURS), fence };
-    let fence_after = |terms: PassTerms, signer| {
-        let (mut gate, pass) = (starting(None), terms.sign(|text| Seal(signer).sign(text)));
-        gate.handle_message(at(LATER), A.into(), Message::Admit(pass.into()));
-        Some(gate.report(at(LATER).local)).filter(|report| report.ready).map(|r| r.quote.fence)
+fn an_answer_counts_only_from_its_signer_for_this_life_of_this_gateway() {
+    let (gate, good) = (&mut starting(None), recollection(B, epoch(1, A)));
+    let others = [Recollection { life: THEIRS, ..good }, Recollection { gateway: G2, ..good }];
+    floor_after(gate, LATER, &[recollection(A, epoch(1, A))]);
+    let forged = FloorAnswer { body: good, signature: seal_of(A).sign(&good.text()) };
+    gate.handle_message(at(LATER), A.into(), Message::Floor(forged.into()));
+    assert_eq!(floor_after(gate, LATER, &others), None);
+    assert_eq!(floor_after(gate, LATER, &[good]), Some(SECOND_ERA));
+}
+
+#[test]
+fn a_start_waits_for_a_survivor_until_a_stamp_of_this_life_has_aged() {
+    let gate = &mut starting(None);
+    floor_after(gate, LATER, &[A, B].map(|copy| recollection(copy, epoch(1, A))));
+    let aged =
+        |life| Proof { aged: Some(Stamp::new(life, at(0).local)), ..proof(SECOND_ERA, 1, LATER) };
+    assert_eq!(admit(gate, LATER, &aged(THEIRS)), Err(Rejection::TokenStands));
+    assert!(admit(gate, LATER, &aged(OURS)).is_ok());
+}
+
+#[test]
+fn a_fence_opens_an_era_only_on_a_date_that_is_fresh_and_follows_our_word_to_a_starting_copy() {
+    let gate = &mut at_work();
+    let opens = |gate: &mut Gate, millis, date: Option<u64>| {
+        let date = date.map(|date| Stamp::new(OURS, at(date).local));
+        gate.handle_message(
+            at(millis),
+            A.into(),
+            Message::Fence(signed(SECOND_ERA, &[A, B]), date),
+        );
+        gate.report(at(millis).local).quote.fence == SECOND_ERA
     };
-    assert_eq!(fence_after(good.clone(), Signer::Arbiter), Some(fence));
-    assert_eq!(fence_after(good.clone(), Signer::Node(A.into())), None);
-    for terms in [
-        PassTerms { gateway: G2, ..good.clone() },
-        PassTerms { stamp: stamp(THEIRS), ..good.clone() },
-        PassTerms { line: "another".into(), ..good.clone() },
-    ] {
-        assert_eq!(fence_after(terms, Signer::Arbiter), None);
-    }
+    assert!(!opens(gate, LATER, None) && !opens(gate, LATER, Some(0)));
+    gate.handle_message(at(LATER + 5), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
+    assert!(!opens(gate, LATER + 9, Some(LATER)) && opens(gate, LATER + 9, Some(LATER + 6)));
 }

@@ -684,7 +684,7 @@ impl Driver {
             let effect = match effect {
                 lease::Effect::Send(to, message) => {
                     if let lease::Message::Claim(epoch, _)
-                    | lease::Message::Fence(Certificate { body: epoch, .. }) = message
+                    | lease::Message::Fence(Certificate { body: epoch, .. }, _) = message
                     {
                         self.claim.announce(epoch, self.now);
                     }

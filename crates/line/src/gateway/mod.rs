@@ -83,7 +83,7 @@ pub struct Gateway {
     leeway: Leeway,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
-    /// Whether it was blank, and nobody knew of an election, when it began to take commands.
+    /// Whether it was blank, and a majority knew that it had never been driven, when it began to take commands.
     began_with_the_line: bool,
     is_settled: bool,
     section: Section,
@@ -143,16 +143,6 @@ impl Gateway {
     pub fn handle_logged(&mut self, epoch: Epoch) {
         self.gate.handle_logged(epoch);
         self.is_blank = false;
-    }
-
-    /// The fence on the disk was put back from a backup. Call this before any other input.
-    pub fn handle_restored(&mut self) {
-        self.gate.handle_restored();
-    }
-
-    /// Nothing shows that the fence on the disk is not an image. Call this before any other input.
-    pub fn handle_unsealed(&mut self) {
-        self.gate.handle_unsealed();
     }
 
     /// The log is sure that these were the latches of the last command that was obeyed.
@@ -221,18 +211,20 @@ impl Gateway {
             return self.send_inputs(now.local, from, asked);
         }
         if self.gate.is_silent(now) {
+            // Nor do the questions of its start. The gate ignores the rest.
+            if let Message::Lease(message) = message {
+                self.gate.handle_message(now, from, message);
+                self.drain_gate(now.local);
+            }
             return;
         }
         self.catch_up(now.local);
         match (from, message) {
             (_, Message::Lease(message)) => {
-                let is_fence = matches!(message, lease::Message::Fence(_));
-                let is_pass = matches!(message, lease::Message::Admit(_));
-                let Report { quote: Quote { fence, .. }, ready, .. } = self.gate.report(now.local);
+                let is_fence = matches!(message, lease::Message::Fence(..));
+                let fence = self.fence(now.local);
                 self.gate.handle_message(now, from, message);
                 self.drain_gate(now.local);
-                // The arbiter knows of tokens, and cannot say that there has been no election.
-                self.began_with_the_line &= ready || !is_pass;
                 // The successor need not ask: its state is there before the scan that names it.
                 if let Some(id) = self.states.current().filter(|_| self.fence(now.local) > fence) {
                     self.hand_over(now.local, id);
@@ -589,13 +581,9 @@ impl Gateway {
         }
     }
 
-    /// A blank gateway may be new, or have lost all trace of a life. Only the line's first holder is sure to know,
-    /// unless the gateway has been running since before any election and still holds no state.
-    fn is_new(&self, now: LocalTime) -> bool {
-        let is_untouched = self.began_with_the_line && self.states.current().is_none();
-        // Restarted copies name no election, but their next one leaves the first era.
-        let end = if is_untouched { Epoch::NONE.next_era() } else { Epoch::NONE.rounds_later(2) };
-        self.is_blank && self.fence(now) < end
+    /// A blank gateway may be new, or have lost all trace of a life.
+    fn is_new(&self) -> bool {
+        self.began_with_the_line && self.states.current().is_none()
     }
 
     fn report(&self, now: LocalTime) -> Report {
@@ -612,7 +600,7 @@ impl Gateway {
 
     /// A blank disk in a line that has long been running may be an image from before its first life.
     fn doubt_a_blank_log(&mut self, now: LocalTime) {
-        if self.is_blank && !self.is_new(now) {
+        if self.is_blank && !self.began_with_the_line {
             self.verdicts.note_gap(now + ACTION_RETENTION);
             self.effects.push_back(GatewayEffect::Log(Record::LogGap));
         }
@@ -628,7 +616,7 @@ impl Gateway {
                 lost: self.actuators.lost(),
                 upsets: self.actuators.upsets(),
                 readback: self.actuators.readback(),
-                is_new: self.is_new(now),
+                is_new: self.is_new(),
             },
             input_lag: self.input_lag,
             awaits_command: self.gate.awaits_command(),
@@ -655,10 +643,10 @@ impl Gateway {
                     self.history_keeper.tell_soon();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
-                lease::Effect::Event(lease::Event::Recalled(fence)) => {
-                    self.began_with_the_line = self.is_blank && fence == Epoch::NONE;
+                lease::Effect::Event(lease::Event::Recalled(floor)) => {
+                    self.began_with_the_line = self.is_blank && self.gate.is_first_life();
                     self.doubt_a_blank_log(now);
-                    GatewayEffect::Ready(fence)
+                    GatewayEffect::Ready(floor)
                 }
                 lease::Effect::Event(event) => unreachable!("{event:?} happens only to a copy"),
             };

@@ -51,10 +51,6 @@ pub enum Change<'a> {
     ArbiterToken {
         epoch: u64,
     },
-    ArbiterPass {
-        gateway: &'a str,
-        epoch: u64,
-    },
     /// Its details are left out, or a viewer could push the history off the disk.
     Forbidden {
         needs: Role,

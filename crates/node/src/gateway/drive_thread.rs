@@ -84,11 +84,6 @@ impl DriveThread {
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
         let mut gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
-        if self.data.epoch_file.looks_restored() {
-            gateway.handle_restored();
-        } else if !self.data.epoch_file.is_sealed() {
-            gateway.handle_unsealed();
-        }
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }
@@ -158,7 +153,7 @@ impl DriveThread {
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
                 GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
-                GatewayEffect::Ready(fence) => tracing::info!(%fence, "taking commands"),
+                GatewayEffect::Ready(floor) => tracing::info!(%floor, "taking commands"),
             }
         }
         Ok(())

@@ -318,23 +318,14 @@ impl Story {
         self.blackout();
         emptied.iter().for_each(|&node| self.world.damage(node, Damage::Empty));
         self.start(&[A, B, G1, G2]);
-        self.admit_waiting_gateways(A);
+        self.wait(3_000);
     }
 
     fn restart_b_beside_empty_gateways(&mut self) {
         self.inject_at(&[B, G1, G2], Fault::PowerCut);
         [G1, G2].into_iter().for_each(|node| self.world.damage(node, Damage::Empty));
         self.start(&[B, G1, G2]);
-        self.admit_waiting_gateways(B);
-    }
-
-    fn admit_waiting_gateways(&mut self, by: NodeId) {
         self.wait(3_000);
-        for node in [G1, G2] {
-            if self.world.awaited_by(gateway(node), copy(by)).is_some() {
-                self.world.admit(copy(by), gateway(node));
-            }
-        }
     }
 }
 
@@ -348,7 +339,7 @@ fn so_it_does_if_the_second_has_restarted_and_one_gateway_has_lost_its_disk() {
     line(3, Restart::Strict).end_with_two_survivors(|story| {
         story.restart(&[B, G2]);
         story.restart_with(G1, Damage::Empty);
-        story.admit_waiting_gateways(B);
+        story.wait(3_000);
     });
 }
 

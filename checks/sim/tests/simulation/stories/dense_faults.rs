@@ -105,7 +105,7 @@ impl Run {
             2 if may_be_old => Damage::Corrupt,
             _ => Damage::Empty,
         };
-        if self.story.world.may_damage(node, damage) {
+        if self.story.world.may_damage(node) {
             self.story.kill(&[node]);
             self.story.world.damage(node, damage);
             self.story.start(&[node]);

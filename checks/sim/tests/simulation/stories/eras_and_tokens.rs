@@ -24,7 +24,6 @@ struct Run {
     dice: Rng,
     /// Tokens have left these out, so they stay down.
     isolated: Vec<NodeId>,
-    last_token: Epoch,
 }
 
 impl Run {
@@ -40,7 +39,7 @@ impl Run {
         };
         let mut story = Story::seeded(setup, seed);
         story.wait(3_000);
-        Self { story, dice, isolated: Vec::new(), last_token: Epoch::NONE }
+        Self { story, dice, isolated: Vec::new() }
     }
 
     fn play(mut self) {
@@ -69,8 +68,7 @@ impl Run {
             7..9 => self.start(self.story.nodes()),
             9 => self.story.back_up(gateway),
             10..13 => self.restart(gateway),
-            13..15 => self.restart(node),
-            15 => self.story.world.admit(super::copy(copy), super::gateway(gateway)),
+            13..16 => self.restart(node),
             _ => self.grant(copy),
         }
     }
@@ -100,25 +98,19 @@ impl Run {
         self.story.inject(stop(node));
         let damage =
             self.dice.choice([None, None, Some(Damage::Empty), Some(Damage::Old)]).unwrap();
-        // After a generation that would be `a-snapshot-hides-a-token`.
-        let is_snapshot = self.last_token.generation() == 0 && self.dice.bool();
-        match (node, damage.filter(|&damage| self.may_damage(node, damage))) {
-            (NodeId::Gateway(gateway), Some(Damage::Old)) if is_snapshot => {
-                self.story.world.restore_snapshot(gateway);
-            }
-            (_, Some(damage)) => self.story.world.damage(node, damage),
-            (_, None) => {}
+        if let Some(damage) = damage.filter(|&damage| self.may_damage(node, damage)) {
+            self.story.world.damage(node, damage);
         }
         self.start(vec![node]);
     }
 
-    /// A provisional line may take an old copy for sound, and those that a token left out can mislead a gateway.
+    /// A provisional line may take an old copy for sound.
     fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
         let may_mislead = match node {
             NodeId::Copy(_) => self.story.world.line().restart == Restart::Provisional,
             NodeId::Gateway(_) => false,
         };
-        self.story.world.may_damage(node, damage) && !(may_mislead && damage == Damage::Old)
+        self.story.world.may_damage(node) && !(may_mislead && damage == Damage::Old)
     }
 
     /// Whichever gateways the survivor does not hear are switched off first, if they are no more than half.
@@ -130,24 +122,17 @@ impl Run {
         let (named, left_out): (Vec<_>, Vec<_>) =
             self.story.gateways().into_iter().partition(is_named);
         let is_news = left_out.iter().any(|node| !self.isolated.contains(node));
-        if named.len() < left_out.len() || is_news && self.dice.u8(..3) > 0 {
+        let is_beyond = named.len() < left_out.len() || self.story.world.forgets_an_era(&terms);
+        if is_beyond || is_news && self.dice.u8(..3) > 0 {
             return;
         }
         self.story.kill(&left_out);
         self.isolated.extend(left_out);
-        self.last_token = terms.epoch;
         let token = self.story.world.grant(terms);
         self.story.world.present(copy(survivor), token);
     }
 
-    /// A gateway that has lost its disk, or doubts it, may need the arbiter.
     fn expect_output(&mut self) {
-        for node in self.story.gateways() {
-            let awaited = self.story.world.awaited_by(gateway(node), copy(A));
-            if awaited.is_some_and(|it| it.has_forgotten || it.doubts_disk) {
-                self.story.world.admit(copy(A), gateway(node));
-            }
-        }
         let is_driven = |story: &Story, node| story.epoch_at(node).is_some_and(|it| !it.is_token());
         self.story.within(5_000, |story| story.gateways().iter().all(|&it| is_driven(story, it)));
     }

@@ -1,247 +1,118 @@
-//! A gateway may have forgotten a token of which the majority never heard.
+//! A gateway may have forgotten a token of which the majority never heard. Its floor is above it all the same.
 //!
-//! These tokens open generations, so that no new era outranks them. `starting_gateways.rs` has the other tokens.
-
-use baton_lease::Awaited;
+//! The last stories show where that ends.
 
 use super::*;
+
+const DISKS: [Option<Damage>; 3] = [None, Some(Damage::Empty), Some(Damage::Old)];
 
 /// C has driven under a token, and then every node has stopped. A and B never heard of it.
 struct Blackout {
     story: Story,
     token: Epoch,
-    down: Vec<(NodeId, FaultId)>,
 }
 
 impl Blackout {
-    fn after_a_token(gateways: u8, left_out: &[NodeId]) -> Self {
-        Self::of(Setup { gateways, ..Setup::default() }, left_out)
-    }
-
-    /// The same, on a line where A and B can start without C.
-    fn provisional_after_a_token(gateways: u8, left_out: &[NodeId]) -> Self {
-        Self::of(provisional(Setup { gateways, ..Setup::default() }), left_out)
-    }
-
-    fn of(setup: Setup, left_out: &[NodeId]) -> Self {
+    /// The token is for gateways that have just started, and leaves some out.
+    fn after_a_token(setup: Setup, left_out: &[NodeId]) -> Self {
         let mut story = Story::driven(setup);
         let nodes = story.nodes();
         story.part(&[A, B], &nodes[2..]);
         story.part(left_out, &[C]);
-        story.wait(2_000);
+        story.restart(&story.gateways());
+        story.wait(2_500);
         // Nobody else can know that this image is old.
         story.back_up(C);
-        let token = story.token_that_opens_a_generation(C, ms(60_000));
+        let token = story.token_for(C, ms(60_000));
         story.world.present(copy(C), token);
         story.wait(500);
         let token = story.epoch_at(G1).expect("the survivor drives");
-        let cuts = story.inject_at(&nodes, Fault::PowerCut);
+        story.inject_at(&nodes, Fault::PowerCut);
         story.reconnect();
-        Self { story, token, down: nodes.into_iter().zip(cuts).collect() }
+        Self { story, token }
     }
 
-    fn damage(mut self, node: NodeId, damage: Damage) -> Self {
-        self.story.world.damage(node, damage);
-        self
-    }
-
-    fn start(&mut self, nodes: &[NodeId]) {
-        let ours = self.down.iter().filter(|(node, _)| nodes.contains(node));
-        self.story.heal(ours.map(|&(_, id)| id).collect());
-        self.story.wait(8_000);
-    }
-
-    #[track_caller]
-    fn assert_g1_waits_for(&mut self, nodes: &[NodeId]) {
-        assert_eq!(self.story.epoch_at(G1), None);
-        let Awaited { copies, gateways, .. } =
-            self.story.world.awaited_by(gateway(G1), copy(A)).expect("A hears it wait");
-        let awaited = copies.iter().map(NodeId::from).chain(gateways.iter().map(NodeId::from));
-        assert_eq!(awaited.collect::<Vec<_>>(), nodes);
-    }
-
-    fn admit_g1(&mut self) {
-        self.story.world.admit(copy(A), gateway(G1));
-        self.story.wait(2_000);
+    fn damage(&mut self, node: NodeId, damage: Option<Damage>) {
+        damage.into_iter().for_each(|damage| self.story.world.damage(node, damage));
     }
 
     /// A gateway that was left out may have obeyed the old majority. G1 must not have.
     #[track_caller]
-    fn ends_above_the_token(self) {
+    fn goes_on_above_the_token_with(mut self, nodes: &[NodeId]) {
+        self.story.start(nodes);
+        self.story.wait(4_000);
         assert!(self.story.epoch_at(G1) > Some(self.token), "{:?}", self.story.epoch_at(G1));
         let verdict = self.story.world.verdict();
         assert!(verdict.violations.is_empty(), "{verdict}");
     }
 }
 
-#[test]
-fn a_blank_gateway_waits_for_its_siblings_though_every_copy_answers() {
-    for survivors_disk in [Damage::Empty, Damage::Old] {
-        let mut line =
-            Blackout::after_a_token(4, &[]).damage(C, survivors_disk).damage(G1, Damage::Empty);
-        line.start(&[A, B, C, G1]);
-        line.assert_g1_waits_for(&[G2, G3, G4]);
-        line.start(&[G2, G3, G4]);
-        line.ends_above_the_token();
-    }
+fn with(gateways: u8) -> Setup {
+    Setup { gateways, ..Setup::default() }
 }
 
 #[test]
-fn the_arbiter_admits_a_blank_gateway_above_the_token_that_everyone_in_reach_has_forgotten() {
-    let mut line =
-        Blackout::after_a_token(4, &[]).damage(C, Damage::Empty).damage(G1, Damage::Empty);
-    line.start(&[A, B, C, G1]);
-    line.admit_g1();
-    line.ends_above_the_token();
-}
-
-#[test]
-fn a_blank_gateway_is_not_let_go_by_a_sibling_that_the_token_left_out() {
-    let mut line = Blackout::provisional_after_a_token(2, &[G2]).damage(G1, Damage::Empty);
-    // It vouches for their disks, and tells them no epoch.
-    line.story.plane = Some(Plane::Lease);
-    line.story.part(&[G2], &[A, B]);
-    line.start(&[A, B, G1, G2]);
-    line.assert_g1_waits_for(&[C]);
-    line.start(&[C]);
-    line.ends_above_the_token();
-}
-
-#[test]
-fn a_lone_gateway_and_a_survivor_that_have_both_forgotten_wait_for_the_arbiter() {
-    let mut line =
-        Blackout::after_a_token(1, &[]).damage(C, Damage::Empty).damage(G1, Damage::Empty);
-    line.start(&[A, B, C]);
-    // It has a ceiling again, and must still know that it once had none.
-    line.story.restart(&[C]);
-    line.start(&[G1]);
-    line.assert_g1_waits_for(&[]);
-    line.admit_g1();
-    line.ends_above_the_token();
-}
-
-#[test]
-fn a_lone_blank_gateway_is_not_let_go_by_a_survivor_whose_disk_is_old() {
-    let mut line = Blackout::after_a_token(1, &[]).damage(C, Damage::Old).damage(G1, Damage::Empty);
-    line.start(&[A, B, C, G1]);
-    line.assert_g1_waits_for(&[]);
-    line.admit_g1();
-    line.ends_above_the_token();
-}
-
-/// The only gateway gets an empty disk, and C restarts meanwhile on its disk as it was when both fell silent.
-/// Either they were down all that time, or C drove under a token and was then put back from an image.
-fn a_lone_gateway_is_emptied_beside_a_restart(has_token: bool) -> Blackout {
-    let mut story = Story::driven(Setup { gateways: 1, ..Setup::default() });
-    story.part(&[A, B], &[C, G1]);
-    story.back_up(C);
-    if has_token {
-        story.wait(2_500);
-        let token = story.token_that_opens_a_generation(C, ms(60_000));
-        story.world.present(copy(C), token);
-        story.wait(500);
-    }
-    let token = story.epoch_at(G1).expect("it is driven");
-    assert_eq!(token.is_token(), has_token);
-    let down = story.inject_at(&[C, G1], Fault::PowerCut);
-    story.wait(if has_token { 0 } else { 3_000 });
-    story.reconnect();
-    let line = Blackout { story, token, down: [C, G1].into_iter().zip(down).collect() };
-    let line = if has_token { line.damage(C, Damage::Old) } else { line };
-    let mut line = line.damage(G1, Damage::Empty);
-    line.start(&[C]);
-    line
-}
-
-#[test]
-fn a_lone_blank_gateway_cannot_tell_a_copys_plain_restart_from_a_survivors_image() {
-    let [plain, image] = [false, true].map(|has_token| {
-        let mut line = a_lone_gateway_is_emptied_beside_a_restart(has_token);
-        let story = &mut line.story;
-        let known = [A, B, C].map(|it| {
-            (story.world.epoch_on_disk(it), story.readiness(it), story.status(it).loss.is_some())
-        });
-        line.start(&[G1]);
-        line.story.assert_that_epochs_never_overlapped();
-        if has_token {
-            line.assert_g1_waits_for(&[]);
-            line.admit_g1();
-            line.ends_above_the_token();
+fn a_gateway_with_no_sibling_in_reach_is_driven_above_a_token_whatever_its_disk_and_the_survivors()
+{
+    for (gateways, left_out) in [(1, &[][..]), (2, &[]), (2, &[G2]), (4, &[])] {
+        for (ours, survivors) in DISKS.into_iter().flat_map(|it| DISKS.map(|other| (it, other))) {
+            let mut line = Blackout::after_a_token(with(gateways), left_out);
+            line.damage(G1, ours);
+            line.damage(C, survivors);
+            line.goes_on_above_the_token_with(&[A, B, C, G1]);
         }
-        known
-    });
-    assert_eq!(plain, image);
+    }
+}
+
+#[test]
+fn a_sibling_that_the_token_left_out_does_not_mislead_a_gateway_while_the_survivor_is_away() {
+    for (gateways, damage) in [2, 4].into_iter().flat_map(|it| DISKS.map(|disk| (it, disk))) {
+        let mut line = Blackout::after_a_token(provisional(with(gateways)), &[G2]);
+        line.damage(G1, damage);
+        // They vouch for the copies' disks, and tell nobody an epoch.
+        let others = line.story.gateways().split_off(1);
+        line.story.plane = Some(Plane::Lease);
+        line.story.part(&others, &[A, B]);
+        line.story.part(&others[1..], &[G1, G2]);
+        line.goes_on_above_the_token_with(&[&[A, B, G1][..], &others].concat());
+    }
+}
+
+#[test]
+fn a_gateway_obeys_nobody_while_the_copies_that_missed_a_token_wait_for_the_third() {
+    for damage in DISKS {
+        let mut line = Blackout::after_a_token(with(4), &[G2]);
+        line.damage(G1, damage);
+        line.story.start(&[A, B, G1, G2]);
+        line.story.wait(8_000);
+        assert_eq!(line.story.epoch_at(G1), None);
+        line.goes_on_above_the_token_with(&[C, G3, G4]);
+    }
 }
 
 #[test]
 fn a_lone_blank_gateway_is_driven_though_a_copy_has_restarted_meanwhile() {
-    let mut line = a_lone_gateway_is_emptied_beside_a_restart(false);
-    line.start(&[G1]);
-    baton_known::still_fails("an-emptied-gateway-waits-beside-a-restart", "it stays dark", || {
-        assert!(line.story.epoch_at(G1).is_some(), "it stays dark");
-    });
-}
-
-#[test]
-fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
-    let mut line = Blackout::provisional_after_a_token(1, &[]).damage(C, Damage::Empty);
-    line.story.part(&[A, B], &[G1]);
-    line.story.plane = Some(Plane::Lease);
-    line.start(&[A, B, C]);
-    line.story.part(&[A, B], &[C]);
-    line.start(&[G1]);
-    line.story.world.admit(copy(C), gateway(G1));
-    line.story.wait(2_000);
-    let down = line.story.inject_at(&[C, G1], Fault::PowerCut);
-    line.story.world.damage(G1, Damage::Old);
-    line.story.reconnect();
-    line.story.heal(down);
-    line.story.wait(8_000);
-    line.ends_above_the_token();
-}
-
-#[test]
-fn by_default_a_lone_gateways_old_disk_is_not_confirmed_by_a_survivor_that_lost_its_own() {
-    let mut line = Blackout::after_a_token(1, &[]).damage(C, Damage::Empty).damage(G1, Damage::Old);
-    line.start(&[A, B, C, G1]);
-    line.assert_g1_waits_for(&[]);
-    line.admit_g1();
-    line.ends_above_the_token();
-}
-
-#[test]
-fn an_old_disk_is_not_confirmed_by_a_survivor_that_lost_its_own() {
-    let mut line = Blackout::after_a_token(2, &[]).damage(C, Damage::Empty).damage(G1, Damage::Old);
-    line.start(&[A, B, C, G1]);
-    line.assert_g1_waits_for(&[G2]);
-    line.start(&[G2]);
-    line.ends_above_the_token();
-}
-
-#[test]
-fn a_survivor_that_lost_its_disk_does_not_confirm_an_old_one_after_a_restart_either() {
-    let mut line = Blackout::after_a_token(2, &[]).damage(C, Damage::Empty).damage(G1, Damage::Old);
-    line.start(&[A, B, C]);
-    line.story.restart(&[C]);
-    line.start(&[G1]);
-    line.assert_g1_waits_for(&[G2]);
-    line.start(&[G2]);
-    line.ends_above_the_token();
-}
-
-#[test]
-fn a_survivor_that_lost_its_disk_does_not_confirm_an_old_one_though_it_has_saved_a_ceiling_since() {
-    let line = Blackout::after_a_token(2, &[G2]);
-    let mut line = line.damage(C, Damage::Empty).damage(G1, Damage::Old);
-    line.start(&[A, B, C, G2]);
-    assert!(line.story.world.epoch_on_disk(C).is_some(), "it has not voted");
-    line.story.restart(&[C]);
-    line.story.wait(4_000);
-    line.story.kill(&[G2]);
-    line.start(&[G1]);
-    line.assert_g1_waits_for(&[G2]);
-    line.admit_g1();
-    line.ends_above_the_token();
+    for has_token in [false, true] {
+        let mut story = Story::driven(with(1));
+        story.part(&[A, B], &[C, G1]);
+        story.back_up(C);
+        if has_token {
+            story.wait(2_500);
+            story.make_survivor(C);
+        }
+        let last = story.epoch_at(G1).expect("it is driven");
+        story.inject_at(&[C, G1], Fault::PowerCut);
+        story.reconnect();
+        if has_token {
+            story.world.damage(C, Damage::Old);
+        }
+        story.world.damage(G1, Damage::Empty);
+        story.start(&[C]);
+        story.wait(8_000);
+        story.start(&[G1]);
+        story.within(2_000, |story| story.epoch_at(G1) > Some(last));
+        story.end();
+    }
 }
 
 #[test]
@@ -256,88 +127,22 @@ fn gateways_that_all_lose_their_disks_under_running_copies_need_no_arbiter() {
 }
 
 #[test]
-fn an_old_disk_is_not_confirmed_by_one_sibling_of_three() {
-    let mut line = Blackout::provisional_after_a_token(4, &[G2]).damage(G1, Damage::Old);
-    line.story.plane = Some(Plane::Lease);
-    line.story.part(&[G2], &[A, B]);
-    line.start(&[A, B, G1, G2]);
-    line.assert_g1_waits_for(&[C, G3, G4]);
-    line.start(&[G3]);
-    line.ends_above_the_token();
-}
-
-#[test]
-fn by_default_the_copies_that_missed_a_token_wait_as_well_as_the_gateway_that_forgot_it() {
-    for damage in [Damage::Empty, Damage::Old] {
-        let mut line = Blackout::after_a_token(4, &[G2]).damage(G1, damage);
-        line.start(&[A, B, G1, G2]);
-        line.assert_g1_waits_for(&[A, B, C, G3, G4]);
-        line.start(&[C, G3, G4]);
-        line.ends_above_the_token();
-    }
-}
-
-#[test]
-fn a_pass_does_not_admit_a_later_life_of_its_gateway() {
-    let mut story = Story::driven(Setup::default());
-    story.kill(&[C]);
-    story.restart_with(G1, Damage::Empty);
-    story.wait(3_000);
-    let on_its_way = story.clog(&[A], &[G1]);
-    story.world.admit(copy(A), gateway(G1));
-    story.wait(10);
-    story.restart(&[G1]);
-    story.wait(3_000);
-    story.heal(on_its_way);
-    story.wait(3_000);
-    assert_eq!(story.epoch_at(G1), None);
-    story.world.admit(copy(A), gateway(G1));
-    story.within(2_000, |story| story.epoch_at(G1).is_some());
-    story.end();
-}
-
-#[test]
-fn a_pass_whose_epoch_was_altered_does_nothing() {
-    let mut line = Blackout::provisional_after_a_token(2, &[]).damage(G1, Damage::Empty);
-    // G2 vouches for the copies' disks, and is dead to the lease plane.
-    line.story.plane = Some(Plane::Lease);
-    line.story.part(&[G2], &[A, B, G1]);
-    line.start(&[A, B, G1, G2]);
-    let mut pass = line.story.world.sign_pass(copy(A), gateway(G1)).unwrap();
-    pass.terms.fence = Epoch::NONE;
-    line.story.world.deliver_pass(copy(A), pass);
-    line.story.wait(2_000);
-    line.assert_g1_waits_for(&[C, G2]);
-    line.admit_g1();
-    line.ends_above_the_token();
-}
-
-#[test]
-fn no_one_dead_node_keeps_a_gateway_with_a_sound_disk_dark() {
-    for gateways in 1..=4 {
+fn no_one_dead_node_keeps_a_gateway_dark_after_a_restart_or_a_reboot() {
+    for (gateways, stop) in
+        (1..=4).flat_map(|it| [Fault::Kill, Fault::PowerCut].map(|stop| (it, stop)))
+    {
         for dead in [C, G2].into_iter().take(gateways.into()) {
-            a_gateway_restarts_beside(dead, gateways, Fault::Kill);
+            let mut story = Story::driven(with(gateways));
+            story.kill(&[dead]);
+            story.restart_by(stop, G1);
+            story.wait(4_000);
+            assert!(
+                story.epoch_at(G1).is_some(),
+                "it stays dark: {gateways} gateways, {dead:?} dead"
+            );
+            story.end();
         }
     }
-}
-
-#[test]
-fn nor_one_that_has_rebooted() {
-    still_stays_dark_after_a_reboot(|stop| a_gateway_restarts_beside(C, 1, stop));
-    for gateways in 2..=4 {
-        for dead in [C, G2] {
-            a_gateway_restarts_beside(dead, gateways, Fault::PowerCut);
-        }
-    }
-}
-
-fn a_gateway_restarts_beside(dead: NodeId, gateways: u8, stop: Stop) {
-    let mut story = Story::driven(Setup { gateways, ..Setup::default() });
-    story.kill(&[dead]);
-    story.restart_by(stop, G1);
-    story.wait(4_000);
-    assert!(story.epoch_at(G1).is_some(), "it stays dark: {gateways} gateways, {dead:?} dead");
-    story.end();
 }
 
 #[test]
@@ -348,4 +153,96 @@ fn a_machine_with_a_copy_and_a_gateway_is_replaced_without_the_arbiter() {
     story.wait(5_000);
     assert!(story.epoch_at(G1).is_some());
     story.end();
+}
+
+/// C is cut off from all, and A and B drive the only gateway into a later era than its backup's. Then they die.
+/// Returns the last epoch, once C has restarted and the gateway is back on that disk.
+fn after_an_era_that_only_the_dead_know(damage: Option<Damage>) -> (Story, Epoch) {
+    let mut story = Story::driven(with(1));
+    story.back_up(G1);
+    story.world.keep_only_last_backup(G1);
+    story.part(&[C], &[A, B, G1]);
+    story.respawn(G1);
+    story.wait(3_000);
+    let last = story.epoch_at(G1).expect("it is driven");
+    story.inject_at(&[A, B, C, G1], Fault::PowerCut);
+    damage.into_iter().for_each(|damage| story.world.damage(G1, damage));
+    story.reconnect();
+    story.start(&[C, G1]);
+    story.wait(3_000);
+    (story, last)
+}
+
+#[test]
+fn a_token_is_above_an_era_that_only_a_restarted_gateways_disk_knows() {
+    let (mut story, last) = after_an_era_that_only_the_dead_know(None);
+    story.make_survivor(C);
+    assert!(story.epoch() > last && story.epoch() < last.next_era());
+    story.end();
+}
+
+#[test]
+fn a_token_for_gateways_that_are_all_blank_opens_a_generation_above_all_that_they_forgot() {
+    let (mut story, last) = after_an_era_that_only_the_dead_know(Some(Damage::Empty));
+    story.make_survivor(C);
+    let token = story.epoch();
+    assert!(token > last && token.opens_generation());
+    story.start(&[A, B]);
+    story.within(5_000, |story| story.epoch_at(G1) > Some(token));
+    story.end();
+}
+
+// Limit: a-token-can-be-below-a-forgotten-era
+#[test]
+fn a_token_is_below_an_era_that_nobody_who_takes_part_remembers_and_the_next_majority_is_not() {
+    let (mut story, last) = after_an_era_that_only_the_dead_know(Some(Damage::Old));
+    let petition = story.world.petition(copy(C), ms(60_000), false).unwrap();
+    assert!(story.world.forgets_an_era(&petition));
+    story.make_survivor(C);
+    assert!(story.epoch() < last);
+    story.start(&[A, B]);
+    story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+    assert!(story.epoch() > last);
+}
+
+// Limit: a-second-lost-disk-hides-a-generation
+#[test]
+fn a_majority_stays_below_a_generation_that_every_running_node_has_forgotten() {
+    let mut story = Story::driven(with(1));
+    story.part(&[A, B], &[C, G1]);
+    story.restart(&[C]);
+    story.restart_with(G1, Damage::Empty);
+    story.wait(3_000);
+    story.make_survivor(C);
+    let token = story.epoch();
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Empty);
+    story.reconnect();
+    story.wait(4_000);
+    assert!(token.opens_generation() && story.epoch_at(G1).is_some_and(|it| it < token));
+}
+
+#[test]
+fn a_reseed_beside_a_hidden_majority_is_below_that_majoritys_next_era() {
+    let mut story = Story::driven(with(1));
+    story.part(&[A, B], &[C, G1]);
+    story.survive(C, true);
+    story.wait(1_000);
+    let token = story.epoch_at(G1).expect("the survivor drives");
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Empty);
+    story.reconnect();
+    story.within(4_000, |story| story.epoch_at(G1) > Some(token));
+    assert!(token.is_token());
+    story.assert_that_epochs_never_overlapped();
+}
+
+#[test]
+fn a_reseeded_majority_is_above_an_era_that_every_disk_has_forgotten() {
+    let (mut story, last) = after_an_era_that_only_the_dead_know(Some(Damage::Old));
+    [A, B].into_iter().for_each(|lost| story.world.damage(lost, Damage::Empty));
+    story.start(&[A, B]);
+    story.survive(C, true);
+    story.within(8_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+    assert!(story.epoch().generation() > last.generation());
 }

@@ -202,7 +202,7 @@ fn a_gateway_that_hears_its_holder_keeps_its_lease_through_half_a_second_of_not_
 }
 
 /// Its reports are still in a queue, and come for seconds after its next life has begun to answer probes.
-/// That one waits for C, and so is never ready.
+/// That one never gets its floor, and so is never ready.
 #[test]
 fn a_gateways_last_life_does_not_pass_for_one_that_hears() {
     for phase in (0..300).step_by(60) {
@@ -211,6 +211,8 @@ fn a_gateways_last_life_does_not_pass_for_one_that_hears() {
         let to_copies = Links { from: vec![G2], to: vec![A, B], only: None };
         let queue = story.inject(Fault::Delay(to_copies, ms(4_000)));
         story.wait(4_000);
+        story.cut(&[B], &[G2]);
+        story.lose_answers_to_starting_gateways();
         story.restart_with(G2, Damage::Empty);
         story.heal(queue);
         story.forget();

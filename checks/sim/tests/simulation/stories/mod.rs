@@ -21,6 +21,7 @@ mod doses;
 mod early_votes;
 mod eras_and_tokens;
 mod failed_writes;
+mod floors;
 mod forgetting;
 mod half_working_links;
 mod holder_histories;
@@ -110,13 +111,6 @@ fn provisional(setup: Setup) -> Setup {
 
 /// How a node goes down: its process alone, or its whole machine.
 type Stop = fn(NodeId) -> Fault;
-
-/// Tells a story in which a gateway ought to be driven again after its machine has rebooted.
-fn still_stays_dark_after_a_reboot(story: impl FnOnce(Stop)) {
-    baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "it stays dark", || {
-        story(Fault::PowerCut)
-    });
-}
 
 struct Story {
     world: World,
@@ -245,7 +239,7 @@ impl Story {
         self.world.grant(terms)
     }
 
-    /// As if a gateway had just started: no era is above it, and no ceiling.
+    /// As if nobody knew an era: no era is above it, and no ceiling.
     fn token_that_opens_a_generation(&mut self, survivor: NodeId, duration: Duration) -> Token {
         let mut terms = self.world.petition(copy(survivor), duration, false).unwrap();
         terms.epoch = Epoch::of_token(terms.number, copy(survivor));
@@ -262,18 +256,32 @@ impl Story {
         self.restart_by(Fault::Kill, node);
     }
 
-    /// The same for a gateway whose volume is rolled back meanwhile.
-    fn respawn_on_an_old_volume(&mut self, node: NodeId) {
+    /// The same on a snapshot of its disk, with no reboot.
+    fn respawn_on_a_snapshot(&mut self, node: NodeId) {
         let down = self.kill(&[node]);
-        self.world.restore_volume(gateway(node));
+        self.world.damage(node, Damage::Old);
         self.heal(down);
     }
 
-    /// The same on a snapshot of its whole machine, memory and all, which it cannot tell from the present.
-    fn respawn_on_a_snapshot(&mut self, node: NodeId) {
-        let down = self.kill(&[node]);
-        self.world.restore_snapshot(gateway(node));
-        self.heal(down);
+    fn lose_answers_to_starting_gateways(&mut self) {
+        self.world.forge(|plane, bytes| {
+            let message = postcard::from_bytes(bytes).ok().filter(|_| plane == Plane::Lease);
+            if matches!(message, Some(baton_line::Message::Lease(baton_lease::Message::Floor(_)))) {
+                bytes.clear();
+            }
+        });
+    }
+
+    /// Restarts a gateway, and freezes it in its silence until the faults are healed. Its sibling's restart opens the
+    /// era of its floor meanwhile, so it will then be driven with no election.
+    fn freeze_at_its_start(&mut self, node: NodeId, sibling: NodeId) -> Vec<FaultId> {
+        self.respawn(node);
+        self.wait(10);
+        let frozen =
+            [self.inject(Fault::Stall(node, None)), self.inject(Fault::ClockRate(node, -100))];
+        self.respawn(sibling);
+        self.wait(2_000);
+        frozen.concat()
     }
 
     /// The epoch that the gateway has obeyed within the last two cycles.

@@ -132,14 +132,12 @@ fn after_a_token_that_the_majority_missed(restart: impl FnOnce(&mut Story)) {
 }
 
 #[test]
-fn a_gateway_that_loses_its_disk_learns_of_the_token_from_the_arbiter() {
+fn a_gateway_that_loses_its_disk_is_driven_above_a_token_that_nobody_tells_it_of() {
     after_a_token_that_the_majority_missed(|story| {
         story.restart_with(G1, Damage::Empty);
         story.reconnect();
         story.part(&[A, B, G1], &[G2]);
         story.wait(3_000);
-        story.world.admit(copy(A), gateway(G1));
-        story.wait(10);
     });
 }
 
@@ -157,10 +155,8 @@ fn both_reboot_on_old_disks(story: &mut Story) {
 }
 
 #[test]
-fn so_it_does_when_both_have_rebooted() {
-    still_stays_dark_after_a_reboot(|_| {
-        after_a_token_that_the_majority_missed(both_reboot_on_old_disks)
-    });
+fn a_starting_sibling_answers_from_its_log_when_both_have_rebooted() {
+    after_a_token_that_the_majority_missed(both_reboot_on_old_disks);
 }
 
 /// The survivor's ceiling is gone, so that log is all that is left of the token.

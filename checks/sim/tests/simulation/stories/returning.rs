@@ -45,7 +45,6 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
     [B, G1, G2].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
     story.heal([dead, down].concat());
     story.wait(2_000);
-    [G1, G2].into_iter().for_each(|node| story.world.admit(copy(A), gateway(node)));
     story.wait(1_000);
     assert!(story.holder().is_some() && story.epoch() > before);
     story.end();
@@ -146,7 +145,7 @@ fn a_restarted_gateway_is_driven_again_while_the_other_carries_on() {
     story.restart_with(G2, Damage::Empty);
     story.wait(3_000);
     assert!((ms(1_501)..ms(2_000)).contains(&story.gap_at(G2)), "{:?}", story.gap_at(G2));
-    assert_eq!((story.gap_at(G1) < ms(120), story.epoch()), (true, epoch));
+    assert_eq!((story.gap_at(G1) < ms(120), story.epoch()), (true, epoch.next_era()));
     story.end();
 }
 

@@ -1,4 +1,4 @@
-//! A gateway that restarts beside absent nodes waits for as long as it must, and no longer.
+//! A gateway that restarts beside absent nodes needs only a majority, and its epoch does not fall.
 
 use baton_line::Record;
 
@@ -13,7 +13,7 @@ fn after_a_token(gateways: u8) -> (Story, Epoch) {
     after_a_token_for_restarted(&[], gateways)
 }
 
-/// The same, with a token that opens a generation if any gateway has `restarted` before it.
+/// The same, if these gateways have `restarted` just before it.
 fn after_a_token_for_restarted(restarted: &[NodeId], gateways: u8) -> (Story, Epoch) {
     let mut story = with_gateways(gateways);
     let token = story.drive_under_a_hidden_token(restarted);
@@ -32,19 +32,6 @@ impl Story {
     }
 }
 
-fn has_not_fallen(story: &Story, token: Epoch) {
-    assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
-}
-
-fn waits_and_then_goes_on_above(mut story: Story, token: Epoch, absent: Vec<FaultId>) {
-    story.reconnect();
-    story.wait(10_000);
-    assert_eq!(story.epoch_at(G1), None);
-    story.heal(absent);
-    story.within(8_000, |story| story.epoch_at(G1) > Some(token));
-    story.end();
-}
-
 /// The state of the last majority is not the gateway's last, so the judge also holds it to saying so.
 fn goes_on_above_unaided(mut story: Story, token: Epoch) {
     story.reconnect();
@@ -54,94 +41,40 @@ fn goes_on_above_unaided(mut story: Story, token: Epoch) {
 }
 
 #[test]
-fn a_lone_gateway_with_an_old_disk_waits_for_the_survivor() {
-    let (mut story, token) = after_a_token(1);
-    let absent = story.kill(&[C]);
-    story.restart_with(G1, Damage::Old);
-    waits_and_then_goes_on_above(story, token, absent);
+fn a_lone_gateway_on_any_old_disk_is_driven_above_its_token_without_the_survivor() {
+    let restores: [fn(&mut Story, NodeId); 4] = [
+        from_an_image,
+        Story::respawn_on_a_snapshot,
+        |story, node| {
+            let down = story.kill(&[node]);
+            story.world.restore_files(node);
+            story.heal(down);
+        },
+        |story, node| {
+            from_an_image(story, node);
+            story.wait(5_000);
+            story.respawn(node);
+        },
+    ];
+    for (restore, restarted) in restores.into_iter().flat_map(|it| [(it, &[][..]), (it, &[G1])]) {
+        let (mut story, token) = after_a_token_for_restarted(restarted, 1);
+        story.kill(&[C]);
+        restore(&mut story, G1);
+        goes_on_above_unaided(story, token);
+    }
 }
 
 #[test]
-fn a_lone_gateway_on_a_snapshot_is_driven_above_its_token_without_the_survivor() {
-    let (mut story, token) = after_a_token(1);
-    story.kill(&[C]);
-    story.respawn_on_a_snapshot(G1);
-    goes_on_above_unaided(story, token);
-}
-
-#[test]
-fn a_lone_gateway_whose_files_were_restored_waits_for_the_survivor() {
-    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
-    let (absent, down) = (story.kill(&[C]), story.kill(&[G1]));
-    story.world.restore_files(gateway(G1));
-    story.heal(down);
-    waits_and_then_goes_on_above(story, token, absent);
-}
-
-#[test]
-fn an_image_of_a_whole_disk_hides_no_token_for_a_gateway_that_had_just_started() {
-    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
-    story.kill(&[C]);
-    story.restart_with(G1, Damage::Old);
-    story.reconnect();
-    story.wait(5_000);
-    assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
-}
-
-#[test]
-fn nor_does_an_image_that_is_still_in_doubt_when_its_process_restarts() {
-    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
-    let absent = story.kill(&[C]);
-    story.restart_with(G1, Damage::Old);
-    story.reconnect();
-    story.wait(5_000);
-    story.respawn(G1);
-    waits_and_then_goes_on_above(story, token, absent);
-}
-
-#[test]
-fn nor_does_a_snapshot_that_is_mounted_with_no_reboot() {
-    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
-    story.kill(&[C]);
-    story.respawn_on_an_old_volume(G1);
-    goes_on_above_unaided(story, token);
-}
-
-/// A, B and G1 see exactly what they see when there was no token, and then owe it output.
-#[test]
-fn nor_does_a_snapshot_of_the_whole_machine_with_its_memory() {
-    let mut story = with_gateways(1);
-    story.part(&[A, B], &[C, G1]);
-    story.wait(6_500);
-    story.kill(&[C]);
-    story.respawn(G1);
-    story.reconnect();
-    story.wait(5_000);
-    assert!(story.epoch_at(G1).is_some());
-
-    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
-    story.kill(&[C]);
-    story.respawn_on_a_snapshot(G1);
-    story.reconnect();
-    story.wait(5_000);
-    baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
-        assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
-    });
-}
-
-#[test]
-fn nor_do_images_of_both_the_gateway_and_the_survivor() {
+fn images_of_both_the_survivor_and_a_gateway_that_had_just_started_hide_no_token() {
     let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
     story.restart_with(C, Damage::Old);
     story.restart_with(G1, Damage::Old);
     story.reconnect();
     story.wait(10_000);
-    baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
-        assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
-    });
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
 }
 
-/// C dies, and G1 and G2 go back to disks from before its token, which opens a generation if any gateway has `restarted`.
+/// C dies, and G1 and G2 go back to disks from before its token, for which these had just `restarted`.
 fn after_two_gateways_forget(
     restarted: &[NodeId],
     restore: fn(&mut Story, NodeId),
@@ -158,40 +91,24 @@ fn after_two_gateways_forget(
 }
 
 #[test]
-fn two_gateways_on_images_do_not_confirm_each_other() {
+fn two_gateways_on_old_disks_are_both_driven_above_the_token() {
     for restarted in [&[][..], &[G1]] {
-        let (mut story, token) = after_two_gateways_forget(restarted, from_an_image);
-        assert_eq!([G1, G2].map(|gateway| story.epoch_at(gateway)), [None; 2]);
-        story.world.admit(copy(A), gateway(G1));
-        story.within(4_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > Some(token));
-        story.end();
+        for restore in [from_an_image, Story::respawn_on_a_snapshot] {
+            let (story, token) = after_two_gateways_forget(restarted, restore);
+            assert!(story.epoch_at(G1).min(story.epoch_at(G2)) > Some(token), "the epoch fell");
+        }
     }
 }
 
-#[test]
-fn a_survivor_that_cannot_catch_up_still_tells_two_images_of_its_generation() {
-    let (mut story, token) = after_two_gateways_forget(&[G1], from_an_image);
-    story.inject(Fault::Stall(C, Some(Plane::Points)));
-    story.part(&[C], &[A, B]);
-    story.start(&[C]);
-    story.within(4_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > Some(token));
-    story.end();
-}
-
-/// There is no token, but A and B cannot know that. Returns what keeps C down.
-fn after_both_gateways_start_beside_a_dead_copy(stop: Stop) -> (Story, Vec<FaultId>) {
+/// There is no token, but A and B cannot know that.
+fn both_are_driven_beside_a_dead_copy(stop: Stop) {
     let mut story = with_gateways(2);
     story.part(&[A, B], &[C, G1, G2]);
     story.wait(6_500);
-    let absent = story.kill(&[C]);
+    story.kill(&[C]);
     [G1, G2].into_iter().for_each(|gateway| story.restart_by(stop, gateway));
     story.reconnect();
     story.wait(5_000);
-    (story, absent)
-}
-
-fn both_are_driven_beside_a_dead_copy(stop: Stop) {
-    let (story, _) = after_both_gateways_start_beside_a_dead_copy(stop);
     assert!(story.epoch_at(G1).is_some(), "it stays dark");
     story.end();
 }
@@ -204,26 +121,7 @@ fn two_gateways_that_restart_beside_a_dead_copy_are_driven() {
 /// Every node that runs sees just what it sees when the gateways are images, and C was a survivor.
 #[test]
 fn two_gateways_that_reboot_beside_a_dead_copy_are_driven_if_there_was_no_token() {
-    still_stays_dark_after_a_reboot(both_are_driven_beside_a_dead_copy);
-}
-
-#[test]
-fn their_wait_ends_when_the_copy_returns_or_is_replaced_or_either_is_admitted() {
-    let remedies: [fn(&mut Story, Vec<FaultId>); 3] = [
-        |story, absent| story.heal(absent),
-        |story, absent| {
-            story.world.damage(C, Damage::Empty);
-            story.heal(absent);
-        },
-        |story, _| story.world.admit(copy(A), gateway(G2)),
-    ];
-    for remedy in remedies {
-        let (mut story, absent) = after_both_gateways_start_beside_a_dead_copy(Fault::PowerCut);
-        remedy(&mut story, absent);
-        story.within(4_000, |story| story.epoch_at(G1).and(story.epoch_at(G2)).is_some());
-        story.wait(1_000);
-        story.end();
-    }
+    both_are_driven_beside_a_dead_copy(Fault::PowerCut);
 }
 
 #[test]
@@ -243,7 +141,7 @@ fn gateways_that_reboot_in_turn_beside_a_dead_copy_wait_for_nobody() {
 }
 
 #[test]
-fn nor_do_two_images_mislead_a_majority_whose_clocks_stood_still() {
+fn no_epoch_falls_at_two_images_under_a_majority_whose_clocks_stood_still() {
     let mut story = with_gateways(2);
     story.back_up(G2);
     let stalls = story.inject_at(&[A, B], |node| Fault::Stall(node, None));
@@ -255,9 +153,7 @@ fn nor_do_two_images_mislead_a_majority_whose_clocks_stood_still() {
     story.heal([clocks, stalls].concat());
     story.reconnect();
     story.wait(5_000);
-    baton_known::still_fails("a-token-is-forgotten-by-all", "the epoch fell", || {
-        has_not_fallen(&story, token)
-    });
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
 }
 
 #[test]
@@ -273,23 +169,6 @@ fn a_gateway_on_an_image_learns_of_a_token_from_a_sibling_at_work_with_no_copy_i
         story.wait(1_000);
         story.end();
     }
-}
-
-#[test]
-fn nor_do_two_on_old_volumes() {
-    for restarted in [&[][..], &[G1]] {
-        let (story, token) = after_two_gateways_forget(restarted, Story::respawn_on_an_old_volume);
-        assert!(story.epoch_at(G1) > Some(token));
-    }
-}
-
-#[test]
-fn nor_do_two_on_snapshots() {
-    let (story, token) = after_two_gateways_forget(&[], Story::respawn_on_a_snapshot);
-    assert_eq!(token.generation(), 0);
-    baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
-        has_not_fallen(&story, token)
-    });
 }
 
 /// Hands the line on until the next election must open an era, and returns its holder.
@@ -344,7 +223,7 @@ fn a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced() {
 }
 
 #[test]
-fn nor_if_the_backer_restarts_while_that_fence_is_on_its_way() {
+fn a_fence_whose_backer_has_restarted_takes_no_token_to_a_forgotten_era() {
     let mut story = with_gateways(1);
     let [claimant, backer, holder] = before_a_claim_that_only_a_starting_copy_backs(&mut story);
     story.until(Path::FenceSent);
@@ -358,9 +237,7 @@ fn nor_if_the_backer_restarts_while_that_fence_is_on_its_way() {
     story.part(&[backer], &[G1]);
     story.heal(late);
     let token = after_a_snapshot_has_hidden(claimant, &mut story);
-    baton_known::still_fails("a-snapshot-hides-a-token", "the epoch fell", || {
-        has_not_fallen(&story, token)
-    });
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
 }
 
 /// A is away while the others' ceilings rise, so only the backer's covers the claim whose fence is held up.
@@ -409,7 +286,8 @@ fn a_copy_that_started_on_the_gateways_word_makes_no_later_start_wait_for_a_disk
 
 #[test]
 fn a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token() {
-    for (phase, is_seen) in (0..300).step_by(50).flat_map(|it| [(it, true), (it, false)]) {
+    let restores = [from_an_image, Story::respawn_on_a_snapshot];
+    for (phase, restore) in (0..300).step_by(50).flat_map(|at| restores.map(|it| (at, it))) {
         let mut story = with_gateways(1);
         story.back_up(G1);
         story.wait(phase);
@@ -420,42 +298,31 @@ fn a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token() 
         let token = story.token_for(C, ms(60_000));
         story.world.present(copy(C), token);
         story.within(3_000, |story| story.epoch().is_token());
-        let (token, absent) = (story.epoch(), story.kill(&[C]));
-        if is_seen {
-            story.restart_with(G1, Damage::Old);
-            waits_and_then_goes_on_above(story, token, absent);
-        } else {
-            story.respawn_on_a_snapshot(G1);
-            goes_on_above_unaided(story, token);
-        }
+        let token = story.epoch();
+        story.kill(&[C]);
+        restore(&mut story, G1);
+        goes_on_above_unaided(story, token);
     }
 }
 
 #[test]
 fn a_blank_sibling_does_not_confirm_an_old_disk() {
     let (mut story, token) = after_a_token_for_restarted(&[G1], 3);
-    let absent = story.kill(&[C, G3]);
+    story.kill(&[C, G3]);
     let down = story.inject_at(&[G1, G2], Fault::PowerCut);
     story.world.damage(G1, Damage::Old);
     story.world.damage(G2, Damage::Empty);
     story.heal(down);
-    waits_and_then_goes_on_above(story, token, absent);
+    story.reconnect();
+    story.wait(4_000);
+    assert!(story.epoch_at(G1) > Some(token) && story.is_approximate(G1));
 }
 
 #[test]
 fn a_gateway_that_restarts_at_once_beside_dead_nodes_is_driven_before_its_safe_state() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[G2]), (2, &[C, G2]), (4, &[C, G3, G4])] {
         restarts_at_once_beside(dead, gateways, Fault::Kill);
-    }
-}
-
-#[test]
-fn so_is_one_that_reboots_at_once() {
-    restarts_at_once_beside(&[G2], 2, Fault::PowerCut);
-    for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
-        baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "did not come", || {
-            restarts_at_once_beside(dead, gateways, Fault::PowerCut)
-        });
+        restarts_at_once_beside(dead, gateways, Fault::PowerCut);
     }
 }
 
@@ -493,32 +360,13 @@ fn after_a_slow_restart(gateways: u8, dead: &[NodeId], stop: Stop) -> Story {
 }
 
 #[test]
-fn the_arbiter_admits_a_gateway_that_nobody_can_vouch_for() {
-    for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2])] {
-        let mut story = after_a_slow_restart(gateways, dead, Fault::PowerCut);
-        assert_eq!(story.epoch_at(G1), None);
-        story.world.admit(copy(A), gateway(G1));
-        story.within(2_000, |story| story.epoch_at(G1).is_some());
-        story.end();
-    }
-}
-
-#[test]
 fn a_majority_drives_a_gateway_that_returns_beside_a_dead_machine() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
-        let story = after_a_slow_restart(gateways, dead, Fault::Kill);
-        assert!(story.epoch_at(G1).is_some(), "it stays dark");
-        story.end();
-    }
-}
-
-#[test]
-fn so_it_does_after_a_reboot() {
-    for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
-        still_stays_dark_after_a_reboot(|stop| {
+        for stop in [Fault::Kill, Fault::PowerCut] {
             let story = after_a_slow_restart(gateways, dead, stop);
             assert!(story.epoch_at(G1).is_some(), "it stays dark");
-        });
+            story.end();
+        }
     }
 }
 
@@ -539,8 +387,8 @@ fn a_majority_drives_a_lone_gateway_that_restarts_at_once_as_its_holder_dies() {
 }
 
 #[test]
-fn and_one_that_reboots_as_its_holder_dies() {
-    still_stays_dark_after_a_reboot(restarts_at_once_as_its_holder_dies);
+fn a_majority_drives_a_lone_gateway_that_reboots_as_its_holder_dies() {
+    restarts_at_once_as_its_holder_dies(Fault::PowerCut);
 }
 
 fn restarts_at_once_as_its_holder_dies(stop: Stop) {
@@ -633,7 +481,7 @@ fn so_it_does_if_the_gateways_files_were_restored_with_the_copy() {
 fn after_a_token_that_took_no_time_for(
     frozen: &[NodeId],
     restore: fn(&mut Story, NodeId),
-) -> (Story, Epoch, Vec<FaultId>) {
+) -> (Story, Epoch) {
     let mut story = with_gateways(1);
     story.back_up(G1);
     story.part(&[A, B], &[C, G1]);
@@ -641,11 +489,12 @@ fn after_a_token_that_took_no_time_for(
     let clocks = story.inject_at(frozen, |node| Fault::ClockRate(node, -100));
     story.wait(3_000);
     story.make_survivor(C);
-    let (token, absent) = (story.epoch(), story.kill(&[C]));
+    let token = story.epoch();
+    story.kill(&[C]);
     restore(&mut story, G1);
     story.wait(1_500);
     story.heal([clocks, stalls].concat());
-    (story, token, absent)
+    (story, token)
 }
 
 fn from_an_image(story: &mut Story, node: NodeId) {
@@ -654,41 +503,23 @@ fn from_an_image(story: &mut Story, node: NodeId) {
 
 #[test]
 fn a_holder_whose_clock_stood_still_through_a_token_cannot_vouch_for_a_gateway() {
-    let (story, token, absent) = after_a_token_that_took_no_time_for(&[A], from_an_image);
-    waits_and_then_goes_on_above(story, token, absent);
-    let (story, token, _) = after_a_token_that_took_no_time_for(&[A], Story::respawn_on_a_snapshot);
-    goes_on_above_unaided(story, token);
+    for restore in [from_an_image, Story::respawn_on_a_snapshot] {
+        let (story, token) = after_a_token_that_took_no_time_for(&[A], restore);
+        goes_on_above_unaided(story, token);
+    }
 }
 
 #[test]
-fn nor_can_a_whole_majority_whose_clocks_stood_still() {
-    let (story, token, absent) = after_a_token_that_took_no_time_for(&[A, B], from_an_image);
-    waits_and_then_goes_on_above(story, token, absent);
-}
-
-#[test]
-fn an_epoch_does_not_fall_on_a_snapshot_though_a_whole_majoritys_clocks_stood_still() {
-    let (mut story, token, _) =
-        after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_a_snapshot);
-    story.reconnect();
-    story.wait(5_000);
-    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-}
-
-#[test]
-fn nor_does_control_go_on_unannounced_from_before_the_token() {
-    let (story, token, _) =
-        after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_an_old_volume);
-    goes_on_above_unaided(story, token);
-}
-
-#[test]
-fn nor_does_it_on_a_snapshot_of_the_whole_machine() {
-    let (story, token, _) =
-        after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_a_snapshot);
-    baton_known::still_fails("a-snapshot-hides-a-token", "and forgets", || {
-        goes_on_above_unaided(story, token)
-    });
+fn if_a_whole_majoritys_clocks_stood_still_the_epoch_rises_but_control_goes_on_from_before_the_token()
+ {
+    for restore in [from_an_image, Story::respawn_on_a_snapshot] {
+        let (mut story, token) = after_a_token_that_took_no_time_for(&[A, B], restore);
+        story.reconnect();
+        story.wait(5_000);
+        assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
+        // Limit: an-old-state-passes-for-exact
+        assert!(!story.is_approximate(G1));
+    }
 }
 
 #[test]
@@ -810,41 +641,22 @@ fn after_losing_every_trace_of_a_life(restore: fn(&mut Story, NodeId)) -> Story 
 
 #[test]
 fn gateways_on_images_from_before_their_first_lives_do_not_start_as_new() {
-    let story = after_losing_every_trace_of_a_life(from_an_image);
-    assert!(story.is_approximate(G1));
-    story.end();
-}
-
-/// A pass says that there has been no token, and nothing of elections. It comes by a copy that remembers none.
-#[test]
-fn nor_does_one_that_the_arbiter_admits() {
-    let mut story = Story::steady(Setup { copies: 5, has_logic: true, ..Setup::default() }, 0);
-    let away = story.part(&[A, B, D, E, G2], &[C, G1]);
-    story.world.lose_log(gateway(G1));
-    from_an_image(&mut story, G1);
-    story.restart_with(C, Damage::Empty);
-    story.wait(3_000);
-    story.world.admit(copy(C), gateway(G1));
-    story.wait(100);
-    story.kill(&[A]);
-    story.wait(2_000);
-    story.heal(away);
-    story.within(8_000, |story| story.epoch_at(G1).is_some());
-    story.wait(1_000);
-    assert!(story.is_approximate(G1));
-    story.end();
+    for restore in [from_an_image, Story::respawn_on_a_snapshot] {
+        let story = after_losing_every_trace_of_a_life(restore);
+        assert!(story.is_approximate(G1));
+        story.end();
+    }
 }
 
 #[test]
-fn nor_do_those_whose_volumes_went_back_so_far() {
-    let story = after_losing_every_trace_of_a_life(Story::respawn_on_an_old_volume);
-    assert!(story.is_approximate(G1));
-    story.end();
-}
-
-#[test]
-fn gateways_on_snapshots_from_before_their_first_start_pass_for_a_new_line() {
-    let story = after_losing_every_trace_of_a_life(Story::respawn_on_a_snapshot);
+fn a_line_whose_nodes_all_go_back_to_before_their_first_start_passes_for_new() {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    let down = story.inject_at(&story.nodes(), Fault::PowerCut);
+    story.nodes().into_iter().for_each(|node| story.world.damage(node, Damage::Old));
+    [G1, G2].into_iter().for_each(|node| story.world.lose_log(gateway(node)));
+    story.heal(down);
+    story.wait(4_000);
+    assert!(story.epoch_at(G1).is_some());
     // Limit: a-snapshot-passes-for-a-new-line
     assert!(!story.is_approximate(G1), "it has noticed a life that left no trace");
 }
@@ -865,21 +677,26 @@ fn a_token_works_though_only_a_gateway_that_it_leaves_out_has_reached_a_new_era(
 }
 
 #[test]
-fn a_token_is_above_an_era_that_only_a_gateway_which_it_leaves_out_knows_of() {
+fn a_token_orders_only_the_gateways_that_it_covers_and_the_next_majority_is_above_all() {
     let mut story = with_gateways(2);
+    let before = story.epoch();
     story.part(&[A, B, G2], &[C, G1]);
     story.respawn(G2);
-    story.within(6_000, |story| story.epoch_at(G2) >= Some(Epoch::NONE.next_era()));
+    story.within(6_000, |story| story.epoch_at(G2) >= Some(before.next_era()));
     let obeyed = story.epoch_at(G2);
-    story.kill(&[A, B, G2]);
+    let down = story.kill(&[A, B, G2]);
     story.wait(2_000);
     story.make_survivor(C);
-    assert!(story.epoch_at(G1) > obeyed, "the line went back to an older epoch");
-    story.end();
+    // Limit: a-token-can-be-below-a-forgotten-era
+    assert!(story.epoch_at(G1) > Some(before) && story.epoch_at(G1) < obeyed);
+    story.reconnect();
+    story.heal(down);
+    story.within(5_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > obeyed);
 }
 
 #[test]
-fn a_survivor_that_has_restarted_remembers_a_token_that_left_out_the_gateways_siblings() {
+fn no_epoch_falls_after_a_token_that_only_an_old_disk_knew_of_though_its_siblings_are_reconnected()
+{
     let mut story = with_gateways(3);
     story.back_up(G1);
     story.part(&[A, B], &[C, G1]);
@@ -894,7 +711,8 @@ fn a_survivor_that_has_restarted_remembers_a_token_that_left_out_the_gateways_si
     story.heal(down);
     story.within(5_000, |story| story.epoch_at(G1).is_some());
     assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-    story.end();
+    // Limit: an-old-state-passes-for-exact
+    assert!(!story.is_approximate(G1));
 }
 
 #[test]

@@ -110,37 +110,28 @@ fn a_gateway_with_an_old_disk_learns_of_the_token_from_its_sibling() {
 }
 
 #[test]
-fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() {
+fn a_gateway_with_an_old_disk_learns_of_a_generation_from_one_sibling_of_two() {
     let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
-    let away = story.part(&[A, B], &[C, G1, G2, G3]);
+    let away = story.part(&[A, B], &[C, G1]);
+    story.part(&[A, B], &[G2, G3]);
     story.wait(2_000);
     let token = story.token_that_opens_a_generation(C, MINUTE);
     story.world.present(copy(C), token);
     story.wait(500);
     let token_epoch = story.epoch_at(G1).expect("the survivor drives");
 
-    // All who know of the token are gone, and the majority that returns never heard of it.
-    story.inject_at(&[C, G3], Fault::Kill);
-    let down = story.inject(Fault::Kill(G2));
+    story.kill(&[C, G3]);
     story.restart_with(G1, Damage::Old);
     story.heal(away);
-    story.wait(6_000);
-    assert_eq!(story.epoch_at(G1), None);
-
-    story.heal(down);
     story.wait(4_000);
     assert!(story.epoch_at(G1) > Some(token_epoch));
     story.end();
 }
 
 #[test]
-fn of_two_gateways_with_one_disk_between_them_the_blank_one_waits_to_be_admitted() {
+fn two_gateways_with_one_disk_between_them_are_both_driven_beside_a_dead_machine() {
     one_gateway_restarts_and_one_is_emptied(Fault::Kill);
-}
-
-#[test]
-fn only_the_blank_one_waits_after_a_reboot_too() {
-    still_stays_dark_after_a_reboot(one_gateway_restarts_and_one_is_emptied);
+    one_gateway_restarts_and_one_is_emptied(Fault::PowerCut);
 }
 
 fn one_gateway_restarts_and_one_is_emptied(stop: Stop) {
@@ -149,10 +140,6 @@ fn one_gateway_restarts_and_one_is_emptied(stop: Stop) {
     story.restart_by(stop, G1);
     story.restart_with(G2, Damage::Empty);
     story.wait(4_000);
-    assert!(story.epoch_at(G1).is_some(), "it stays dark");
-    assert!(story.epoch_at(G2).is_none());
-    story.world.admit(copy(A), gateway(G2));
-    story.wait(500);
     assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_some());
     story.end();
 }
@@ -164,9 +151,7 @@ fn a_gateway_obeys_no_token_that_a_restart_could_make_it_forget() {
 
 #[test]
 fn a_gateway_obeys_no_token_that_a_blackout_could_make_it_forget() {
-    baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "[None, None]", || {
-        ends_with_the_majority_at_g1(after_a_token_that_no_gateway_could_save(Fault::PowerCut))
-    });
+    ends_with_the_majority_at_g1(after_a_token_that_no_gateway_could_save(Fault::PowerCut));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a copy waits for, and what an operator can do about it, in plain words.
 
 use baton_api::{Link, State, Status, Wait};
-use baton_lease::{self as lease, Awaited, GatewayView, Readiness};
+use baton_lease::{self as lease, GatewayView, Readiness};
 use baton_model::{GatewayId, Gateways, Line, NodeId};
 use baton_points::{self as points, Standing, Waiting};
 
@@ -343,13 +343,12 @@ fn for_neighbours(
     });
     let is_driving = status.holder.as_ref() == Some(&status.copy);
     let gateways = status.gateways.iter().zip(&lease.gateways).filter_map(|(gateway, view)| {
-        match view.filter(|_| gateway.link == Link::Up).and_then(|view| view.report.awaited) {
-            Some(awaited) => Some(for_starting_gateway(line, &gateway.name, awaited)),
-            None => (is_driving && !status.driven.contains(&gateway.name)).then(|| {
-                let view = view.filter(|_| gateway.link == Link::Up);
-                for_undriven_gateway(line, &gateway.name, view, points)
-            }),
+        let view = view.filter(|_| gateway.link == Link::Up);
+        if view.is_some_and(|view| !view.report.ready) {
+            return Some(for_starting_gateway(&gateway.name, status));
         }
+        (is_driving && !status.driven.contains(&gateway.name))
+            .then(|| for_undriven_gateway(line, &gateway.name, view, points))
     });
     let disks = status.gateways.iter().filter(|gateway| gateway.disk_fails).map(|gateway| {
         wait(format!("a disk of gateway {} hangs, or takes no writes", gateway.name), CHECK_DISK)
@@ -384,38 +383,17 @@ fn for_undriven_gateway(
     }
 }
 
-fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
-    let admit = format!("run `baton arbiter admit --line {} --gateway {gateway}`", line.name);
-    let copies = awaited.copies.iter().map(NodeId::Copy);
-    let absent = names(line, copies.chain(awaited.gateways.iter().map(NodeId::Gateway)));
-    let needed =
-        if awaited.gateways.is_empty() { "every copy" } else { "most gateways or every copy" };
-    let (reason, remedy) = match (awaited.has_forgotten, absent.is_empty()) {
-        (true, true) => (
-            "has lost its memory, and a copy may have too: only the arbiter knows the newest epoch"
-                .into(),
-            admit,
-        ),
-        (true, false) => (
-            format!("has lost its memory, and waits for {absent} to say what the newest epoch is"),
-            format!("start or reconnect them, or {admit}"),
-        ),
-        _ if !awaited.doubts_disk => (
-            "is starting, and needs most gateways or most copies".to_owned()
-                + &if absent.is_empty() { String::new() } else { format!(", but lacks {absent}") },
-            "if this lasts, start or reconnect them".into(),
-        ),
-        (false, true) => (
-            "was rebooted or restored, and a copy has lost its memory: only the arbiter can confirm the newest epoch"
-                .into(),
-            admit,
-        ),
-        (false, false) => (
-            format!("was rebooted or restored, and needs {needed}, but lacks {absent}"),
-            format!("if this lasts, start or reconnect them, or {admit}"),
-        ),
-    };
-    wait(format!("gateway {gateway} {reason}"), remedy)
+/// A copy that runs and cannot vote yet gives its own reason, so only those that are out of reach are named.
+fn for_starting_gateway(gateway: &str, status: &Status) -> Wait {
+    let reason =
+        format!("gateway {gateway} is starting, and waits for a majority of copies that can vote");
+    let away = status.peers.iter().filter(|peer| peer.link != Link::Up);
+    match away.map(|peer| peer.name.as_str()).collect::<Vec<_>>().join(", ") {
+        away if away.is_empty() => {
+            wait(reason, "if this lasts, check the copies' disks, and that it reaches one of them")
+        }
+        away => wait(reason, format!("if this lasts, start or reconnect {away}")),
+    }
 }
 
 /// What to do instead, unless this copy can see for itself that nobody drives any gateway.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_api::{Link, State, Status, TokenDelivery, TokenRequest};
-use baton_lease::{Elector, HandoverError, Pass, PassError, TokenError};
+use baton_lease::{Elector, HandoverError, TokenError};
 use baton_model::{CopyId, Epoch, NodeId, Now};
 use baton_os::threads::Timer;
 use tokio::sync::oneshot;
@@ -98,31 +98,6 @@ impl Service {
                 "not every gateway has co-signed the token yet; it may still take effect".into(),
             )),
         }
-    }
-
-    /// Takes a pass to its gateway, and waits until that has started.
-    pub async fn deliver_pass(&self, caller: &Caller, pass: Pass) -> Result<Status, Refusal> {
-        let gateway = self.line().gateways.get(pass.terms.gateway.index());
-        let gateway = gateway.ok_or_else(|| Refusal::Conflict(PassError::Forged.to_string()))?;
-        let change = Change::ArbiterPass { gateway: &gateway.name, epoch: pass.terms.fence.0 };
-        self.on_behalf_of(caller, Role::Engineer, change, self.admit(pass), |_| Outcome::Done).await
-    }
-
-    async fn admit(&self, pass: Pass) -> Result<Status, Refusal> {
-        let (timer, timing) = (&mut new_timer()?, self.line().timing);
-        let has_started = |thread: &PointThread, now| {
-            thread.gateway(pass.terms.gateway, now).is_some_and(|view| view.report.ready)
-        };
-        for _ in 0..timing.lease.div_duration_f32(timing.cycle) as u32 {
-            let sent = pass.clone();
-            let taken = self.order(timer, |elector, now| elector.handle_pass(now, sent)).await?;
-            taken.map_err(|why| Refusal::Conflict(why.to_string()))?;
-            timer.sleep(timing.cycle).await;
-            if self.look(has_started) {
-                return Ok(self.status());
-            }
-        }
-        Err(Refusal::Unavailable("the gateway does not seem to hear this copy; ask another".into()))
     }
 
     /// Gives the line away if we have it, and waits until stopping would cost it nothing.

@@ -270,7 +270,7 @@ fn a_survivors_start_goes_by_its_chain_too() {
 #[test]
 fn a_start_overtakes_nothing_when_a_gateway_begins_from_the_blank_state() {
     let ran = at_every_phase(PERMITTED, |story, _| {
-        let down = story.kill(&[G2]);
+        let down = story.freeze_at_its_start(G2, G1);
         story.respawn(A);
         story.wait(4_000);
         story.world.hand_over(story.epoch().owner(), Some(copy(A)));

@@ -288,7 +288,7 @@ fn a_setpoint_overtakes_nothing_at_an_approximate_start() {
     let valves_if = |misses| {
         over_seeds(4, |seed| {
             let mut story = line(3, UNLATCHED, seed);
-            let down = story.kill(&[G1]);
+            let down = story.freeze_at_its_start(G1, G2);
             story.respawn(A);
             story.wait(4_000);
             story.cut(&[A], &[C]);

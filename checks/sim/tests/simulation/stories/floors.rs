@@ -1,0 +1,101 @@
+//! The holder stands again for each gateway that starts. That costs the other gateways nothing.
+
+use super::*;
+
+fn line(gateways: u8, takeover: Takeover) -> Story {
+    Story::steady(Setup { gateways, takeover, has_logic: true, ..Setup::default() }, 0)
+}
+
+#[test]
+fn a_gateways_reboot_on_any_disk_beside_a_dead_copy_costs_its_sibling_no_cycle() {
+    let disks = [None, Some(Damage::Empty), Some(Damage::Old)];
+    for takeover in [Takeover::Fence, Takeover::Wait] {
+        for (damage, clock_percent) in disks.into_iter().zip([0, 10, -10]) {
+            over_seeds(10, |phase| {
+                let mut story = line(2, takeover);
+                story.kill(&[C]);
+                story.inject(Fault::ClockRate(G1, clock_percent));
+                story.wait(1_000 + phase * 31);
+                story.forget();
+                let down = story.inject(Fault::PowerCut(G1));
+                damage.into_iter().for_each(|damage| story.world.damage(G1, damage));
+                story.heal(down);
+                story.wait(3_000);
+                assert!(story.gap_at(G1) < ms(2_000), "{:?}", story.gap_at(G1));
+                assert!(story.gap_at(G2) < ms(120), "{:?}", story.gap_at(G2));
+                assert!(story.holder_at(G1) == Some(A) && !story.is_approximate(G1));
+                story.end();
+            });
+        }
+    }
+}
+
+#[test]
+fn the_holder_meets_a_floor_only_once_a_dead_siblings_lease_has_run_out() {
+    over_seeds(13, |tenths| {
+        let mut story = line(3, Takeover::Fence);
+        story.forget();
+        story.respawn(G1);
+        story.wait(100 + tenths * 100);
+        story.kill(&[G3]);
+        story.within(2_000, |story| story.epoch_at(G1) >= Some(Epoch::NONE.next_era()));
+        story.wait(2_000);
+        assert!(story.gap_at(G2) < ms(120), "{:?} at {tenths}", story.gap_at(G2));
+        story.end();
+    });
+}
+
+#[test]
+fn gateways_that_start_within_one_silence_share_an_era() {
+    let mut story = line(4, Takeover::Fence);
+    story.forget();
+    for gateway in [G1, G2, G3] {
+        story.respawn(gateway);
+        story.wait(400);
+    }
+    story.wait(3_000);
+    assert_eq!((story.elections(), story.epoch()), (1, Epoch::NONE.next_era()));
+    assert!(story.gap_at(G4) < ms(120) && story.epoch_at(G1).is_some());
+    story.end();
+}
+
+#[test]
+fn a_gateway_that_reaches_only_the_holder_gets_its_floor_by_way_of_it() {
+    let mut story = line(1, Takeover::Fence);
+    story.kill(&[C]);
+    story.part(&[G1], &[B]);
+    story.restart_with(G1, Damage::Empty);
+    story.wait(1_000);
+    story.within(1_000, |story| story.epoch_at(G1).is_some());
+    story.end();
+}
+
+#[test]
+fn a_gateway_that_keeps_restarting_beside_a_hung_disk_does_not_stop_its_sibling() {
+    let mut story = line(2, Takeover::Fence);
+    story.kill(&[C]);
+    story.wait(1_000);
+    let hung = story.inject(Fault::DiskStall(B));
+    story.forget();
+    // A ceiling has room for 64 eras.
+    for _ in 0..70 {
+        story.respawn(G1);
+        story.wait(1_700);
+    }
+    assert!(story.gap_at(G2) < ms(120), "{:?}", story.gap_at(G2));
+    assert_eq!(story.epoch_at(G1), None);
+    story.heal(hung);
+    story.within(1_000, |story| story.epoch_at(G1).is_some());
+}
+
+#[test]
+fn reports_of_a_gateways_last_life_do_not_hide_the_floor_of_one_with_an_empty_disk() {
+    let mut story = line(2, Takeover::Fence);
+    let queue = story
+        .inject(Fault::Delay(Links { from: vec![G1], to: vec![A, B, C], only: None }, ms(6_000)));
+    story.wait(6_000);
+    story.restart_with(G1, Damage::Empty);
+    story.heal(queue);
+    story.within(2_000, |story| story.epoch_at(G1) >= Some(Epoch::NONE.next_era()));
+    story.end();
+}
