@@ -1,5 +1,7 @@
 # Admitting a gateway
 
+*Replaced by [floors](floors.md).*
+
 ## The problem
 
 After a token, stop everything. Empty the survivor's data, and one gateway's data and log. Start the copies and that gateway. It obeyed epoch 8,201 after 68,719,476,738.

@@ -1,5 +1,7 @@
 # A line's only gateway, with an empty disk, waits if a copy has restarted meanwhile
 
+*Replaced by [floors](floors.md).*
+
 **Showed.** The gateway's disk was replaced, and one standby restarted on its own sound disk while the gateway was down. No token had ever been signed, and every node ran. The gateway got no command until `baton arbiter admit`.
 It is the same if every gateway of a line is emptied at once.
 

@@ -15,15 +15,15 @@ The old rule kept a token from ever falling, and made majorities wait. The new o
 ## The rules
 
 1. **The floor.** From its start a gateway asks every copy. An answer is signed, names this life, and gives what that voter had promised at some time in it. The floor is the start of the era after the highest answer of a majority, and after the gateway's own fence.
-   If that majority has promised nothing, the line is new and there is no floor. A copy that hears the gateway passes the question on to those that do not, and their answers back.
+   If that majority has promised nothing, the line is new and there is no floor. A copy that has answered passes the question on to those that have not, and their answers back. On a provisional line a starting copy answers from its ceiling.
 2. **A floor is no fence,** and nor is a bare promise. It binds majorities only. A fence rises only on a majority's certificate or a token.
 3. **A token takes the highest era** in its gateways' fences, those that its survivor has heard, and the arbiter's last token. It names its gateways' lives, and needs no floor. A gateway saves it before it co-signs, and saves each new era without making a command wait.
 4. **Only if no era is known, or the era's 256 tokens are used, does a token open a generation.** The arbiter warns of both.
 5. **A reseed** leaves its token in the era. Reseeded copies take the start of a new generation as promised.
 6. **A fence that opens an era is dated,** by a stamp of the gateway's from before a majority last spoke for it. It expires as a lease does, and the gateway's word to a starting copy bars it as it bars a lease.
 7. **A gateway gives that word only once it has obeyed a majority** in this life. A copy that has taken it answers gateways like any other.
-8. **Every start waits for a survivor** that the last life may have signed for: until a lease shows every sibling fenced, or its holder has known a stamp of this life for a lease. The question of rule 1 carries a stamp, so this wait runs during the silence. It is waived if every copy answers and knows of no token.
-9. **The holder stands again** for a floor only when every grant that stands can be released by a fence. A voter answers only when its ceiling has room for that era and a whole one after it.
+8. **Every start waits for a survivor** that the last life may have signed for: until a lease shows every sibling fenced, or its holder has known a stamp of this life for a lease. The question of rule 1 carries a stamp, so this wait runs during the silence. It is waived if every copy answers as a voter that knows the gateway's past, and of no token.
+9. **The holder stands again** for a floor only when every grant that stands can be released by a fence. Standbys leave such gateways to it meanwhile. While any gateway is driven, a voter answers only when its ceiling has room for that era and a whole one after it.
 10. What siblings and copies remember decides only whether the holder's last state is exact.
 
 ## The model
@@ -40,6 +40,9 @@ The old rule kept a token from ever falling, and made majorities wait. The new o
 | The arbiter loses its records, and a gateway its disk | a token's, or a reseeded majority's |
 | A running gateway's memory goes back | any |
 
+Two more have stories. Control's state can pass for exact where the seal used to make a gateway wait or doubt: when every node that knew of a token has forgotten it.
+An approximate start in all such cases would trip motors after each power cut to a cabinet beside a dead copy, which looks the same and is far commoner.
+
 A token also no longer orders a gateway that it leaves out: that one may have obeyed a later era, alone. It is isolated, so no actuator sees both.
 
 ## What was weighed, and what was wrong
@@ -52,3 +55,20 @@ A token also no longer orders a gateway that it leaves out: that one may have ob
 - **Asking after the silence,** as before, makes gateways that start together chase each other: each election gives the next a higher floor. The silence is needed only for what the last life signed, not for what it obeyed.
   Asked at once, all that start within 1.5 s share an era, and eras open at most once a silence with no limiter.
 - The first form of the model kept a set of backed eras for each gateway, and ran out of memory. One era in flight is enough.
+
+## What building it showed
+
+- **Standbys spoiled the holder's patience.** While the holder let a dead gateway's grant run out, a standby took the waiting gateway for lost, fenced, and cost the others a cycle: a gap of 200 ms. So standbys make the same calculation.
+- **A new life can show a lower fence than the last,** now that nothing but a certificate raises it. The detector took the last life's late reports for the newer, and a seed was dark for 2,015 ms. It now compares floors too.
+- **A floor that comes with the last voter costs a second election.** On a provisional line a seed was 31 ms late. A starting copy's ceiling bounds its old promises as well during its silence as after, so it answers then.
+- **Dating a fence by tenures was built, and taken out.** It made rule 6 hold on any clocks, by dropping the date if a backer's tenure had changed since the claim. But tenures change whenever copies start, which is when eras open, so the fence waited for a lease's votes:
+  at least a round trip more after each blackout. Without it, the date's expiry and the copy's silence do the job. What is left takes a copy whose clock is over 20% fast and that restarts within an era's election, then a token in that era, then a lost disk.
+- The same seed showed that a copy gave up backing a candidate 400 ms after its own silence, though it still waited for a later copy's. It now backs for a lease.
+- **A fence below the floor is refused.** Otherwise the holder began a state for a new gateway in the old epoch, and then no longer knew it for new.
+- "New line" used to mean an epoch in the first two rounds, which a late gateway's floor would end. Now a majority must say that it has voted since the first election, and never signed for that gateway. That also narrowed `a-snapshot-passes-for-a-new-line`.
+- `baton arbiter admit` stays as a hidden command that only waits, since the last release's runbook has scripts call it.
+
+## Cost
+
+Each start of a gateway uses an era, and an election. On a healthy network its siblings lose no cycle: their longest gap stays under 120 ms, on any disk and at every phase. On a slow network the election costs what a planned handover does.
+A generation has 8 million eras. But a reply's serial number keeps only 65,536 of them, which a gateway that restarts every 2 s uses in 36 hours. After that, replies to one write are ordered only by the count in control's state.

@@ -58,3 +58,7 @@ A pre-vote could say that its sender has heard no majority's ceilings, so that i
 
 **Test.** `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` is expected to fail, on the congested network and on one that loses nothing and always takes 50 ms.
 `nor_if_the_backer_and_the_only_other_copy_both_restart_meanwhile` is the story that refuted the attempt.
+
+## With floors
+
+A starting copy now gives the gateways [their floor](floors.md) during its silence. After a blackout, none of 24 congested runs is late on true clocks, and 8 are with the slow one, by up to 93 ms.

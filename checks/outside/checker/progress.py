@@ -29,8 +29,7 @@ def output_resumes(record, tally):
                 tally.exercised += bool(old and new and old != new and span)
                 tally.took(span)
                 tally.require(span <= RESUME_LIMIT, until, lambda: f"{gateway}: owed output for {span // MS} ms, "
-                              f"in a gap of {(last - first) // MS} ms between {old} and {new}",
-                              unless=lambda: conditions.longest_owed(gateway, first, last, if_vouched_for=True)[0] <= RESUME_LIMIT)
+                              f"in a gap of {(last - first) // MS} ms between {old} and {new}")
 
 
 class Conditions:
@@ -48,7 +47,7 @@ class Conditions:
         spans += [(change.begun, change.struck) for change in record.world.changes]
         self.moments = sorted({t for span in spans for t in span})
 
-    def longest_owed(self, gateway, first, last, if_vouched_for=False):
+    def longest_owed(self, gateway, first, last):
         """The longest stretch of that time in which output was owed, and its end."""
         moments = [first, *self.moments[bisect_right(self.moments, first):bisect_right(self.moments, last)], last]
         longest = (0, last)
@@ -56,7 +55,7 @@ class Conditions:
             since = first
             for start, end in pairwise(moments):
                 t = (start + end) // 2
-                if self._is_owed(gateway, majority, t) and not (if_vouched_for and self._is_alone(gateway, first, t)):
+                if self._is_owed(gateway, majority, t):
                     longest = max(longest, (end - since, end))
                 else:
                     since = end
@@ -105,37 +104,6 @@ class Conditions:
         copies = self.record.copies
         electable = [copy for copy in copies if sum(talk(copy, voter) for voter in copies) >= self.record.majority]
         return [gateway for gateway in self.record.gateways if any(talk(gateway, copy) for copy in electable)]
-
-    def _is_alone(self, gateway, last_obeyed, t):
-        """A gateway that was rebooted or restored needs most gateways or every copy, and every node if it has lost its data, or the arbiter."""
-        record, started = self.record, self.record.world.started(gateway, t)
-        if started <= last_obeyed or any(a.gateway == gateway and started < a.begun and a.ended < t for a in record.all("admit")):
-            return False
-        state = record.world.during(t, t)[-1]
-        reached = {node for node in record.copies + record.gateways
-                   if node not in state.stopped and not {(gateway, node), (node, gateway)} & state.cut_leases}
-        gateways = [g for g in record.gateways if g == gateway or g in reached and not within(self.starting[g], t)]
-        has_copies = all(copy in reached and within(self.serving[copy], t) for copy in record.copies)
-        copies_vouch = has_copies and not any(self._has_forgotten(copy, t) for copy in record.copies)
-        if self._has_forgotten(gateway, t):
-            copies_recall = copies_vouch and all(record.world.started(copy, t) <= last_obeyed for copy in record.copies)
-            has_source = copies_recall or not all(self._has_forgotten(other, t) for other in gateways)
-            return not (has_copies and gateways == record.gateways and has_source)
-        sound = [g for g in gateways if not self._has_forgotten(g, t)]
-        disk = record.last_spoiling(gateway, t)
-        is_restored = bool(disk) and disk.t > last_obeyed
-        is_rebooted = any(boot.node == gateway and last_obeyed < boot.t <= t for boot in record.all("boot"))
-        may_guess = len(record.gateways) == 1 and record.restart != "strict"
-        is_in_doubt = is_restored or is_rebooted and not may_guess
-        return is_in_doubt and not copies_vouch and (len(sound) == 1 or 2 * len(sound) <= len(record.gateways))
-
-    def _has_forgotten(self, node, t):
-        """A gateway's spoiled disk counts until it obeys, unless it is only old. A copy's counts until the line is whole."""
-        record = self.record
-        is_copy = node in record.copies
-        mendings = [r.ended for r in record.all("recovery")] if is_copy else [c.t for c in record.commands[node]]
-        disk = record.last_spoiling(node, t)
-        return bool(disk) and (is_copy or disk.how != "old") and not any(disk.t < mended < t for mended in mendings)
 
     def _serving_spans(self, copy):
         spans, life = [], None

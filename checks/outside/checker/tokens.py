@@ -42,14 +42,6 @@ def late_tokens_are_refused(record, tally):
         tally.require(delivery.code == 1, delivery.ended, lambda: f"{delivery}")
 
 
-@promise("O12 The arbiter admits a gateway that waits", "admissions")
-def admissions_work(record, tally):
-    """T1 sees to it that output follows, and O1 that its epoch is not an old one."""
-    for admission in record.all("admit"):
-        tally.exercised += 1
-        tally.require(admission.code == 0, admission.ended, lambda: f"{admission}")
-
-
 def is_left_out(record, command):
     """Whether the operator had sworn that this gateway moves nothing, and it has yet to learn of that token."""
     return any(command.gateway in grant.isolated and grant.begun < command.t and command.epoch < (grant.epoch or 0)

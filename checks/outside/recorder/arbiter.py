@@ -19,11 +19,6 @@ class Arbiter:
         self._journal.write("grant", begun=begun, ended=now(), survivor=survivor, duration_s=duration_s,
                             isolated=list(isolated), reseed=reseed, epoch=epoch, said=result.stderr)
 
-    def admit(self, gateway):
-        begun = now()
-        result = self._run("admit", self._plant, "--line", self._line, "--gateway", gateway, "--yes")
-        self._journal.write("admit", begun=begun, ended=now(), gateway=gateway, code=result.returncode, said=result.stderr)
-
     def sign_and_keep(self, survivor):
         """Has a token signed by way of files, and does not deliver it."""
         self._run("request", self._plant, "--line", self._line, "--survivor", survivor,

@@ -111,14 +111,6 @@ class Supervisor:
         writer.start()
         return writer
 
-    def admit_as_advised(self, reason=""):
-        """Admits each gateway for which some copy's status advises it, with these words in its reason."""
-        answering = [copy for copy in self.copies if copy not in self.down | self.paused]
-        waits = [wait for copy in answering for wait in self._connections[copy].call("GET", "/v1/status")[1].get("waiting", [])]
-        for gateway in self.gateways:
-            if any(f"--gateway {gateway}`" in wait["remedy"] and reason in wait["reason"] for wait in waits):
-                self.arbiter.admit(gateway)
-
     def recover(self):
         """Heals everything, and waits until the line is whole."""
         self.mend_links()
@@ -130,7 +122,6 @@ class Supervisor:
             time.sleep(0.2)
             self._note_exits()
             self.start(self.nodes)
-            self.admit_as_advised("only the arbiter knows")
             statuses = [connection.call("GET", "/v1/status")[1] for connection in self._connections.values()]
             self.holder, has_healed = statuses[0].get("holder"), is_whole(statuses, self.gateways)
         self.journal.write("recovery", begun=begun, ended=now(), whole=has_healed, statuses=None if has_healed else statuses)

@@ -131,7 +131,7 @@ def blackout_under_token(line, chance):
     line.mend_links()
     line.start(others(line.nodes, survivor))
     time.sleep(8)
-    maybe_admit(line, chance)
+    time.sleep(4)
 
 
 def forgotten_token(line, chance):
@@ -157,13 +157,7 @@ def forgotten_token(line, chance):
     line.mend_links(among=waking + ignorant)
     line.start(waking)
     time.sleep(8)
-    maybe_admit(line, chance)
-
-
-def maybe_admit(line, chance):
-    if chance.random() < 0.7:
-        line.admit_as_advised()
-        time.sleep(4)
+    time.sleep(4)
 
 
 def unheard_gateway(line, chance):

@@ -56,7 +56,6 @@ DOCTORED = [
     ("O9", "and is not hidden by the summing", add("gateway-g2", rejected(12_400, 2, "b"), rejected(13_400, 2, "b"))),
     ("O9", "a survivor goes on sending", add("gateway-g1", rejected(17_400, TOKEN, "b"))),
     ("O10", "a late token is taken", edit("faults", "late_token", 18_000, code=0)),
-    ("O12", "a gateway is not admitted", edit("faults", "admit", 1000, code=1)),
     ("O11", "a gateway that was not fenced obeys too long", edit("gateway-g2", "cycle", 4900, t=5500 * MS + 1)),
     ("T1", "a deaf gateway holds up the others", both(edit("faults", "change", 20_000, cut=[(copy, "g1") for copy in "abc"]),
                                                       drop("gateway-g2", 21_000, 23_000))),

@@ -77,7 +77,6 @@ def sound_files():
         {"kind": "grant", "begun": 14_900 * MS, "ended": 15_200 * MS, "survivor": "b", "duration_s": 2,
          "isolated": [], "reseed": False, "epoch": TOKEN},
         {"kind": "late_token", "begun": 18_000 * MS, "ended": 18_100 * MS, "code": 1},
-        {"kind": "admit", "begun": 1000 * MS, "ended": 1100 * MS, "gateway": "g2", "code": 0},
         emptied(6000, "a"), call("handover", 21_100, "c"),
         change(20_000, "mend", []), change(25_000, "kill", ["a", "b", "c"], down="abc"),
         {"kind": "reunion", "t": 20_001 * MS, "gateways": ["g1", "g2"]},

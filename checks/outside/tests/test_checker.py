@@ -103,7 +103,7 @@ class Checker(unittest.TestCase):
         self.assertEqual(verdict(log_lost, unheard=("g2", "b")), "breach")
         self.assertEqual(verdict(log_lost, survivors, more=[add("gateway-g2", cycle(17_200, TOKEN + 1, "c"))]), "breach")
 
-    def test_a_new_gateway_may_wait_only_for_those_whom_its_disk_makes_it_need(self):
+    def test_a_new_gateway_is_owed_output_by_any_majority_whatever_its_disk(self):
         def third_gateway(files):
             files["faults"][0]["gateways"].append("g3")
             files["gateway-g3"] = []
@@ -115,16 +115,15 @@ class Checker(unittest.TestCase):
 
         self.assertEqual(verdict("g2", "g3", "a"), [True, False])
         restored = [emptied(20_950, "g1") | {"how": "old"}]
-        self.assertEqual(verdict("g2", "g3", "a", more=restored), [False, True])
+        self.assertEqual(verdict("g2", "g3", "a", more=restored), [True, False])
         self.assertEqual(verdict("g2", "g3", more=restored), [True, False])
         self.assertEqual(verdict("g3", "a", more=restored), [True, False])
         rebooted = [{"kind": "boot", "t": 20_950 * MS, "node": "g1"}]
-        self.assertEqual(verdict("g2", "g3", "a", more=rebooted), [False, True])
+        self.assertEqual(verdict("g2", "g3", "a", more=rebooted), [True, False])
         self.assertEqual(verdict("g3", "a", more=rebooted), [True, False])
-        lost, admitted = emptied(19_900, "g1"), {"kind": "admit", "begun": 20_100 * MS, "ended": 20_200 * MS, "gateway": "g1", "code": 0}
-        self.assertEqual(verdict("a", more=[lost]), [False, True])
+        lost = emptied(19_900, "g1")
+        self.assertEqual(verdict("a", more=[lost]), [True, False])
         self.assertEqual(verdict(more=[lost]), [True, False])
-        self.assertEqual(verdict("a", more=[lost, admitted]), [True, False])
 
     def test_no_loss_of_its_disk_lets_a_survivor_go_backward(self):
         for how in ("old", "empty"):
