@@ -27,6 +27,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.
 - [Weighing failure detection](weighing-failure-detection.md): forty rules removed in turn; three went, and a late takeover was found.
 - [Every gateway takes a floor](floors.md): it starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won.
+- [Floors, reviewed](floors-reviewed.md): five faults beyond the stated price, what a slow sibling costs, and verdicts on the tests that were changed.
 - [Admitting a gateway](admitting-a-gateway.md) (replaced by floors): whom a gateway that had forgotten waited for, and how the arbiter ended the wait.
 - [Old images after a blackout](old-images-after-a-blackout.md): the gateways' disks as witnesses, and the half second that they miss.
 - [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.

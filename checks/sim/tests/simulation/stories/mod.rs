@@ -22,6 +22,7 @@ mod early_votes;
 mod eras_and_tokens;
 mod failed_writes;
 mod floors;
+mod floors_under_faults;
 mod forgetting;
 mod half_working_links;
 mod holder_histories;
