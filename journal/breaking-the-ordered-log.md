@@ -2,10 +2,10 @@
 
 **The problem.** Every write is to go through `crates/log`. Its random runs passed, but its author wrote those too.
 So a model that had written none of it read it against its design, and placed a story by hand for each suspicion.
-No seeds were swept. The stories are `forks.rs`, `late_messages.rs` and `merges.rs` in `checks/sim/tests/log`.
+No seeds were swept. The stories are `forks.rs`, `late_messages.rs`, `merges.rs`, `in_sync.rs` and `garbled.rs` in `checks/sim/tests/log`.
 
 **The choice: stories, not more seeds.** The random runs never reseed, never trust disks provisionally and have no survivor,
-and the judge stops judging a line once an election is relaxed. No number of seeds could have found five of the six faults.
+and the judge stops judging a line once an election is relaxed. No number of seeds could have found six of the eight faults.
 
 ## What was found
 
@@ -17,6 +17,8 @@ and the judge stops judging a line once an election is relaxed. No number of see
 | A fork within one reseed | Copies were compared by the length of their logs alone | A follower took the longer, older history from a peer, and lost a write of the new one. A shorter fork was dropped with no alarm. A write was called saved when one copy knew of its commit |
 | A merge names an undeclared register | It was refused whole, so it was never *judged*, so it was sent again | 250 entries a second, for ever |
 | A write is given up, and a later one is merged | A merge gave its registers no sequence number | The earlier write landed over it |
+| A reseed gives up the entry that declared a survivor's point | A merge named registers by number, and the number went to the next name | One point took another's value |
+| One disk is full, and another copy reboots slowly | The leader began to remove the absent copy, as the design says. That entry could not be committed, and counted all the same | The two sound copies saved nothing while the disk stayed full. With removal switched off, they did |
 
 One more had been mended minutes before, by a change made for another reason: a follower's memory of a lost leader took a reseed back at once.
 
@@ -25,15 +27,18 @@ One more had been mended minutes before, by a change made for another reason: a 
 - It caught the second leader of one view, once a story produced it. The random network had not: that needs messages of the *first* pre-vote, in order, just after a restart on an image.
 - It excuses *everything* after a relaxed election, for good, even that copies agree afterwards. The stories assert that themselves.
 - It knows nothing of merges.
+- It asks for progress only after *every* fault has been mended, and then beside one new one. So it cannot see a stall that lasts as long as an old fault does.
 - It checked that a write which "changed nothing" did not land later, but not that it had not landed already. It now checks both.
 
 ## Wrong guesses
 
 - That a restarted copy would spread its fork after a reseed, as a running one did. It may not join, so it fetches the leader's snapshot in time.
 - That a whole earlier exchange, played again forwards and backwards, would upset a running line. It changes nothing.
+- That a garbled message would make a copy panic. Of 10,633 that decode, each a real one with one byte replaced, none did.
 - That turns, a write's own number or a repeat under a key could let an abandoned write pass a later one. No such order was found, by reading.
 - That a leader's dropping of what it had not committed could undo a change of the in-sync set. It keeps that entry.
 
 ## Not tried
 
-Lines of four and five, changes of the in-sync set, torn saves and compaction were only read. The real file was not looked at.
+Lines of four and five, most changes of the in-sync set, torn saves and compaction were only read. The real file was not looked at.
+The simulation polls a replica after every input, and a real copy will feed it many at once. That too was only read.

@@ -1,6 +1,8 @@
 //! The ordered log, simulated by itself. `examples/log_seeds.rs` runs many more seeds.
 
 mod forks;
+mod garbled;
+mod in_sync;
 mod late_messages;
 mod linearizable;
 mod merges;

@@ -12,7 +12,11 @@ pub const SETTLE: Duration = ms(5_000);
 
 /// A line that has a leader, and its copies with that one first. With `TRACE` set, it prints every step.
 pub fn line() -> (Plant, [CopyId; 3]) {
-    let mut plant = Plant::new(Setup::default(), 1);
+    line_with(Setup::default())
+}
+
+pub fn line_with(setup: Setup) -> (Plant, [CopyId; 3]) {
+    let mut plant = Plant::new(setup, 1);
     if std::env::var_os("TRACE").is_some() {
         plant.trace();
     }
