@@ -22,6 +22,9 @@ and the judge stops judging a line once an election is relaxed. No number of see
 
 One more had been mended minutes before, by a change made for another reason: a follower's memory of a lost leader took a reseed back at once.
 
+All six are mended, and their stories are ordinary tests. Answers to a candidate name its life. Every relaxed election opens a new
+*branch*, and a copy joins only with a log that reaches its own last commit ([why](the-ordered-log.md#relaxed-elections)). A merge skips a register that the line lacks, and numbers the rest.
+
 ## Would the judge have noticed?
 
 - It caught the second leader of one view, once a story produced it. The random network had not: that needs messages of the *first* pre-vote, in order, just after a restart on an image.

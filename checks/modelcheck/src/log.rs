@@ -41,8 +41,7 @@ pub enum Rule {
     JoinOnlyIfNamed,
     /// Voters count together only if each has answered since the others promised.
     OneMoment,
-    /// A quorum's promises are on their disks.
-    SyncedPromises,
+
     /// A copy joins a view only with all that the view began with.
     JoinWithWholeLog,
     /// The latest joined view decides which log is best, and only then its length.
@@ -273,10 +272,10 @@ impl Log {
         let rank = |it: &Label| {
             let number = state.views[usize::from(it.joined)].number;
             (
-                !it.is_lost,
                 if self.has(Rule::LatestViewFirst) { 0 } else { it.length },
                 number,
                 it.length,
+                !it.is_lost,
             )
         };
         let best = ballots.iter().flatten().map(|it| it.label).max_by_key(rank)?;
@@ -309,7 +308,7 @@ impl Log {
     }
 
     fn can_elect(&self, set: Set, ballots: &[Option<Ballot>; COPIES]) -> bool {
-        let is_synced = |it: &Ballot| it.is_synced || !self.has(Rule::SyncedPromises);
+        let is_synced = |it: &Ballot| it.is_synced;
         let lost = ballots.iter().flatten().filter(|it| it.label.is_lost && is_synced(it)).count();
         let images = if self.has(Rule::DoubtRestartedDisks) {
             self.minority().saturating_sub(lost)

@@ -33,6 +33,14 @@ fn no_committed_entry_is_lost_on_random_paths_with_all_of_that() {
     assert!(wander(&Log { without: Some(Rule::JoinOnlyIfNamed), ..model }, 10_000).is_some());
 }
 
+/// It takes too many steps for a search of every state.
+#[test]
+fn without_the_joint_stage() {
+    let model =
+        Log { elections: 3, restarts: 2, changes: 2, without: Some(Rule::JointStage), ..LINE };
+    assert!(wander(&model, 1_000_000).is_some());
+}
+
 common::each_rule_is_needed! {
     without_doubting_restarted_disks: DoubtRestartedDisks keeps SavedIsNeverLost in ONE_ELECTION;
     without_naming_the_lives_that_may_join: JoinOnlyIfNamed keeps SavedIsNeverLost in ONE_ELECTION;

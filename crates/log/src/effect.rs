@@ -39,7 +39,7 @@ pub enum Event {
     /// It has every write that was saved before it started, and so takes requests.
     Serving,
     /// Entries that it took for committed are not in the line's log, and it has given them up. Either the line
-    /// was reseeded, or more disks were lost than it can bear.
+    /// was reseeded, or more disks were lost than it can bear. The next save replaces the file, so keep a copy of that now.
     Forked,
     /// The disk has begun to refuse saves, so this copy acknowledges nothing.
     DiskFailing(String),

@@ -38,7 +38,7 @@ impl Fetcher {
         let ours = node.history.committed();
         let is_ahead = |&copy: &CopyId| {
             let News { committed, open } = node.peers.news(copy);
-            open.reseed() == node.open.reseed() && committed.index() > ours.index()
+            open.branch() == node.open.branch() && committed.index() > ours.index()
         };
         let ahead = node.peers.others().filter(is_ahead);
         let present = self.asking.map(|(source, ..)| source);
@@ -74,22 +74,24 @@ pub(crate) fn serve(node: &mut Node, to: CopyId, theirs: (Mark, Mark), for_view:
 
 /// Takes the committed part. Returns the author's whole log too, if that `is_needed`.
 pub(crate) fn take(node: &mut Node, news: News, entries: Entries, is_needed: bool) -> Option<Run> {
-    if !is_needed && news.open.reseed() != node.open.reseed() {
+    if !is_needed && news.open.branch() != node.open.branch() {
         return None;
     }
     let ours = node.history.committed();
     if let Some((lacked, state)) = entries.snapshot
         && state.fits(node.roster())
-        && !node.history.contains(state.mark())
     {
         // An empty disk does not even know what the line began with.
         let is_blank = ours.index() == 0 && node.label.loss.is_some();
         let is_later = state.mark().index() > ours.index() || is_blank;
-        let is_fork = is_needed && lacked == ours && !is_later;
-        if is_fork || is_later && news.open.reseed() > node.open.reseed() && ours.index() > 0 {
+        let is_fork = match is_later {
+            true => state.has_given_up(ours.position),
+            false => is_needed && lacked == ours,
+        };
+        if is_fork {
             node.set_aside();
         }
-        if is_fork || is_later {
+        if is_fork || is_later && !node.history.contains(state.mark()) {
             node.replace(state);
         }
     }

@@ -158,9 +158,9 @@ impl History {
     }
 
     /// Makes the run a part of this log, in place of whatever contradicts it. It changes nothing, and
-    /// returns false, if the run leaves a gap or contradicts what is committed.
+    /// returns false, if the run leaves a gap, or contradicts what is committed, or ends before that does.
     pub fn splice(&mut self, run: Run) -> bool {
-        let joint = self.committed().index().clamp(run.after.index(), run.end().index());
+        let joint = self.committed().index().max(run.after.index());
         if !run.mark_at(joint).is_some_and(|mark| self.contains(mark)) {
             return false;
         }

@@ -53,13 +53,13 @@ pub(crate) enum Body {
     Ping,
 
     /// Would you promise me a view? The answer commits nobody.
-    PreVote { round: u64, promised: View, rank: Rank },
+    PreVote { question: Question, promised: View, rank: Rank },
     /// I would.
-    Support { round: u64, promised: View, standing: Standing },
+    Support { question: Question, promised: View, standing: Standing },
     /// Promise me this view, or say that you still do.
     Elect { view: View, serial: u64 },
     /// The answer to [`Self::Elect`]. It is a refusal unless it has a promise.
-    Vote { view: View, serial: u64, promise: Option<Promise> },
+    Vote { view: View, question: Question, promise: Option<Promise> },
 
     /// The leader's entries, which may be none.
     Append(Append),
@@ -90,16 +90,17 @@ pub(crate) enum Body {
     Tell(Question),
 }
 
-/// One survey of one life.
+/// One question of one life. A restarted copy may ask the same again, and must not take the old answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Question(pub BootId, pub u64);
 
 /// How good a log is. An election takes the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Rank {
-    pub is_sound: bool,
     pub joined: View,
     pub length: u64,
+    /// What is left on a bad disk is still true. But an empty one lacks even what the line began with.
+    pub is_sound: bool,
 }
 
 /// A voter's word to acknowledge nothing more in any earlier view, and what it has.
@@ -218,7 +219,7 @@ impl fmt::Display for Body {
             }
             Self::Elect { view, serial } => write!(f, "Elect {view} #{serial}"),
             Self::Vote { view, promise: None, .. } => write!(f, "Vote {view} no"),
-            Self::Vote { view, serial, promise: Some(it) } => {
+            Self::Vote { view, question: Question(_, serial), promise: Some(it) } => {
                 write!(f, "Vote {view} #{serial} {:?} joined={}", it.standing, it.joined)?;
                 write!(
                     f,

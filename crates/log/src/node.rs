@@ -1,5 +1,6 @@
 //! What a copy has in every role.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,10 +73,10 @@ impl Node {
         News { committed: self.history.committed(), open: self.open }
     }
 
-    /// Whether it has every entry that was committed before it started, or before the last reseed that it knows of.
+    /// Whether it has every entry that was committed before it started, or before the last branch that it knows of.
     pub fn is_serving(&self) -> bool {
         self.life.is_some_and(|life| self.open >= life)
-            && self.open.reseed() == self.label.promised.reseed()
+            && self.open.branch() == self.label.promised.branch()
     }
 
     /// Whether this life has joined that view, and may still acknowledge its entries.
@@ -83,16 +84,16 @@ impl Node {
         self.life.is_some() && self.label.joined == view && self.label.promised == view
     }
 
-    /// A reseed makes every copy in-sync, before its first entry says so.
+    /// A new branch makes every copy in-sync, before its first entry says so.
     pub fn in_sync(&self) -> InSync {
-        match self.is_freshly_reseeded() {
+        match self.is_newly_branched() {
             true => InSync::of(self.roster().copy_ids().collect()),
             false => self.history.in_sync(),
         }
     }
 
-    pub fn is_freshly_reseeded(&self) -> bool {
-        self.label.joined.reseed() > self.history.tip().position.view.reseed()
+    pub fn is_newly_branched(&self) -> bool {
+        self.label.joined.branch() > self.history.tip().position.view.branch()
     }
 
     pub fn standing(&self) -> Standing {
@@ -136,7 +137,7 @@ impl Node {
     pub fn join(&mut self, view: View, end: Mark) {
         assert!(view >= self.label.promised, "a promise is kept");
         assert!(self.history.contains(end), "a copy joins only with the view's whole log");
-        self.history.truncate(end.index().max(self.history.committed().index()));
+        self.history.truncate(end.index());
         self.label = Label { promised: view, joined: view, loss: None, ..self.label };
         self.life.get_or_insert(view);
     }
@@ -144,8 +145,22 @@ impl Node {
     /// Takes what another copy knows, as far as our log agrees with it.
     pub fn learn(&mut self, news: News) {
         self.label.promised = self.label.promised.max(news.open);
-        if news.open.reseed() >= self.open.reseed() && self.history.contains(news.committed) {
+        self.forget_reseed_before(news.open);
+        // Our own commits may be no part of a later branch, unless its commits include them.
+        let is_news = match news.open.branch().cmp(&self.open.branch()) {
+            Ordering::Less => false,
+            Ordering::Equal => true,
+            Ordering::Greater => news.committed.index() >= self.history.committed().index(),
+        };
+        if is_news && self.history.contains(news.committed) {
             self.commit(news.committed.index(), news.open);
+        }
+    }
+
+    /// A token allows one reseed, and this view has opened.
+    pub fn forget_reseed_before(&mut self, open: View) {
+        if matches!(self.trust, Trust::Reseed(number) if number <= open.reseed()) {
+            self.trust = Trust::Strict;
         }
     }
 

@@ -180,7 +180,7 @@ impl Peers {
             }
         };
         let known = &mut self.peers[author.copy.index()].news;
-        let order = |news: &News| (news.open.reseed(), news.committed.index(), news.open);
+        let order = |news: &News| (news.open.branch(), news.committed.index(), news.open);
         *known = std::cmp::max_by_key(*known, message.news, order);
         Some((author, message.news, message.body))
     }

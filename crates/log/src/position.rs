@@ -5,7 +5,8 @@ use std::fmt;
 use baton_model::{CopyId, bounded};
 use serde::{Deserialize, Serialize};
 
-/// One leader's term. From the top, its bits are the number of the last reseed, a round, and the leader.
+/// One leader's term. From the top, its bits are the number of the last reseed, a count of provisional elections
+/// since, a round, and the leader. The first two are its [branch](Self::branch).
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -13,7 +14,11 @@ pub struct View(#[serde(deserialize_with = "bounded::count")] pub u64);
 
 impl View {
     const LEADER_BITS: u32 = 3;
-    const RESEED_SHIFT: u32 = 40;
+    const BRANCH_SHIFT: u32 = 28;
+    const RESEED_SHIFT: u32 = 44;
+
+    /// No reseed can have a higher number.
+    pub const LAST_RESEED: u32 = (1 << (62 - Self::RESEED_SHIFT)) - 1;
 
     /// A view of the next round, which no other copy can draw.
     pub(crate) fn next_for(self, copy: CopyId) -> Self {
@@ -25,7 +30,18 @@ impl View {
         Self(u64::from(number) << Self::RESEED_SHIFT)
     }
 
-    /// The last reseed before it. What was committed before that may have been given up.
+    /// What is above every view of this branch, and below every one of the next.
+    pub(crate) fn next_branch(self) -> Self {
+        Self((self.branch() + 1) << Self::BRANCH_SHIFT)
+    }
+
+    /// It rises with each election that could not be sure of every committed entry. So what was committed on a lower
+    /// branch may have been given up, and counts for nothing here.
+    pub fn branch(self) -> u64 {
+        self.0 >> Self::BRANCH_SHIFT
+    }
+
+    /// The number of the last reseed before it.
     pub fn reseed(self) -> u32 {
         (self.0 >> Self::RESEED_SHIFT) as u32
     }
@@ -40,13 +56,16 @@ impl View {
     }
 }
 
-/// The round and the leader, as in `2b`.
+/// The round and the leader, as in `2b`. Any reseed and provisional election go before, as in `r1.p1.2b`.
 impl fmt::Display for View {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.reseed() > 0 {
-            write!(f, "{}.", self.reseed())?;
+            write!(f, "r{}.", self.reseed())?;
         }
-        match self.round() - Self::of_reseed(self.reseed()).round() {
+        if let provisional @ 1.. = self.branch() - Self::of_reseed(self.reseed()).branch() {
+            write!(f, "p{provisional}.")?;
+        }
+        match self.round() % (1 << (Self::BRANCH_SHIFT - Self::LEADER_BITS)) {
             0 => write!(f, "0"),
             round => write!(f, "{round}{}", char::from(b'a' + self.leader().0)),
         }

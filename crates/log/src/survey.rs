@@ -75,5 +75,5 @@ impl Surveys {
 
 fn covers(node: &Node, news: &News) -> bool {
     let ours = node.news();
-    (ours.open.reseed(), ours.committed.index()) >= (news.open.reseed(), news.committed.index())
+    (ours.open.branch(), ours.committed.index()) >= (news.open.branch(), news.committed.index())
 }

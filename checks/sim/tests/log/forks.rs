@@ -1,6 +1,5 @@
 //! Reseeds and provisional restarts. They may give up saved writes, but only aloud, and must leave one history.
 
-use baton_known::still_fails;
 use baton_log::{Event, Trust};
 use baton_model::CopyId;
 use baton_sim::log::{DiskFault, Plant};
@@ -50,13 +49,11 @@ fn a_copy_that_returns_after_a_reseed_gives_up_its_longer_log() {
 
 #[test]
 fn a_copy_that_hears_a_reseed_begin_gives_up_its_longer_log() {
-    still_fails("a-longer-log-joins-a-reseed", "different states", || {
-        let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Empty);
-        plant.mend_links();
-        mute(&mut plant, a);
-        elect(&mut plant, b, Trust::Reseed(1));
-        expect_fork_given_up(&mut plant, a);
-    });
+    let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Empty);
+    plant.mend_links();
+    mute(&mut plant, a);
+    elect(&mut plant, b, Trust::Reseed(1));
+    expect_fork_given_up(&mut plant, a);
 }
 
 #[test]
@@ -73,113 +70,99 @@ fn a_restarted_copy_that_hears_a_reseed_begin_gives_up_its_longer_log() {
 /// A leader that a restarted copy asks for a view stands without a pre-vote, and cannot win beside a dead copy.
 #[test]
 fn a_reseed_at_a_copy_that_already_stands_gives_the_view_its_number() {
-    still_fails("a-reseed-elects-without-its-number", "lacks its number", || {
-        let (mut plant, [a, b, c]) = line();
-        save(&mut plant, a, 0);
-        plant.kill(c, true);
-        plant.kill(b, true);
-        plant.damage(b, Damage::Empty);
-        plant.start(b);
-        plant.run_for(SETTLE);
-        assert_eq!(plant.leader(0), None);
-        elect(&mut plant, a, Trust::Reseed(1));
-        assert_eq!(status(&plant, a).joined.reseed(), 1, "a reseed's view lacks its number");
-    });
+    let (mut plant, [a, b, c]) = line();
+    save(&mut plant, a, 0);
+    plant.kill(c, true);
+    plant.kill(b, true);
+    plant.damage(b, Damage::Empty);
+    plant.start(b);
+    plant.run_for(SETTLE);
+    assert_eq!(plant.leader(0), None);
+    elect(&mut plant, a, Trust::Reseed(1));
+    assert_eq!(status(&plant, a).joined.reseed(), 1, "a reseed's view lacks its number");
 }
 
 #[test]
 fn a_reseed_is_good_for_one_election() {
-    still_fails("a-reseed-elects-without-its-number", "elects again", || {
-        let (mut plant, [_, b, c]) = line_without_its_last_writes(Damage::Empty);
-        elect(&mut plant, b, Trust::Reseed(1));
-        plant.kill(c, true);
-        plant.damage(c, Damage::Empty);
-        plant.start(c);
-        plant.run_for(SETTLE);
-        plant.relax(b, Trust::Reseed(1));
-        plant.run_for(SETTLE);
-        assert_eq!(plant.leader(0), None, "a reseed that was used elects again");
-    });
+    let (mut plant, [_, b, c]) = line_without_its_last_writes(Damage::Empty);
+    elect(&mut plant, b, Trust::Reseed(1));
+    plant.kill(c, true);
+    plant.damage(c, Damage::Empty);
+    plant.start(c);
+    plant.run_for(SETTLE);
+    plant.relax(b, Trust::Reseed(1));
+    plant.run_for(SETTLE);
+    assert_eq!(plant.leader(0), None, "a reseed that was used elects again");
 }
 
 /// Its log ranks below the other's, though it goes on from that one.
 #[test]
 fn a_reseed_at_a_copy_that_was_put_back_and_is_still_ahead_elects() {
-    still_fails("a-longer-log-joins-a-reseed", "no leader is elected", || {
-        let (mut plant, [a, b, c]) = line();
-        save(&mut plant, a, 0);
-        plant.run_for(ms(500));
-        plant.kill(b, false);
-        (0..5).for_each(|_| _ = save(&mut plant, a, 1));
-        plant.kill(c, true);
-        plant.kill(a, false);
-        plant.run_for(SETTLE);
-        plant.start(a);
-        plant.expose_old_disk(a);
-        plant.relax(a, Trust::Reseed(1));
-        plant.start(b);
-        plant.run_for(SETTLE * 4);
-        assert!(plant.leader(0).is_some(), "no leader is elected");
-        save(&mut plant, a, 2);
-    });
+    let (mut plant, [a, b, c]) = line();
+    save(&mut plant, a, 0);
+    plant.run_for(ms(500));
+    plant.kill(b, false);
+    (0..5).for_each(|_| _ = save(&mut plant, a, 1));
+    plant.kill(c, true);
+    plant.kill(a, false);
+    plant.run_for(SETTLE);
+    plant.start(a);
+    plant.expose_old_disk(a);
+    plant.relax(a, Trust::Reseed(1));
+    plant.start(b);
+    plant.run_for(SETTLE * 4);
+    assert!(plant.leader(0).is_some(), "no leader is elected");
+    save(&mut plant, a, 2);
 }
 
 #[test]
 fn a_copy_that_returns_to_an_idle_provisional_line_does_not_keep_a_state_of_its_own() {
-    still_fails("a-longer-log-joins-a-reseed", "a write is not saved", || {
-        let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Old);
-        elect(&mut plant, b, Trust::Provisional);
-        plant.mend_links();
-        plant.run_for(SETTLE);
-        let saved = save(&mut plant, b, 2);
-        expect_one_state(&mut plant);
-        assert_eq!(value(&plant, a, 2), saved);
-    });
+    let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Old);
+    elect(&mut plant, b, Trust::Provisional);
+    plant.mend_links();
+    plant.run_for(SETTLE);
+    let saved = save(&mut plant, b, 2);
+    expect_one_state(&mut plant);
+    assert_eq!(value(&plant, a, 2), saved);
 }
 
 #[test]
 fn a_copy_that_returns_to_a_provisional_line_with_a_shorter_fork_raises_an_alarm() {
-    still_fails("a-provisional-fork-goes-unnoticed", "without an alarm", || {
-        let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Old);
-        elect(&mut plant, b, Trust::Provisional);
-        (0..9).for_each(|_| _ = save(&mut plant, b, 2));
-        expect_fork_given_up(&mut plant, a);
-    });
+    let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Old);
+    elect(&mut plant, b, Trust::Provisional);
+    (0..9).for_each(|_| _ = save(&mut plant, b, 2));
+    expect_fork_given_up(&mut plant, a);
 }
 
 #[test]
 fn a_follower_of_a_provisional_line_takes_no_snapshot_from_a_longer_fork() {
-    still_fails("a-provisional-fork-goes-unnoticed", "new history is lost", || {
-        let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-        elect(&mut plant, b, Trust::Provisional);
-        let saved = save(&mut plant, c, 2);
-        plant.mend_links();
-        plant.cut(b, a);
-        plant.cut(a, b);
-        plant.survey(c);
-        plant.run_for(SETTLE);
-        assert_eq!(value(&plant, c, 2), saved, "a write of the new history is lost");
-        expect_fork_given_up(&mut plant, a);
-    });
+    let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
+    elect(&mut plant, b, Trust::Provisional);
+    let saved = save(&mut plant, c, 2);
+    plant.mend_links();
+    plant.cut(b, a);
+    plant.cut(a, b);
+    plant.survey(c);
+    plant.run_for(SETTLE);
+    assert_eq!(value(&plant, c, 2), saved, "a write of the new history is lost");
+    expect_fork_given_up(&mut plant, a);
 }
 
 /// What it once said of its own history is no word on this one.
 #[test]
 fn a_copy_that_was_further_on_a_fork_is_not_taken_to_know_of_later_commits() {
-    still_fails("a-provisional-fork-goes-unnoticed", "one copy alone", || {
-        let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-        elect(&mut plant, b, Trust::Provisional);
-        save(&mut plant, b, 2);
-        expect_fork_given_up(&mut plant, a);
-        plant.kill(a, false);
-        plant.set_disk(c, Some(DiskFault::Hung));
-        let call = plant.write(b, [2]);
-        plant.run_until(SETTLE, |plant| status(plant, c).tip == status(plant, b).tip);
-        plant.cut(b, c);
-        plant.set_disk(c, None);
-        plant.run_until(SETTLE, |plant| plant.calls(0)[call].ended.is_some());
-        assert!(status(&plant, c).committed < status(&plant, b).committed);
-        let saved = plant.calls(0)[call].saved_after();
-        assert_eq!(saved, None, "a write is called saved while one copy alone knows of its commit");
-    });
+    let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
+    elect(&mut plant, b, Trust::Provisional);
+    save(&mut plant, b, 2);
+    expect_fork_given_up(&mut plant, a);
+    plant.kill(a, false);
+    plant.set_disk(c, Some(DiskFault::Hung));
+    let call = plant.write(b, [2]);
+    plant.run_until(SETTLE, |plant| status(plant, c).tip == status(plant, b).tip);
+    plant.cut(b, c);
+    plant.set_disk(c, None);
+    plant.run_until(SETTLE, |plant| plant.calls(0)[call].ended.is_some());
+    assert!(status(&plant, c).committed < status(&plant, b).committed);
+    let saved = plant.calls(0)[call].saved_after();
+    assert_eq!(saved, None, "a write is called saved while one copy alone knows of its commit");
 }

@@ -1,6 +1,5 @@
 //! Messages that come again long after they were sent, to a later life of their recipient.
 
-use baton_known::still_fails;
 use baton_model::CopyId;
 use baton_sim::log::{Plant, Sent, Setup};
 use baton_sim::{Damage, ms};
@@ -30,32 +29,28 @@ fn haunt(plant: &mut Plant, copy: CopyId, messages: &[Sent]) {
 
 #[test]
 fn votes_for_an_earlier_life_do_not_stop_the_line() {
-    still_fails("late-votes-elect-a-later-life", "a write is not saved", || {
-        let (mut plant, [a, b, _], election) = line_and_its_election();
-        save(&mut plant, a, 0);
-        plant.run_for(ms(500));
-        haunt(&mut plant, a, &election);
-        plant.run_for(SETTLE * 4);
-        save(&mut plant, b, 1);
-        expect_one_state(&mut plant);
-    });
+    let (mut plant, [a, b, _], election) = line_and_its_election();
+    save(&mut plant, a, 0);
+    plant.run_for(ms(500));
+    haunt(&mut plant, a, &election);
+    plant.run_for(SETTLE * 4);
+    save(&mut plant, b, 1);
+    expect_one_state(&mut plant);
 }
 
 #[test]
 fn votes_for_an_earlier_life_lose_no_saved_write() {
-    still_fails("late-votes-elect-a-later-life", "serves only with all", || {
-        let (mut plant, [a, b, c], election) = line_and_its_election();
-        isolate(&mut plant, c);
-        let saved = save(&mut plant, a, 0);
-        haunt(&mut plant, a, &election);
-        isolate(&mut plant, b);
-        plant.run_for(ms(500));
-        plant.write(c, [1]);
-        plant.run_for(ms(500));
-        plant.mend_links();
-        expect_one_state(&mut plant);
-        assert_eq!(value(&plant, c, 0), saved);
-    });
+    let (mut plant, [a, b, c], election) = line_and_its_election();
+    isolate(&mut plant, c);
+    let saved = save(&mut plant, a, 0);
+    haunt(&mut plant, a, &election);
+    isolate(&mut plant, b);
+    plant.run_for(ms(500));
+    plant.write(c, [1]);
+    plant.run_for(ms(500));
+    plant.mend_links();
+    expect_one_state(&mut plant);
+    assert_eq!(value(&plant, c, 0), saved);
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! A survivor's writes, and their way into the log.
 
-use baton_known::still_fails;
 use baton_log::{Operation, Register, Trust};
 use baton_sim::{Damage, ms};
 
@@ -37,38 +36,33 @@ fn an_earlier_survivor_that_returns_last_does_not_replace_a_later_one() {
 /// So it is when a reseed has given up the entry that declared the register.
 #[test]
 fn a_merge_of_a_register_that_the_line_lacks_is_not_appended_for_ever() {
-    still_fails("a-refused-merge-is-repeated-for-ever", "entries in a second", || {
-        let (mut plant, [_, b, _]) = line();
-        plant.write_alone(b, 1, &[(Register(0), -1.0), (Register(9_999), -1.0)]);
-        plant.run_for(ms(1_000));
-        let entries = status(&plant, b).tip.index;
-        assert!(entries <= 1, "one merge has taken {entries} entries in a second");
-    });
+    let (mut plant, [_, b, _]) = line();
+    plant.write_alone(b, 1, &[(Register(0), -1.0), (Register(9_999), -1.0)]);
+    plant.run_for(ms(1_000));
+    let entries = status(&plant, b).tip.index;
+    assert!(entries <= 1, "one merge has taken {entries} entries in a second");
 }
 
 #[test]
 fn a_write_that_was_given_up_does_not_replace_a_later_merge() {
-    still_fails("an-abandoned-write-replaces-a-merge", "has replaced a merge", || {
-        let (mut plant, [a, b, c]) = line();
-        mute(&mut plant, b);
-        let held_up = plant.record(|plant| {
-            let call = plant.write(b, [0]);
-            plant.hang_up(0, call);
-        });
-        plant.mend_links();
-        plant.run_for(ms(1));
-        plant.write_alone(c, 1, &[(Register(0), -1.0)]);
-        plant.run_for(ms(100));
-        assert_eq!(value(&plant, a, 0), -1.0);
-        held_up.iter().for_each(|it| plant.replay(it));
-        expect_one_state(&mut plant);
-        assert_eq!(value(&plant, a, 0), -1.0, "a write that was given up has replaced a merge");
+    let (mut plant, [a, b, c]) = line();
+    mute(&mut plant, b);
+    let held_up = plant.record(|plant| {
+        let call = plant.write(b, [0]);
+        plant.hang_up(0, call);
     });
+    plant.mend_links();
+    plant.run_for(ms(1));
+    plant.write_alone(c, 1, &[(Register(0), -1.0)]);
+    plant.run_for(ms(100));
+    assert_eq!(value(&plant, a, 0), -1.0);
+    held_up.iter().for_each(|it| plant.replay(it));
+    expect_one_state(&mut plant);
+    assert_eq!(value(&plant, a, 0), -1.0, "a write that was given up has replaced a merge");
 }
 
 #[test]
 fn a_merge_does_not_land_on_another_point_that_a_reseeded_line_gave_its_number() {
-    still_fails("a-merge-lands-on-another-point", "has taken another", || {
         let (mut plant, [a, b, c]) = line();
         let declare = |name: &str| Operation::Declare(vec![name.into()]).into();
         isolate(&mut plant, b);
@@ -90,5 +84,4 @@ fn a_merge_does_not_land_on_another_point_that_a_reseeded_line_gave_its_number()
         expect_one_state(&mut plant);
         let heater = replica(&plant, b).state().register("heater").expect("it is declared");
         assert_eq!(value(&plant, b, heater.0), 0.0, "one point has taken another's value");
-    });
 }

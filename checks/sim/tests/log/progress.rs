@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_log::Trust;
 use baton_model::CopyId;
 use baton_sim::log::{At, DiskFault, Load, Plant, Setup};
 use baton_sim::{Conditions, Damage, ms};
@@ -134,5 +135,45 @@ fn with_one_copy_long_dead_the_others_come_through_a_blackout() {
         plant.damage(emptied, Damage::Empty);
         [left, emptied].into_iter().for_each(|copy| plant.start(copy));
         assert_that_writes_are_saved(&mut plant, &mut load, ms(5_000));
+    }
+}
+
+#[test]
+fn a_reseed_brings_back_a_line_that_lost_most_disks_and_then_the_copy_that_it_left_out() {
+    for (network, copies) in networks().into_iter().flat_map(|it| [(it, 3), (it, 5)]) {
+        let (mut plant, mut load) = loaded(Setup { copies, ..Setup::default() }, network);
+        let (seed, absent) = (follower(&plant, 1, copies), follower(&plant, 0, copies));
+        plant.kill(seed, true);
+        load.run(&mut plant, ms(1_000));
+        for at in plant.everyone() {
+            plant.kill(at, true);
+            if ![seed, absent].contains(&at.copy) {
+                plant.damage(at, Damage::Empty);
+            }
+        }
+        plant.everyone().filter(|it| it.copy != absent).for_each(|at| plant.start(at));
+        plant.run_for(ms(3_000));
+        assert_eq!(plant.leader(0), None);
+        plant.relax(seed, Trust::Reseed(1));
+        assert_that_writes_are_saved(&mut plant, &mut load, ms(3_000));
+        plant.start(absent);
+        assert_that_writes_are_saved(&mut plant, &mut load, ms(3_000));
+        assert!(plant.replica(absent).unwrap().status().is_serving);
+        assert_eq!(plant.replica(absent).unwrap().state(), plant.replica(seed).unwrap().state());
+    }
+}
+
+#[test]
+fn a_token_that_has_reseeded_the_line_excuses_no_second_election() {
+    let (mut plant, _) = loaded(Setup::default(), Conditions::HEALTHY);
+    let [a, b, c] = [0, 1, 2].map(CopyId);
+    plant.kill(c, true);
+    for is_first in [true, false] {
+        [a, b].into_iter().for_each(|copy| plant.kill(copy, true));
+        plant.damage(b, Damage::Empty);
+        [a, b].into_iter().for_each(|copy| plant.start(copy));
+        plant.relax(a, Trust::Reseed(1));
+        plant.run_for(ms(3_000));
+        assert_eq!(plant.leader(0).is_some(), is_first);
     }
 }

@@ -13,11 +13,12 @@ use crate::message::{Body, Promise};
 use crate::node::Node;
 use crate::peers::Life;
 use crate::timer::Repeat;
-use crate::{Mark, View};
+use crate::{Mark, Trust, View};
 
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {
     pub view: View,
+    pub trust: Trust,
     /// It supports no rival before this.
     pub undisturbed_until: LocalTime,
     /// By copy: the life that was known before any promise was asked for.
@@ -53,7 +54,7 @@ pub(super) struct Mandate {
 
 impl Candidate {
     /// Stands for a view above this one, above our own promise, and above those of the lives that have asked for it.
-    pub fn new(node: &mut Node, petitions: &[(Life, View)], above: View) -> Self {
+    pub fn new(node: &mut Node, petitions: &[(Life, View)], (above, trust): (View, Trust)) -> Self {
         let promised = petitions.iter().map(|it| it.1).fold(node.label.promised, View::max);
         let view = above.max(promised).next_for(node.me.copy);
         let life = |copy| {
@@ -62,6 +63,7 @@ impl Candidate {
         };
         Self {
             view,
+            trust,
             lives: node.roster().copy_ids().map(life).collect(),
             undisturbed_until: node.back(view),
 
@@ -106,11 +108,7 @@ impl Candidate {
             let fetched = self.fetched.as_ref().and_then(|run| run.until(start));
             let has_it =
                 node.history.contains(start) && start.index() >= node.history.committed().index();
-            if has_it
-                || fetched.is_some_and(|run| {
-                    start.index() >= node.history.committed().index() && node.history.splice(run)
-                })
-            {
+            if has_it || fetched.is_some_and(|run| node.history.splice(run)) {
                 let mut lives = std::mem::take(&mut self.lives);
                 ballots.iter().for_each(|it| lives[it.voter.copy.index()] = Some(it.voter.boot));
                 return Some(Mandate { view: self.view, start, lives });
@@ -132,7 +130,7 @@ impl Candidate {
         let (source, best) = all.clone().max_by_key(|(_, promise)| promise.rank())?;
         let voters: Vec<_> = all.map(|(copy, promise)| promise.of(copy)).collect();
         if !ballots.iter().all(overlap)
-            || !best.in_sync.can_elect(node.roster(), &voters, node.trust)
+            || !best.in_sync.can_elect(node.roster(), &voters, self.trust)
         {
             return None;
         }

@@ -8,7 +8,7 @@ use baton_model::{Copies, CopyId, LocalTime};
 use super::ELECTION_TIMEOUT;
 use crate::fetch::Need;
 use crate::history::Run;
-use crate::message::{Ack, Append, Body, Invitation, Membership, News, Rank};
+use crate::message::{Ack, Append, Body, Invitation, Membership, News, Question, Rank};
 use crate::node::{Node, TERM_OF_GRACE};
 use crate::peers::Life;
 use crate::quorum::{Standing, Voter};
@@ -64,7 +64,7 @@ struct Following {
 /// A pre-vote.
 #[derive(Clone, Debug)]
 struct Canvass {
-    round: u64,
+    question: Question,
     begun: LocalTime,
     supporters: Vec<(Voter, View)>,
     repeat: Repeat,
@@ -122,7 +122,7 @@ impl Follower {
         &mut self,
         node: &mut Node,
         from: Life,
-        round: u64,
+        question: Question,
         (promised, rank): (View, Rank),
     ) {
         // It has given its view up.
@@ -136,12 +136,18 @@ impl Follower {
         let has_waited =
             self.canvass.as_ref().is_some_and(|it| node.now() - it.begun > TERM_OF_GRACE / 2);
         if rank >= node.rank() || has_waited {
-            support(node, from.copy, round);
+            support(node, from.copy, question);
         }
     }
 
-    pub fn take_support(&mut self, from: CopyId, round: u64, promised: View, standing: Standing) {
-        if let Some(canvass) = self.canvass.as_mut().filter(|it| it.round == round) {
+    pub fn take_support(
+        &mut self,
+        from: CopyId,
+        question: Question,
+        promised: View,
+        standing: Standing,
+    ) {
+        if let Some(canvass) = self.canvass.as_mut().filter(|it| it.question == question) {
             canvass.supporters.retain(|(voter, _)| voter.copy != from);
             canvass.supporters.push((Voter { copy: from, standing, is_synced: true }, promised));
         }
@@ -159,10 +165,17 @@ impl Follower {
             Some(Chief { office: Office::Candidate(owed), .. }) => {
                 let promise = node.promise();
                 *owed = (*owed).max(Some(serial)).filter(|_| !promise.is_synced);
-                node.peers.send(from.copy, Body::Vote { view, serial, promise: Some(promise) });
+                node.peers.send(
+                    from.copy,
+                    Body::Vote {
+                        view,
+                        question: Question(from.boot, serial),
+                        promise: Some(promise),
+                    },
+                );
             }
             Some(_) => {}
-            None => refuse(node, from.copy, view, serial),
+            None => refuse(node, from, view, serial),
         }
     }
 
@@ -195,8 +208,8 @@ impl Follower {
         }
     }
 
-    /// Returns the view to stand above, once enough copies would promise one.
-    pub fn advance(&mut self, node: &mut Node) -> Option<View> {
+    /// Returns the view to stand above, and what that takes on trust, once enough copies would promise one.
+    pub fn advance(&mut self, node: &mut Node) -> Option<(View, Trust)> {
         if let Some(chief) = &mut self.chief {
             chief.advance(node);
             if chief.is_trusted(node) {
@@ -211,13 +224,16 @@ impl Follower {
     }
 }
 
-pub(super) fn support(node: &mut Node, candidate: CopyId, round: u64) {
+pub(super) fn support(node: &mut Node, candidate: CopyId, question: Question) {
     let (promised, standing) = (node.label.promised, node.standing());
-    node.peers.send(candidate, Body::Support { round, promised, standing });
+    node.peers.send(candidate, Body::Support { question, promised, standing });
 }
 
-pub(super) fn refuse(node: &mut Node, candidate: CopyId, view: View, serial: u64) {
-    node.peers.send(candidate, Body::Vote { view, serial, promise: None });
+pub(super) fn refuse(node: &mut Node, candidate: Life, view: View, serial: u64) {
+    node.peers.send(
+        candidate.copy,
+        Body::Vote { view, question: Question(candidate.boot, serial), promise: None },
+    );
 }
 
 impl Chief {
@@ -236,7 +252,14 @@ impl Chief {
             Office::Leader(following) => following.advance(node, view),
             Office::Candidate(owed) => {
                 if let Some(serial) = owed.take_if(|_| node.saver.has_promised(view)) {
-                    node.peers.send(to, Body::Vote { view, serial, promise: Some(node.promise()) });
+                    node.peers.send(
+                        to,
+                        Body::Vote {
+                            view,
+                            question: Question(self.life.boot, serial),
+                            promise: Some(node.promise()),
+                        },
+                    );
                 }
                 // Nothing else is asked of a candidate, so its death would go unnoticed.
                 if self.probe.poll(&node.timer, node.peers.timeout(to) * 2) == Some(Sending::Again)
@@ -328,25 +351,32 @@ impl Following {
 
 impl Canvass {
     fn new(node: &Node) -> Self {
-        let round = (node.now() - LocalTime::default()).as_millis() as u64;
-        Self { round, begun: node.now(), supporters: Vec::new(), repeat: Repeat::default() }
+        let question =
+            Question(node.me.boot, (node.now() - LocalTime::default()).as_millis() as u64);
+        Self { question, begun: node.now(), supporters: Vec::new(), repeat: Repeat::default() }
     }
 
-    fn advance(&mut self, node: &mut Node) -> Option<View> {
+    fn advance(&mut self, node: &mut Node) -> Option<(View, Trust)> {
         let me = Voter { is_synced: true, ..node.promise().of(node.me.copy) };
         let voters: Vec<_> = self.supporters.iter().map(|it| it.0).chain([me]).collect();
-        if node.in_sync().can_elect(node.roster(), &voters, node.trust) {
-            let floor = if let Trust::Reseed(number) = node.trust {
-                View::of_reseed(number)
-            } else {
-                View::default()
+        let is_enough = |&trust: &Trust| node.in_sync().can_elect(node.roster(), &voters, trust);
+        if let Some(trust) = [Trust::Strict, node.trust].into_iter().find(is_enough) {
+            let promised =
+                self.supporters.iter().map(|it| it.1).fold(node.label.promised, View::max);
+            let above = match trust {
+                Trust::Strict => promised,
+                Trust::Reseed(number) if number > promised.reseed() => View::of_reseed(number),
+                Trust::Provisional | Trust::Reseed(_) => promised.next_branch(),
             };
-            return self.supporters.iter().map(|it| it.1).chain([floor]).max();
+            return Some((above, trust));
         }
 
         self.repeat.poll(&node.timer, node.peers.least_timeout().min(ELECTION_TIMEOUT))?;
-        let pre_vote =
-            Body::PreVote { round: self.round, promised: node.label.promised, rank: node.rank() };
+        let pre_vote = Body::PreVote {
+            question: self.question,
+            promised: node.label.promised,
+            rank: node.rank(),
+        };
         node.peers.others().for_each(|copy| node.peers.ask(copy, pre_vote.clone()));
         None
     }

@@ -179,7 +179,7 @@ impl Leader {
             self.since = node.now();
             self.followers.iter_mut().for_each(Progress::remind);
             node.report(Event::Opened(self.view));
-            if node.is_freshly_reseeded() {
+            if node.is_newly_branched() {
                 self.append(node, Content::InSync(node.in_sync()));
             }
         }

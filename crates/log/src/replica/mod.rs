@@ -26,7 +26,7 @@ use self::candidate::Candidate;
 use self::follower::Follower;
 use self::leader::{End, Leader};
 use crate::fetch::{self, Fetcher, Need};
-use crate::message::{Body, Entries, News};
+use crate::message::{Body, Entries, News, Question};
 use crate::node::Node;
 use crate::peers::{Life, Peers};
 use crate::saver::Saver;
@@ -165,28 +165,29 @@ impl Replica {
     fn dispatch(&mut self, from: Life, news: News, body: Body) {
         let Self { node, role, .. } = self;
         match (body, role) {
-            (Body::PreVote { round, promised, rank }, Role::Follower(it)) => {
-                it.take_pre_vote(node, from, round, (promised, rank));
+            (Body::PreVote { question, promised, rank }, Role::Follower(it)) => {
+                it.take_pre_vote(node, from, question, (promised, rank));
             }
-            (Body::PreVote { round, .. }, Role::Candidate(it))
+            (Body::PreVote { question, .. }, Role::Candidate(it))
                 if node.now() >= it.undisturbed_until =>
             {
-                follower::support(node, from.copy, round);
+                follower::support(node, from.copy, question);
             }
             (Body::PreVote { .. }, Role::Leader(it)) => it.remind(from.copy),
-            (Body::Support { round, promised, standing }, Role::Follower(it)) => {
-                it.take_support(from.copy, round, promised, standing);
+            (Body::Support { question, promised, standing }, Role::Follower(it)) => {
+                it.take_support(from.copy, question, promised, standing);
             }
             (Body::Elect { view, serial }, Role::Follower(it)) => {
                 it.take_elect(node, from, view, serial)
             }
-            (Body::Elect { view, serial }, _) => follower::refuse(node, from.copy, view, serial),
-            (Body::Vote { view, serial, promise }, Role::Candidate(it)) if view == it.view => {
-                match promise {
-                    Some(promise) => it.take_promise(from, serial, promise),
-                    None => self.follow(self.node.peers.courtesy(from.copy)),
-                }
-            }
+            (Body::Elect { view, serial }, _) => follower::refuse(node, from, view, serial),
+            (
+                Body::Vote { view, question: Question(boot, serial), promise },
+                Role::Candidate(it),
+            ) if (view, boot) == (it.view, node.me.boot) => match promise {
+                Some(promise) => it.take_promise(from, serial, promise),
+                None => self.follow(self.node.peers.courtesy(from.copy)),
+            },
 
             (Body::Append(append), Role::Follower(it)) => it.take_append(node, from, news, append),
             (Body::Ack(ack), Role::Leader(it)) => it.take_ack(node, from, ack),
@@ -286,10 +287,20 @@ impl Replica {
         self.node.holder = holder;
     }
 
-    /// Lets an election of ours ask less of its voters. It lasts only until we have a leader.
+    /// Lets an election of ours ask less of its voters, if it must. That opens a new [branch](View::branch).
+    /// It lasts only until we are in an open view whose leader we hear.
     pub fn relax(&mut self, now: Now, trust: Trust) {
         self.handle_timeout(now);
+        assert!(
+            !matches!(trust, Trust::Reseed(number) if number > View::LAST_RESEED),
+            "no line has so many tokens"
+        );
         self.node.trust = trust;
+        self.node.forget_reseed_before(self.node.open);
+        // Such an election needs a view of a new branch.
+        if matches!(&self.role, Role::Candidate(it) if it.trust != self.node.trust) {
+            self.follow(Duration::ZERO);
+        }
     }
 
     /// Another node remembers that our disk once held more. That matters only until we have joined a view.
@@ -300,7 +311,7 @@ impl Replica {
         }
     }
 
-    /// Takes a write as the survivor of the token of this number. Its [`Effect::Kept`] comes when our own disk has it.
+    /// Takes a write as the survivor of the token of this number. Its [`Effect::Kept`] comes when our own disk has it, or else an error.
     /// It is merged as soon as there is a leader.
     pub fn write_alone(
         &mut self,
@@ -409,7 +420,9 @@ impl Replica {
             Role::Leader(leader) => leader.moment(node),
         };
         let Some(moment) = moment else { return };
-        node.trust = Trust::Strict;
+        if node.is_in(moment.view) {
+            node.trust = Trust::Strict;
+        }
         let (oldest_open, own) = requests.forward(node, moment);
         if let (Role::Leader(leader), false) = (role, own.is_empty()) {
             leader.propose(node, node.me.copy, oldest_open, own);
@@ -436,7 +449,7 @@ impl Replica {
                     self.role = Role::Candidate(Candidate::new(
                         &mut self.node,
                         &petitions,
-                        View::default(),
+                        Default::default(),
                     ));
                 }
                 None => return false,

@@ -84,7 +84,7 @@ impl Sequencer {
         let last_rival = rivals.map(|it| *it.0).next_back();
         let taken =
             registers.clone().filter_map(|it| self.numbers.get(it.0 as usize).copied()).max();
-        // A confirmed read replaces nothing, so it may be as late as it likes.
+        // A confirmed read replaces nothing, and a merge goes by versions, so those may be as late as they like.
         let is_write = matches!(arrival.request.operation, Operation::Write { .. });
         let is_overtaken = is_write && taken.max(last_rival) > Some(seen);
         if !is_overtaken && last_rival.is_none() {
@@ -145,10 +145,15 @@ impl Turn {
 
 /// Those that a request gives its number.
 fn registers_of(request: &Request) -> impl Iterator<Item = Register> + Clone {
-    let (written, confirmed): (&[_], &[_]) = match &request.operation {
-        Operation::Write { values, .. } => (values, &[]),
-        Operation::Confirm(registers) => (&[], registers),
-        _ => (&[], &[]),
+    let (written, confirmed, merged): (&[_], &[_], &[_]) = match &request.operation {
+        Operation::Write { values, .. } => (values, &[], &[]),
+        Operation::Confirm(registers) => (&[], registers, &[]),
+        Operation::Merge(merge) => (&[], &[], &merge.values),
+        _ => (&[], &[], &[]),
     };
-    written.iter().map(|it| it.0).chain(confirmed.iter().copied())
+    written
+        .iter()
+        .map(|it| it.0)
+        .chain(confirmed.iter().copied())
+        .chain(merged.iter().map(|it| it.0))
 }

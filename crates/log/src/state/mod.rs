@@ -30,6 +30,8 @@ pub const MOST_ACTIONS: usize = 65_536;
 pub struct State {
     mark: Mark,
     time: u64,
+    /// The last entry before those of the present branch.
+    branched_after: Position,
     in_sync: InSync,
     names: BTreeMap<String, Register>,
     cells: Vec<Cell>,
@@ -111,6 +113,7 @@ impl State {
         let mut state = Self {
             mark: Mark::default(),
             time: 0,
+            branched_after: Position::default(),
             in_sync: InSync::of(roster.copy_ids().collect()),
             names: BTreeMap::new(),
             cells: Vec::new(),
@@ -154,7 +157,7 @@ impl State {
         self.actions.iter().map(|(id, &(dose, outcome))| (id, dose, outcome))
     }
 
-    /// Whether every value of this merge has been judged, or that of a later one.
+    /// Whether every value of this merge has been judged, or that of a later one, or has no register.
     pub fn has_judged(&self, merge: &Merge) -> bool {
         merge.values.iter().all(|&(register, ..)| self.has_judged_at(register, merge))
     }
@@ -166,6 +169,12 @@ impl State {
 
     pub(crate) fn time(&self) -> u64 {
         self.time
+    }
+
+    /// Whether an entry at this position is sure to have been given up when the present branch began.
+    pub(crate) fn has_given_up(&self, position: Position) -> bool {
+        position.view.branch() < self.mark.position.view.branch()
+            && position.index > self.branched_after.index
     }
 
     /// Roughly its size in bytes.
@@ -195,6 +204,9 @@ impl State {
     /// Takes the next entry, whose mark is given.
     pub(crate) fn apply(&mut self, mark: Mark, entry: &Entry) -> Change {
         assert_eq!(mark.index(), self.mark.index() + 1, "entries are applied in order");
+        if entry.view.branch() > self.mark.position.view.branch() {
+            self.branched_after = self.mark.position;
+        }
         (self.mark, self.time) = (mark, entry.time);
         let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
         self.keys.expire(expired(RETENTION), MOST_KEYS);
@@ -260,7 +272,9 @@ impl State {
     }
 
     fn perform(&mut self, operation: &Operation, change: &mut Change) -> Result<(), Refusal> {
-        if let Some(register) = operation.registers().find(|&it| self.cell(it).is_none()) {
+        let undeclared = operation.registers().find(|&it| self.cell(it).is_none());
+        // A merge has no client to tell, and its other values must not be lost.
+        if let Some(register) = undeclared.filter(|_| !matches!(operation, Operation::Merge(_))) {
             return Err(Refusal::Undeclared(register));
         }
         match operation {
@@ -326,7 +340,8 @@ impl State {
     }
 
     fn has_judged_at(&self, register: Register, merge: &Merge) -> bool {
-        self.merges.get(&register).is_some_and(|&(judged, _)| judged >= merge.serial)
+        self.cell(register).is_none()
+            || self.merges.get(&register).is_some_and(|&(judged, _)| judged >= merge.serial)
     }
 
     /// Returns whether the action is new.

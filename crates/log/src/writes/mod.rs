@@ -61,8 +61,8 @@ struct Open {
     request: Arc<Request>,
     size: usize,
     deadline: LocalTime,
-    /// The last reseed before it. A later one may give up its entry.
-    reseed: u32,
+    /// The branch on which it began. A later one may give up its entry.
+    branch: u64,
     was_forwarded: bool,
     stage: Stage,
     repeat: Repeat,
@@ -123,7 +123,7 @@ impl Requests {
             request: Arc::new(request),
             size,
             deadline: if known.is_some() { longest } else { deadline.min(longest) },
-            reseed: node.open.reseed(),
+            branch: node.open.branch(),
             was_forwarded: known.is_some(),
             stage: known.map_or(Stage::Proposing(Attempt::default()), Stage::Committed),
             repeat: Repeat::default(),
@@ -209,8 +209,8 @@ impl Requests {
 
 impl Open {
     fn answer(&mut self, node: &Node, doubters: &mut Copies) -> Option<Result<Verdict, Error>> {
-        let is_ours = |copy| node.peers.news(copy).open.reseed() == self.reseed;
-        let is_given_up = node.label.promised.reseed() != self.reseed || node.label.loss.is_some();
+        let is_ours = |copy| node.peers.news(copy).open.branch() == self.branch;
+        let is_given_up = node.label.promised.branch() != self.branch || node.label.loss.is_some();
         if let (Stage::Proposing(_), Some(verdict)) =
             (&self.stage, node.history.state().verdict(self.id))
         {

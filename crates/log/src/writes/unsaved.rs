@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_model::LocalTime;
+
 use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests};
 use crate::entry::size_of;
 use crate::node::Node;
-use crate::{Effect, Error, Merge, Operation, Register, Ticket, Version};
+use crate::{Effect, Error, Merge, Operation, Register, Request, Ticket, Version};
 
 /// A survivor refuses a write once it holds so many values. Those that it has since replaced do not count.
 const MOST_VALUES: usize = 100_000;
@@ -20,8 +22,8 @@ pub(crate) struct Unsaved {
     changes: u64,
     /// The serial of our last write.
     last: (u32, u64),
-    /// Writes that are answered once so many changes are on the disk.
-    syncing: Vec<(Ticket, u64)>,
+    /// Writes that are answered once so many changes are on the disk, or at that time.
+    syncing: Vec<(Ticket, u64, LocalTime)>,
     in_flight: BTreeMap<(u32, u64), Ticket>,
 }
 
@@ -42,6 +44,10 @@ impl Unsaved {
         token: u32,
         values: &[(Register, f64)],
     ) -> Result<(), Error> {
+        // Only a copy with an empty disk lacks a register, and its merge could never be judged.
+        if values.iter().any(|it| node.history.state().cell(it.0).is_none()) {
+            return Err(Error::CatchingUp);
+        }
         // The survivor runs on its uncommitted writes too, so it replaces those.
         let mut pending = BTreeMap::new();
         for chained in node.history.uncommitted() {
@@ -51,14 +57,14 @@ impl Unsaved {
                 pending.extend(values.iter().map(|it| (it.0, Version::of(chained.mark.position))));
             }
         }
-        let saved = |register| node.history.state().cell(register).unwrap_or_default().version;
+        let saved = |register| node.history.state()[register].version;
         let replaced =
             |register| pending.get(&register).copied().unwrap_or_else(|| saved(register));
         let values: BTreeMap<_, _> = values.iter().copied().collect();
         let values =
             values.into_iter().map(|(register, value)| (register, value, replaced(register)));
         let merge = Merge { serial: (token, self.last.1 + 1), values: values.collect() };
-        if size_of(&merge) >= LARGEST_REQUEST {
+        if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);
         }
         if self.merges.iter().map(|it| it.values.len()).sum::<usize>() >= MOST_VALUES {
@@ -66,7 +72,7 @@ impl Unsaved {
         }
         self.last = merge.serial;
         self.keep(merge);
-        self.syncing.push((ticket, self.changes));
+        self.syncing.push((ticket, self.changes, node.now() + LONGEST_WAIT));
         Ok(())
     }
 
@@ -85,11 +91,19 @@ impl Unsaved {
 
     pub fn advance(&mut self, node: &mut Node, requests: &mut Requests) {
         let synced = node.saver.synced().map_or(0, |it| it.unsaved);
-        let kept = self.syncing.extract_if(.., |it| it.1 <= synced);
-        node.effects.extend(kept.map(|(ticket, _)| Effect::Kept(ticket)));
+        for (ticket, change, _) in
+            self.syncing.extract_if(.., |it| it.1 <= synced || node.timer.has_come(it.2))
+        {
+            let is_kept = change <= synced;
+            node.effects.push_back(if is_kept {
+                Effect::Kept(ticket)
+            } else {
+                Effect::Answer(ticket, Err(Error::NoMajority))
+            });
+        }
 
         let before = self.merges.len();
-        self.merges.retain(|merge| !node.history.state().has_judged(merge));
+        self.merges.retain(|merge| !node.is_serving() || !node.history.state().has_judged(merge));
         self.changes += u64::from(self.merges.len() < before);
         self.in_flight.retain(|_, ticket| requests.is_open(*ticket));
         for merge in self.merges.iter().take(MOST_IN_FLIGHT).filter(|_| node.is_serving()) {
