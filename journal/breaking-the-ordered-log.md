@@ -22,8 +22,9 @@ and the judge stops judging a line once an election is relaxed. No number of see
 
 One more had been mended minutes before, by a change made for another reason: a follower's memory of a lost leader took a reseed back at once.
 
-All six are mended, and their stories are ordinary tests. Answers to a candidate name its life. Every relaxed election opens a new
-*branch*, and a copy joins only with a log that reaches its own last commit ([why](the-ordered-log.md#relaxed-elections)). A merge skips a register that the line lacks, and numbers the rest.
+All are mended, and their stories are ordinary tests. Answers to a candidate name its life. Every relaxed election opens a new
+*branch*, and a copy joins only with a log that reaches its own last commit ([why](the-ordered-log.md#relaxed-elections)). A merge goes by names, declares any that the line lacks, and numbers its registers.
+Before a removal, one entry that changes nothing must be committed by the copies that would be left.
 
 ## Would the judge have noticed?
 

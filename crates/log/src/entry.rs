@@ -58,8 +58,9 @@ pub enum Operation {
 pub struct Merge {
     /// The number of the survivor's token, and the write's place among those under it.
     pub serial: (u32, u64),
-    /// Each value, with the saved version that it replaced.
-    pub values: Vec<(Register, f64, Version)>,
+    /// Each value, with the saved version that it replaced. It goes by name, since a reseed may give up the entry
+    /// that declared its register.
+    pub values: Vec<(String, f64, Version)>,
 }
 
 /// What an action does.
@@ -142,17 +143,17 @@ pub(crate) fn checksum_after(earlier: u32, value: &impl Serialize) -> u32 {
 }
 
 impl Operation {
-    /// The registers that it names.
+    /// The registers that it names by number.
     pub fn registers(&self) -> Box<dyn Iterator<Item = Register> + '_> {
         match self {
             Self::Write { values, conditions } => {
                 Box::new(values.iter().map(|it| it.0).chain(conditions.iter().map(|it| it.0)))
             }
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
-            Self::Merge(merge) => Box::new(merge.values.iter().map(|it| it.0)),
+
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
-            Self::Declare(_) | Self::Report(..) => Box::new([].into_iter()),
+            Self::Merge(_) | Self::Declare(_) | Self::Report(..) => Box::new([].into_iter()),
         }
     }
 }

@@ -63,25 +63,25 @@ fn a_write_that_was_given_up_does_not_replace_a_later_merge() {
 
 #[test]
 fn a_merge_does_not_land_on_another_point_that_a_reseeded_line_gave_its_number() {
-        let (mut plant, [a, b, c]) = line();
-        let declare = |name: &str| Operation::Declare(vec![name.into()]).into();
-        isolate(&mut plant, b);
-        plant.submit(a, declare("valve"), ms(2_000));
-        plant.run_for(ms(500));
-        plant.mend_links();
-        isolate(&mut plant, a);
-        plant.kill(c, true);
-        let valve = replica(&plant, a).state().register("valve").expect("it is declared");
-        plant.write_alone(a, 1, &[(valve, -1.0)]);
-        plant.damage(c, Damage::Empty);
-        plant.start(c);
-        plant.run_for(SETTLE);
-        plant.relax(b, Trust::Reseed(2));
-        plant.run_for(SETTLE);
-        plant.submit(b, declare("heater"), ms(2_000));
-        plant.run_for(ms(500));
-        plant.mend_links();
-        expect_one_state(&mut plant);
-        let heater = replica(&plant, b).state().register("heater").expect("it is declared");
-        assert_eq!(value(&plant, b, heater.0), 0.0, "one point has taken another's value");
+    let (mut plant, [a, b, c]) = line();
+    let declare = |name: &str| Operation::Declare(vec![name.into()]).into();
+    isolate(&mut plant, b);
+    plant.submit(a, declare("valve"), ms(2_000));
+    plant.run_for(ms(500));
+    plant.mend_links();
+    isolate(&mut plant, a);
+    plant.kill(c, true);
+    let valve = replica(&plant, a).state().register("valve").expect("it is declared");
+    plant.write_alone(a, 1, &[(valve, -1.0)]);
+    plant.damage(c, Damage::Empty);
+    plant.start(c);
+    plant.run_for(SETTLE);
+    plant.relax(b, Trust::Reseed(2));
+    plant.run_for(SETTLE);
+    plant.submit(b, declare("heater"), ms(2_000));
+    plant.run_for(ms(500));
+    plant.mend_links();
+    expect_one_state(&mut plant);
+    let heater = replica(&plant, b).state().register("heater").expect("it is declared");
+    assert_eq!(value(&plant, b, heater.0), 0.0, "one point has taken another's value");
 }

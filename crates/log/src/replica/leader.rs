@@ -28,6 +28,8 @@ pub(super) struct Leader {
     epoch: (u64, PatientTime),
     followers: Vec<Progress>,
     sequencer: Sequencer,
+    /// Whether an entry has been appended to try the copies that a removal would leave.
+    has_tried_the_rest: bool,
     /// The last commit, and since when later entries have waited.
     waiting: Option<(u64, LocalTime)>,
     /// Until then every follower gets entries at once, because a commit was late.
@@ -61,6 +63,7 @@ impl Leader {
                 .map(|it| Progress::new(node, it, invitation(it)))
                 .collect(),
             sequencer: Sequencer::default(),
+            has_tried_the_rest: false,
             waiting: None,
             spreads_until: node.now(),
             petitions: Vec::new(),
@@ -246,7 +249,7 @@ impl Leader {
 
     /// The next step toward a set with every copy that has caught up, and none that has long been silent.
     /// Each step waits until the one before is committed.
-    fn next_in_sync(&self, node: &Node) -> Option<InSync> {
+    fn next_in_sync(&mut self, node: &Node) -> Option<InSync> {
         let InSync { old, new } = node.in_sync();
         if node.open != self.view || node.history.open_change().is_some() {
             return None;
@@ -264,7 +267,11 @@ impl Leader {
         };
         let members = self.followers.iter().filter(belongs).map(|it| it.copy);
         let new: Copies = members.chain([node.me.copy]).collect();
-        (new != old && new.len() >= node.roster().majority()).then_some(InSync { old, new })
+        let is_change = new != old && new.len() >= node.roster().majority();
+        // A change counts even if it never commits. So first see that the rest can commit: one of their disks may be full.
+        let must_try = is_change && !old.without(new).is_empty() && !self.has_tried_the_rest;
+        self.has_tried_the_rest = must_try;
+        is_change.then_some(if must_try { InSync::of(old) } else { InSync { old, new } })
     }
 
     /// Ends the view for good, and drops what it appended and did not commit.

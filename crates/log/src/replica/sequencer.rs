@@ -76,7 +76,9 @@ impl Sequencer {
 
     pub fn admit(&mut self, node: &Node, arrival: Arrival) -> Admission {
         self.numbers.resize(node.history.state().registers(), 0);
-        let (id, seen, registers) = (arrival.id, arrival.seen, registers_of(&arrival.request));
+        let (id, seen, registers) =
+            (arrival.id, arrival.seen, registers_of(node, &arrival.request));
+        let registers = registers.iter().copied();
         let turn = self.turns.iter().find(|it| it.1.id == id).map(|it| *it.0);
         let number = turn.unwrap_or(self.number + 1);
         self.number = self.number.max(number);
@@ -88,9 +90,8 @@ impl Sequencer {
         let is_write = matches!(arrival.request.operation, Operation::Write { .. });
         let is_overtaken = is_write && taken.max(last_rival) > Some(seen);
         if !is_overtaken && last_rival.is_none() {
-            drop(registers);
             self.turns.remove(&number);
-            return Admission::Append(self.land(number, arrival));
+            return Admission::Append(self.land(node, number, arrival));
         }
         let until = node.now() + (node.peers.timeout(id.copy) * 2).min(LONGEST_TURN);
         let turn = self.turns.entry(number).or_insert_with(|| Turn {
@@ -122,11 +123,11 @@ impl Sequencer {
         };
         let number = *self.turns.iter().find(is_free)?.0;
         let arrival = self.turns.remove(&number)?.arrival?;
-        Some(self.land(number, arrival))
+        Some(self.land(node, number, arrival))
     }
 
-    fn land(&mut self, number: u64, arrival: Arrival) -> Arrival {
-        for register in registers_of(&arrival.request) {
+    fn land(&mut self, node: &Node, number: u64, arrival: Arrival) -> Arrival {
+        for register in registers_of(node, &arrival.request) {
             if let Some(taken) = self.numbers.get_mut(register.0 as usize) {
                 *taken = number.max(*taken);
             }
@@ -144,16 +145,13 @@ impl Turn {
 }
 
 /// Those that a request gives its number.
-fn registers_of(request: &Request) -> impl Iterator<Item = Register> + Clone {
-    let (written, confirmed, merged): (&[_], &[_], &[_]) = match &request.operation {
-        Operation::Write { values, .. } => (values, &[], &[]),
-        Operation::Confirm(registers) => (&[], registers, &[]),
-        Operation::Merge(merge) => (&[], &[], &merge.values),
-        _ => (&[], &[], &[]),
-    };
-    written
-        .iter()
-        .map(|it| it.0)
-        .chain(confirmed.iter().copied())
-        .chain(merged.iter().map(|it| it.0))
+fn registers_of(node: &Node, request: &Request) -> Vec<Register> {
+    match &request.operation {
+        Operation::Write { values, .. } => values.iter().map(|it| it.0).collect(),
+        Operation::Confirm(registers) => registers.clone(),
+        Operation::Merge(merge) => {
+            merge.values.iter().filter_map(|it| node.history.state().register(&it.0)).collect()
+        }
+        _ => Vec::new(),
+    }
 }

@@ -122,7 +122,7 @@ impl State {
             actions: Recent::new(),
             sessions: vec![Session::default(); roster.copies.into()],
         };
-        registers.into_iter().for_each(|(name, cell)| state.declare(&name, cell));
+        registers.into_iter().for_each(|(name, cell)| _ = state.declare(&name, cell));
         state.mark.checksum = checksum_after(0, &state);
         state
     }
@@ -135,6 +135,11 @@ impl State {
     /// The register of this name, if it has been declared.
     pub fn register(&self, name: &str) -> Option<Register> {
         self.names.get(name).copied()
+    }
+
+    /// Every register, with its name.
+    pub fn names(&self) -> impl Iterator<Item = (&str, Register)> {
+        self.names.iter().map(|(name, &register)| (name.as_str(), register))
     }
 
     /// How many registers there are.
@@ -157,9 +162,12 @@ impl State {
         self.actions.iter().map(|(id, &(dose, outcome))| (id, dose, outcome))
     }
 
-    /// Whether every value of this merge has been judged, or that of a later one, or has no register.
+    /// Whether every value of this merge has been judged, or that of a later one.
     pub fn has_judged(&self, merge: &Merge) -> bool {
-        merge.values.iter().all(|&(register, ..)| self.has_judged_at(register, merge))
+        merge
+            .values
+            .iter()
+            .all(|(name, ..)| self.register(name).is_some_and(|it| self.has_judged_at(it, merge)))
     }
 
     /// The copies from which quorums were drawn after the last entry.
@@ -272,9 +280,7 @@ impl State {
     }
 
     fn perform(&mut self, operation: &Operation, change: &mut Change) -> Result<(), Refusal> {
-        let undeclared = operation.registers().find(|&it| self.cell(it).is_none());
-        // A merge has no client to tell, and its other values must not be lost.
-        if let Some(register) = undeclared.filter(|_| !matches!(operation, Operation::Merge(_))) {
+        if let Some(register) = operation.registers().find(|&it| self.cell(it).is_none()) {
             return Err(Refusal::Undeclared(register));
         }
         match operation {
@@ -288,7 +294,7 @@ impl State {
             Operation::Confirm(_) => {}
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Declare(names) => {
-                names.iter().for_each(|name| self.declare(name, Cell::default()));
+                names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
             }
             &Operation::Raise(register, era) => {
                 if era > self[register].value {
@@ -308,11 +314,13 @@ impl State {
         Ok(())
     }
 
-    fn declare(&mut self, name: &str, cell: Cell) {
-        if !self.names.contains_key(name) {
-            self.names.insert(name.into(), Register(self.cells.len() as u32));
+    fn declare(&mut self, name: &str, cell: Cell) -> Register {
+        self.register(name).unwrap_or_else(|| {
+            let register = Register(self.cells.len() as u32);
+            self.names.insert(name.into(), register);
             self.cells.push(cell);
-        }
+            register
+        })
     }
 
     fn write(&mut self, register: Register, value: f64, change: &mut Change) {
@@ -323,7 +331,8 @@ impl State {
     /// A refusal is remembered too. Otherwise an older write of the survivor could land after it.
     fn merge(&mut self, merge: &Merge, change: &mut Change) {
         change.is_merge = true;
-        for &(register, value, replaced) in &merge.values {
+        for &(ref name, value, replaced) in &merge.values {
+            let register = self.declare(name, Cell::default());
             if self.has_judged_at(register, merge) {
                 continue;
             }
@@ -340,8 +349,7 @@ impl State {
     }
 
     fn has_judged_at(&self, register: Register, merge: &Merge) -> bool {
-        self.cell(register).is_none()
-            || self.merges.get(&register).is_some_and(|&(judged, _)| judged >= merge.serial)
+        self.merges.get(&register).is_some_and(|&(judged, _)| judged >= merge.serial)
     }
 
     /// Returns whether the action is new.

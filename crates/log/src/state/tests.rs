@@ -32,7 +32,7 @@ impl Log {
     }
 
     fn merge(&mut self, serial: (u32, u64), value: f64, replaced: Version) -> f64 {
-        self.apply(Operation::Merge(Merge { serial, values: vec![(X, value, replaced)] }));
+        self.apply(Operation::Merge(Merge { serial, values: vec![("x".into(), value, replaced)] }));
         self.state()[X].value
     }
 }

@@ -23,9 +23,9 @@ pub const LONGEST_WAIT: Duration = Duration::from_millis(1_750);
 /// The longest key or id of an action, in bytes.
 pub const LONGEST_KEY: usize = 128;
 
-/// One request may have so many bytes. That is some 5,000 values, each with a condition.
-const LARGEST_REQUEST: usize = 256 << 10;
-const MOST_BYTES: usize = 2 * LARGEST_REQUEST;
+/// One request may have so many bytes. That is some 5,000 values, each with a version and a long name.
+const LARGEST_REQUEST: usize = 512 << 10;
+const MOST_BYTES: usize = LARGEST_REQUEST;
 const MOST_REQUESTS: usize = 1_024;
 
 /// What a proposal adds to its request, at most.

@@ -44,7 +44,7 @@ impl Unsaved {
         token: u32,
         values: &[(Register, f64)],
     ) -> Result<(), Error> {
-        // Only a copy with an empty disk lacks a register, and its merge could never be judged.
+        // Only a copy with an empty disk lacks a register, and so its name.
         if values.iter().any(|it| node.history.state().cell(it.0).is_none()) {
             return Err(Error::CatchingUp);
         }
@@ -61,8 +61,10 @@ impl Unsaved {
         let replaced =
             |register| pending.get(&register).copied().unwrap_or_else(|| saved(register));
         let values: BTreeMap<_, _> = values.iter().copied().collect();
-        let values =
-            values.into_iter().map(|(register, value)| (register, value, replaced(register)));
+        let named = |(name, register): (&str, _)| {
+            Some((name.into(), *values.get(&register)?, replaced(register)))
+        };
+        let values = node.history.state().names().filter_map(named);
         let merge = Merge { serial: (token, self.last.1 + 1), values: values.collect() };
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);
@@ -80,12 +82,11 @@ impl Unsaved {
         let Err(place) = self.merges.binary_search_by_key(&merge.serial, |it| it.serial) else {
             return;
         };
-        let (serial, registers) =
-            (merge.serial, merge.values.iter().map(|it| it.0).collect::<BTreeSet<_>>());
+        let (serial, names) =
+            (merge.serial, merge.values.iter().map(|it| it.0.clone()).collect::<BTreeSet<_>>());
         self.merges.insert(place, merge);
-        self.merges.retain(|it| {
-            it.serial >= serial || it.values.iter().any(|it| !registers.contains(&it.0))
-        });
+        self.merges
+            .retain(|it| it.serial >= serial || it.values.iter().any(|it| !names.contains(&it.0)));
         self.changes += 1;
     }
 
@@ -103,7 +104,7 @@ impl Unsaved {
         }
 
         let before = self.merges.len();
-        self.merges.retain(|merge| !node.is_serving() || !node.history.state().has_judged(merge));
+        self.merges.retain(|merge| !node.history.state().has_judged(merge));
         self.changes += u64::from(self.merges.len() < before);
         self.in_flight.retain(|_, ticket| requests.is_open(*ticket));
         for merge in self.merges.iter().take(MOST_IN_FLIGHT).filter(|_| node.is_serving()) {
