@@ -25,7 +25,8 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [The gap, measured](the-gap-measured.md): three designs on three networks, against the baseline and etcd, and the targets missed.
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
 - [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.
-- [Weighing failure detection](weighing-failure-detection.md): forty rules removed in turn; three went, and a late takeover was found.
+- [Weighing failure detection](weighing-failure-detection.md) (partly replaced by the table of links): forty rules removed in turn; three went, and a late takeover was found.
+- [One table of links](one-table-of-links.md): the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters.
 - [Every gateway takes a floor](floors.md): it starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won.
 - [Floors, reviewed](floors-reviewed.md): five faults beyond the stated price, what a slow sibling costs, and verdicts on the tests that were changed.
 - [Admitting a gateway](admitting-a-gateway.md) (replaced by floors): whom a gateway that had forgotten waited for, and how the arbiter ended the wait.

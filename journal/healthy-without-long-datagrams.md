@@ -12,7 +12,8 @@ and after twelve in a row the node is named among the waits. They go only to a n
 
 **Cost.** Two messages and a field, in protocol 8. With four gateways, about 10 kB/s on a line of three copies and 21 kB/s on one of five.
 
-**Open.** It takes 8 to 25 s, and not 2 (`healthy-without-long-datagrams`; `a_copy_that_gets_only_short_datagrams_from_a_gateway_finds_something_amiss` is expected to fail).
+**Since then.** That took 8 to 25 s. [The table of links](one-table-of-links.md) now sends a full heartbeat every 3 s with a short one beside it, so a loss shows at once, and twelve take about a second. A fault shows within 5 s, or 18 on
+a slow network. The tests of the pings are replaced by `a_link_that_loses_only_long_datagrams_is_called_narrow_within_five_seconds_and_then_sound_again` and `a_lease_port_that_gets_only_short_datagrams_is_named_within_five_seconds`.
 
 **Tried.** To find it within 2 s, every short ping of the point plane was followed by a long one, and two lost in a row were enough. A line of five copies then sent 641 kB/s in place of 345, and at 10% loss it was `degraded` in 153 of 290 looks.
 As it is now, it was in none of 291. Quicker repeats would mend the false alarms but not the traffic: only a long datagram shows that long ones pass, so each port needs one in every 2 s, on a network that is promised only a quarter to spare.

@@ -54,6 +54,9 @@ The others made the worst runs worse, and were not kept. A gateway that hears it
 A claim that it had backed, and whose fence was held up, was forgotten. After a token in that claim's era, a gateway on a snapshot obeyed epoch 532,480 after 1,054,721.
 That widened [the one gap in eras](an-image-can-hide-a-generation.md) to plain restarts of every copy, so it was undone. The `lease` model could not show it, since it has no tokens, and in `eras` no voter restarts.
 
+**Tried too.** The second copy told its ceiling 700 ms before the end of its silence, which the `lease` model allows. Then 38 and 144 runs of 200 were late, so it was not kept.
+The likely reason is that a disk counts only once its points have caught up, and on a bare majority they wait a lease too.
+
 A pre-vote could say that its sender has heard no majority's ceilings, so that its backers keep to their own. That changes the protocol, and was not built.
 
 **Test.** `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` is expected to fail, on the congested network and on one that loses nothing and always takes 50 ms.

@@ -181,11 +181,6 @@ impl PeerLink {
         }
     }
 
-    /// Something of the peer's has been lost, as a gap in its own numbering shows.
-    pub fn note_loss(&mut self, now: LocalTime) {
-        self.lost_at = Some(now);
-    }
-
     /// No answer is owed any longer, as when the peer has restarted.
     pub fn forget_questions(&mut self) {
         self.unanswered.clear();
