@@ -122,4 +122,4 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, a gateway that costs a factor of nine, and 600 lines on seventy machines.
 - [What the fixes cost](what-the-fixes-cost.md): every difference between the four releases numbered 0.1.0, with the speed that each gave up.
 - [What the console may claim](what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another.
-- [Breaking the ordered log](breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. They found eight faults before anything was built on it.
+- [Breaking the ordered log](breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. They found eight faults before anything was built on it, and two more in the cures.

@@ -26,6 +26,16 @@ All are mended, and their stories are ordinary tests. Answers to a candidate nam
 *branch*, and a copy joins only with a log that reaches its own last commit ([why](the-ordered-log.md#relaxed-elections)). A merge goes by names, declares any that the line lacks, and numbers its registers.
 Before a removal, one entry that changes nothing must be committed by the copies that would be left.
 
+## A second reading, of the cures
+
+All fourteen stories passed unchanged once an election that may give up writes began a *branch*, votes named a life, merges went by name, and a removal was tried first.
+Two more stories, aimed at the cures, failed at once:
+
+- A follower that had joined a new branch still counted itself on the old one until the view opened. In that moment it fetched the old history from a returning copy, and never left it.
+- The state remembered where its last branch began, and no other. A copy that returned two branches later dropped its writes without an alarm.
+
+By reading alone: two provisional elections that do not hear of each other can draw the same branch, which takes a second image.
+
 ## Would the judge have noticed?
 
 - It caught the second leader of one view, once a story produced it. The random network had not: that needs messages of the *first* pre-vote, in order, just after a restart on an image.
