@@ -1,12 +1,12 @@
 //! What each block reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_logic::Role;
 
 use crate::{
-    ActuatorId, Binding, Comparison, Condition, GatewayId, Line, Loop, PointId, Program, Remote,
-    Target,
+    ActuatorId, Binding, Comparison, Condition, GatewayId, Line, Loop, PointId, PointKind, Program,
+    Remote, Target,
 };
 
 /// A block, by its position in the line's list of its kind. In a circle, blocks run in this order.
@@ -89,6 +89,19 @@ impl Line {
         let read = self.every_block().flat_map(|it| it.readings).map(|it| it.point);
         let read: BTreeSet<_> = read.collect();
         self.alarms.iter().map(|it| it.points().iter().any(|at| read.contains(at))).collect()
+    }
+
+    /// Each point that a gateway's blocks read from behind another, with the gateway that reads it.
+    pub(crate) fn remote_readings(&self) -> BTreeSet<(GatewayId, PointId)> {
+        let keepers: BTreeMap<_, _> = self.keepers().collect();
+        let origin = |point| match self.catalog.kind(point) {
+            PointKind::Measured(gateway) => Some(gateway),
+            _ => keepers.get(&point).copied(),
+        };
+        let readings = self.every_block().flat_map(|Described { gateway, readings, .. }| {
+            readings.into_iter().map(move |reading| (gateway, reading.point))
+        });
+        readings.filter(|&(reader, point)| origin(point).is_some_and(|it| it != reader)).collect()
     }
 
     /// Every block. A cascade is one, since its loops settle together.

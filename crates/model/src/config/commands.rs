@@ -8,8 +8,11 @@ use crate::{Calculation, GatewayId, Line};
 const WORD_BYTES: usize = 5;
 /// The most words of one loop that change in every cycle, apart from its actuators'.
 const WORDS_OF_A_LOOP: usize = 6;
+/// Its value, and when it was read.
+const WORDS_OF_A_REMOTE_READING: usize = 2;
 
 pub fn check_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
+    let remote = line.remote_readings();
     for gateway in line.roster().gateway_ids() {
         let Some(unit) = units.iter().rfind(|unit| unit.gateway == gateway) else { continue };
         let (name, loops) = (line.name_of(gateway), loops_behind(line, gateway));
@@ -17,6 +20,7 @@ pub fn check_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
         let calculations = line.calculations.iter().filter(|it| it.gateway == gateway);
         let words = actuators
             + loops * WORDS_OF_A_LOOP
+            + remote.iter().filter(|it| it.0 == gateway).count() * WORDS_OF_A_REMOTE_READING
             + calculations.map(Calculation::busy_words).sum::<usize>();
         let bytes = words * WORD_BYTES + line.program_bytes(gateway);
         let most = Line::MOST_CYCLE_BYTES;

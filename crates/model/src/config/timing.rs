@@ -197,7 +197,7 @@ pub fn check_input_age(line: &Line, keys: &file::Timing) -> Checked<()> {
     };
     let slowest_percent = u128::from(100 - line.timing.drift_percent);
     let remote = (REMOTE_VALUE_CENTICYCLES * cycle).div_ceil(slowest_percent);
-    if most < remote && reads_across_gateways(line) {
+    if most < remote && !line.remote_readings().is_empty() {
         return refuse("a value from behind another gateway", remote);
     }
     let has_devices = line.gateways.iter().any(|gateway| !gateway.devices.is_empty());
@@ -208,17 +208,6 @@ pub fn check_input_age(line: &Line, keys: &file::Timing) -> Checked<()> {
 }
 
 /// Whether any block reads another gateway's sensor, or a point of a block behind another gateway.
-fn reads_across_gateways(line: &Line) -> bool {
-    let keepers: BTreeMap<_, _> = line.keepers().collect();
-    let origin = |point| match line.catalog.kind(point) {
-        PointKind::Measured(gateway) => Some(gateway),
-        _ => keepers.get(&point).copied(),
-    };
-    line.every_block().any(|block| {
-        block.readings.iter().filter_map(|it| origin(it.point)).any(|it| it != block.gateway)
-    })
-}
-
 /// Points at the first suspect that the file sets, or else at the drift. The defaults are safe, so
 /// it sets one of them.
 fn blame(keys: &file::Timing, suspects: &[&Key], problem: String, remedy: String) -> Mistake {
