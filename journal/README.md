@@ -77,6 +77,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 
 - [Transport](transport.md): sealed UDP, and replay protection with no disk and no clock.
 - [Spares for every large message](spares-for-every-large-message.md): the session adds a Reed-Solomon code while datagrams are lost, and `check` refuses what one command cannot carry.
+- [A queue keeps the order](a-queue-keeps-the-order.md): a piece is sent again only once something later has come without it, and silence draws a small poll.
 - [Two networks](two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure.
 - [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
 - [A status that is true](a-status-that-is-true.md): health follows the outputs that gateways accept, files are compared by a second digest, and reads share control's clamp.

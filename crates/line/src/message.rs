@@ -29,8 +29,8 @@ pub enum Message {
     Outcome(ActionId, Outcome),
     /// From a gateway to every copy, for operators to see.
     HolderHistory(HolderHistory),
-    /// From the holder to a gateway whose scan names a state that the holder lacks.
-    Want(StateId),
+    /// From the holder to a gateway whose scan names a state that the holder lacks, with that sending's stamp.
+    Want(StateId, Stamp),
     /// Between this life of one of them and the other: part of a state, or a receipt for one.
     Packet(BootId, Packet),
     /// From a copy that has just started, and would show no alarms until the next history was due.

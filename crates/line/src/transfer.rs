@@ -4,19 +4,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::Patch;
-use baton_lease::Report;
 use baton_model::{BootId, Epoch, LocalTime, NodeId};
-use baton_wire::{Packet, Patience, ReliableTransport};
+use baton_wire::{Outlook, Packet, ReliableTransport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, StateId};
 
-/// Whatever a peer says of the network, no piece is sent more often than this.
-const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+/// On a link that loses, so many bytes of a state are repeated on suspicion alone: a short state costs no more
+/// than a poll. Only where a takeover has no round trip to spare is more worth the risk of a queue.
+const BLIND_BYTES: (usize, usize) = (1_024, 6 * 1_024);
 
-/// On a slow network that loses, a burst is shorter than the response timeout, and must not cost all of it.
-const TRIES_PER_TIMEOUT: u32 = 2;
+/// How to send a state over a link whose answers take `timeout`. It `is_far` if even quick ones take a cycle.
+pub(crate) fn outlook(timeout: Duration, is_lossy: bool, is_far: bool) -> Outlook {
+    let blind_bytes = if is_far { BLIND_BYTES.1 } else { BLIND_BYTES.0 };
+    Outlook { timeout, blind_bytes: if is_lossy { blind_bytes } else { 0 } }
+}
 
 /// One state, whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,16 +27,6 @@ pub(crate) struct Snapshot {
     pub id: StateId,
     /// To the blank state.
     pub patch: Patch,
-}
-
-/// Output waits for a state, so a piece of one is sent again as soon as that gateway's scan would be.
-pub(crate) fn patience(report: &Report, in_flight_for: Duration, cycle: Duration) -> Patience {
-    let wait = report.response_timeout.max(in_flight_for).max(LEAST_PATIENCE);
-    match report.is_slow(cycle) {
-        true if in_flight_for.is_zero() => Patience::Fixed(wait / TRIES_PER_TIMEOUT),
-        true => Patience::Fixed(wait),
-        false => Patience::Short(wait),
-    }
 }
 
 /// One node's snapshots, to and from its peers. Only a piece that was lost is sent again.
@@ -56,14 +49,19 @@ impl Transfers {
         now: LocalTime,
         (to, fence): (NodeId, Epoch),
         id: StateId,
-        patience: Patience,
+        outlook: Outlook,
         snapshot: impl FnOnce() -> T,
     ) {
-        self.reliable.set_patience(patience);
+        self.reliable.expect(outlook);
         self.reliable.cancel_everywhere(|&(under, _)| under < fence);
         self.reliable.cancel(to, |&other| other != (fence, id));
         let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
         self.reliable.send(now, to, (fence, id), encode);
+    }
+
+    /// That peer lacked a snapshot when it had a message that we sent at this time.
+    pub fn note_lack(&mut self, (to, fence): (NodeId, Epoch), id: StateId, sent: LocalTime) {
+        self.reliable.note_lack(to, &(fence, id), sent);
     }
 
     /// Whether a snapshot has arrived, once it is no longer on its way.
@@ -75,11 +73,6 @@ impl Transfers {
     /// How many of a snapshot's first pieces have arrived, while it is on its way.
     pub fn headway(&self, (to, fence): (NodeId, Epoch), id: StateId) -> Option<u32> {
         self.reliable.headway(to, &(fence, id))
-    }
-
-    /// Whether a snapshot is on its way, and none of it had to wait for a receipt.
-    pub fn went_at_once(&self, (to, fence): (NodeId, Epoch), id: StateId) -> bool {
-        self.reliable.fits_the_window(to, &(fence, id))
     }
 
     /// Takes a packet, and returns the snapshot that it completes.

@@ -17,6 +17,7 @@ mod keys;
 mod link;
 mod liveness;
 mod origins;
+mod pacer;
 mod queue_watch;
 mod reliable;
 mod replay;
@@ -38,8 +39,9 @@ pub use liveness::{
     MOST_PATIENCE, PATIENCE_MEMORY, Padding, PeerLink,
 };
 pub use origins::{Origin, Origins};
+pub use pacer::Pacer;
 pub use queue_watch::QueueWatch;
-pub use reliable::{MAX_CARRIED, Packet, Patience, ReliableTransport};
+pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
 pub const PROTOCOL_VERSION: u8 = 11;

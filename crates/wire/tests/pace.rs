@@ -15,7 +15,7 @@ fn at(millis: u64) -> LocalTime {
 
 fn sent_at(sender: &mut ReliableTransport<u8>, millis: u64) -> Vec<(NodeId, Packet)> {
     sender.handle_timeout(at(millis));
-    std::iter::from_fn(|| sender.poll_packet(at(millis))).collect()
+    std::iter::from_fn(|| sender.poll_packet(at(millis))).filter(|it| it.1.is_piece()).collect()
 }
 
 /// How many pieces go in each round, if their receipts take so long.
@@ -52,12 +52,18 @@ fn a_peer_that_woke_from_a_pause_and_then_died_does_not_keep_the_window() {
 }
 
 #[test]
-fn pieces_that_something_later_has_overtaken_are_in_no_queue() {
-    for (peer, round_trip, is_free) in [(B, 60, true), (B, 300, false), (C, 60, false)] {
-        let mut sender = ReliableTransport::paced();
+fn pieces_that_a_poll_has_overtaken_are_in_no_queue() {
+    for is_answered in [false, true] {
+        let (mut sender, mut receiver) =
+            (ReliableTransport::paced(), ReliableTransport::<u8>::paced());
         sender.send(at(0), B, 0, || vec![0; 9_000]);
         assert_eq!(sent_at(&mut sender, 0).len(), 2);
-        sender.note_passage(peer, at(10), Duration::from_millis(round_trip));
-        assert_eq!(!sent_at(&mut sender, 100).is_empty(), is_free);
+        sender.handle_timeout(at(50));
+        let (_, poll) = sender.poll_packet(at(50)).unwrap();
+        if is_answered {
+            receiver.handle_packet(at(55), A, poll);
+            sender.handle_packet(at(60), B, receiver.poll_packet(at(55)).unwrap().1);
+        }
+        assert_eq!(!sent_at(&mut sender, 100).is_empty(), is_answered);
     }
 }

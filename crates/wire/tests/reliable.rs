@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{CopyId, LocalTime, NodeId};
-use baton_wire::{Packet, Patience, ReliableTransport};
+use baton_wire::{Outlook, Packet, ReliableTransport};
 
 const A: NodeId = NodeId::Copy(CopyId(0));
 const B: NodeId = NodeId::Copy(CopyId(1));
@@ -114,7 +114,8 @@ fn however_much_waits_only_a_window_of_it_is_in_the_network() {
     }
     for _ in 0..5_000 {
         network.step();
-        assert!(network.in_flight.len() <= 10);
+        let pieces = network.in_flight.iter().filter(|(.., packet)| packet.is_piece());
+        assert!(pieces.count() <= 10);
     }
     assert_eq!(network.arrived.len(), 6);
 }
@@ -191,9 +192,9 @@ fn a_long_message_arrives_however_many_short_ones_overtake_it() {
 }
 
 /// Sends four pieces over a round trip of 160 ms that loses everything for the first so many.
-fn after_a_burst_of_loss(patience: Patience, millis: u32) -> Network {
+fn after_a_burst_of_loss(blind_bytes: usize, millis: u32) -> Network {
     let mut network = Network { loss: 1.0, delay_ms: 80..81, ..Network::new(0) };
-    network.transports.get_mut(&A).unwrap().set_patience(patience);
+    network.transports.get_mut(&A).unwrap().expect(Outlook { timeout: STEP * 100, blind_bytes });
     network.send(B, "state", 4_000);
     network.run_ms(millis);
     network.loss = 0.0;
@@ -201,14 +202,39 @@ fn after_a_burst_of_loss(patience: Patience, millis: u32) -> Network {
 }
 
 #[test]
-fn with_fixed_patience_a_lost_burst_costs_one_wait_and_no_round_trip() {
-    let mut network = after_a_burst_of_loss(Patience::Fixed(STEP * 50), 20);
+fn with_blind_repeats_a_lost_burst_costs_one_wait_and_no_round_trip() {
+    let mut network = after_a_burst_of_loss(4_000, 20);
     network.run_ms(120);
     assert_eq!(network.arrived.len(), 1);
 }
 
 #[test]
-fn short_patience_doubles_while_nothing_answers() {
-    let network = after_a_burst_of_loss(Patience::Short(STEP * 16), 400);
-    assert!(network.bytes_sent < 9_000, "{} bytes", network.bytes_sent);
+fn while_nothing_answers_only_polls_and_the_blind_bytes_are_sent() {
+    for blind_bytes in [0, 4_000] {
+        let mut network = after_a_burst_of_loss(blind_bytes, 2_000);
+        assert!(network.bytes_sent < 4_200 + blind_bytes, "{} bytes", network.bytes_sent);
+        network.run_ms(900);
+        assert_eq!(network.arrived.len(), 1);
+    }
+}
+
+#[test]
+fn a_piece_that_waits_in_a_queue_is_not_sent_again_however_long_that_is() {
+    let mut network = Network { delay_ms: 1_200..1_201, ..Network::new(0) };
+    network.send(B, "state", 8_000);
+    network.run_ms(5_000);
+    assert_eq!(network.arrived.len(), 1);
+    assert!(network.bytes_sent < 8_500, "{} bytes", network.bytes_sent);
+}
+
+#[test]
+fn a_link_that_carries_polls_and_no_pieces_gets_few_and_is_given_up() {
+    let mut network = Network::new(0);
+    network.send(B, "state", 8_000);
+    for _ in 0..3_100 {
+        network.step();
+        network.in_flight.retain(|(.., packet)| !packet.is_piece());
+    }
+    assert_eq!(network.transports[&A].deadline(), None);
+    assert!(network.bytes_sent < 70_000, "{} bytes", network.bytes_sent);
 }

@@ -13,9 +13,9 @@ impl Elector {
         self.out.round_trip(now)
     }
 
-    /// For how long a repeat would only lengthen a queue. On a network that loses, it may save a cycle.
-    pub fn least_retry(&self, now: LocalTime) -> Duration {
-        if self.detector.is_lossy(now) { Duration::ZERO } else { self.out.least_retry }
+    /// For how long a repeat would only lengthen a queue.
+    pub fn least_retry(&self) -> Duration {
+        self.out.least_retry
     }
 
     /// From now on, a question is taken to be on its way for this long, as the gateways say that a command is.

@@ -24,7 +24,7 @@ use baton_model::{
     PointKind, Reply, Stamp, Timing,
 };
 use baton_points::{Notice, Request, Standing};
-use baton_wire::{Packet, Patience};
+use baton_wire::Packet;
 
 use self::bequest::{Awaiting, Bequest, Giving};
 use self::claim::Claim;
@@ -33,7 +33,7 @@ use self::pending_actions::PendingActions;
 use self::queue_alarm::QueueAlarm;
 use self::releases::Releases;
 use self::task::{Context, Followed, Task};
-use crate::transfer::Transfers;
+use crate::transfer::{self, Transfers};
 use crate::{HolderHistory, Message, Scan, StateId};
 
 /// The point plane says at every tick that it is in touch. After this long without, it is not.
@@ -451,8 +451,9 @@ impl Driver {
                 states.iter().for_each(|state| self.note_alarms(now, epoch, gateway, state));
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }
-            Some(Followed::Lacks(id)) => {
-                self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Want(id)));
+            Some(Followed::Lacks(id, stamp)) => {
+                self.effects
+                    .push_back(DriverEffect::Send(gateway.into(), Message::Want(id, stamp)));
             }
             None => {}
         }
@@ -531,13 +532,11 @@ impl Driver {
         let is_wanted = is_asked || !lives.is_empty() || self.elector.was_last_holder();
         let Some(id) = is_wanted.then(|| self.giving.begin(heir, lives)).flatten() else { return };
         let all = self.tasks.iter().filter_map(|task| task.bequeath(now, &self.giving));
-        // One that must be asked has had no answer from the gateways, and takes their silence for a queue.
-        let queue = if is_asked { self.in_flight_for(now) } else { self.least_repeat(now) };
-        let wait = queue.max(self.line.timing.retry / bequest::TRIES_PER_RETRY);
-        let is_lossy = self.elector.network_is_lossy(now);
-        let patience = if is_lossy { Patience::Fixed(wait) } else { Patience::Short(wait) };
+        let timeout = self.line.timing.retry / bequest::TRIES_PER_RETRY;
+        let is_far = self.elector.round_trip(now) >= self.line.timing.cycle;
+        let outlook = transfer::outlook(timeout, self.elector.network_is_lossy(now), is_far);
         let message = || (heir, all.collect::<Vec<_>>());
-        self.transfers.send(now, (heir.owner().into(), heir), id, patience, message);
+        self.transfers.send(now, (heir.owner().into(), heir), id, outlook, message);
     }
 
     fn ask_for_states(&mut self, now: LocalTime) {
@@ -597,7 +596,7 @@ impl Driver {
     /// For how long nothing is sent to a gateway again. A new holder has timed its own questions, while
     /// the gateways have yet to time its commands.
     fn least_repeat(&self, now: LocalTime) -> Duration {
-        self.in_flight_for(now).max(self.elector.least_retry(now))
+        self.in_flight_for(now).max(self.elector.least_retry())
     }
 
     /// On a network that loses, the point plane's repeats are worth their bytes.

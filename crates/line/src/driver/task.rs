@@ -110,8 +110,8 @@ pub(super) struct Context {
 pub(super) enum Followed {
     /// These states are newly known to be committed, oldest first.
     Committed(Vec<Named>),
-    /// It has one that we lack.
-    Lacks(StateId),
+    /// It had one that we lack when it sent this stamp.
+    Lacks(StateId, Stamp),
 }
 
 impl Task {
@@ -277,10 +277,10 @@ impl Task {
         let is_ours =
             |lineage: &&mut Lineage| (lineage.epoch, lineage.life) == (epoch, stamp.boot());
         let Some(lineage) = self.lineage.as_mut().filter(is_ours) else {
-            return Some(self.begin_lineage(epoch, stamp.boot(), named));
+            return Some(self.begin_lineage(epoch, stamp, named));
         };
         let Some(committed) = named.map_or(Some(Vec::new()), |id| lineage.confirm(id)) else {
-            return Some(self.begin_lineage(epoch, stamp.boot(), named));
+            return Some(self.begin_lineage(epoch, stamp, named));
         };
         if lineage.drop_expired(stamp, timing.max_input_age) {
             self.last = None;
@@ -482,8 +482,8 @@ impl Task {
     }
 
     /// Starts from the state that a scan names, or from what is left if it names none.
-    fn begin_lineage(&mut self, epoch: Epoch, life: BootId, named: Option<StateId>) -> Followed {
-        let (last, blank) = (self.lineage.take(), self.section.blank());
+    fn begin_lineage(&mut self, epoch: Epoch, stamp: Stamp, named: Option<StateId>) -> Followed {
+        let (last, blank, life) = (self.lineage.take(), self.section.blank(), stamp.boot());
         if last.as_ref().is_none_or(|last| last.epoch != epoch) {
             self.reporter = Reporter::default();
         }
@@ -495,7 +495,7 @@ impl Task {
         };
         let fetched = self.fetched.as_ref().filter(|snapshot| snapshot.id == id);
         let Some(state) = fetched.and_then(|snapshot| blank.patched(&snapshot.patch)) else {
-            return Followed::Lacks(id);
+            return Followed::Lacks(id, stamp);
         };
         let held = Named::given(Some(id), state);
         let lineage = self.lineage.insert(Lineage::from_held(epoch, life, held.clone()));
@@ -531,7 +531,8 @@ impl Task {
         };
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.gateway.into(), epoch);
-        let patience = transfer::patience(&scan.report, scan.in_flight_for, timing.cycle);
+        let (timeout, is_lossy) = (scan.report.response_timeout, scan.in_flight_for.is_zero());
+        let outlook = transfer::outlook(timeout, is_lossy, timeout >= timing.cycle);
         let is_given_up = self.staging.look(|id| transfers.has_arrived(to, id));
         self.arrears.is_stuck |= is_given_up && self.arrears.is_long();
         let base = base.map(|base| base.state);
@@ -547,7 +548,7 @@ impl Task {
         if self.staging.is_free() {
             let id = self.next_id(epoch);
             let snapshot = || Snapshot { id, patch: stepped.state.since(&self.section.blank()) };
-            transfers.send(now, to, id, patience, snapshot);
+            transfers.send(now, to, id, outlook, snapshot);
             self.staging = Staging::Sending(id, Arc::new(stepped.state), 0);
         }
         // A gateway that has no state must wait for one anyway, and its first is to have every setting.

@@ -234,7 +234,13 @@ impl Gateway {
                 }
             }
             (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
-            (NodeId::Copy(copy), Message::Want(id)) if copy == self.fence(now.local).owner() => {
+            (NodeId::Copy(copy), Message::Want(id, scan))
+                if copy == self.fence(now.local).owner() =>
+            {
+                let Quote { stamp, fence, .. } = self.gate.report(now.local).quote;
+                if let Some(age) = stamp.since(scan) {
+                    self.transfers.note_lack((from, fence), id, now.local - age);
+                }
                 self.hand_over(now.local, id);
             }
             (NodeId::Copy(copy), Message::Packet(life, packet)) => {
@@ -403,14 +409,12 @@ impl Gateway {
 
     /// Sends a state to the owner of the fence.
     fn hand_over(&mut self, now: LocalTime, id: StateId) {
-        let report @ Report { quote: Quote { fence, .. }, .. } = self.gate.report(now);
-        // If it is on its way already, a later scan has made the taker ask. A queue would have kept their order.
-        let is_lost = self.transfers.went_at_once((fence.owner().into(), fence), id)
-            && !self.round_trip.is_queued();
-        let in_flight_for = if is_lost { Duration::ZERO } else { self.round_trip.in_flight_for() };
-        let patience = transfer::patience(&report, in_flight_for, self.line.timing.cycle);
+        let Report { quote: Quote { fence, .. }, response_timeout, .. } = self.gate.report(now);
+        let is_lossy = self.round_trip.in_flight_for().is_zero();
+        let is_far = self.round_trip.last_two().0 >= self.line.timing.cycle;
+        let outlook = transfer::outlook(response_timeout, is_lossy, is_far);
         if let Some(snapshot) = self.states.snapshot(id) {
-            self.transfers.send(now, (fence.owner().into(), fence), id, patience, snapshot);
+            self.transfers.send(now, (fence.owner().into(), fence), id, outlook, snapshot);
         }
         self.send_packets(now);
     }

@@ -236,9 +236,9 @@ impl Link {
     }
 
     /// One of our heartbeats has been echoed.
-    pub fn note_echo(&mut self, now: LocalTime, uptime: Duration, from: CopyId, echo: Echo) {
+    pub fn note_echo(&mut self, now: LocalTime, uptime: Duration, echo: Echo) {
         let sent = now - uptime.saturating_sub(Duration::from_millis(echo.sent_ms));
-        self.reliable.note_passage(from.into(), sent, echo.round_trip(uptime));
+        self.reliable.note_passage(sent, echo.round_trip(uptime));
     }
 
     pub fn note_leases_queue(&mut self, round_trip: Duration) {

@@ -401,7 +401,7 @@ impl Replica {
         let uptime = Duration::from_millis(heartbeat.sent_ms);
         self.cx.stamps.hear_clock(self.cx.now.local, from, uptime);
         if let Some(echo) = heartbeat.echo {
-            self.cx.link.note_echo(self.cx.now.local, self.cx.uptime(), from, echo);
+            self.cx.link.note_echo(self.cx.now.local, self.cx.uptime(), echo);
         }
         self.pulls.converge(&mut self.cx, &self.state, from, heartbeat);
         if heartbeat.echo.is_none() && heartbeat.standing > Standing::CatchingUp {

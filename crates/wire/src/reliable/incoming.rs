@@ -1,6 +1,6 @@
 //! The messages that one peer is sending us.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::LocalTime;
@@ -17,7 +17,8 @@ const MAX_PIECES: usize = 2 * MAX_CARRIED / PIECE_BYTES;
 pub(super) struct Incoming {
     messages: BTreeMap<u64, Message>,
     pieces: usize,
-    owed_receipts: BTreeSet<u64>,
+    /// By message, with the sending that each answers.
+    owed_receipts: BTreeMap<u64, u64>,
 }
 
 /// Once it is whole it keeps no pieces, and only answers repeats.
@@ -39,13 +40,13 @@ impl Incoming {
         let message = self.messages.entry(piece.message).or_insert_with(|| Message {
             count: piece.count,
             pieces: BTreeMap::new(),
-            receipt: Receipt { message: piece.message, ..Receipt::default() },
+            receipt: Receipt::default(),
             heard: now,
         });
         if piece.count != message.count {
             return None;
         }
-        self.owed_receipts.insert(piece.message);
+        self.owed_receipts.insert(piece.message, piece.sent_us);
         self.pieces += usize::from(message.add(now, piece));
         if !message.is_whole() || message.pieces.is_empty() {
             return None;
@@ -67,9 +68,16 @@ impl Incoming {
         }
     }
 
+    pub fn owe_receipt(&mut self, message: u64, sent_us: u64) {
+        if self.owed_receipts.len() < 2 * MAX_MESSAGES {
+            self.owed_receipts.insert(message, sent_us);
+        }
+    }
+
     pub fn poll_receipt(&mut self) -> Option<Receipt> {
-        let mut owed = std::iter::from_fn(|| self.owed_receipts.pop_first());
-        owed.find_map(|message| Some(self.messages.get(&message)?.receipt.clone()))
+        let (message, sent_us) = self.owed_receipts.pop_first()?;
+        let known = self.messages.get(&message).map(|it| it.receipt.clone());
+        Some(Receipt { message, sent_us, ..known.unwrap_or_default() })
     }
 
     /// Whether a message that is not yet whole has had a piece `within` so long.
@@ -82,15 +90,15 @@ impl Incoming {
     pub fn expire(&mut self, now: LocalTime) -> bool {
         self.messages.retain(|_, message| now - message.heard < REMEMBER_FOR);
         self.pieces = self.messages.values().map(|message| message.pieces.len()).sum();
-        !self.messages.is_empty()
+        !(self.messages.is_empty() && self.owed_receipts.is_empty())
     }
 }
 
 impl Message {
     /// Takes a piece, and says whether it is new.
     fn add(&mut self, now: LocalTime, piece: Piece) -> bool {
-        let Receipt { first_missing, latest, sent_us, .. } = &mut self.receipt;
-        (self.heard, *sent_us) = (now, piece.sent_us);
+        let Receipt { first_missing, latest, .. } = &mut self.receipt;
+        self.heard = now;
         let is_new = piece.index >= *first_missing && !self.pieces.contains_key(&piece.index);
         if is_new {
             self.pieces.insert(piece.index, piece.bytes);

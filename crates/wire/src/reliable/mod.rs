@@ -3,12 +3,14 @@
 //! A message that travels as [fragments](crate::Endpoint::send) is lost with any one of them: at
 //! 10% loss, one of 24 kB gets through once in nine tries. This sends again only what was lost.
 //!
+//! Silence never has a piece sent again, since it may only be in a queue, which a repeat would lengthen. It
+//! draws a *poll* of a few bytes. A queue keeps the order, so a piece is lost once something later has come without it.
+//!
 //! A node has [`WINDOW`] pieces on their way at most, and one more for each peer, however many messages
-//! wait. On a slow link even those would hold up the leases, so what no output waits for is [paced](pace).
+//! wait. On a slow link even those would hold up the leases, so what no output waits for is [paced](Pacer).
 
 mod incoming;
 mod outgoing;
-mod pace;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::incoming::Incoming;
 use self::outgoing::Outgoing;
-use self::pace::Pace;
+use crate::Pacer;
 
 /// The bytes of a message in one piece, which leaves room in a datagram for a plane's own header.
 const PIECE_BYTES: usize = 1_024;
@@ -29,10 +31,13 @@ pub const MAX_CARRIED: usize = 32 << 20;
 /// With their headers these are 9 kB. One line's queue on the congested network holds 14.
 const WINDOW: usize = 8;
 
+/// How long a receipt is taken to need until one has been timed: as on the congested network.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// How many messages may be on their way to one peer. More are lost, as any message may be.
 const MAX_MESSAGES: usize = 512;
 
-/// After this long without a receipt, a peer is taken for gone and its messages are lost.
+/// After this long in which no piece arrives, a peer is taken for gone and its messages are lost.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 /// After this long without a piece, a message may have been cancelled. It is two or three retries.
@@ -46,7 +51,7 @@ const ABANDONED_AFTER: Duration = Duration::from_millis(1_000);
 pub struct Packet(Content);
 
 impl Packet {
-    /// Whether it is part of a message, and not a receipt.
+    /// Whether it is part of a message, and not a poll or a receipt.
     pub fn is_piece(&self) -> bool {
         matches!(self.0, Content::Piece(_))
     }
@@ -56,6 +61,11 @@ impl Packet {
 enum Content {
     Piece(Piece),
     Receipt(Receipt),
+    /// Asks for a receipt. It has a piece's fields of these names.
+    Poll {
+        message: u64,
+        sent_us: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,18 +90,13 @@ struct Receipt {
     sent_us: u64,
 }
 
-/// How soon a piece that has no receipt is sent again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Patience {
-    /// After two round trips. A peer that lets a whole wait pass is *silent*, and gets one piece at a time.
-    #[default]
-    Measured,
-    /// After this long, for a sender that would rather repeat than wait. It doubles while the peer is
-    /// silent, since the pieces may only be in a queue.
-    Short(Duration),
-    /// After this long, on a network that is known to lose bursts, and to take longer than this to answer.
-    /// A wait without a receipt says nothing of the peer there, so none is taken for silent.
-    Fixed(Duration),
+/// What other messages have shown of a link.
+#[derive(Clone, Copy, Debug)]
+pub struct Outlook {
+    /// How long an answer takes. It stands until a receipt has been timed.
+    pub timeout: Duration,
+    /// How much of a message may go again in place of polls, before anything shows that it was lost.
+    pub blind_bytes: usize,
 }
 
 /// One node's large messages, to and from all its peers. It does no I/O and reads no clock.
@@ -103,8 +108,8 @@ pub struct ReliableTransport<Subject> {
     outgoing: BTreeMap<NodeId, Outgoing<Subject>>,
     incoming: BTreeMap<NodeId, Incoming>,
     messages: u64,
-    patience: Patience,
-    pace: Option<Pace>,
+    outlook: Outlook,
+    pacer: Option<Pacer>,
 }
 
 impl<Subject> Default for ReliableTransport<Subject> {
@@ -113,8 +118,8 @@ impl<Subject> Default for ReliableTransport<Subject> {
             outgoing: BTreeMap::new(),
             incoming: BTreeMap::new(),
             messages: 0,
-            patience: Patience::default(),
-            pace: None,
+            outlook: Outlook { timeout: FIRST_TIMEOUT, blind_bytes: 0 },
+            pacer: None,
         }
     }
 }
@@ -122,7 +127,7 @@ impl<Subject> Default for ReliableTransport<Subject> {
 impl<Subject: PartialEq> ReliableTransport<Subject> {
     /// One that takes only what room the network has to spare, and leaves no queue in it.
     pub fn paced() -> Self {
-        Self { pace: Some(Pace::default()), ..Self::default() }
+        Self { pacer: Some(Pacer::default()), ..Self::default() }
     }
 
     /// Begins to send a message, unless one on this subject is on its way to that peer or has only
@@ -136,25 +141,31 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     ) {
         if !self.has_in_hand(to, &subject) {
             self.messages += 1;
-            let known = self.pace.as_ref().and_then(|pace| pace.round_trip(now));
-            let outgoing = self.outgoing.entry(to).or_insert_with(|| Outgoing::new(known));
-            outgoing.begin(now, self.messages, subject, bytes());
+            let known = self.pacer.as_ref().and_then(|pacer| pacer.round_trip(now));
+            let timeout = self.outlook.timeout.max(known.unwrap_or_default());
+            let outgoing = self.outgoing.entry(to).or_insert_with(|| Outgoing::new(timeout));
+            outgoing.begin(now, self.messages, subject, bytes(), self.outlook.blind_bytes);
         }
     }
 
     /// Takes a round trip that other messages have shown, so that even the first pieces allow for a queue.
     pub fn note_round_trip(&mut self, now: LocalTime, peer: NodeId, round_trip: Duration) {
-        self.pace.iter_mut().for_each(|pace| pace.note_round_trip(now, peer, round_trip));
+        self.pacer.iter_mut().for_each(|pacer| pacer.note_round_trip(now, peer, round_trip));
     }
 
     /// Another message, which was `sent` to a peer then, has been answered. Its `round_trip` may be an overestimate.
-    pub fn note_passage(&mut self, peer: NodeId, sent: LocalTime, round_trip: Duration) {
-        self.pace.iter_mut().for_each(|pace| pace.note_passage(peer, sent, round_trip));
+    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
+        self.pacer.iter_mut().for_each(|pacer| pacer.note_passage(sent, round_trip));
     }
 
-    /// Says when pieces are taken for lost from now on.
-    pub fn set_patience(&mut self, patience: Patience) {
-        self.patience = patience;
+    /// A peer that has had something which was sent at this time, after any piece of that time, still lacks a message.
+    pub fn note_lack(&mut self, to: NodeId, subject: &Subject, sent: LocalTime) {
+        self.outgoing.get_mut(&to).into_iter().for_each(|it| it.note_lack(subject, sent));
+    }
+
+    /// Says what is known of the link for the messages that begin from now on.
+    pub fn expect(&mut self, outlook: Outlook) {
+        self.outlook = outlook;
     }
 
     /// Whether a message on this subject is on its way to a peer.
@@ -165,12 +176,6 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     /// While it is on its way, how many of its first pieces have arrived. Those are all of full length.
     pub fn headway(&self, to: NodeId, subject: &Subject) -> Option<u32> {
         self.outgoing.get(&to)?.first_missing(subject)
-    }
-
-    /// Whether it is on its way, and so short that all its pieces may be in flight together.
-    pub fn fits_the_window(&self, to: NodeId, subject: &Subject) -> bool {
-        let pieces = self.outgoing.get(&to).and_then(|outgoing| outgoing.pieces_of(subject));
-        pieces.is_some_and(|pieces| pieces as usize <= WINDOW)
     }
 
     /// Whether it is on its way, or arrived so lately that the peer may have asked for it before.
@@ -222,14 +227,17 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     ) -> Option<Vec<u8>> {
         match content {
             Content::Piece(piece) => self.incoming.entry(from).or_default().take(now, piece),
+            Content::Poll { message, sent_us } => {
+                self.incoming.entry(from).or_default().owe_receipt(message, sent_us);
+                None
+            }
             Content::Receipt(receipt) => {
-                let round_trip = self.outgoing.get_mut(&from)?.take(now, &receipt)?;
-                self.pace.as_mut()?.note_receipt(
-                    now,
-                    from,
-                    round_trip,
-                    WINDOW + self.outgoing.len(),
-                );
+                let (round_trip, is_news) = self.outgoing.get_mut(&from)?.take(now, &receipt)?;
+                let (pacer, most) = (self.pacer.as_mut()?, WINDOW + self.outgoing.len());
+                match is_news {
+                    true => pacer.note_arrival(now, from, round_trip, most),
+                    false => pacer.note_round_trip(now, from, round_trip),
+                }
                 None
             }
         }
@@ -237,15 +245,15 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// Call this at the [deadline](Self::deadline), and now and then to free memory.
     pub fn handle_timeout(&mut self, now: LocalTime) {
-        self.outgoing.retain(|_, outgoing| outgoing.expire(now, self.patience));
+        self.outgoing.retain(|_, outgoing| outgoing.expire(now));
         self.incoming.retain(|_, incoming| incoming.expire(now));
-        self.pace.iter_mut().for_each(|pace| pace.handle_timeout(now, self.outgoing.is_empty()));
+        self.pacer.iter_mut().for_each(|it| it.handle_timeout(now, self.outgoing.is_empty()));
     }
 
-    /// When a piece will be taken for lost, or a rest will end.
+    /// When a poll is due, a piece will be taken for lost, or a rest will end.
     pub fn deadline(&self) -> Option<LocalTime> {
-        let losses = self.outgoing.values().filter_map(|outgoing| outgoing.deadline(self.patience));
-        losses.chain(self.pace.as_ref().and_then(Pace::deadline)).min()
+        let ours = self.outgoing.values().filter_map(Outgoing::deadline);
+        ours.chain(self.pacer.as_ref().and_then(Pacer::deadline)).min()
     }
 
     /// The next packet to send.
@@ -255,29 +263,27 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         if let Some((to, receipt)) = receipt {
             return Some((to, Packet(Content::Receipt(receipt))));
         }
-        let (to, message) = self.next_in_turn(now)?;
-        let piece = self.outgoing.get_mut(&to)?.next_piece(now, message)?;
-        self.pace.iter_mut().for_each(|pace| pace.note_sent(now, to));
-        Some((to, Packet(Content::Piece(piece))))
+        if let Some((to, message)) = self.next_in_turn() {
+            let piece = self.outgoing.get_mut(&to)?.next_piece(now, message)?;
+            return Some((to, Packet(Content::Piece(piece))));
+        }
+        let mut outgoing = self.outgoing.iter_mut();
+        outgoing.find_map(|(&to, outgoing)| Some((to, Packet(outgoing.next_poll(now)?))))
     }
 
     /// Each peer's oldest message comes first, so that none starves. The window goes to whichever
     /// has least left, so that a short message does not wait for a long one, and so that a message to
     /// several peers reaches the first of them as soon as it can.
-    fn next_in_turn(&self, now: LocalTime) -> Option<(NodeId, u64)> {
-        let peers = || self.outgoing.iter();
-        let awaited = peers()
-            .filter(|(_, peer)| !peer.is_silent())
-            .flat_map(|(&to, it)| it.sendings().map(move |sent| (to, sent)));
-        if self.pace.as_ref().is_some_and(|pace| !pace.has_room(now, awaited)) {
+    fn next_in_turn(&self) -> Option<(NodeId, u64)> {
+        // A dead peer must not keep the window from the others.
+        let peers = || self.outgoing.iter().filter(|(_, peer)| !peer.is_silent());
+        let in_flight = peers().map(|(_, peer)| peer.in_flight());
+        if self.pacer.as_ref().is_some_and(|pacer| !pacer.has_room(in_flight.clone().sum())) {
             return None;
         }
-        let spares_the_silent = self.pace.as_ref().is_some_and(|pace| pace.spares_the_silent(now));
-        let able = peers().filter(|(_, peer)| !(spares_the_silent && peer.is_silent()));
-        let idle = able.filter_map(|(&to, it)| Some((it.last_sent(), it.oldest_if_idle()?, to)));
+        let idle = peers().filter_map(|(&to, it)| Some((it.last_sent(), it.oldest_if_idle()?, to)));
         idle.min().map(|(_, message, to)| (to, message)).or_else(|| {
-            let beyond_the_first = peers().map(|(_, peer)| peer.in_flight().saturating_sub(1));
-            if beyond_the_first.sum::<usize>() >= WINDOW {
+            if in_flight.map(|pieces| pieces.saturating_sub(1)).sum::<usize>() >= WINDOW {
                 return None;
             }
             let shortest = peers().filter_map(|(&to, peer)| Some((peer.shortest()?, to))).min();

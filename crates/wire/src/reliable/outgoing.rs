@@ -5,13 +5,22 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::{GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, PIECE_BYTES, Patience, Piece, Receipt};
+use super::{Content, GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, PIECE_BYTES, Piece, Receipt};
+use crate::{LEAST_TIMEOUT, PeerLink};
 
-/// What a round trip is taken to be until some have been timed: that of the congested network.
-const FIRST_ROUND_TRIP: Duration = Duration::from_millis(80);
+/// A poll goes after half a timeout, so that its receipt is there when the piece is overdue. Later ones
+/// wait for this part of the time that has passed, so that a dead peer or a deep queue draws few.
+const POLLS_PER_WAIT: u32 = 4;
 
-/// Added to every wait for a receipt. Less would mostly catch the scheduler.
-const LEAST_PATIENCE: Duration = Duration::from_millis(20);
+/// A peer is silent once it has let two timeouts pass and this much more. Less would mostly catch its scheduler.
+const LEAST_SILENCE: Duration = Duration::from_millis(20);
+/// One that was slow and is now dead must not keep the window from the others for longer than this.
+const LONGEST_SILENCE: Duration = Duration::from_millis(400);
+
+/// A link that carries polls and no pieces gets them ever more slowly, until they are this far apart.
+const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
+/// After so many rounds of that, it gets one at a time.
+const FRUITLESS_ROUNDS: u32 = 4;
 
 /// For how long a subject that has arrived is not sent again: longer than a request for it is under way.
 const JUST_ARRIVED: Duration = Duration::from_secs(1);
@@ -19,16 +28,15 @@ const JUST_ARRIVED: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub(super) struct Outgoing<Subject> {
     messages: BTreeMap<u64, Message<Subject>>,
-    /// When each message's pieces that await a receipt were sent.
-    in_flight: BTreeMap<(u64, u32), LocalTime>,
     delivered: Vec<(Subject, LocalTime)>,
-    round_trip: Duration,
-    /// When the last receipt came, or when we began to wait for one.
-    answered: LocalTime,
+    link: PeerLink,
+    first_timeout: Duration,
+    /// When a piece was last known to have arrived, or when we began to wait for that.
+    advanced: LocalTime,
+    /// How often pieces have been lost since then.
+    fruitless_rounds: u32,
     last_sent: LocalTime,
-    /// How many whole waits have passed without a receipt. After the first it gets one piece at a time,
-    /// so that a dead peer does not keep the window from the others.
-    silent_waits: u32,
+    is_silent: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -39,40 +47,64 @@ struct Message<Subject> {
     /// The pieces that have no receipt, and those of them that are not in flight.
     missing: BTreeSet<u32>,
     unsent: BTreeSet<u32>,
+    /// When each of the rest was sent.
+    in_flight: BTreeMap<u32, LocalTime>,
+    /// The newest piece or poll that has been sent, and the newest that has been answered.
+    asked: LocalTime,
+    answered: LocalTime,
+    /// What is left of [`Outlook::blind_bytes`](super::Outlook::blind_bytes).
+    blind_bytes: usize,
+    owes_poll: bool,
 }
 
 impl<Subject: PartialEq> Outgoing<Subject> {
-    /// `round_trip` is what other messages have lately taken, if that is known.
-    pub fn new(round_trip: Option<Duration>) -> Self {
+    pub fn new(first_timeout: Duration) -> Self {
         Self {
             messages: BTreeMap::new(),
-            in_flight: BTreeMap::new(),
             delivered: Vec::new(),
-            round_trip: round_trip.unwrap_or_default().max(FIRST_ROUND_TRIP),
-            answered: LocalTime::default(),
+            link: PeerLink::default(),
+            first_timeout: first_timeout.max(LEAST_TIMEOUT),
+            advanced: LocalTime::default(),
+            fruitless_rounds: 0,
             last_sent: LocalTime::default(),
-            silent_waits: 0,
+            is_silent: false,
         }
     }
 
-    pub fn begin(&mut self, now: LocalTime, number: u64, subject: Subject, bytes: Vec<u8>) {
+    pub fn begin(
+        &mut self,
+        now: LocalTime,
+        number: u64,
+        subject: Subject,
+        bytes: Vec<u8>,
+        blind_bytes: usize,
+    ) {
         if self.messages.len() >= MAX_MESSAGES || bytes.len() > MAX_CARRIED {
             return;
         }
         if self.messages.is_empty() {
-            self.answered = now;
+            (self.advanced, self.fruitless_rounds) = (now, 0);
         }
         let missing: BTreeSet<_> = (0..count_of(&bytes)).collect();
-        let message = Message { subject, bytes, began: now, unsent: missing.clone(), missing };
+        let (unsent, in_flight) = (missing.clone(), BTreeMap::new());
+        let [began, asked, answered] = [now; 3];
+        let message = Message {
+            subject,
+            bytes,
+            began,
+            missing,
+            unsent,
+            in_flight,
+            asked,
+            answered,
+            blind_bytes,
+            owes_poll: false,
+        };
         self.messages.insert(number, message);
     }
 
     pub fn is_sending(&self, subject: &Subject) -> bool {
         self.messages.values().any(|message| message.subject == *subject)
-    }
-
-    pub fn pieces_of(&self, subject: &Subject) -> Option<u32> {
-        self.messages.values().find(|it| it.subject == *subject).map(|it| count_of(&it.bytes))
     }
 
     pub fn first_missing(&self, subject: &Subject) -> Option<u32> {
@@ -87,56 +119,78 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.messages.retain(|_, message| !is_unwanted(&message.subject));
     }
 
-    /// Returns the round trip that the receipt shows.
-    pub fn take(&mut self, now: LocalTime, receipt: &Receipt) -> Option<Duration> {
-        let has_come = |index| index < receipt.first_missing || receipt.latest.contains(&index);
-        self.in_flight.retain(|&(number, index), _| number != receipt.message || !has_come(index));
-        (self.answered, self.silent_waits) = (now, 0);
+    pub fn note_lack(&mut self, subject: &Subject, sent: LocalTime) {
+        for message in self.messages.values_mut().filter(|it| it.subject == *subject) {
+            // A stamp is rounded down to the microsecond.
+            let lost =
+                message.in_flight.extract_if(.., |_, at| *at - sent < Duration::from_micros(1));
+            message.unsent.extend(lost.map(|(index, _)| index));
+        }
+    }
+
+    /// Returns the round trip that the receipt shows, and whether it is the first word of any piece.
+    pub fn take(&mut self, now: LocalTime, receipt: &Receipt) -> Option<(Duration, bool)> {
         let message = self.messages.get_mut(&receipt.message)?;
-        let sample = (now - message.began).saturating_sub(Duration::from_micros(receipt.sent_us));
-        self.round_trip = (self.round_trip * 3 + sample.min(GIVE_UP_AFTER / 2)) / 4;
+        let sent = message.began + Duration::from_micros(receipt.sent_us).min(now - message.began);
+        self.link.note_answer(now, sent);
+        message.answered = message.answered.max(sent);
+        let lacked = message.missing.len();
         for pieces in [&mut message.missing, &mut message.unsent] {
             *pieces = pieces.split_off(&receipt.first_missing);
             receipt.latest.iter().for_each(|index| _ = pieces.remove(index));
+        }
+        message.in_flight.retain(|index, _| message.missing.contains(index));
+        let is_news = message.missing.len() < lacked;
+        if is_news {
+            (self.advanced, self.fruitless_rounds) = (now, 0);
         }
         if message.missing.is_empty() {
             let whole = self.messages.remove(&receipt.message);
             self.delivered.extend(whole.map(|whole| (whole.subject, now)));
         }
-        Some(sample)
+        self.is_silent = false;
+        Some((now - sent, is_news))
     }
 
-    /// Takes the pieces that are overdue for lost, and says whether anything is left to remember.
-    pub fn expire(&mut self, now: LocalTime, patience: Patience) -> bool {
-        let (wait, mut was_silent) = (self.wait(patience), false);
-        let overdue = self.in_flight.extract_if(.., |_, sent| now >= *sent + wait);
-        for ((number, index), sent) in overdue {
-            was_silent |= self.answered <= sent && !matches!(patience, Patience::Fixed(_));
-            if let Some(message) = self.messages.get_mut(&number) {
-                message.unsent.insert(index);
-            }
+    /// Takes the pieces that are overtaken and overdue for lost, and says whether anything is left to remember.
+    pub fn expire(&mut self, now: LocalTime) -> bool {
+        let (wait, mut has_lost) = (self.wait(), false);
+        for Message { in_flight, unsent, answered, .. } in self.messages.values_mut() {
+            let lost = in_flight.extract_if(.., |_, sent| *sent < *answered && now >= *sent + wait);
+            lost.for_each(|(index, _)| has_lost |= unsent.insert(index));
         }
-        self.silent_waits += u32::from(was_silent);
-        if now - self.answered >= GIVE_UP_AFTER {
+        self.fruitless_rounds += u32::from(has_lost);
+        let timeout = self.timeout();
+        self.messages.values_mut().for_each(|message| message.ask_again(now, timeout));
+        if now - self.advanced >= GIVE_UP_AFTER {
             self.messages.clear();
         }
+        let awaited = self.messages.values().filter_map(Message::oldest_in_flight).min();
+        self.is_silent = awaited.is_some_and(|sent| {
+            let since = self.link.heard_at().map_or(sent, |heard| heard.max(sent));
+            now - since >= (self.timeout() * 2 + LEAST_SILENCE).min(LONGEST_SILENCE)
+        });
         self.delivered.retain(|&(_, at)| now - at < JUST_ARRIVED);
-        !(self.messages.is_empty() && self.delivered.is_empty() && self.in_flight.is_empty())
+        !(self.messages.is_empty() && self.delivered.is_empty())
     }
 
-    pub fn deadline(&self, patience: Patience) -> Option<LocalTime> {
-        self.in_flight.values().min().map(|&sent| sent + self.wait(patience))
+    pub fn deadline(&self) -> Option<LocalTime> {
+        let next = |message: &Message<Subject>| {
+            let oldest = message.oldest_in_flight()?;
+            let lost_at = (oldest < message.answered).then(|| oldest + self.wait());
+            lost_at.or_else(|| message.next_poll(self.timeout()))
+        };
+        self.messages.values().filter_map(next).min()
     }
 
-    fn wait(&self, patience: Patience) -> Duration {
-        let measured = self.round_trip * 2 + LEAST_PATIENCE;
-        match patience {
-            Patience::Measured => measured,
-            Patience::Short(first) => first
-                .saturating_mul(2_u32.saturating_pow(self.silent_waits))
-                .min(measured.max(first)),
-            Patience::Fixed(wait) => wait,
-        }
+    fn timeout(&self) -> Duration {
+        self.link.round_trip().map_or(self.first_timeout, |_| self.link.timeout())
+    }
+
+    /// For how long a piece that has been overtaken may still come.
+    fn wait(&self) -> Duration {
+        let backed_off = self.timeout().saturating_mul(2_u32.saturating_pow(self.fruitless_rounds));
+        backed_off.min(LONGEST_BACKOFF).max(self.timeout())
     }
 
     pub fn last_sent(&self) -> LocalTime {
@@ -144,45 +198,73 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     }
 
     pub fn is_silent(&self) -> bool {
-        self.silent_waits > 0
-    }
-
-    /// When each piece in flight was sent.
-    pub fn sendings(&self) -> impl Iterator<Item = LocalTime> {
-        self.in_flight.values().copied()
+        self.is_silent
     }
 
     pub fn in_flight(&self) -> usize {
-        self.in_flight.len()
+        self.messages.values().map(|message| message.in_flight.len()).sum()
     }
 
-    /// The oldest message, if none of it is in flight. A silent peer must have nothing in flight at all.
+    /// The oldest message, if none of it is in flight.
     pub fn oldest_if_idle(&self) -> Option<u64> {
-        let &oldest = self.messages.keys().next()?;
-        let is_in_the_way = |&(number, _): &(u64, u32)| number == oldest || self.is_silent();
-        (!self.in_flight.keys().any(is_in_the_way)).then_some(oldest)
+        let (&number, oldest) = self.messages.first_key_value()?;
+        oldest.in_flight.is_empty().then_some(number)
     }
 
     /// Of the messages with a piece to send, the one with the fewest missing, and how many those are.
     pub fn shortest(&self) -> Option<(usize, u64)> {
         let ready = self.messages.iter().filter(|(_, message)| !message.unsent.is_empty());
         let shortest = ready.map(|(&number, message)| (message.missing.len(), number)).min();
-        shortest.filter(|_| !self.is_silent())
+        shortest.filter(|_| self.fruitless_rounds < FRUITLESS_ROUNDS)
     }
 
     pub fn next_piece(&mut self, now: LocalTime, number: u64) -> Option<Piece> {
         let message = self.messages.get_mut(&number)?;
         let index = message.unsent.pop_first()?;
-        self.in_flight.insert((number, index), now);
+        message.in_flight.insert(index, now);
         self.last_sent = now;
-        let bytes = message.bytes.chunks(PIECE_BYTES).nth(index as usize).unwrap_or_default();
-        Some(Piece {
-            message: number,
-            index,
-            count: count_of(&message.bytes),
-            sent_us: (now - message.began).as_micros() as u64,
-            bytes: bytes.to_vec(),
-        })
+        let (count, sent_us) = (count_of(&message.bytes), message.ask(now));
+        Some(Piece { message: number, index, count, sent_us, bytes: message.piece(index).to_vec() })
+    }
+
+    pub fn next_poll(&mut self, now: LocalTime) -> Option<Content> {
+        let (&number, message) = self.messages.iter_mut().find(|(_, it)| it.owes_poll)?;
+        Some(Content::Poll { message: number, sent_us: message.ask(now) })
+    }
+}
+
+impl<Subject> Message<Subject> {
+    fn piece(&self, index: u32) -> &[u8] {
+        self.bytes.chunks(PIECE_BYTES).nth(index as usize).unwrap_or_default()
+    }
+
+    fn oldest_in_flight(&self) -> Option<LocalTime> {
+        self.in_flight.values().min().copied()
+    }
+
+    /// None is needed while the oldest piece is known to have been overtaken.
+    fn next_poll(&self, timeout: Duration) -> Option<LocalTime> {
+        let oldest = self.oldest_in_flight().filter(|&sent| sent >= self.answered)?;
+        Some(self.asked + (timeout / 2).max((self.asked - oldest) / POLLS_PER_WAIT))
+    }
+
+    fn ask_again(&mut self, now: LocalTime, timeout: Duration) {
+        if self.next_poll(timeout).is_none_or(|at| now < at) {
+            return;
+        }
+        let bytes = self.in_flight.keys().map(|&index| self.piece(index).len()).sum();
+        if let Some(left) = self.blind_bytes.checked_sub(usize::max(bytes, 1)) {
+            self.blind_bytes = left;
+            self.unsent.extend(std::mem::take(&mut self.in_flight).into_keys());
+        } else {
+            (self.asked, self.owes_poll) = (now, true);
+        }
+    }
+
+    /// Returns the name of this sending. It is rounded down, so an answer never seems to be to a later one.
+    fn ask(&mut self, now: LocalTime) -> u64 {
+        (self.asked, self.owes_poll) = (now, false);
+        (now - self.began).as_micros() as u64
     }
 }
 

@@ -177,9 +177,7 @@ fn a_takeover_does_not_fill_the_queue_of_a_link_that_also_loses_a_little() {
         assert_no_queue_stops_output_in(story, 8);
     };
     take_over_with(0.0);
-    baton_known::still_fails("a-burst-fills-a-deep-queue", "behind a full queue", || {
-        take_over_with(0.02);
-    });
+    take_over_with(0.02);
 }
 
 /// The link carries three times what this line needs in health.
@@ -210,7 +208,5 @@ fn a_recipe_that_a_gateway_has_missed_does_not_fill_the_queue_as_it_returns() {
         assert_no_queue_stops_output_in(story, 15);
     };
     return_after(1);
-    baton_known::still_fails("a-burst-fills-a-deep-queue", "behind a full queue", || {
-        return_after(5_000);
-    });
+    return_after(5_000);
 }

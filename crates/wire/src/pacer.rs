@@ -1,0 +1,126 @@
+//! How many datagrams a node may have on their way, of what no output waits for, if they are to leave no queue.
+//!
+//! A fixed window will not do. Leases do not slow down for it, so it sits in the queue for as long as the
+//! link's *spare* capacity takes to carry it. Even one datagram can be too much, so a sender also rests.
+//! Loss alone shrinks nothing. The window is the node's, and not each peer's, since one link may carry them all.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_model::{LocalTime, NodeId};
+
+use crate::QueueWatch;
+
+/// After a pause, nothing is known of the network.
+const FIRST_WINDOW: f64 = 2.0;
+/// The least that an answer adds to the window, however near its round trip is to a queue's.
+const LEAST_GROWTH: f64 = 0.1;
+
+/// Jitter delays some datagrams, and a queue all. So a round trip is the shortest of so many, if they are so recent.
+const SAMPLES: (usize, Duration) = (3, Duration::from_millis(200));
+
+/// No line takes a round trip as short as this for a queue.
+const QUICK: Duration = Duration::from_millis(150);
+
+/// With a fifth of a link free, a queue takes so many times its share of the round trip to drain.
+const RESTS_PER_DELAY: u32 = 3;
+/// Its peers must not think that the sender has given up.
+const LONGEST_REST: Duration = Duration::from_millis(400);
+
+/// A window that follows the round trips. It does no I/O and reads no clock.
+#[derive(Clone, Debug)]
+pub struct Pacer {
+    window: f64,
+    rests_until: Option<LocalTime>,
+    /// The newest sending that anybody has answered quickly. Whatever went before it was in no queue of ours.
+    passed: LocalTime,
+    paths: BTreeMap<NodeId, Path>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Path {
+    watch: QueueWatch,
+    samples: VecDeque<(LocalTime, Duration)>,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self {
+            window: FIRST_WINDOW,
+            rests_until: None,
+            passed: LocalTime::default(),
+            paths: BTreeMap::new(),
+        }
+    }
+}
+
+impl Pacer {
+    /// A datagram that this has let go has arrived. The sender never has more than `most` on their way.
+    pub fn note_arrival(&mut self, now: LocalTime, at: NodeId, round_trip: Duration, most: usize) {
+        let watch = self.note_sample(now, at, round_trip);
+        if !watch.has_queue() {
+            let growth = (1.0 - round_trip.div_duration_f64(watch.limit())).max(LEAST_GROWTH);
+            self.window = (self.window + growth).min(most as f64);
+        }
+    }
+
+    /// Anything else has been answered. A slow answer that a quick one has overtaken shows at most a queue on
+    /// its own link, of which arrivals will tell, and its sender may be dead.
+    pub fn note_round_trip(&mut self, now: LocalTime, from: NodeId, round_trip: Duration) {
+        if round_trip > QUICK && now - round_trip < self.passed {
+            return;
+        }
+        self.note_sample(now, from, round_trip);
+        if self.paths.values().all(|path| !path.watch.has_queue()) {
+            (self.window, self.rests_until) = (self.window.max(FIRST_WINDOW), None);
+        }
+    }
+
+    /// The same for an answer whose `round_trip` may be an overestimate, and so counts only if it is quick.
+    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
+        if round_trip <= QUICK {
+            self.passed = self.passed.max(sent);
+        }
+    }
+
+    /// Returns what that path now shows.
+    fn note_sample(&mut self, now: LocalTime, from: NodeId, sample: Duration) -> QueueWatch {
+        self.note_passage(now - sample, sample);
+        let Path { watch, samples } = self.paths.entry(from).or_default();
+        samples.push_front((now, sample));
+        samples.truncate(SAMPLES.0);
+        let recent = samples.iter().filter(|&&(at, _)| now - at < SAMPLES.1);
+        let round_trip = recent.map(|&(_, took)| took).fold(sample, Duration::min);
+        watch.note(now, round_trip);
+        let watch = *watch;
+        if watch.has_queue() {
+            let rest = round_trip.saturating_sub(watch.limit()) * RESTS_PER_DELAY;
+            (self.window, self.rests_until) = (1.0, Some(now + rest.min(LONGEST_REST)));
+        }
+        watch
+    }
+
+    /// The longest of the round trips that have just been seen, since one queue may hold them all.
+    pub fn round_trip(&self, now: LocalTime) -> Option<Duration> {
+        let latest = self.paths.values().filter_map(|path| path.samples.front());
+        latest.filter(|&&(at, _)| now - at < SAMPLES.1).map(|it| it.1.min(LONGEST_REST)).max()
+    }
+
+    /// Whether one more datagram may join so many that are on their way to peers that answer.
+    pub fn has_room(&self, in_flight: usize) -> bool {
+        self.rests_until.is_none() && in_flight < self.window as usize
+    }
+
+    /// Call this at the [deadline](Self::deadline), and when there is nothing more to send.
+    pub fn handle_timeout(&mut self, now: LocalTime, is_idle: bool) {
+        self.rests_until.take_if(|until| now >= *until);
+        if is_idle && self.rests_until.is_none() {
+            self.window = FIRST_WINDOW;
+        }
+    }
+
+    /// When a rest will end.
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.rests_until
+    }
+}
