@@ -13,7 +13,7 @@ The reader had written none of it. Each suspicion came from reading, and was the
 | 4. Beside a dead copy, a machine with a copy and a gateway reboots. That copy gets a token | the majority takes the line back | **dark when the token ends,** in 10 more of 18 variants on a strict line | The copy needs the gateway's word, which needs a majority, which needs the copy |
 | 5. A token leaves a gateway out. Its survivor dies, and the other gateway gets an empty disk | it waited | **the state from before the token passed for exact** | Any sibling with a fence was a witness |
 
-All five were open when this was written. One line mends 1 (compare only the fence under a token), and one mends 5 (no sibling is a witness for a blank gateway). Both were tried against these stories.
+All but 3 are now mended, as [floors](floors.md#what-a-second-reader-found) tells. 3 is a stated cost.
 
 **Siblings do pay for a restart, if one of them is slow.** The holder fences them all, and waits for the slowest. These are a healthy sibling's longest gaps, each 100 ms before the change:
 

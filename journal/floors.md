@@ -17,11 +17,11 @@ The old rule kept a token from ever falling, and made majorities wait. The new o
 1. **The floor.** From its start a gateway asks every copy. An answer is signed, names this life, and gives what that voter had promised at some time in it. The floor is the start of the era after the highest answer of a majority, and after the gateway's own fence.
    If that majority has promised nothing, the line is new and there is no floor. A copy that has answered passes the question on to those that have not, and their answers back. On a provisional line a starting copy answers from its ceiling.
 2. **A floor is no fence,** and nor is a bare promise. It binds majorities only. A fence rises only on a majority's certificate or a token.
-3. **A token takes the highest era** in its gateways' fences, those that its survivor has heard, and the arbiter's last token. It names its gateways' lives, and needs no floor. A gateway saves it before it co-signs, and saves each new era without making a command wait.
+3. **A token takes the highest era** in its gateways' fences, those that its survivor has heard, and the arbiter's last token, unless no fence has reached that one's generation. It names its gateways' lives, and needs no floor. A gateway saves it before it co-signs, and saves each new era without making a command wait.
 4. **Only if no era is known, or the era's 256 tokens are used, does a token open a generation.** The arbiter warns of both.
 5. **A reseed** leaves its token in the era. Reseeded copies take the start of a new generation as promised.
 6. **A fence that opens an era is dated,** by a stamp of the gateway's from before a majority last spoke for it. It expires as a lease does, and the gateway's word to a starting copy bars it as it bars a lease.
-7. **A gateway gives that word only once it has obeyed a majority** in this life. A copy that has taken it answers gateways like any other.
+7. **That word is enough only from a gateway that has obeyed a majority** in this life. If only a token has driven it, the copy takes its own ceiling too. A copy that has taken it answers gateways like any other.
 8. **Every start waits for a survivor** that the last life may have signed for: until a lease shows every sibling fenced, or its holder has known a stamp of this life for a lease. The question of rule 1 carries a stamp, so this wait runs during the silence. It is waived if every copy answers as a voter that knows the gateway's past, and of no token.
 9. **The holder stands again** for a floor only when every grant that stands can be released by a fence. Standbys leave such gateways to it meanwhile. While any gateway is driven, a voter answers only when its ceiling has room for that era and a whole one after it.
 10. What siblings and copies remember decides only whether the holder's last state is exact.
@@ -68,7 +68,19 @@ A token also no longer orders a gateway that it leaves out: that one may have ob
 - "New line" used to mean an epoch in the first two rounds, which a late gateway's floor would end. Now a majority must say that it has voted since the first election, and never signed for that gateway. That also narrowed `a-snapshot-passes-for-a-new-line`.
 - `baton arbiter admit` stays as a hidden command that only waits, since the last release's runbook has scripts call it.
 
+## What a second reader found
+
+[Four bugs](floors-reviewed.md), all of which 6,000 seeds and the model had missed. Each is fixed, and has a story in `floors.rs`.
+
+- **A token never drove a gateway that had a floor.** The gate let it in, but the survivor withheld its commands, comparing its epoch with the floor. The model has no holder.
+- **A line stayed dark after a token had bridged a reboot** beside a dead copy. Rule 7 first refused the word of a gateway that only a token had driven. So the copy waited for the gateway, which waited for a majority.
+- **A token that opened a generation, and was never used, took every later one there,** with no warning. One lost disk then let an epoch fall. The arbiter now passes over it.
+- **A sibling that a token had left out vouched for a blank gateway's state.** For a blank gateway, only a sibling at work counts now.
+
+**Four stories that passed before now assert a limit.** One is the order at a gateway that a token leaves out. Three are `an-old-state-passes-for-exact`, where the seal or a survivor's ceiling used to raise a doubt. That is less strict than the last release.
+
 ## Cost
 
-Each start of a gateway uses an era, and an election. On a healthy network its siblings lose no cycle: their longest gap stays under 120 ms, on any disk and at every phase. On a slow network the election costs what a planned handover does.
+Each start of a gateway uses an era, and an election. On a healthy network its siblings lose no cycle: their longest gap stays under 120 ms, on any disk and at every phase. Otherwise the election costs what a planned handover does: 204 ms at a healthy sibling if another's link takes 200 ms, and 1,232 ms if another has a write that never ends, where both were 100.
+Restarts can chain, since each death leaves a grant to wait out. Three gateways restarted 1.2 s apart have gaps of 3,806, 2,606 and 1,600 ms, where they had about 1,800 each. To claim at once should cap the first at 3 s, and stop every healthy sibling for up to half a second. That was not built.
 A generation has 8 million eras. But a reply's serial number keeps only 65,536 of them, which a gateway that restarts every 2 s uses in 36 hours. After that, replies to one write are ordered only by the count in control's state.

@@ -72,7 +72,7 @@ pub enum Rule {
     WonEra,
     /// It opens no generation while an era is known.
     TokenStaysInEra,
-    /// It is above the arbiter's last.
+    /// It is above the arbiter's last, unless no fence has reached that one's generation.
     ArbiterRemembers,
     /// A gateway saves each new era, though no majority's command waits for that.
     EraIsSaved,
@@ -80,7 +80,7 @@ pub enum Rule {
     SyncBeforeCosigning,
     /// A gateway's word to a starting copy bars the later eras that this copy may have backed.
     WordBarsFence,
-    /// Only a gateway that has obeyed a majority since its start gives that word.
+    /// That word is enough only from a gateway that has obeyed a majority since its start. After a token, the ceiling counts too.
     WordOfTheDriven,
     /// A fence that opens an era expires, so none outlasts the silence of a copy that is reseeded. This rests on clocks.
     FenceExpires,
@@ -309,7 +309,8 @@ impl Eras {
         let number = counted.max(known.unwrap_or_default().generation()) + 1;
         let epoch = match known.filter(|_| self.keeps(Rule::TokenStaysInEra)) {
             Some(known) => {
-                let last = recorded.map_or(known, |token| token.epoch.max(known));
+                let used = recorded.filter(|token| token.epoch.generation() <= known.generation());
+                let last = used.map_or(known, |token| token.epoch.max(known));
                 Epoch { era: last.home(), place: last.place + 1 }
             }
             None => Epoch { era: number * GENERATION - 1, place: 1 },

@@ -24,7 +24,7 @@ pub enum Message {
     /// A copy's answer, from that copy or by way of another.
     Floor(Box<FloorAnswer>),
     /// A sibling's answer to that `life`: the newest `token` that it knows of, and whether it `has_fence` to know one by.
-    Reminder { life: BootId, has_fence: bool, token: Epoch },
+    Reminder { life: BootId, has_fence: bool, is_at_work: bool, token: Epoch },
 
     /// A candidate asks a copy whether it would be backed.
     PreVote(PreVote),

@@ -96,7 +96,9 @@ impl Petition {
         let number = tally.number.max(self.generation()).checked_add(1)?;
         // With no fence at all there is no era to stay in, and any would be a guess.
         let fence = Some(self.fence).filter(|&fence| fence > Epoch::NONE);
-        let in_era = fence.and_then(|fence| fence.max(tally.epoch).next_token_for(self.survivor));
+        // A generation that no fence has reached was opened by a token that nobody used. No majority would be above it.
+        let last = Some(tally.epoch).filter(|last| last.generation() <= self.fence.generation());
+        let in_era = fence.and(fence.max(last)).and_then(|it| it.next_token_for(self.survivor));
         (number <= Epoch::LAST_GENERATION).then(|| Terms {
             line: self.line.clone(),
             number,

@@ -297,7 +297,8 @@ mod tests {
             let grants = dir.path().join("arbiter/grants/line-01");
             files::create_dir(&grants).unwrap();
             files::write_json(&record_of(&grants, 3), &json!({ "terms": terms })).unwrap();
-            let Terms { number, epoch, .. } = grant(&dir, in_an_era(true), &[]).unwrap().terms;
+            let petition = Petition { fence: last, ..in_an_era(false) };
+            let Terms { number, epoch, .. } = grant(&dir, petition, &[]).unwrap().terms;
             assert!(number == 4 && epoch > last && epoch.is_token());
         }
     }

@@ -107,7 +107,8 @@ impl Term {
         out: &Outbox,
     ) -> Option<&Certificate<Lease>> {
         let certificate = &self.granted.as_ref()?.certificate;
-        let may = self.is_leased(now, out) && report.highest_epoch() <= self.epoch;
+        let floor = report.floor.filter(|_| self.token.is_none()).unwrap_or_default();
+        let may = self.is_leased(now, out) && report.quote.fence.max(floor) <= self.epoch;
         (may && certificate.body.quote_of_life(&report.quote).is_some()).then_some(certificate)
     }
 

@@ -19,6 +19,8 @@ use crate::{Message, Quote, Report, figures};
 pub(super) struct Witnesses {
     /// An echo of an earlier probe may be older than our last vote.
     began: Stamp,
+    /// The one on our disk.
+    ceiling: Epoch,
     next_probe: LocalTime,
     /// At first we have heard no gateway, and cannot wait to.
     probes_unheard_until: LocalTime,
@@ -46,14 +48,20 @@ impl Witnesses {
         let hurry = if ceiling > Some(Epoch::NONE) { figures::DOWN_CYCLES } else { 0 };
         let probes_unheard_until = now + out.timing.cycle * hurry;
         let words = vec![Word::Unheard; out.roster.gateways.into()];
-        Self { began: out.stamp(now), next_probe: now, probes_unheard_until, words }
+        Self {
+            began: out.stamp(now),
+            ceiling: ceiling.unwrap_or_default(),
+            next_probe: now,
+            probes_unheard_until,
+            words,
+        }
     }
 
-    /// Only a gateway that has obeyed a majority is worth asking. One whose word is due is asked again,
+    /// Only a gateway that has obeyed is worth asking. One whose word is due is asked again,
     /// since its next report may be a cycle away.
     pub fn probe(&mut self, now: LocalTime, detector: &Detector, out: &mut Outbox) {
         let timing = out.timing;
-        let able = detector.audible(now).filter(|heard| heard.report.has_met_its_floor());
+        let able = detector.audible(now).filter(|heard| heard.report.has_obeyed());
         let able: Gateways = able.map(|heard| heard.report.quote.gateway).collect();
         let is_due = |&gateway: &GatewayId| match self.words[gateway.index()] {
             Word::Unheard => now < self.probes_unheard_until || able.contains(gateway),
@@ -74,25 +82,32 @@ impl Witnesses {
     }
 
     pub fn hear_word(&mut self, now: LocalTime, asked: Stamp, report: &Report) {
-        let Quote { gateway, stamp, fence } = report.quote;
+        let (Quote { gateway, stamp, .. }, fence) = (report.quote, self.bound_in(report));
         let is_ours = asked.boot() == self.began.boot() && !asked.precedes(self.began);
         if is_ours && let word @ Word::Unheard = &mut self.words[gateway.index()] {
-            *word =
-                Word::Echoed { stamp, at: now, fence: report.has_met_its_floor().then_some(fence) };
+            *word = Word::Echoed { stamp, at: now, fence };
         }
     }
 
     pub fn hear_report(&mut self, report: &Report, out: &Outbox) {
+        let bound = self.bound_in(report);
         let (word, stamp) = (&mut self.words[report.quote.gateway.index()], report.quote.stamp);
         let Word::Echoed { stamp: echoed, ref mut fence, .. } = *word else { return };
-        *fence = (*fence).max(report.has_met_its_floor().then_some(report.quote.fence));
+        *fence = (*fence).max(bound);
         if stamp.boot() != echoed.boot() {
             *word = Word::Unheard;
-        } else if report.has_met_its_floor()
+        } else if let Some(bound) = bound
             && stamp.since(echoed) >= Some(out.timing.usable_lease())
         {
-            *word = Word::Given(report.quote.fence);
+            *word = Word::Given(bound);
         }
+    }
+
+    /// No epoch that we helped to drive at this gateway is higher. If only a token has driven it, that may be below an
+    /// era which its disk has lost, so our own disk must bound that too.
+    fn bound_in(&self, report: &Report) -> Option<Epoch> {
+        let least = if report.has_met_its_floor() { Epoch::NONE } else { self.ceiling };
+        report.has_obeyed().then(|| report.quote.fence.max(least))
     }
 
     pub fn have_all_answered(&self) -> bool {

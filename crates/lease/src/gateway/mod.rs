@@ -131,10 +131,11 @@ impl Gate {
             (NodeId::Gateway(sibling), Message::AskFloor(question)) => {
                 self.remind(sibling, question)
             }
-            (NodeId::Gateway(sibling), Message::Reminder { life, has_fence, token })
-                if life == self.out.boot =>
-            {
-                self.handle_reminder(sibling, has_fence, token)
+            (
+                NodeId::Gateway(sibling),
+                Message::Reminder { life, has_fence, is_at_work, token },
+            ) if life == self.out.boot => {
+                self.handle_reminder(sibling, has_fence, is_at_work, token)
             }
             _ if self.is_silent(now) => {}
             (NodeId::Gateway(_), Message::Doubt(epoch))

@@ -19,7 +19,7 @@ pub(super) struct Inquiry {
     /// The fence on its disk or in its log, unless both are lost.
     found: Option<Epoch>,
     answers: BTreeMap<CopyId, Recollection>,
-    /// For each sibling that has answered, whether it has a fence to remember a token by.
+    /// For each sibling that has answered, whether it would know of a token.
     siblings: BTreeMap<GatewayId, bool>,
     /// When a majority had answered.
     answered_at: Option<LocalTime>,
@@ -74,7 +74,7 @@ impl Inquiry {
         let was_quick = self.count(|past| past == Past::JustDriven) > 0
             && self.count(|past| past >= Past::JustSeenDriven) >= self.roster.majority();
         was_quick
-            || self.siblings.values().any(|&has_fence| has_fence)
+            || self.siblings.values().any(|&would_know| would_know)
             || self.count(|past| past >= Past::HeardAtWork) == self.roster.copies.into()
     }
 
@@ -168,14 +168,21 @@ impl Gate {
     }
 
     pub(super) fn remind(&mut self, sibling: GatewayId, question: FloorQuestion) {
-        let has_fence = self.saved_fence.is_some() || self.last_command.is_some();
+        let (has_fence, is_at_work) = (self.saved_fence.is_some(), self.last_command.is_some());
         let (life, token) = (question.stamp.boot(), self.newest_token);
-        self.out.send(sibling, Message::Reminder { life, has_fence, token });
+        self.out.send(sibling, Message::Reminder { life, has_fence, is_at_work, token });
     }
 
-    pub(super) fn handle_reminder(&mut self, sibling: GatewayId, has_fence: bool, token: Epoch) {
+    pub(super) fn handle_reminder(
+        &mut self,
+        sibling: GatewayId,
+        has_fence: bool,
+        is_at_work: bool,
+        token: Epoch,
+    ) {
         if let Some(inquiry) = &mut self.inquiry {
-            inquiry.siblings.insert(sibling, has_fence);
+            // One that is only starting may have been left out of a token, of which our disk was the last trace.
+            inquiry.siblings.insert(sibling, is_at_work || has_fence && inquiry.found.is_some());
             self.newest_token = self.newest_token.max(token);
         }
     }

@@ -181,8 +181,11 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
     for (&gateway, round) in gateways.iter().zip(5..) {
         let report = |millis| Report {
             quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
-            start: crate::Start::Driven,
-            floor: has_obeyed.then_some(Epoch::NONE),
+            start: match has_obeyed {
+                true => crate::Start::Driven,
+                false => crate::Start::Undriven { token: Epoch::NONE, is_witnessed: false },
+            },
+            floor: Some(Epoch::NONE),
             ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)
         };
         copy.hear(gateway, Message::Word(Stamp::new(OURS, at(0).local), report(0)));
@@ -273,4 +276,24 @@ fn complaints_count_only_if_they_are_as_far_apart_as_the_slowest_gateway_expects
     };
     assert!(stands_after_complaints_every(40));
     assert!(!stands_after_complaints_every(16));
+}
+
+#[test]
+fn a_copy_takes_its_ceiling_as_promised_if_only_a_token_has_driven_a_witness() {
+    let (ceiling, token) = (epoch(70_000, A), Epoch::NONE.next_token_for(B).unwrap());
+    let mut copy = Copy::starting(Some(ceiling));
+    copy.now = at(2_000);
+    for gateway in [G1, G2] {
+        let report = Report {
+            quote: Quote { gateway, ..quote(THEIRS, 0, token) },
+            start: crate::Start::Driven,
+            ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)
+        };
+        copy.hear(gateway, Message::Word(Stamp::new(OURS, at(0).local), report));
+    }
+    copy.hear(B, answer(Memory::Live(epoch(5, B))));
+    copy.now = at(2_600);
+    copy.elector.handle_timeout(copy.now);
+    let (question, memory) = (Message::Recall { asker: THEIRS }, Memory::Live(ceiling));
+    assert_eq!(copy.hear(C, question), Some(Message::Memory { asker: THEIRS, memory }));
 }

@@ -17,6 +17,7 @@ fn a_gateways_reboot_on_any_disk_beside_a_dead_copy_costs_its_sibling_no_cycle()
                 story.inject(Fault::ClockRate(G1, clock_percent));
                 story.wait(1_000 + phase * 31);
                 story.forget();
+                story.wait(200);
                 let down = story.inject(Fault::PowerCut(G1));
                 damage.into_iter().for_each(|damage| story.world.damage(G1, damage));
                 story.heal(down);
@@ -35,6 +36,7 @@ fn the_holder_meets_a_floor_only_once_a_dead_siblings_lease_has_run_out() {
     over_seeds(13, |tenths| {
         let mut story = line(3, Takeover::Fence);
         story.forget();
+        story.wait(200);
         story.respawn(G1);
         story.wait(100 + tenths * 100);
         story.kill(&[G3]);
@@ -49,6 +51,7 @@ fn the_holder_meets_a_floor_only_once_a_dead_siblings_lease_has_run_out() {
 fn gateways_that_start_within_one_silence_share_an_era() {
     let mut story = line(4, Takeover::Fence);
     story.forget();
+    story.wait(200);
     for gateway in [G1, G2, G3] {
         story.respawn(gateway);
         story.wait(400);
@@ -77,6 +80,7 @@ fn a_gateway_that_keeps_restarting_beside_a_hung_disk_does_not_stop_its_sibling(
     story.wait(1_000);
     let hung = story.inject(Fault::DiskStall(B));
     story.forget();
+    story.wait(200);
     // A ceiling has room for 64 eras.
     for _ in 0..70 {
         story.respawn(G1);
@@ -97,5 +101,69 @@ fn reports_of_a_gateways_last_life_do_not_hide_the_floor_of_one_with_an_empty_di
     story.restart_with(G1, Damage::Empty);
     story.heal(queue);
     story.within(2_000, |story| story.epoch_at(G1) >= Some(Epoch::NONE.next_era()));
+    story.end();
+}
+
+#[test]
+fn a_token_drives_a_gateway_whose_majority_died_after_giving_it_a_floor() {
+    let mut story = line(2, Takeover::Fence);
+    story.respawn(G1);
+    story.wait(500);
+    story.kill(&[A, B]);
+    story.wait(3_000);
+    let token = story.token_for(C, ms(60_000));
+    story.world.present(copy(C), token);
+    story.wait(3_000);
+    assert_eq!([G1, G2].map(|it| story.holder_at(it)), [Some(C); 2]);
+    story.end();
+}
+
+#[test]
+fn a_majority_follows_the_token_that_bridged_a_machines_reboot_beside_a_dead_copy() {
+    let mut story = line(2, Takeover::Fence);
+    story.kill(&[C]);
+    story.wait(1_000);
+    story.restart(&[B, G1]);
+    story.wait(5_000);
+    let token = story.token_for(B, ms(8_000));
+    story.world.present(copy(B), token);
+    story.wait(3_000);
+    story.wait(10_000);
+    assert!(story.epoch_at(G1).is_some_and(|it| !it.is_token()), "it stays dark");
+    story.end();
+}
+
+#[test]
+fn a_token_that_was_never_delivered_takes_no_later_one_out_of_its_era() {
+    let mut story = line(1, Takeover::Fence);
+    story.token_that_opens_a_generation(C, ms(1_000));
+    story.wait(5_000);
+    story.part(&[A, B], &[C, G1]);
+    story.wait(2_500);
+    story.make_survivor(C);
+    let token = story.epoch();
+    assert!(!token.opens_generation(), "the arbiter warns of those");
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Empty);
+    story.reconnect();
+    story.wait(4_000);
+    assert!(story.epoch_at(G1) > Some(token), "{:?} after {token:?}", story.epoch_at(G1));
+}
+
+#[test]
+fn a_sibling_that_a_token_left_out_is_no_witness_for_the_holders_state() {
+    let mut story = line(2, Takeover::Fence);
+    story.part(&[A, B], &[C, G1]);
+    let isolated = story.kill(&[G2]);
+    story.wait(3_000);
+    story.make_survivor(C);
+    story.wait(2_000);
+    story.kill(&[C]);
+    story.heal(isolated);
+    story.restart_with(G1, Damage::Empty);
+    story.reconnect();
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some());
+    assert!(story.is_approximate(G1), "an old state passed for exact");
     story.end();
 }

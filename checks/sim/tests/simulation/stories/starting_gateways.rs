@@ -316,6 +316,7 @@ fn a_blank_sibling_does_not_confirm_an_old_disk() {
     story.reconnect();
     story.wait(4_000);
     assert!(story.epoch_at(G1) > Some(token) && story.is_approximate(G1));
+    story.end();
 }
 
 #[test]
