@@ -27,6 +27,9 @@ struct Arguments {
     /// How many seeds each figure is taken from.
     #[arg(long, default_value_t = 8)]
     seeds: u64,
+    /// The bytes a second of each line's healthy log for which the congested queue is sized. With none, the log has only its headroom.
+    #[arg(long, default_value_t = 0.0)]
+    sized_for: f64,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -53,14 +56,16 @@ struct Figures {
 }
 
 fn main() {
-    let Arguments { table, copies, seeds } = Arguments::parse();
+    let Arguments { table, copies, seeds, sized_for } = Arguments::parse();
+    let mut congested = Conditions::congested(HEALTHY_RATE + sized_for);
+    congested.queue.iter_mut().for_each(|queue| queue.others = HEALTHY_RATE * 59.0);
     println!(
         "| Network | Samples | Failed | Median | p99 | Worst | Datagrams | Bytes | Syncs | Elections |"
     );
     for (name, network) in [
         ("healthy", Conditions::HEALTHY),
         ("lossy", Conditions::LOSSY),
-        ("congested", Conditions::congested(HEALTHY_RATE)),
+        ("congested", congested),
         ("queue full", Conditions::SATURATED),
     ] {
         let measure = |seed| match table {

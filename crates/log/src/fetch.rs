@@ -38,7 +38,7 @@ impl Fetcher {
         let ours = node.history.committed();
         let is_ahead = |&copy: &CopyId| {
             let News { committed, open } = node.peers.news(copy);
-            open.branch() == node.open.branch() && committed.index() > ours.index()
+            open.branch() == node.branch() && committed.index() > ours.index()
         };
         let ahead = node.peers.others().filter(is_ahead);
         let present = self.asking.map(|(source, ..)| source);
@@ -74,7 +74,7 @@ pub(crate) fn serve(node: &mut Node, to: CopyId, theirs: (Mark, Mark), for_view:
 
 /// Takes the committed part. Returns the author's whole log too, if that `is_needed`.
 pub(crate) fn take(node: &mut Node, news: News, entries: Entries, is_needed: bool) -> Option<Run> {
-    if !is_needed && news.open.branch() != node.open.branch() {
+    if !is_needed && news.open.branch() != node.branch() {
         return None;
     }
     let ours = node.history.committed();

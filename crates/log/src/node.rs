@@ -79,6 +79,11 @@ impl Node {
             && self.open.branch() == self.label.promised.branch()
     }
 
+    /// The branch that our log is on. What was committed on a lower one counts for nothing.
+    pub fn branch(&self) -> u64 {
+        self.open.branch().max(self.label.joined.branch())
+    }
+
     /// Whether this life has joined that view, and may still acknowledge its entries.
     pub fn is_in(&self, view: View) -> bool {
         self.life.is_some() && self.label.joined == view && self.label.promised == view
@@ -148,8 +153,8 @@ impl Node {
         self.forget_reseed_before(news.open);
         // Our own commits may be no part of a later branch, unless its commits include them.
         let is_news = match news.open.branch().cmp(&self.open.branch()) {
-            Ordering::Less => false,
-            Ordering::Equal => true,
+            _ if news.open.branch() < self.branch() => false,
+            Ordering::Less | Ordering::Equal => true,
             Ordering::Greater => news.committed.index() >= self.history.committed().index(),
         };
         if is_news && self.history.contains(news.committed) {

@@ -1,6 +1,6 @@
 //! The other copies: how their links stand, what they last said, and the way to each.
 //!
-//! A link that is late is probed, both directly and through each other copy. That makes the others ask too, so all
+//! A link that is late is probed, both directly and through each other copy in turn. That makes the others ask too, so all
 //! come to suspect a dead leader at once. If only the link has failed, one way or both, the probe is answered, and
 //! every message then takes that detour as well.
 
@@ -38,6 +38,7 @@ struct Peer {
     silent_since: Option<LocalTime>,
     /// While its link is late.
     probe: Option<Repeat>,
+    probes: usize,
     /// Its question, if that came straight from it and is still to be answered.
     echo: Option<Stamp>,
     /// Whether a question of its own came through another copy, and is still to be answered.
@@ -249,6 +250,7 @@ impl Peers {
         let (link, probe) = (self.links.link(to), &mut self.peers[to.index()].probe);
         probe.take_if(|_| link.late_since().is_none());
         if probe.as_mut().and_then(|it| it.poll(timer, timeout)).is_some() {
+            self.peers[to.index()].probes += 1;
             self.letters.push(Letter { to, body: Body::Ping, is_question: true, is_probe: true });
         }
     }
@@ -257,10 +259,19 @@ impl Peers {
         let is_cut = self.is_suspect(timer.now.local, letter.to) && !self.is_lost(timer, letter.to);
         let is_reply =
             self.peers[letter.to.index()].asked_by_detour && subject(&letter.body).is_none();
-        let is_wanted = letter.is_probe || is_cut || is_reply;
+
         let is_usable =
             |&copy: &CopyId| copy != letter.to && !self.is_suspect(timer.now.local, copy);
-        self.others().filter(|_| is_wanted).filter(is_usable).collect()
+        let usable = self.others().filter(is_usable);
+        if is_cut || is_reply {
+            return usable.collect();
+        }
+        if !letter.is_probe {
+            return Copies::default();
+        }
+        // Each hop is a question that may itself be lost. Through all at once, probes would breed on a lossy network.
+        let turn = self.peers[letter.to.index()].probes % usable.clone().count().max(1);
+        usable.skip(turn).take(1).collect()
     }
 
     fn emit(

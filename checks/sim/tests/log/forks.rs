@@ -1,6 +1,5 @@
 //! Reseeds and provisional restarts. They may give up saved writes, but only aloud, and must leave one history.
 
-use baton_known::still_fails;
 use baton_log::{Event, Trust};
 use baton_model::CopyId;
 use baton_sim::log::{DiskFault, Plant};
@@ -170,35 +169,31 @@ fn a_copy_that_was_further_on_a_fork_is_not_taken_to_know_of_later_commits() {
 
 #[test]
 fn a_follower_of_a_branch_that_has_yet_to_open_takes_no_entries_from_the_old_one() {
-    still_fails("a-new-branch-takes-old-entries", "different states", || {
-        let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-        plant.relax(b, Trust::Provisional);
-        while plant.leader(0).is_none() {
-            plant.run_for(ms(1) / 100);
-        }
-        plant.set_disk(b, Some(DiskFault::Hung));
-        plant.run_for(ms(20));
-        assert_eq!(status(&plant, c).joined, status(&plant, b).joined);
-        plant.mend_links();
-        plant.cut(b, a);
-        plant.cut(a, b);
-        plant.survey(c);
-        plant.run_for(ms(20));
-        plant.set_disk(b, None);
-        expect_fork_given_up(&mut plant, a);
-    });
+    let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
+    plant.relax(b, Trust::Provisional);
+    while plant.leader(0).is_none() {
+        plant.run_for(ms(1) / 100);
+    }
+    plant.set_disk(b, Some(DiskFault::Hung));
+    plant.run_for(ms(20));
+    assert_eq!(status(&plant, c).joined, status(&plant, b).joined);
+    plant.mend_links();
+    plant.cut(b, a);
+    plant.cut(a, b);
+    plant.survey(c);
+    plant.run_for(ms(20));
+    plant.set_disk(b, None);
+    expect_fork_given_up(&mut plant, a);
 }
 
 #[test]
 fn a_copy_that_returns_two_branches_later_raises_an_alarm() {
-    still_fails("an-older-fork-raises-no-alarm", "without an alarm", || {
-        let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-        elect(&mut plant, b, Trust::Provisional);
-        (0..9).for_each(|_| _ = save(&mut plant, b, 2));
-        plant.kill(c, false);
-        plant.start(c);
-        plant.run_for(SETTLE);
-        elect(&mut plant, b, Trust::Provisional);
-        expect_fork_given_up(&mut plant, a);
-    });
+    let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
+    elect(&mut plant, b, Trust::Provisional);
+    (0..9).for_each(|_| _ = save(&mut plant, b, 2));
+    plant.kill(c, false);
+    plant.start(c);
+    plant.run_for(SETTLE);
+    elect(&mut plant, b, Trust::Provisional);
+    expect_fork_given_up(&mut plant, a);
 }

@@ -280,7 +280,8 @@ impl Leader {
             return;
         }
         // Quorums have already been counted by a change of the set, so that stays.
-        let last = node.history.open_change().map_or(node.history.committed(), |(mark, _)| mark);
+        let change = node.history.open_change().filter(|it| it.1 != node.history.state().in_sync());
+        let last = change.map_or(node.history.committed(), |(mark, _)| mark);
         node.history.truncate(last.index());
         node.label.ending = Some(Ending { view: self.view, last });
         node.report(Event::Ended(self.view));

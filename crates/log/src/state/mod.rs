@@ -5,7 +5,7 @@ mod recent;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_model::{ActionId, Outcome, Roster};
@@ -25,13 +25,16 @@ pub const MOST_KEYS: usize = 16_384;
 /// New actions are refused while this many ids are remembered.
 pub const MOST_ACTIONS: usize = 65_536;
 
+/// A copy that has missed more branches is taken to have forked.
+const MOST_BRANCHES: usize = 64;
+
 /// The registers and ledgers after some entry. It is also the snapshot that is sent and stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct State {
     mark: Mark,
     time: u64,
-    /// The last entry before those of the present branch.
-    branched_after: Position,
+    /// The last branches, oldest first, each with the entry before its first.
+    branches: VecDeque<(u64, Position)>,
     in_sync: InSync,
     names: BTreeMap<String, Register>,
     cells: Vec<Cell>,
@@ -113,7 +116,7 @@ impl State {
         let mut state = Self {
             mark: Mark::default(),
             time: 0,
-            branched_after: Position::default(),
+            branches: VecDeque::new(),
             in_sync: InSync::of(roster.copy_ids().collect()),
             names: BTreeMap::new(),
             cells: Vec::new(),
@@ -179,10 +182,12 @@ impl State {
         self.time
     }
 
-    /// Whether an entry at this position is sure to have been given up when the present branch began.
-    pub(crate) fn has_given_up(&self, position: Position) -> bool {
-        position.view.branch() < self.mark.position.view.branch()
-            && position.index > self.branched_after.index
+    /// Whether an entry at this position was given up when a later branch began, or may have been.
+    pub(crate) fn has_given_up(&self, Position { view, index }: Position) -> bool {
+        let next = self.branches.iter().find(|it| it.0 > view.branch());
+        index > 0
+            && next
+                .is_some_and(|(_, last)| last.view.branch() != view.branch() || index > last.index)
     }
 
     /// Roughly its size in bytes.
@@ -213,7 +218,8 @@ impl State {
     pub(crate) fn apply(&mut self, mark: Mark, entry: &Entry) -> Change {
         assert_eq!(mark.index(), self.mark.index() + 1, "entries are applied in order");
         if entry.view.branch() > self.mark.position.view.branch() {
-            self.branched_after = self.mark.position;
+            self.branches.push_back((entry.view.branch(), self.mark.position));
+            self.branches.drain(..self.branches.len().saturating_sub(MOST_BRANCHES));
         }
         (self.mark, self.time) = (mark, entry.time);
         let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
