@@ -379,7 +379,7 @@ impl Driver {
 
     fn awaits_settings(&self, action: &Action) -> bool {
         let interlocks = &self.line.actuators[action.actuator.index()].interlocks;
-        interlocks.iter().any(|interlock| !is_measured(&self.line, interlock.point))
+        interlocks.iter().flat_map(|it| it.points()).any(|&it| !is_measured(&self.line, it))
     }
 
     /// Gives control the settings that wait no longer, and has a holder look for what the rest may follow.

@@ -78,7 +78,11 @@ impl Actuators {
         let each = configs.iter().zip(found).map(|(config, &found)| Actuator {
             takes_actions: config.actions,
             has_interlocks: !config.interlocks.is_empty(),
-            has_distant_interlocks: config.interlocks.iter().any(|it| !inputs.contains(&it.point)),
+            has_distant_interlocks: config
+                .interlocks
+                .iter()
+                .flat_map(|it| it.points())
+                .any(|it| !inputs.contains(it)),
             safe: config.safe,
             commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
             commanded_at: now,

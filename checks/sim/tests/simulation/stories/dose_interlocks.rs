@@ -58,7 +58,18 @@ fn no_dose_begins_while_its_interlock_is_in_doubt() {
 
 #[test]
 fn a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for() {
-    let amendments = &[("actions = true", "actions = true, interlocks = ['RCP0001 > 0.5']")];
+    goes_by_the_saved(&[("actions = true", "actions = true, interlocks = ['RCP0001 > 0.5']")]);
+}
+
+#[test]
+fn so_it_does_if_the_interlock_is_an_expression_that_names_a_sensor_first() {
+    goes_by_the_saved(&[(
+        "actions = true",
+        "actions = true, interlocks = ['(GOOD(TE) OR TRUE) AND RCP0001 > 0.5']",
+    )]);
+}
+
+fn goes_by_the_saved(amendments: &'static [(&'static str, &'static str)]) {
     let cases = [(0.0, 1.0, (0, Some(Outcome::Refused))), (1.0, 0.0, (1, Some(Outcome::Done)))];
     // With the setpoints, the write is too large for a command.
     for ((before, after, expected), setpoints) in cases.iter().flat_map(|it| [(it, 0), (it, 150)]) {
