@@ -126,7 +126,7 @@ impl Reader<'_> {
         let Some((stream, Sample { version, value, age, is_hearsay })) = sample else {
             return Reading::NONE;
         };
-        let value = value.is_finite().then_some(value.into());
+        let value = value.is_finite().then(|| baton_model::as_shown(value));
         let is_live = age < self.cx.line.timing.cycle * STALE_CYCLES;
         let mut reading = Reading { age: Some(age), ..Reading::NONE };
         let is_saved = self.cx.is_caught_up() && self.values.is_era_saved(stream, version.major);

@@ -205,3 +205,12 @@ impl Story {
         self.heal(stalls);
     }
 }
+
+#[test]
+fn a_reading_is_given_as_the_decimal_that_control_takes_it_for() {
+    let mut story = Story::serving(Setup::default());
+    story.world.set_sensor("T1-TE", 21.3);
+    story.wait(2_000);
+    let sensor = story.world.point("T1-TE");
+    assert_eq!(story.read(C, sensor).unwrap().value, Some(21.3));
+}
