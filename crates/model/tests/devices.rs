@@ -71,6 +71,11 @@ fn a_key_that_would_misread_or_mistime_a_device_is_refused() {
     for (from, to, words) in [
         ("[0, 27648]", "[0, 27.648]", "thousands"),
         ("[0, 27648]", "[4.000, 20.000]", "thousands"),
+        ("[0, 27648]", "[6.400, 32000]", "thousands"),
+        (sensors, "fault_codes = [32,767]", "no commas between thousands"),
+        (sensors, "fault_codes = [0, -32,768]", "no commas between thousands"),
+        (sensors, "fault_codes = [32.000]", "can never read"),
+        (sensors, "valid = [3.8, 20.5]", "the device's own numbers"),
         ("heartbeat = 100", "watchdog_ms = 600", "to over 600 ms"),
         ("heartbeat = 100", "watchdog_ms = 1000\ntimeout_ms = 400", "to over 1000 ms"),
         ("heartbeat = 100", "poll_ms = 1000", "read for every scan"),
@@ -87,6 +92,7 @@ fn a_key_that_would_misread_or_mistime_a_device_is_refused() {
         assert!(message.contains(words), "{message}");
     }
     edited("heartbeat = 100", "watchdog_ms = 601").unwrap();
+    edited(sensors, "fault_codes = [32, 767,32767,65535]").unwrap();
     edited("[0, 27648]", "[819.2, 4095]").unwrap();
     edited("[0, 27648]", "[0.0, 100.0]").unwrap();
 }

@@ -12,6 +12,9 @@ use crate::strict::Pair;
 /// A device that counts in steps of this or more, in the sensor's unit, means every digit.
 const FINEST_COUNTED_STEP: f64 = 0.001;
 
+/// A `valid` that leaves less of a span than this is in some other unit, such as mA for µA.
+const LEAST_VALID_SHARE: f64 = 0.05;
+
 /// The channel of the `nth` tag of a family of sensors.
 pub fn input(
     device: &file::Device,
@@ -20,6 +23,12 @@ pub fn input(
     span: [f64; 2],
 ) -> Checked<Channel> {
     let (at, channel) = (&table.tag, channel(device, table, nth, span)?);
+    require!(
+        channel.bit.is_some() || valid_share(&channel) >= LEAST_VALID_SHARE,
+        at,
+        "`{at}` would be bad over nearly all its span",
+        "give `valid` in the device's own numbers, as `raw` is"
+    );
     require!(
         table.rounded || keeps_every_digit(&channel),
         at,
@@ -105,7 +114,7 @@ fn raw_ends(table: &file::Channel, format: Format) -> Checked<Option<[f64; 2]>> 
     let is_doubtful = |written: &Spanned<Raw>| match *written.get_ref() {
         Raw::Fraction(end) if !format.is_float() && end != 0.0 && end.abs() < 1000.0 => {
             let has_three_decimals = written.span().len() == format!("{end:.3}").len();
-            (ends[1] - ends[0]).abs() < 1000.0 && (has_three_decimals || end.fract() != 0.0)
+            has_three_decimals || (ends[1] - ends[0]).abs() < 1000.0 && end.fract() != 0.0
         }
         _ => false,
     };
@@ -142,8 +151,20 @@ fn validity(table: &file::Channel, format: Format) -> Checked<Option<Validity>> 
     let (at, any) = (&table.tag, [f64::MIN, f64::MAX]);
     let [low, high] = table.valid.map_or(any, |ends| ends.0.map(|end| end.0));
     require!(low <= high, at, "no number is from {low} to {high}", "put the lower end first");
-    let bits = |&code: &Raw| {
-        let bits = bits_of_code(code, format);
+    let is_split = |[first, rest]: &[Spanned<Raw>; 2]| {
+        let is_short = matches!(first.get_ref(), Raw::Whole(-999..=999));
+        is_short
+            && rest.span() == (first.span().end + 1..first.span().end + 4)
+            && matches!(rest.get_ref(), Raw::Whole(100..))
+    };
+    require!(
+        !table.fault_codes.array_windows().any(is_split),
+        at,
+        "two of the `fault_codes` of `{at}` could be one number",
+        "write no commas between thousands, and a space between two codes"
+    );
+    let bits = |code: &Spanned<Raw>| {
+        let bits = bits_of_code(*code.get_ref(), format);
         require!(
             bits.is_some(),
             at,
@@ -167,10 +188,16 @@ fn bits_of_code(code: Raw, format: Format) -> Option<u64> {
             return fits.then_some(code as u64 & format.all_bits());
         }
         Raw::Whole(code) => code as f64,
-        Raw::Fraction(code) => code,
+        // 32.000 has a thousands point.
+        Raw::Fraction(code) => Some(code).filter(|_| format.is_float())?,
     };
-    let fits = (least..=most).contains(&number) && (format.is_float() || number.fract() == 0.0);
-    fits.then(|| format.bits_of(number))
+    (least..=most).contains(&number).then(|| format.bits_of(number))
+}
+
+fn valid_share(channel: &Channel) -> f64 {
+    let Some(Validity { range, .. }) = channel.validity.as_deref() else { return 1.0 };
+    let (low, high) = channel.raw_range().into_inner();
+    (high.min(*range.end()) - low.max(*range.start())) / (high - low)
 }
 
 /// Whether a sensor that counts can show each step, as far as its readings are good.

@@ -133,7 +133,7 @@ tables! {
         word_order: Option<Order>,
         byte_order: Option<Order>,
         valid: Option<Pair<Number>>,
-        #[serde(default)] fault_codes: Vec<Raw>,
+        #[serde(default)] fault_codes: Vec<Spanned<Raw>>,
         #[serde(default)] rounded: bool,
     }
 
