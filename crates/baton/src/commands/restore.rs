@@ -29,7 +29,7 @@ pub struct Args {
     /// Show what would change, and write nothing
     #[arg(long)]
     dry_run: bool,
-    /// Also restore loops' modes and manual outputs, motors' commands, and points that actuators follow. This can start machinery
+    /// Also restore loops' modes and manual outputs, motors' commands, points that actuators follow, and programs' inputs. This can start machinery
     #[arg(long)]
     with_modes: bool,
     /// Leave out points that the line no longer has, or that no longer take their values
@@ -92,9 +92,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
         warn_of_outputs_that_stay(copy, &backup, &same).await?;
         let running = motors_not_stopped(copy, &differing).await?;
+        let inputs = catalog.points.iter().filter(|it| it.steers_program);
+        let inputs = BTreeSet::from_iter(inputs.map(|it| it.name.as_str()));
         let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
             args.with_modes
                 || !would_move_an_actuator(&catalog, change)
+                    && !would_steer_a_program(&inputs, change)
                     && !would_stop_a_motor(&running, change)
         });
         // What a survivor has already may be on its disk alone.
@@ -148,7 +151,8 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     let mut names = Vec::new();
     for (name, value) in &backup.points {
         match purpose_if_fit(known.get(name).copied(), *value) {
-            Ok(Purpose::Mode) if !args.with_modes => {}
+            // A program's input may be a recipe, so one that differs is named later.
+            Ok(Purpose::Mode) if !args.with_modes && !known[name].steers_program => {}
             // Any other cause of a trip would be a lie. It left its motor's command at stop.
             Ok(Purpose::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}
             Ok(_) => names.push(name.as_str()),
@@ -203,6 +207,16 @@ fn would_move_an_actuator(catalog: &Catalog, Change { point, to, .. }: &Change) 
         ));
     }
     follower.is_some()
+}
+
+/// Nothing tells a recipe from a start. Warns if this is either.
+fn would_steer_a_program(inputs: &BTreeSet<&str>, Change { point, to, .. }: &Change) -> bool {
+    if inputs.contains(point) {
+        print::warning(format!(
+            "leaving out {point} = {to}, which a program reads: add --with-modes, or `baton set {point}={to}`"
+        ));
+    }
+    inputs.contains(point)
 }
 
 /// No change of mode moves an output. Nor is an equal `.MAN` written again, since it may have been out of

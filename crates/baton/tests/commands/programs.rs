@@ -82,7 +82,9 @@ fn a_program_saved_by_notepad_goes_on_through_a_kill_and_is_served_with_its_faul
     reaches("M1-MIX.Batches", 1.0);
     assert_eq!(moves(&plant), [[0, 0, 0], [100, 0, 0], [0, 100, 0], [0, 0, 100], [0, 0, 0]]);
 
+    site.ok("backup backup.json");
     site.ok("set M1-MIX.Full=0");
+    assert_eq!(site.json("restore backup.json")["left_out"][0]["point"], "M1-MIX.Full");
     reaches("M1-MIX-FAULT.ACTIVE", 1.0);
     let get = |path| {
         eventually(|| block_on(plant.client("a").get::<Value>(path)).map_err(|it| it.to_string()))
