@@ -340,3 +340,4 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 - [`baton up --respawn` gives a node up after one failed start](up-gives-up-respawning.md)
 - [The OPC UA server's RSA takes a time that depends on its secrets](opc-ua-rsa-is-not-constant-time.md)
 - [Trusting one OPC UA client's certificate trusts a stranger's too](look-alike-certificate-is-trusted.md)
+- [Slips that the new language took in silence](slips-that-the-new-language-took-in-silence.md)

@@ -27,7 +27,8 @@ VAR CONSTANT Running : INT := 1; Empty : REAL := 5.0; END_VAR
     FORMALIN := 0; UREA := 0; CAUSTIC := 0; ACID := 0; DRAIN := FALSE;
     Held(IN := Now = Reacting AND TEMP > 88.0 OR Now = Condensing, PT := SEL(Now = Condensing, T#4s, CondenseFor));
     CASE Now OF
-        Idle:       // After a loss of memory the kettle may be full.
+        Idle:       // After a loss of memory the kettle may be full, and START old.
+            IF MEMORY_LOST() THEN START := FALSE; END_IF;
             IF START AND WEIGHT < Empty THEN
                 Stir := TRUE;
                 Target := WEIGHT + LIMIT(0.0, FormalinKg, 1600.0);

@@ -200,8 +200,7 @@ impl MotorBlock {
             self.latch(scan, Some(cause));
         }
         // The safe state trips no motor that is told to stop, but an order may be on its way here.
-        let has_no_past = scan.is_start && !scan.is_approximate;
-        if upset.was_safe && self.stops_when_safe && !has_no_past {
+        if upset.was_safe && self.stops_when_safe && !scan.has_no_past() {
             self.command.cutoff.move_to_now(scan);
         }
         if !is_known && upset.is_lost {
@@ -330,7 +329,9 @@ impl MotorBlock {
 
     fn is_stopped_by_safe_state(&self, scan: &Scan<'_>) -> bool {
         let was_safe = scan.upset(self.actuator).was_safe && self.stops_when_safe;
-        was_safe && self.command(scan) != Command::Stop
+        // A new line finds its devices safe before anyone can give an order, so that stops none.
+        let is_first_start = scan.has_no_past() && self.is_ordered(scan);
+        was_safe && self.command(scan) != Command::Stop && !is_first_start
     }
 
     /// Records the cause unless an earlier one stands, and stops a motor that is tripped. Returns

@@ -238,6 +238,11 @@ impl Scan<'_> {
         }
     }
 
+    /// Whether this is the first step of a new line.
+    pub fn has_no_past(&self) -> bool {
+        self.is_start && !self.is_approximate
+    }
+
     pub fn seconds_since(&self, then: Millis) -> f64 {
         self.now.saturating_sub(then) as f64 / 1000.0
     }

@@ -87,18 +87,22 @@ impl ProgramBlock {
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
-        let has_no_past = scan.is_start && !scan.is_approximate;
         let is_restart = scan.is_start && scan.is_approximate;
-        scan.set(self.has_lost_memory, scan.get(self.has_lost_memory) || is_restart);
+        let standing = Stop::of(scan.setting(self.stop.point));
+        // That is how a plant that was made from a backup begins.
+        let is_refounded = scan.is_start && standing == Some(Stop::MemoryLost);
+        scan.set(
+            self.has_lost_memory,
+            scan.get(self.has_lost_memory) || is_restart || is_refounded,
+        );
         for &(actuator, is_sound) in &self.positions {
             scan.set(is_sound, !scan.upset(actuator).is_lost);
         }
-        let was_safe = !has_no_past && self.moved.iter().any(|&it| scan.upset(it).was_safe);
+        let was_safe = !scan.has_no_past() && self.moved.iter().any(|&it| scan.upset(it).was_safe);
         let was_halted = self.stop.point.value(scan.before) != 0.0;
         let (clock_ms, elapsed_ms) = self.clock.advance(scan, !was_safe && !was_halted);
         let moment =
             Moment { clock_ms, elapsed_ms, has_lost_memory: scan.get(self.has_lost_memory) };
-        let standing = Stop::of(scan.setting(self.stop.point));
         let outcome = match standing {
             Some(Stop::BadInput(_)) if !self.latches => self.scan(scan, moment),
             Some(stop) => Err(stop),

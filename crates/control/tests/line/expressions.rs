@@ -196,3 +196,25 @@ fn an_actuator_that_follows_a_calculation_goes_to_its_safe_state_if_that_stays_b
         assert_eq!(rig.output("T-V"), expected);
     }
 }
+
+#[test]
+fn an_expression_that_would_not_mean_what_it_seems_to_is_refused() {
+    let with = |value: &str| {
+        let text = LINE.replacen(r#""FAR-LT" / PT"#, value, 1);
+        let twins = "points = [{ name = 'FAR', span = [0, 9] }, { name = 'LT', span = [0, 9] }, ";
+        Line::parse("line.toml", &text.replacen("points = [", twins, 1))
+    };
+    for (value, expected) in [
+        ("PT * (9/5) + 32", "would drop the remainder"),
+        ("SEL(PT > 1, 1, 3) / 2", "would drop the remainder"),
+        ("PT // 2", "expected a value"),
+        ("PT{1..3}", "has no meaning here"),
+        ("2 * FAR-LT", "`FAR-LT` is a point"),
+    ] {
+        let error = with(value).expect_err(value).to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    for value in ["PT * 9/5", "PT * (3600/60)", "FAR - LT", "PT-LT", r#""FAR-LT"-LT"#] {
+        with(value).unwrap();
+    }
+}

@@ -254,3 +254,15 @@ fn a_reading_that_is_shown_as_its_limit_is_equal_to_it_and_neither_above_nor_bel
         }
     }
 }
+
+#[test]
+fn only_an_order_starts_a_motor_that_a_new_line_finds_in_its_safe_state() {
+    let mut rig = Rig::unit_found_safe(
+        "actuators = [{ name = 'M{1..2}', safe = 0 }]
+        motors = [{ actuator = 'M1' }, { actuator = 'M2', command = 'run' }]",
+    );
+    rig.set_together(&[("T-M1.TRIP", 0.0), ("T-M1.CMD", 1.0)], 0.0);
+    rig.run(0.5);
+    assert_eq!(rig.outputs(), [100.0, 0.0]);
+    assert_eq!((rig.get("T-M1.TRIP"), rig.get("T-M2.TRIP")), (0.0, 2.0));
+}

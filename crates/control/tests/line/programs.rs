@@ -1,7 +1,7 @@
 //! Programs among the other blocks.
 
 use baton_control::AlarmState;
-use baton_model::{GatewayId, Line, Mode};
+use baton_model::{GatewayId, Line, Mode, Stop};
 
 use crate::rig::Rig;
 
@@ -163,6 +163,16 @@ fn a_dose_runs_its_length_through_a_takeover_and_is_not_repeated_after_a_blackou
     rig.run(0.5);
     rig.release("U-TT");
     assert_eq!((open_scans(&mut rig, 10), rig.get("U-P.Lost")), (0, 1.0));
+}
+
+#[test]
+fn a_program_of_a_plant_that_starts_from_a_backup_has_lost_its_memory() {
+    let mut rig = Rig::unstarted(parse(LINE, &program(DOSES[0], DOSES[1])).unwrap());
+    rig.set_together(&[("U-Go", 1.0), ("U-P-FAULT.CODE", Stop::MemoryLost.value())], 0.0);
+    rig.run(1.0);
+    rig.set("U-P-FAULT.CODE", 0.0);
+    rig.run(0.2);
+    assert_eq!((rig.get("U-P.Lost"), rig.output("U-V")), (1.0, 0.0));
 }
 
 fn lose_the_sensor(rig: &mut Rig) {
@@ -388,4 +398,27 @@ fn a_programs_source_is_in_the_fingerprint_but_its_line_ends_are_not() {
     let text = program(DIVIDES[0], DIVIDES[1]);
     assert_eq!(of(&text), of(&text.replace('\n', "\r\n")));
     assert_ne!(of(&text), of(&text.replace("50", "51")));
+}
+
+#[test]
+fn no_block_is_scaled_by_the_range_of_a_programs_number() {
+    let follower = LINE.replacen("safe = 5", "safe = 5, follows = 'P.Out'", 1);
+    let measurer = LINE.replacen(r#"pv = "TT""#, "pv = 'P.Out'", 1);
+    let giving = |ty: &str| program(&format!("VAR_OUTPUT Out : {ty}; END_VAR"), "");
+    for line in [&follower, &measurer] {
+        for ty in ["REAL", "INT", "TIME"] {
+            let error = parse(line, &giving(ty)).expect_err(ty);
+            assert!(error.contains("`P.Out` has no span"), "{error}");
+        }
+    }
+    assert_eq!(Rig::of(parse(&follower, &giving("BOOL := TRUE")).unwrap()).output("U-V"), 100.0);
+}
+
+#[test]
+fn a_program_cannot_give_half_a_command_or_mode() {
+    for tag in ["M.CMD", "TIC.MODE"] {
+        let text = program(&format!(r#"VAR_EXTERNAL X AT "{tag}" : REAL; END_VAR"#), "X := 0.5;");
+        let error = parse(LINE, &text).expect_err(tag);
+        assert!(error.contains("takes only whole numbers"), "{error}");
+    }
 }

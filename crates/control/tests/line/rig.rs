@@ -74,6 +74,19 @@ impl Rig {
 
     /// A line of one unit, `T`, with these tables. Its sensors read 50 until they are forced.
     pub fn unit(tables: &str) -> Self {
+        let mut rig = Self::unstarted_unit(tables);
+        rig.run(1.0);
+        rig
+    }
+
+    /// The same before its first cycle, with its device found in the safe state.
+    pub fn unit_found_safe(tables: &str) -> Self {
+        let mut rig = Self::unstarted_unit(tables);
+        rig.go_safe(GatewayId(0));
+        rig
+    }
+
+    fn unstarted_unit(tables: &str) -> Self {
         let node = |(kind, name), host| {
             format!("[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'\n")
         };
@@ -85,7 +98,6 @@ impl Rig {
         );
         let mut rig = Self::unstarted(Line::parse("line.toml", &text).unwrap());
         ["T-S1", "T-S2", "T-S3"].into_iter().for_each(|sensor| rig.force(sensor, 50.0));
-        rig.run(1.0);
         rig
     }
 
@@ -95,7 +107,7 @@ impl Rig {
         rig
     }
 
-    fn unstarted(line: Line) -> Self {
+    pub fn unstarted(line: Line) -> Self {
         let ids = line.roster().gateway_ids();
         let gateway = |id: GatewayId| {
             let process = Simulator::new(&line, id, id.0.into());

@@ -192,6 +192,10 @@ impl<'a> Compiler<'a> {
         let known = self.externals.iter().position(|it| it.name.eq_ignore_ascii_case(name.text));
         let place = match (self.global(&name), known, &ty) {
             (Some(global), ..) => global?,
+            (None, Some(known), _) if tag.is_some_and(|it| it != self.externals[known].tag()) => {
+                let problem = format!("{name} stands for another tag elsewhere; rename one");
+                return self.mistakes.note(name.at, problem);
+            }
             (None, Some(known), _) => self.place_of_external(known),
             (None, None, &Type::Scalar(scalar)) => self.new_external(name, tag, scalar)?,
             (None, None, _) => {

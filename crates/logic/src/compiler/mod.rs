@@ -38,6 +38,8 @@ struct Compiler<'a> {
     sources: &'a [Source<'a>],
     /// How many lines come before each source's.
     first_lines: Vec<u32>,
+    /// Whether it is an expression on its own, whose reader expects arithmetic as on paper.
+    is_lone: bool,
     mistakes: Mistakes,
     names: Names<'a>,
 
@@ -85,7 +87,8 @@ pub fn compile_expression(text: &str, result: Scalar) -> Result<Program, Vec<Mis
     let (sources, mut mistakes) = ([Source { name: "", text }], Mistakes::default());
     match syntax::program_of(text, result, &mut mistakes) {
         Ok(unit) => {
-            compile_tree("", &sources, &Tree { units: vec![unit], ..Tree::default() }, mistakes)
+            let tree = Tree { units: vec![unit], is_lone: true, ..Tree::default() };
+            compile_tree("", &sources, &tree, mistakes)
         }
         Err(_) => Err(mistakes.located(&sources)),
     }
@@ -102,6 +105,7 @@ fn compile_tree(
     let lines_before = |file| files[..file].iter().map(|(_, lines)| lines).sum();
     let mut compiler = Compiler {
         sources,
+        is_lone: tree.is_lone,
         first_lines: (0..=files.len()).map(lines_before).collect(),
         names: Names::of(tree, sources.len(), &mut mistakes),
         mistakes,

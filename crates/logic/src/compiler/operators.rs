@@ -30,6 +30,11 @@ impl<'a> Compiler<'a> {
 
     pub fn operate(&mut self, at: At, operator: Operator, a: &Value, b: &Value) -> Checked<Value> {
         self.body.at = at;
+        if self.is_lone && operator == Operator::Divide && self.may_leave_a_remainder(a, b) {
+            let remedy = "give one a decimal point, as in 9.0 / 5";
+            let problem = "a division of whole numbers would drop the remainder";
+            return self.mistakes.note(at, format!("{problem}; {remedy}"));
+        }
         let result = match operator {
             Operator::Or => self.bitwise(Binary::Or, a, b),
             Operator::Xor => self.bitwise(Binary::Xor, a, b),
@@ -59,6 +64,12 @@ impl<'a> Compiler<'a> {
             nature: if stays_literal { a.nature.max(b.nature) } else { result.nature },
             ..result
         })
+    }
+
+    fn may_leave_a_remainder(&self, a: &Value, b: &Value) -> bool {
+        let literals = self.whole_literal(a).zip(self.whole_literal(b));
+        self.common(a, b).is_some_and(Scalar::is_integer)
+            && literals.is_none_or(|(a, b)| a.checked_rem(b) != Some(0))
     }
 
     pub fn negate(&mut self, at: At, value: &Value) -> Checked<Value> {

@@ -24,6 +24,8 @@ pub enum Access {
     Constant,
     /// It belongs to a function block, and is not one of its inputs.
     Private,
+    /// A program's input. Every scan takes it from its point again, so an assignment would not last.
+    Given,
     External(usize),
 }
 
@@ -77,6 +79,12 @@ impl<'a> Compiler<'a> {
                     expression.at,
                     "only a function block's inputs can be set from outside it",
                 )?;
+            }
+            Access::Given => {
+                let remedy =
+                    "to change or clear it, make it one of the unit's `points`, in VAR_EXTERNAL";
+                let problem = "only operators write a program's VAR_INPUT";
+                self.mistakes.note(expression.at, format!("{problem}; {remedy}"))?;
             }
             Access::External(number) => self.externals[number].is_assigned = true,
             Access::Free => {}

@@ -43,6 +43,11 @@ impl<'a> Compiler<'a> {
             for &name in &declaration.names {
                 let place = match (class, declared.clone()) {
                     (Class::Constant, Ok(declared)) => self.place_for(name, class, declared),
+                    (Class::External, _) if declaration.initial.is_some() => {
+                        let problem = "a VAR_EXTERNAL has no initial value of its own";
+                        self.mistakes
+                            .note(name.at, format!("{problem}; give it where it is declared"))
+                    }
                     (Class::External, Ok(declared)) => {
                         self.external(name, declaration.tag, declared.ty)
                     }
@@ -76,8 +81,10 @@ impl<'a> Compiler<'a> {
         }
         fields.sort_by_key(|&(at, _)| at);
         let frame = self.allocate(written.name.at, &words)?;
-        for (_, Field { name, ty, offset, .. }) in &fields {
-            let place = ty.clone().map(|ty| Place::new(ty, frame + offset, Access::Free));
+        for (_, Field { name, class, ty, offset, .. }) in &fields {
+            let is_given = written.kind == UnitKind::Program && *class == Class::Input;
+            let access = if is_given { Access::Given } else { Access::Free };
+            let place = ty.clone().map(|ty| Place::new(ty, frame + offset, access));
             self.scope.insert(name.to_ascii_uppercase(), place.ok_or(Noted));
         }
         let depths = variables.iter().filter_map(|it| Some(it.declared.as_ref()?.depth));

@@ -24,6 +24,11 @@ const OPERATORS: [(&str, Operator, u8); 16] = [
     ("MOD", Modulo, 7),
     ("**", Power, 8),
 ];
+/// The levels of `=` and of `<`.
+const EQUALITY: u8 = 4;
+const ORDER: u8 = 5;
+/// These take any number of arguments, so a decimal comma in one would pass for a further argument.
+const EXTENSIBLE: [&str; 5] = ["MIN", "MAX", "ADD", "MUL", "MUX"];
 /// Only `**` binds more tightly than a sign or `NOT`.
 const UNARY: u8 = 7;
 
@@ -34,6 +39,25 @@ impl std::fmt::Display for Operator {
     }
 }
 
+struct Comma {
+    at: At,
+    /// No space follows it.
+    is_tight: bool,
+    splits_a_number: bool,
+}
+
+/// As in `Step = 0 OR 1`, which is always true.
+fn is_half_a_comparison([left, right]: &[Expression<'_>; 2]) -> bool {
+    fn ends_in_one(expression: &Expression<'_>) -> bool {
+        let Form::Binary(operator, operands) = &expression.form else { return false };
+        match OPERATORS.iter().find(|it| it.1 == *operator).map_or(0, |it| it.2) {
+            EQUALITY | ORDER => true,
+            level => level < EQUALITY && ends_in_one(&operands[1]),
+        }
+    }
+    matches!(right.form, Form::Literal(Literal::Whole(_))) && ends_in_one(left)
+}
+
 impl<'a> Parser<'a, '_> {
     pub fn expression(&mut self) -> Checked<Expression<'a>> {
         self.tighter_than(0)
@@ -41,7 +65,7 @@ impl<'a> Parser<'a, '_> {
 
     fn tighter_than(&mut self, least: u8) -> Checked<Expression<'a>> {
         self.nested(|it| {
-            let mut left = it.unary()?;
+            let (mut left, mut last_level) = (it.unary()?, 0);
             while let Some(&(_, operator, level)) =
                 OPERATORS.iter().find(|&&(symbol, _, level)| level > least && it.sees(symbol))
             {
@@ -49,7 +73,18 @@ impl<'a> Parser<'a, '_> {
                 it.advance();
                 it.deepen()?;
                 let operands = Box::new([left, it.tighter_than(level)?]);
-                left = Expression { at, form: Form::Binary(operator, operands) };
+                if level == ORDER && last_level == ORDER {
+                    let problem = "this would compare the answer of the comparison before it";
+                    return it
+                        .mistakes
+                        .note(at, format!("{problem}; join two comparisons with AND"));
+                }
+                if matches!(operator, And | Or) && is_half_a_comparison(&operands) {
+                    let problem = format!("{operator} is followed by a plain number");
+                    return it.mistakes.note(at, format!("{problem}; repeat the comparison"));
+                }
+                (left, last_level) =
+                    (Expression { at, form: Form::Binary(operator, operands) }, level);
             }
             Ok(left)
         })
@@ -80,9 +115,7 @@ impl<'a> Parser<'a, '_> {
                 }
                 (".", _) => Form::Member(whole.into(), self.name()?),
                 ("[", _) => self.elements(whole)?.form,
-                ("(", _) => {
-                    Form::Call(Box::new(Call { callee: whole, arguments: self.arguments()? }))
-                }
+                ("(", _) => self.call(whole)?,
                 _ => Form::Dereference,
             };
             whole = Expression { at, form };
@@ -97,6 +130,41 @@ impl<'a> Parser<'a, '_> {
             form: Form::Element(array.into(), index.into()),
         };
         self.expect("]").map(|()| indices.into_iter().fold(array, element))
+    }
+
+    fn call(&mut self, callee: Expression<'a>) -> Checked<Form<'a>> {
+        let (first, arguments) = (self.next, self.arguments()?);
+        let is_named = |key: &&str| matches!(callee.form, Form::Name(name) if name.key() == *key);
+        if let Some(name) = EXTENSIBLE.into_iter().find(is_named).filter(|_| arguments.len() > 2) {
+            let commas = self.commas_since(first);
+            // A table of choices is often written with no spaces at all.
+            let is_table = name == "MUX" && commas.iter().all(|it| it.is_tight);
+            if let Some(comma) = commas.iter().find(|it| it.splits_a_number && !is_table) {
+                let remedy = "write a point for decimals, or a space after the comma";
+                return self
+                    .mistakes
+                    .note(comma.at, format!("this could be one number or two; {remedy}"));
+            }
+        }
+        Ok(Form::Call(Box::new(Call { callee, arguments })))
+    }
+
+    /// Those that are in no further brackets.
+    fn commas_since(&self, first: usize) -> Vec<Comma> {
+        let is_whole = |token: &Token<'_>| matches!(token, Token::Literal(Literal::Whole(_)));
+        let (mut commas, mut depth) = (Vec::new(), 0);
+        for [(before, _), (token, at), (after, then)] in
+            self.tokens[first - 1..self.next].array_windows()
+        {
+            depth += i32::from(token.is("(") || token.is("["))
+                - i32::from(token.is(")") || token.is("]"));
+            if depth == 0 && token.is(",") {
+                let is_tight = *then == At { column: at.column + 1, ..*at };
+                let splits_a_number = is_tight && is_whole(before) && is_whole(after);
+                commas.push(Comma { at: *at, is_tight, splits_a_number });
+            }
+        }
+        commas
     }
 
     fn arguments(&mut self) -> Checked<Vec<Argument<'a>>> {

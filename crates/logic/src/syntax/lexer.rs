@@ -90,10 +90,12 @@ fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Result<Option<Token<'a>>,
         symbol.map(Token::Symbol),
     ));
     alt((
-        alt((take_while(1.., is_blank).void(), ("//", take_till(0.., '\n')).void()))
-            .value(Ok(None)),
+        take_while(1.., is_blank).value(Ok(None)),
         alt((comment("(*", "*)"), comment("/*", "*/"))),
-        ('{', take_until(0.., '}'), '}').value(Ok(None)),
+        // In an expression on its own, `FT // 2` and `PT{1..3}` are slips, and no remarks.
+        alt((("//", take_till(0.., '\n')).void(), ('{', take_until(0.., '}'), '}').void()))
+            .verify(|()| names == Names::Plain)
+            .value(Ok(None)),
         literals::literal.map(|literal| literal.map(|it| Some(Token::Literal(it)))),
         token.map(|token| Ok(Some(token))),
         any.value(Err("this character has no meaning here; remove it")),

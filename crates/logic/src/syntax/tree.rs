@@ -5,6 +5,8 @@ use crate::source::{At, Checked};
 
 #[derive(Default)]
 pub struct Tree<'a> {
+    /// Whether it stands for an expression on its own.
+    pub is_lone: bool,
     pub units: Vec<Unit<'a>>,
     pub types: Vec<Declaration<'a>>,
     pub globals: Vec<Declaration<'a>>,

@@ -59,6 +59,19 @@ fn each_kind_of_mistake_is_refused_in_its_own_words() {
         ("", "", "I := LIMIT(1, 2);", "takes (MN, IN, MX)"),
         ("", "", "T.PT := T#5;", "write a TIME as in"),
         ("", "", "IF GOOD(I) THEN END_IF;", "only to a VAR_EXTERNAL"),
+        ("", "", "I := MIN(I * 10, 7,5);", "a point for decimals"),
+        ("", "", "I := MAX(I*1,5,0);", "a point for decimals"),
+        ("", "", "I := MUX(I, 0,5, 1);", "a point for decimals"),
+        ("", "", "IF 0 < I <= 1 THEN END_IF;", "join two comparisons with AND"),
+        ("", "", "IF I > 5 AND I = 0 OR 1 THEN END_IF;", "repeat the comparison"),
+        ("", "END_VAR VAR_INPUT Go : BOOL; END_VAR VAR", "Go := FALSE;", "only operators write"),
+        ("", "END_VAR VAR_EXTERNAL V : REAL := 40; END_VAR VAR", "", "no initial value"),
+        (
+            r#"FUNCTION F VAR_EXTERNAL V AT "A" : REAL; END_VAR END_FUNCTION"#,
+            r#"END_VAR VAR_EXTERNAL V AT "B" : REAL; END_VAR VAR"#,
+            "",
+            "another tag elsewhere",
+        ),
         ("", "i : REAL;", "", "declared twice"),
         ("", "P : REF_TO INT;", "", "no pointers"),
         ("", "S : INT(0..5);", "", "subranges"),
@@ -106,5 +119,16 @@ fn no_depth_of_nesting_overflows_the_stack() {
             "{}",
             &text[..80]
         );
+    }
+}
+
+#[test]
+fn what_only_resembles_a_slip_is_taken() {
+    for body in [
+        "I := MAX(I-1,0) + MUX(I,1,2,3) + MIN(I, 1, 5) + LIMIT(0,5,I);",
+        "IF (I < 1) < (I < 2) OR I < 1 = I < 2 OR (I AND 1) = 1 THEN END_IF;",
+    ] {
+        let text = format!("PROGRAM P VAR I : INT; END_VAR {body} END_PROGRAM");
+        assert_eq!(mistakes(&text), [""; 0]);
     }
 }

@@ -98,8 +98,28 @@ impl Resolver<'_> {
             })
         };
         let inputs = code.inputs().iter().map(|it| find(&it.name)).collect::<Checked<_>>()?;
+        let is_point = |word: &&str| {
+            self.unit.point(self.line, &Spanned::new(text.span(), (*word).into())).is_ok()
+        };
+        if let Some(tag) = dashed_words(text.get_ref()).find(is_point) {
+            let problem = format!("`{tag}` is a point, but in `{text}` it would be a subtraction");
+            return Err(Mistake::at(
+                text,
+                problem,
+                "put it in double quotes, or spaces around the minus",
+            ));
+        }
         Ok(Formula { text: text.get_ref().as_str().into(), inputs, code: code.into() })
     }
+}
+
+/// What could be tags that have a dash, outside double quotes.
+fn dashed_words(text: &str) -> impl Iterator<Item = &str> {
+    let words = text
+        .split('"')
+        .step_by(2)
+        .flat_map(|it| it.split(|c: char| !c.is_alphanumeric() && !"-_.".contains(c)));
+    words.map(|word| word.trim_matches('-')).filter(|word| word.contains('-'))
 }
 
 /// A plain condition writes `!=`, so an expression may too.

@@ -121,14 +121,7 @@ fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
             let declared = families.iter().find(|f| f.has(tag)).map(|f| f.scale);
             declared.or(tag.ends_with(".OUT").then_some(Scale::PERCENT))
         };
-        let (pv, measured) = (&table.pv, unit.look_up(&table.pv, "sensor", scale)?);
-        require!(
-            measured.max < file::LARGEST || measured.min > -file::LARGEST,
-            pv,
-            "`{pv}` has no span, which a loop's gain needs",
-            "pass it through a calculation"
-        );
-        let measured = Scale { steps: Steps::Any, ..measured };
+        let measured = Scale { steps: Steps::Any, ..unit.look_up(&table.pv, "sensor", scale)? };
         let highest_mode = unit.table.highest_mode(table);
         Block::new(unit, &table.name, families)?.pid_loop(table, measured, highest_mode)?;
     }

@@ -60,7 +60,26 @@ pub fn resolve(
         line.programs.push(program);
         check_size(table, unit.gateway, line)?;
     }
-    Mistake::in_programs(binder.mistakes)
+    Mistake::in_programs(binder.mistakes)?;
+    units.iter().try_for_each(|unit| check_spans(unit, line))
+}
+
+/// A program's number has only the range of its type. Across that, a valve would stand at 50% for 0.
+fn check_spans(unit: &Unit<'_>, line: &Line) -> Checked<()> {
+    let followed = unit.table.actuators.iter().filter_map(|it| it.follows.as_ref());
+    for name in followed.chain(unit.table.loops.iter().map(|it| &it.pv)) {
+        let point = unit.point(line, name)?;
+        let mut variables = line.programs.iter().flat_map(Program::variables);
+        let is_a_programs =
+            line.catalog.point(point).name.contains('.') && variables.any(|it| it.1 == point);
+        require!(
+            !is_a_programs || line.catalog.span(point) == (0.0, 1.0),
+            name,
+            "`{name}` has no span, which a loop's gain or an actuator's stroke needs",
+            "pass it through a calculation"
+        );
+    }
+    Ok(())
 }
 
 fn own(line: &Line, tag: &str) -> PointId {
@@ -173,7 +192,12 @@ impl Binder<'_> {
                 self.check_actuator(unit.gateway, program, id, external.is_assigned)?
             }
             Binding::Point(id) if external.is_assigned => {
-                self.check_point(unit.gateway, program, id)?
+                self.check_point(unit.gateway, program, id)?;
+                if external.scalar.is_real() && self.line.catalog.domain(id).is_whole {
+                    return Err(format!(
+                        "{name} takes only whole numbers; declare it as a BOOL or an INT"
+                    ));
+                }
             }
             Binding::Point(id) => {
                 if let PointKind::Measured(gateway) = self.line.catalog.kind(id) {

@@ -31,7 +31,7 @@ pub fn all(
     if status.runs_other_logic() {
         return vec![wait(
             "it runs another configuration than the gateways, so it will never drive",
-            "give it their line.toml and restart it; to change the logic, restart every node with the new file",
+            "give it their line.toml and programs, and restart it; to change the logic, restart every node with the new file",
         )];
     }
     if points.waiting == Some(Waiting::Disputed) {
@@ -338,7 +338,7 @@ fn for_neighbours(
     let different = different.filter(|node| node.link == Link::OtherConfiguration).map(|node| {
         wait(
             format!("{} runs another configuration", node.name),
-            "give every node of the line the same line.toml, and restart those that had another",
+            "give every node of the line the same line.toml and programs, and restart those that had another",
         )
     });
     let is_driving = status.holder.as_ref() == Some(&status.copy);
