@@ -367,7 +367,7 @@ fn a_starting_gateway_that_has_once_reached_a_sibling_needs_none_later() {
 }
 
 #[test]
-fn a_gateway_that_lost_its_disk_is_owed_output_once_it_reaches_every_node() {
+fn a_gateway_that_lost_its_disk_is_owed_output_by_any_majority() {
     let never_driven = |lost: &[&str], absent: &[&str]| {
         let mut story = Story::watched(9000);
         story.drive_at("g1", "a", 1, 0..9000);
@@ -380,18 +380,18 @@ fn a_gateway_that_lost_its_disk_is_owed_output_once_it_reaches_every_node() {
         story
     };
     never_driven(&["g1"], &["c"]).breaks(&[G4]);
-    never_driven(&["g2"], &["c"]).keeps(G1);
+    never_driven(&["g2"], &["c"]).breaks(&[G4]);
     never_driven(&["g2"], &[]).breaks(&[G4]);
     never_driven(&["g1", "g2"], &[]).breaks(&[G4]);
     never_driven(&["g2", "c"], &[]).breaks(&[G4]);
 
-    // With no disk left that could have known of a token, only the arbiter can help.
+    // Even with no disk left that could have known of a token.
     let mut story = Story::watched(9000);
     story.drive("a", 1, 0..1000);
     for node in ["g1", "g2", "c"] {
         story.fault(1000..1000, FaultKind::DiskLost(node.into()));
     }
-    story.start("g1", "second", 1000).start("g2", "second", 1000).keeps(G1);
+    story.start("g1", "second", 1000).start("g2", "second", 1000).breaks(&[G4]);
 }
 
 #[test]
