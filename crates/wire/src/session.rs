@@ -159,3 +159,33 @@ fn nonce(counter: u64) -> Nonce {
     nonce[4..].copy_from_slice(&counter.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_model::CopyId;
+
+    use super::*;
+
+    /// A peer that has the key can seal any fragment at all.
+    #[test]
+    fn fragments_of_any_number_and_length_crash_nobody_and_make_no_message_that_is_too_long() {
+        let session =
+            || Session::new(SessionKey::new([0; 2], [1; 32]), SessionKey::new([0; 2], [1; 32]));
+        let (mut liar, mut honest, mut rng) = (session(), session(), fastrand::Rng::with_seed(0));
+        let (most, mut with_spares) = (Fragment::count_for(crate::MAX_MESSAGE), 0);
+        for _ in 0..300 {
+            let count = rng.choice([0, 1, 2, 3, 4, 9, most, most + 1, u8::MAX]).unwrap();
+            for index in 0..=count.saturating_add(count / 2) {
+                let length =
+                    if rng.u8(..10) == 0 { rng.usize(..=MAX_FRAGMENT) } else { MAX_FRAGMENT };
+                let bytes = vec![rng.u8(..3); length];
+                let mut datagram = liar.seal_fragment(CopyId(0).into(), [count, index], &bytes);
+                if let Ok(Opened::Message(message)) = honest.open(Network::First, &mut datagram) {
+                    assert!(message.len() <= usize::from(most) * MAX_FRAGMENT);
+                    with_spares += usize::from(index >= count);
+                }
+            }
+        }
+        assert!(with_spares > 20, "only {with_spares} messages were made up with spares");
+    }
+}

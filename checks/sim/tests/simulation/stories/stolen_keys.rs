@@ -59,6 +59,8 @@ fn a_saved_value_that_is_no_number_or_far_out_of_range_stops_no_holder() {
     for lie in [f64::NAN, f64::INFINITY, f64::MIN] {
         let mut story = Story::driven(Setup::default());
         let points = story.world.writable_points();
+        let version = |story: &mut Story| story.read(A, points[0]).unwrap().version;
+        let unwritten = version(&mut story);
         let honest = story.world.write(copy(B), &points).value().to_le_bytes();
         story.world.forge(move |plane, bytes| {
             let find = |bytes: &[u8]| bytes.windows(honest.len()).position(|value| value == honest);
@@ -69,6 +71,8 @@ fn a_saved_value_that_is_no_number_or_far_out_of_range_stops_no_holder() {
         story.wait(2_000);
         let (min, max) = story.world.line().catalog.span(points[0]);
         assert_eq!(story.shown_at(A), Some(if lie > max { max } else { min }));
+        // The point began at `min`, so only its version shows that the lie has been taken.
+        assert!(version(&mut story) > unwritten);
         assert_eq!(story.holder_at(G1), Some(A));
     }
 }

@@ -35,7 +35,7 @@ fn a_dose_is_written_once_whatever_its_value_and_wherever_its_device_puts_it() {
 }
 
 #[test]
-fn a_dose_counts_as_open_while_its_device_throttles_it() {
+fn a_dose_does_not_count_as_open_while_its_device_throttles_it() {
     for is_let_go in [true, false] {
         let (mut rig, began) = (dosing(0.0, 0.0), Instant::now());
         (0..2).for_each(|_| _ = rig.command(&[20.0, 0.0]));

@@ -96,6 +96,7 @@ fn a_start_and_a_dose_go_by_a_chain_of_loops() {
         ),
         (r#"latch = true, track = { when = ["TE > 97"]"#, "track = { when = ['N.STATE = 0']"),
         ("feedforward = {", "track = { when = ['FIC.ACTUAL = 4'], output = 0 }, feedforward = {"),
+        // It tracks from the line's first command on, where any move of its valve is judged a bump.
         (
             "integral_s = 10 }",
             "integral_s = 10, track = { when = ['LIC.ACTUAL = 4'], output = 30 } }",
