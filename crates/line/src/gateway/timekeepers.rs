@@ -18,6 +18,8 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// them nothing: they hear of a dose only through a copy. A copy that is silent for this long while
 /// another answers is not waited for.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// So long if the dose would be `unknown` without it. Only that answer is held up.
+const PATIENCE_FOR_THE_LAST_HOPE: Duration = Duration::from_secs(2);
 /// That leaves room for a few lost questions.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
@@ -195,14 +197,23 @@ impl Timekeepers {
     }
 
     /// Whether a dose that has closed has nothing more to learn from them. The first to answer may
-    /// have been frozen with us. One that no question has reached is not waited for.
+    /// have been frozen with us. One that no question has reached is waited for only if it must vouch.
     pub fn have_spoken(&self, now: LocalTime) -> bool {
         let is_missing = |witness: &Witness| {
             witness.is_awaited(now)
                 && self.first_question.is_some_and(|it| !witness.answered.precedes(it))
                 && self.last_question.is_some_and(|(it, _)| witness.answered.precedes(it))
         };
-        self.is_answered && !self.witnesses.values().any(is_missing) || self.witnesses.is_empty()
+        let is_needed = |witness| is_missing(witness) || self.may_yet_vouch(now, witness);
+        self.is_answered && !self.witnesses.values().any(is_needed) || self.witnesses.is_empty()
+    }
+
+    /// Whether its next answer could cover the part of the dose that nobody has vouched for.
+    fn may_yet_vouch(&self, now: LocalTime, witness: &Witness) -> bool {
+        let stamps = self.vouched_until.zip(witness.pace);
+        !self.have_vouched()
+            && stamps.is_some_and(|(until, pace)| !until.precedes(pace.from))
+            && witness.behind_since.is_some_and(|since| now - since < PATIENCE_FOR_THE_LAST_HOPE)
     }
 
     /// Whether the others have had time to bear out one that has contradicted our clock.

@@ -590,6 +590,25 @@ fn a_dose_is_done_if_different_copies_vouch_for_its_beginning_and_its_end() {
     assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
 }
 
+/// A has started the dose, and no question about it reaches any copy until it is over.
+#[test]
+fn the_only_copy_that_can_vouch_for_a_dose_is_waited_for_though_not_for_ever() {
+    for (back_after, outcome) in [(1_500, Outcome::Done), (3_000, Outcome::Unknown)] {
+        let mut story = Story::of(3, Fence);
+        assert_eq!(story.holder(), Some(A));
+        let others_are_away = story.part(&[G1], &[B, C]);
+        story.begin_dose();
+        story.part(&[G1], &[A]);
+        story.wait(1_100);
+        story.heal(others_are_away);
+        story.wait(back_after);
+        story.reconnect();
+        story.wait(2_000);
+        assert_eq!(story.doses_and_outcome(1), (1, Some(outcome)));
+        story.end();
+    }
+}
+
 #[test]
 fn clocks_as_far_apart_as_they_may_be_cut_no_dose() {
     for rate in [-10, 10] {
