@@ -67,3 +67,14 @@ fn pieces_that_a_poll_has_overtaken_are_in_no_queue() {
         assert_eq!(!sent_at(&mut sender, 100).is_empty(), is_answered);
     }
 }
+
+#[test]
+fn the_answer_to_another_message_does_not_show_that_pieces_have_left_the_queue() {
+    for round_trip in [60, 300] {
+        let mut sender = ReliableTransport::paced();
+        sender.send(at(0), B, 0, || vec![0; 9_000]);
+        assert_eq!(sent_at(&mut sender, 0).len(), 2);
+        sender.note_passage(at(10), Duration::from_millis(round_trip));
+        assert_eq!(sent_at(&mut sender, 100).len(), 0);
+    }
+}

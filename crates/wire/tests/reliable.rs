@@ -116,6 +116,8 @@ fn however_much_waits_only_a_window_of_it_is_in_the_network() {
         network.step();
         let pieces = network.in_flight.iter().filter(|(.., packet)| packet.is_piece());
         assert!(pieces.count() <= 10);
+        // Beside those pieces or their receipts, each peer has one poll or its answer.
+        assert!(network.in_flight.len() <= 10 + 2, "{} packets", network.in_flight.len());
     }
     assert_eq!(network.arrived.len(), 6);
 }

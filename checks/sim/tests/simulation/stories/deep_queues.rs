@@ -146,7 +146,7 @@ fn a_copy_still_fetches_every_sensor_through_the_room_that_is_left() {
     assert!(readings.iter().all(|it| it.quality == baton_points::Quality::Good));
 }
 
-/// Looks at so many seconds more. A gap with no long queue to explain it would be another bug.
+/// Looks at so many seconds more.
 fn assert_no_queue_stops_output_in(mut story: Story, seconds: u64) {
     story.forget();
     let waits = (0..seconds * 10).map(|_| {
@@ -155,10 +155,7 @@ fn assert_no_queue_stops_output_in(mut story: Story, seconds: u64) {
     });
     let queue = waits.max().unwrap();
     let gaps = Vec::from_iter(story.gateways().iter().map(|&it| story.longest_wait_at(it)));
-    // From this length on, it makes every command too old to obey.
-    let is_full = queue > story.world.line().timing.max_input_age;
-    let cause = if is_full { "behind a full queue" } else { "for some other reason" };
-    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?} {cause}");
+    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "no output for {gaps:?}, queue {queue:?}");
 }
 
 #[test]
