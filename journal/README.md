@@ -120,6 +120,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [What sixty lines cost](what-sixty-lines-cost.md): a collapse that was the relay's, calls that went through a table, and a fifth of the CPU won back to under a tenth.
 - [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
 - [A second reading of the checks that changed](a-second-reading-of-changed-checks.md) with the committed state and the one simulator: eleven restored, and those that are still weaker.
+- [A second reading for 0.2.0](a-second-reading-for-0-2.md): each changed test and each limit has a verdict, what was lost is restored, and a sound dose may stay `unknown` on a bad network.
 - [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, a gateway that costs a factor of nine, and 600 lines on seventy machines.
 - [What the fixes cost](what-the-fixes-cost.md): every difference between the four releases numbered 0.1.0, with the speed that each gave up.
 - [What the console may claim](what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another.
