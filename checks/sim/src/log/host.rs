@@ -309,8 +309,9 @@ impl Process {
                     *latest = theirs;
                     self.transport.forget(from.into());
                 }
-                // A receipt for an earlier life of ours names other messages than this life's.
-                let is_current = *latest == theirs && (packet.is_piece() || ours == self.life);
+                // A receipt for an earlier life of ours names other messages than this life's. Nothing else does, and a peer learns
+                // of this life only from our answers.
+                let is_current = *latest == theirs && (!packet.is_receipt() || ours == self.life);
                 let whole = is_current
                     .then(|| self.transport.handle_packet(self.now.local, from.into(), packet));
                 whole.flatten().map(|bytes| decode(&bytes))

@@ -55,6 +55,11 @@ impl Packet {
     pub fn is_piece(&self) -> bool {
         matches!(self.0, Content::Piece(_))
     }
+
+    /// Whether it answers a piece or a poll.
+    pub fn is_receipt(&self) -> bool {
+        matches!(self.0, Content::Receipt(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
