@@ -37,6 +37,9 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 ## What is true
 
 - [The order of updates](the-order-of-updates.md): counters, crash vectors without numbered lives, and sensors that do not go backward.
+- [The ordered log](the-ordered-log.md): one log for each line, by Viewstamped Replication on disks that may be old, will replace that. No node runs it yet.
+- [The ordered log's progress](the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than today's points on every network, and a leader's death pauses writes for 43 ms on a healthy one.
+- [Switching to the ordered log](switching-to-the-ordered-log.md): in one step, behind the interface of `points`; what replaces what, and what is still lacking.
 - [A survivor that restarts](a-survivor-that-restarts.md): reads that went backward, on good disks too, and three cases that it could not close.
 - [A value is what is saved](only-saved-values.md): those cases closed by deleting their machinery, and a start with no last moments.
 - [A write that failed](a-write-that-failed.md): withdrawn by its writer or dropped at a restart, and why some must still take effect.

@@ -34,6 +34,8 @@ Two more stories, aimed at the cures, failed at once:
 - A follower that had joined a new branch still counted itself on the old one until the view opened. In that moment it fetched the old history from a returning copy, and never left it.
 - The state remembered where its last branch began, and no other. A copy that returned two branches later dropped its writes without an alarm.
 
+Both are mended: a copy is on a branch from when it joins, and the state remembers its last 64 branches.
+
 By reading alone: two provisional elections that do not hear of each other can draw the same branch, which takes a second image.
 
 ## Would the judge have noticed?

@@ -16,7 +16,7 @@ pub(crate) const ROOM: usize = 1_060;
 /// A request of more bytes than this travels ahead of its entry.
 pub(crate) const LARGE: usize = ROOM - 56;
 
-/// One hop of a [`Body`].
+/// What one copy says to another, on one hop of its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     /// When it left, and from which life of this hop's sender.
