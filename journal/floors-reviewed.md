@@ -13,7 +13,7 @@ The reader had written none of it. Each suspicion came from reading, and was the
 | 4. Beside a dead copy, a machine with a copy and a gateway reboots. That copy gets a token | the majority takes the line back | **dark when the token ends,** in 10 more of 18 variants on a strict line | The copy needs the gateway's word, which needs a majority, which needs the copy |
 | 5. A token leaves a gateway out. Its survivor dies, and the other gateway gets an empty disk | it waited | **the state from before the token passed for exact** | Any sibling with a fence was a witness |
 
-All but 3 are now mended, as [floors](floors.md#what-a-second-reader-found) tells. 3 is a stated cost.
+1, 2 and 4 are now mended, and 5 in part, as [floors](floors.md#what-a-second-reader-found) tells. 3 is a stated cost.
 
 **Siblings do pay for a restart, if one of them is slow.** The holder fences them all, and waits for the slowest. These are a healthy sibling's longest gaps, each 100 ms before the change:
 
@@ -54,3 +54,22 @@ The two `overtaking` stories that now freeze a gateway were run in their old for
 Two tests of a known issue about that alarm became limits too. `a_blank_sibling_does_not_confirm_an_old_disk` lost its audit, which it still passes.
 The sweeps now withhold a token if `forgets_an_era`, which judges by the epoch that the product chose. It could hide a token that ignores a sibling's fence.
 One new check was empty: a gap that begins before `forget()` is not counted, so a restarted gateway's came to 100 ms.
+
+## The fixes, read in turn
+
+**Verdict.** A third reader found no overlap, and no gateway left dark. Each fix does what its story shows. But one let an epoch fall, and two reach less far than was written. Each finding has a story in `floors.rs`.
+
+| Fix | What was found | What was done |
+|---|---|---|
+| 1 | Nothing. The gate still judges each command | |
+| 2 | **The arbiter also passed over a generation that had been used,** if the gateway came back on an image. The next token's epoch fell from 68,719,476,738 to 6,145, though the arbiter's records were whole | Mended, in the model too. Only a *driven* gateway shows that a token was unused. Otherwise the token stays above the record, and the arbiter warns of the generation, which it did not before |
+| 4 | **A majority's epoch can stay below an earlier majority's.** The copy's ceiling is taken as certain, but may be from an image. It takes a copy and a gateway on images, a second copy dead, the third cut off for more eras than that ceiling has room for, and a token | A limit: to every running node it is history 4. The guides had said that the next majority is always above |
+| 5 | **A left-out sibling still vouches for an old state, if it was cut off and never restarted.** "At work" means only that it has obeyed once in this life | The limit already said so, and now has this story |
+
+The model could not show the first, since it excuses any token that falls at a gateway whose disk lacks its era, whatever the arbiter knows. It still does.
+A unit test did show it, and was changed with the fix: `a_token_is_above_a_generation_in_the_records_of_an_earlier_release` was given a fence in that generation, so it passed with no record at all. It has its low fence back, at gateways that have just started.
+The other changed tests are as strict or stricter. The story of 4 now also asserts that its token drove.
+
+**The upgrade, on real processes.** Six plants were made and run by release 0.1.0 (a8ef3ef6), with a token, then stopped and started with the build that had these four fixes.
+Either the majority had returned; or the token was in force, and all copies started; or it was in force, and the survivor started alone and got a new one. Each ran with a token in its era, and with one that opened a generation.
+All six drove again, and took another token and gave it back. Every copy had all 500 or 600 written values, the survivor's unsaved ones too. `baton audit` found no falling epoch and no overlap.

@@ -17,7 +17,7 @@ The old rule kept a token from ever falling, and made majorities wait. The new o
 1. **The floor.** From its start a gateway asks every copy. An answer is signed, names this life, and gives what that voter had promised at some time in it. The floor is the start of the era after the highest answer of a majority, and after the gateway's own fence.
    If that majority has promised nothing, the line is new and there is no floor. A copy that has answered passes the question on to those that have not, and their answers back. On a provisional line a starting copy answers from its ceiling.
 2. **A floor is no fence,** and nor is a bare promise. It binds majorities only. A fence rises only on a majority's certificate or a token.
-3. **A token takes the highest era** in its gateways' fences, those that its survivor has heard, and the arbiter's last token, unless no fence has reached that one's generation. It names its gateways' lives, and needs no floor. A gateway saves it before it co-signs, and saves each new era without making a command wait.
+3. **A token takes the highest era** in its gateways' fences, those that its survivor has heard, and the arbiter's last token, unless that one's generation is above them all and a gateway has been driven since it started. It names its gateways' lives, and needs no floor. A gateway saves it before it co-signs, and saves each new era without making a command wait.
 4. **Only if no era is known, or the era's 256 tokens are used, does a token open a generation.** The arbiter warns of both.
 5. **A reseed** leaves its token in the era. Reseeded copies take the start of a new generation as promised.
 6. **A fence that opens an era is dated,** by a stamp of the gateway's from before a majority last spoke for it. It expires as a lease does, and the gateway's word to a starting copy bars it as it bars a lease.
@@ -74,8 +74,8 @@ A token also no longer orders a gateway that it leaves out: that one may have ob
 
 - **A token never drove a gateway that had a floor.** The gate let it in, but the survivor withheld its commands, comparing its epoch with the floor. The model has no holder.
 - **A line stayed dark after a token had bridged a reboot** beside a dead copy. Rule 7 first refused the word of a gateway that only a token had driven. So the copy waited for the gateway, which waited for a majority.
-- **A token that opened a generation, and was never used, took every later one there,** with no warning. One lost disk then let an epoch fall. The arbiter now passes over it.
-- **A sibling that a token had left out vouched for a blank gateway's state.** For a blank gateway, only a sibling at work counts now.
+- **A token that opened a generation, and was never used, took every later one there,** with no warning. One lost disk then let an epoch fall. The arbiter now passes over it, if a driven gateway shows that it was unused.
+- **A sibling that a token had left out vouched for a blank gateway's state.** For a blank gateway, only a sibling that has been driven since it started counts now. One that was left out and never restarted [still does](floors-reviewed.md#the-fixes-read-in-turn).
 
 **Four stories that passed before now assert a limit.** One is the order at a gateway that a token leaves out. Three are `an-old-state-passes-for-exact`, where the seal or a survivor's ceiling used to raise a doubt. That is less strict than the last release.
 

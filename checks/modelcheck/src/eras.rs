@@ -72,7 +72,7 @@ pub enum Rule {
     WonEra,
     /// It opens no generation while an era is known.
     TokenStaysInEra,
-    /// It is above the arbiter's last, unless no fence has reached that one's generation.
+    /// It is above the arbiter's last, unless a driven gateway has not reached that one's generation.
     ArbiterRemembers,
     /// A gateway saves each new era, though no majority's command waits for that.
     EraIsSaved,
@@ -309,7 +309,9 @@ impl Eras {
         let number = counted.max(known.unwrap_or_default().generation()) + 1;
         let epoch = match known.filter(|_| self.keeps(Rule::TokenStaysInEra)) {
             Some(known) => {
-                let used = recorded.filter(|token| token.epoch.generation() <= known.generation());
+                let is_driven = covered.iter().any(|it| state.gateways[it].heard.is_none());
+                let used =
+                    recorded.filter(|it| !is_driven || it.epoch.generation() <= known.generation());
                 let last = used.map_or(known, |token| token.epoch.max(known));
                 Epoch { era: last.home(), place: last.place + 1 }
             }

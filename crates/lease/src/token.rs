@@ -96,8 +96,10 @@ impl Petition {
         let number = tally.number.max(self.generation()).checked_add(1)?;
         // With no fence at all there is no era to stay in, and any would be a guess.
         let fence = Some(self.fence).filter(|&fence| fence > Epoch::NONE);
-        // A generation that no fence has reached was opened by a token that nobody used. No majority would be above it.
-        let last = Some(tally.epoch).filter(|last| last.generation() <= self.fence.generation());
+        // A generation that a driven gateway has not reached was opened by a token that nobody used, and no majority
+        // would be above it. A fence from a disk shows no such thing, since that may be an image.
+        let is_unused = self.is_any_driven && tally.epoch.generation() > self.fence.generation();
+        let last = (!is_unused).then_some(tally.epoch);
         let in_era = fence.and(fence.max(last)).and_then(|it| it.next_token_for(self.survivor));
         (number <= Epoch::LAST_GENERATION).then(|| Terms {
             line: self.line.clone(),

@@ -46,7 +46,7 @@ pub enum Risk {
     RestsOnDisks,
     /// Its era has room for only so many more.
     FewLeft(u64),
-    /// It has no era to go in. A majority that has not heard of it stays below it.
+    /// It is in a generation that no fence has reached. A majority that has not heard of it stays below it.
     OpensGeneration,
 }
 
@@ -99,7 +99,7 @@ impl Arbiter {
         Ok(Proposal { petition, survivor, left_out: names(left_out).collect() })
     }
 
-    /// Signs a token in an epoch above that of every earlier token of this line.
+    /// Signs a token in an epoch above that of every earlier token of this line that can have been used.
     pub fn sign(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Token> {
         let _turn = self.take_turn()?;
         let grants = self.grants(proposal.line());
@@ -118,7 +118,7 @@ impl Arbiter {
     /// What the operator should know before the next token is signed for this proposal.
     pub fn risks(&self, proposal: &Proposal) -> Result<Vec<Risk>> {
         let epoch = self.terms(proposal, Duration::ZERO, false)?.epoch;
-        if epoch.opens_generation() {
+        if epoch.generation() > proposal.petition.fence.generation() {
             return Ok(vec![Risk::OpensGeneration]);
         }
         let undriven = (!proposal.petition.is_any_driven).then_some(Risk::RestsOnDisks);
@@ -297,8 +297,8 @@ mod tests {
             let grants = dir.path().join("arbiter/grants/line-01");
             files::create_dir(&grants).unwrap();
             files::write_json(&record_of(&grants, 3), &json!({ "terms": terms })).unwrap();
-            let petition = Petition { fence: last, ..in_an_era(false) };
-            let Terms { number, epoch, .. } = grant(&dir, petition, &[]).unwrap().terms;
+            assert_eq!(risks(&dir, in_an_era(false)), [Risk::OpensGeneration]);
+            let Terms { number, epoch, .. } = grant(&dir, in_an_era(false), &[]).unwrap().terms;
             assert!(number == 4 && epoch > last && epoch.is_token());
         }
     }

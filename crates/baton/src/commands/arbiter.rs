@@ -214,7 +214,7 @@ fn explain(risk: Risk) -> String {
             "this era has room for {left} more tokens. Bring a majority back, or give a longer --duration."
         ),
         Risk::OpensGeneration => {
-            "no gateway remembers an era, or it has no room for another token, so \
+            "no gateway remembers the newest era, or it has no room for another token, so \
             this one opens a generation. Replace or restore no gateway's disk until a majority has \
             driven again: its epoch could fall."
                 .into()

@@ -128,6 +128,7 @@ fn a_majority_follows_the_token_that_bridged_a_machines_reboot_beside_a_dead_cop
     let token = story.token_for(B, ms(8_000));
     story.world.present(copy(B), token);
     story.wait(3_000);
+    assert!(story.epoch_at(G1).is_some_and(|it| it.is_token()));
     story.wait(10_000);
     assert!(story.epoch_at(G1).is_some_and(|it| !it.is_token()), "it stays dark");
     story.end();
@@ -166,4 +167,68 @@ fn a_sibling_that_a_token_left_out_is_no_witness_for_the_holders_state() {
     assert!(story.epoch_at(G1).is_some());
     assert!(story.is_approximate(G1), "an old state passed for exact");
     story.end();
+}
+
+#[test]
+fn a_token_is_above_a_generation_that_only_the_arbiter_remembers() {
+    let mut story = line(1, Takeover::Fence);
+    story.back_up(G1);
+    story.part(&[A, B], &[C, G1]);
+    story.kill(&[A]);
+    story.wait(4_000);
+    let first = story.token_that_opens_a_generation(C, ms(60_000));
+    story.world.present(copy(C), first);
+    story.within(1_000, |story| story.holder_at(G1) == Some(C));
+    let first = story.epoch();
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.make_survivor(B);
+    assert!(story.epoch_at(G1) > Some(first), "{:?} after {first:?}", story.epoch_at(G1));
+    story.end();
+}
+
+#[test]
+fn a_sibling_that_ran_on_while_a_token_left_it_out_vouches_for_an_old_state() {
+    let mut story = line(2, Takeover::Fence);
+    story.part(&[A, B], &[C, G1]);
+    story.part(&[G2], &[A, B, C, G1]);
+    story.wait(3_000);
+    story.make_survivor(C);
+    story.wait(2_000);
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Empty);
+    story.reconnect();
+    let apart = story.part(&[G2], &[A, B]);
+    story.wait(1_500);
+    story.heal(apart);
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some());
+    // Limit: an-old-state-passes-for-exact
+    assert!(!story.is_approximate(G1));
+}
+
+#[test]
+fn a_majority_stays_below_a_forgotten_era_if_the_survivor_is_on_an_image_too() {
+    let mut story = line(1, Takeover::Fence);
+    story.back_up(B);
+    story.back_up(G1);
+    story.part(&[C], &[A, B, G1]);
+    // More eras than the ceiling in the image has room for.
+    for _ in 0..70 {
+        story.respawn(G1);
+        story.wait(2_000);
+    }
+    let forgotten = story.epoch();
+    story.kill(&[A]);
+    story.restart_with(B, Damage::Old);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.wait(5_000);
+    let token = story.token_for(B, ms(8_000));
+    story.world.present(copy(B), token);
+    story.wait(13_000);
+    let epoch = story.epoch_at(G1).expect("it is driven");
+    // Limit: a-token-can-be-below-a-forgotten-era
+    assert!(!epoch.is_token() && epoch < forgotten, "{epoch:?} after {forgotten:?}");
 }
