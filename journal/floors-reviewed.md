@@ -64,7 +64,7 @@ One new check was empty: a gap that begins before `forget()` is not counted, so 
 | 1 | Nothing. The gate still judges each command | |
 | 2 | **The arbiter also passed over a generation that had been used,** if the gateway came back on an image. The next token's epoch fell from 68,719,476,738 to 6,145, though the arbiter's records were whole | Mended, in the model too. Only a *driven* gateway shows that a token was unused. Otherwise the token stays above the record, and the arbiter warns of the generation, which it did not before |
 | 4 | **A majority's epoch can stay below an earlier majority's.** The copy's ceiling is taken as certain, but may be from an image. It takes a copy and a gateway on images, a second copy dead, the third cut off for more eras than that ceiling has room for, and a token | A limit: to every running node it is history 4. The guides had said that the next majority is always above |
-| 5 | **A left-out sibling still vouches for an old state, if it was cut off and never restarted.** "At work" means only that it has obeyed once in this life | The limit already said so, and now has this story |
+| 5 | **A left-out sibling still vouches for an old state, if it was cut off and never restarted.** "At work" means only that it has obeyed once in this life | The guides already said so. It is now a story of the known issue below |
 
 The model could not show the first, since it excuses any token that falls at a gateway whose disk lacks its era, whatever the arbiter knows. It still does.
 A unit test did show it, and was changed with the fix: `a_token_is_above_a_generation_in_the_records_of_an_earlier_release` was given a fence in that generation, so it passed with no record at all. It has its low fence back, at gateways that have just started.
@@ -73,3 +73,6 @@ The other changed tests are as strict or stricter. The story of 4 now also asser
 **The upgrade, on real processes.** Six plants were made and run by release 0.1.0 (a8ef3ef6), with a token, then stopped and started with the build that had these four fixes.
 Either the majority had returned; or the token was in force, and all copies started; or it was in force, and the survivor started alone and got a new one. Each ran with a token in its era, and with one that opened a generation.
 All six drove again, and took another token and gave it back. Every copy had all 500 or 600 written values, the survivor's unsaved ones too. `baton audit` found no falling epoch and no overlap.
+
+**`an-old-state-passes-for-exact` is a known issue, and no limit.** The last release told some of these histories apart, by its seal or by waiting. So all its stories now ask for the alarm, and are expected to fail.
+The alarm was not restored: that takes the seal back, or an approximate start after ordinary reboots beside a dead copy.

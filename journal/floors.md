@@ -77,7 +77,7 @@ A token also no longer orders a gateway that it leaves out: that one may have ob
 - **A token that opened a generation, and was never used, took every later one there,** with no warning. One lost disk then let an epoch fall. The arbiter now passes over it, if a driven gateway shows that it was unused.
 - **A sibling that a token had left out vouched for a blank gateway's state.** For a blank gateway, only a sibling that has been driven since it started counts now. One that was left out and never restarted [still does](floors-reviewed.md#the-fixes-read-in-turn).
 
-**Four stories that passed before now assert a limit.** One is the order at a gateway that a token leaves out. Three are `an-old-state-passes-for-exact`, where the seal or a survivor's ceiling used to raise a doubt. That is less strict than the last release.
+**Four stories that passed before now assert a limit.** One is the order at a gateway that a token leaves out. Three are `an-old-state-passes-for-exact`, where the seal or a survivor's ceiling used to raise a doubt. That is less strict than the last release, so those three are now expected failures, and a known issue.
 
 ## Cost
 

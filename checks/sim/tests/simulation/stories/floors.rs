@@ -204,8 +204,7 @@ fn a_sibling_that_ran_on_while_a_token_left_it_out_vouches_for_an_old_state() {
     story.heal(apart);
     story.wait(5_000);
     assert!(story.epoch_at(G1).is_some());
-    // Limit: an-old-state-passes-for-exact
-    assert!(!story.is_approximate(G1));
+    still_lacks_its_alarm(story.is_approximate(G1));
 }
 
 #[test]

@@ -263,8 +263,7 @@ fn a_state_from_before_a_token_passes_for_exact_if_every_gateway_goes_back_and_t
         assert!(story.holder_at(G1).is_some());
         story.is_approximate(G1)
     });
-    // Limit: an-old-state-passes-for-exact
-    assert_eq!(are_approximate, [false; 2]);
+    are_approximate.into_iter().for_each(still_lacks_its_alarm);
 }
 
 #[test]
