@@ -143,6 +143,12 @@ fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
 }
 
 #[test]
+fn the_readme_gives_the_number_of_known_issues() {
+    let link = format!("[{} known issues]", rows_of("docs/known-issues.md").len());
+    assert!(prose_of(&root().join("README.md")).contains(&link), "README.md lacks {link}");
+}
+
+#[test]
 fn each_limit_has_a_test_that_shows_it() {
     let tested = names_after("// Limit: ", |comment| comment.split_whitespace().next());
     assert_eq!(rows_of("docs/limits.md"), tested, "the page, and the tests' comments");
