@@ -44,6 +44,17 @@ fn few_storms_fill_such_a_queue() {
 }
 
 #[test]
+fn a_successor_that_goes_deaf_as_it_is_elected_is_replaced_in_time_on_a_line_that_waits() {
+    baton_known::still_fails(
+        "a-deaf-successor-can-be-replaced-late",
+        "no computed command",
+        || {
+            run_all([7_001_435].into_iter(), Hazard::ALL);
+        },
+    );
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../../failed-seeds.txt").lines();
     let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());

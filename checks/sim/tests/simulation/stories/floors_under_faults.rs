@@ -141,3 +141,34 @@ fn a_reseed_drives_a_gateway_that_got_its_floor_from_the_copies_that_are_lost() 
     assert!(story.epoch().generation() > before.generation());
     story.end();
 }
+
+#[test]
+fn gateways_that_restart_one_after_another_are_each_driven_within_two_seconds() {
+    let mut story = line(4);
+    story.forget();
+    story.wait(200);
+    for gateway in [G1, G2, G3] {
+        story.respawn(gateway);
+        story.wait(1_200);
+    }
+    story.wait(4_000);
+    let gaps = [G1, G2, G3, G4].map(|it| story.gap_at(it));
+    baton_known::still_fails("a-gateways-restart-can-delay-the-others", "the gaps are", || {
+        assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "the gaps are {gaps:?}");
+    });
+}
+
+#[test]
+fn a_gateways_restart_costs_a_sound_sibling_no_cycle_while_a_third_ones_write_hangs() {
+    let mut story = line(3);
+    story.inject(Fault::DeviceStall(G3));
+    story.wait(3_000);
+    story.forget();
+    story.wait(200);
+    story.respawn(G1);
+    story.wait(7_000);
+    let gap = story.gap_at(G2);
+    baton_known::still_fails("a-gateways-restart-can-delay-the-others", "the gap is", || {
+        assert!(gap < ms(200), "the gap is {gap:?}");
+    });
+}
