@@ -40,6 +40,7 @@ The saved value stays on the disks, and is used and shown again if the span is w
 
 A survivor tried to get a majority for a dose's id for 2 s, and `baton act` tried for 12 s more, and then said "may or may not run" of a dose that could not. A copy that is a survivor or cut off, and knows no record
 of the id, now refuses at once: 0.1 s against 12.8 s. To run the dose at a survivor was rejected: it may have missed the id, and a valve that has opened twice cannot be taken back.
-The answer is 409 and not `refused`, since the same id will run once a majority is back.
+The answer is not `refused`, since the same id will run once a majority is back. It was 409 at first, and four drills failed: clients take 409 to mean that the action has never run and never will,
+and a survivor that missed the id can say neither. It is a 503 that says this request started nothing, and `baton act` stops at those words.
 
 A full ledger said "too many requests are in flight". It now names its limit, and the line is `degraded`.

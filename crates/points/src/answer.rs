@@ -116,8 +116,8 @@ pub enum Error {
     LedgerFull,
     /// The action is new to a survivor, which alone cannot keep its id from running twice.
     #[error(
-        "a survivor takes no new actions, since only a majority can record their ids; this request \
-         has started nothing. Bring a majority back, and ask again"
+        "a survivor takes no new actions, since only a majority can record their ids; the action \
+         was not started by this request. Bring a majority back, and ask again"
     )]
     ActionAtSurvivor,
     /// The action is new to a copy that hears no majority.

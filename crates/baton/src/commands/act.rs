@@ -119,10 +119,13 @@ async fn pursue(
     };
     // Only our first answer says whether somebody gave the id before us, unless a request of ours was lost.
     let (was_lost, mut was_given) = (Cell::new(false), None);
+    // Its refusal lasts until a person has brought a majority back.
+    let met_survivor = Cell::new(false);
     loop {
         let ask = async |copy: &CopyClient| {
             let answer = copy.act(id, action).await;
             was_lost.set(was_lost.get() || answer.as_ref().is_err_and(|it| !it.changed_nothing()));
+            met_survivor.set(met_survivor.get() || answer.as_ref().is_err_and(is_a_survivors));
             answer
         };
         let answer = line.any(ask).await.map(|answer| {
@@ -135,8 +138,8 @@ async fn pursue(
         });
         let out_of_time = started.elapsed() > patience;
         let is_in_doubt = was_lost.get() || was_given.is_some();
-        let is_final =
-            answer.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(Error::is_final));
+        let is_final = met_survivor.get()
+            || answer.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(Error::is_final));
         match answer {
             Ok(answer) if !is_open(&answer) || out_of_time => return Ok(answer),
             Err(error) if is_in_doubt && (is_final || out_of_time) => {
@@ -150,6 +153,10 @@ async fn pursue(
             _ => tokio::time::sleep((started.elapsed() / 10).clamp(SOONEST, LATEST)).await,
         }
     }
+}
+
+fn is_a_survivors(refusal: &Error) -> bool {
+    matches!(refusal, Error::Refused { detail, .. } if detail.starts_with("a survivor takes no"))
 }
 
 /// The id becomes part of a URL, where other characters could turn it into another id.

@@ -207,9 +207,7 @@ impl Service {
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
             }
             Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
-            Error::Conflict | Error::Untraceable | Error::Overtaken | Error::ActionAtSurvivor => {
-                Refusal::Conflict(words)
-            }
+            Error::Conflict | Error::Untraceable | Error::Overtaken => Refusal::Conflict(words),
             Error::Busy | Error::LedgerFull => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped
@@ -217,6 +215,7 @@ impl Service {
             | Error::Abandoned
             | Error::SurvivorIsFull
             | Error::GatewayUnheard
+            | Error::ActionAtSurvivor
             | Error::ActionWhileCutOff
             | Error::OrderTooLate => Refusal::Unavailable(words),
         }
