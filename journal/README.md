@@ -1,8 +1,139 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, the choice and the wrong guesses.
+`decisions/` has one entry for each key decision: the problem, the options with their numbers, the choice and the wrong guesses.
+`bugs/` has a short one for each bug, and an index of its own: [Bugs, by symptom](bugs/README.md).
 
-Bugs have an index of their own: [Bugs, by symptom](bugs.md).
+## Read these ten first
+
+1. [Timing a lease under drift and pauses](decisions/lease-timing.md): why a paused holder cannot move a valve.
+2. [The gateways clock the cycle](decisions/gateways-clock-the-cycle.md): what happens every 100 ms.
+3. [Revoking a lease instead of outliving it](decisions/takeover-by-fence.md): why a takeover need not wait for the lease.
+4. [One table of links](decisions/one-table-of-links.md): how a failure is noticed.
+5. [A token is a change of voters](decisions/tokens-as-leases.md): how a line is driven without a majority.
+6. [Every gateway takes a floor](decisions/floors.md): how a gateway starts when its disk may be old.
+7. [State travels with the command](decisions/state-travels-with-the-command.md): why a takeover does not disturb a loop.
+8. [The order of updates](decisions/the-order-of-updates.md): how a write is saved today.
+9. [The ordered log](decisions/the-ordered-log.md): what is to replace that, and why.
+10. [Commands that computed nothing](decisions/commands-that-computed-nothing.md): how five checks agreed on a wrong figure, and what the gap now counts.
+
+Below, each decision is marked *current* if its choice still holds, or *replaced*, wholly or in part. Even a current entry has the figures and names of its day.
+
+## Who may drive
+
+- [Timing a lease under drift and pauses](decisions/lease-timing.md): the gateway times each lease from its own stamp, less a margin for drift, and only a command that arrived renews it. *Current.*
+- [The gateways clock the cycle](decisions/gateways-clock-the-cycle.md): a gateway's scan sets off each cycle, and its repeats are both the retry and the sign of a failure. *Current.*
+- [Revoking a lease instead of outliving it](decisions/takeover-by-fence.md): a successor has the gateways close the old window, and does not wait for the lease to end. *Partly replaced by [the table of links](decisions/one-table-of-links.md): how a failure is noticed.*
+- [When a holder loses some of its gateways](decisions/when-a-holder-loses-some-gateways.md): the canvass begins half way through the wait, and a voter's promise counts from the gateway's stamp. *Partly replaced by [the table of links](decisions/one-table-of-links.md): how complaints are counted.*
+- [Votes ahead of the fence](decisions/votes-ahead-of-the-fence.md): voters sign at once and the claimant keeps their older promises, so a takeover has three round trips. *Current.*
+- [The gap, measured](decisions/the-gap-measured.md): the fence is the default, since it beat a long lease, a short one and etcd on the same traffic. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): its gaps, which are too short.*
+- [A token is a change of voters](decisions/tokens-as-leases.md): under a token the gateways are the voters, and sign the same short leases. *Current.*
+- [A gateway with an old disk](decisions/a-gateway-with-an-old-disk.md): a starting gateway obeyed nobody until its siblings or every copy had told it of any token. *Replaced by [floors](decisions/floors.md).*
+- [Weighing failure detection](decisions/weighing-failure-detection.md): of forty rules that were removed in turn, all but three were kept. *Partly replaced by [the table of links](decisions/one-table-of-links.md): the detector that it weighed.*
+- [One table of links](decisions/one-table-of-links.md): one table holds what is known of each peer, the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters. *Current.*
+- [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Current.*
+- [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
+- [Admitting a gateway](decisions/admitting-a-gateway.md): a gateway that had forgotten waited for all who might remember a token, or for the arbiter's pass. *Replaced by [floors](decisions/floors.md).*
+- [Old images after a blackout](decisions/old-images-after-a-blackout.md): gateways save how far each copy's log has come, so that an old image is found out. *Current.*
+- [Why the lease is not kept in etcd](decisions/why-not-etcd.md): the lease protocol is our own, because a gateway cannot check etcd's lease, and its defaults break the 2 s promise. *Current.*
+- [A fence and a write in flight](decisions/a-fence-and-a-write-in-flight.md): a gateway shows a new fence only once its Modbus writes have settled, and the safe state needs no permit. *Current.*
+
+## What is true
+
+- [The order of updates](decisions/the-order-of-updates.md): there is no leader: a write takes a version above a majority's counters, and is saved once a majority has synced it. *Current.*
+- [The ordered log](decisions/the-ordered-log.md): one log for each line, by Viewstamped Replication on disks that may be old, is to replace that order. *Current, not yet in use.*
+- [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than today's points, and a leader's death pauses writes for 43 ms on a healthy network. *Current, not yet in use.*
+- [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. The switch itself is only planned. *Current, not yet in use.*
+- [A survivor that restarts](decisions/a-survivor-that-restarts.md): a read waited for the copy's own disk, and a survivor with a lost disk withheld older values. *Replaced by [giving only saved values](decisions/only-saved-values.md).*
+- [A value is what is saved](decisions/only-saved-values.md): a copy gives as a `value` only what a majority has saved, and all else as `unsaved` or `last_known`. *Current.*
+- [A write that failed](decisions/a-write-that-failed.md): its writer withdraws it, or a restart drops it, unless somebody may rely on it. *Current.*
+- [Large messages](decisions/large-messages.md): a large batch goes once, in acknowledged pieces, and is then named by its version. *Partly replaced by [loss judged by order](decisions/a-queue-keeps-the-order.md): its timer, and its fixed window.*
+- [Storing points](decisions/storing-points.md): a checksummed log of our own, with a seal after each sync, and not redb. *Current.*
+- [Catching up](decisions/catching-up.md): fetch the bulk first, and then a majority's snapshots in one round that any restart ends. *Current.*
+- [A vote before the sensors](decisions/a-vote-before-the-sensors.md): a restarting copy votes once it has the written points, and waits for sensors only before it serves. *Current.*
+- [One record for each action](decisions/one-record-for-each-action.md): each action's id is an instance of Paxos, because "look, then save" doses twice. *Current.*
+- [How an action ended](decisions/how-an-action-ended.md): the gateway logs and reports how each dose ended, and keeps verdicts by id and stamp. *Current.*
+- [Whose logic is the line's](decisions/whose-logic-is-the-lines.md): the gateways'. A fingerprint covers all that can reach an output, and a copy that differs cannot drive. *Current.*
+- [Sharing a congested network](decisions/sharing-a-congested-network.md): only lost pages were sent again, and under heavy loss a copy asked for a trickle. *Replaced by [the carousel](decisions/a-carousel-for-displays.md).*
+- [Behind a deep queue](decisions/behind-a-deep-queue.md): heartbeats time the round trip, and the point plane makes room when a queue stands. *Partly replaced by [the carousel](decisions/a-carousel-for-displays.md): how sensors are fetched.*
+- [The end of congestion](decisions/the-end-of-congestion.md): copies caught up at a limited pace after congestion, and the drill's relay was given priority. *Partly replaced by [the carousel](decisions/a-carousel-for-displays.md): that pace.*
+- [Asking for pages](decisions/asking-for-pages.md): a copy swept all its blocks in turn, and each page named the question that it answered. *Replaced by [the carousel](decisions/a-carousel-for-displays.md).*
+- [A carousel for displays](decisions/a-carousel-for-displays.md): displayed values go round within a fixed budget of bytes, which each copy pays for with receipts. *Current.*
+- [The carousel reviewed](decisions/the-carousel-reviewed.md): it stays, less one rule. Silence is counted in unanswered receipts, and three old tests keep their limits only at ten times the rate. *Current.*
+- [When everybody returns at once](decisions/when-everybody-returns-at-once.md): compress large answers, sign with P-256, and mark the lease plane's datagrams for priority. *Current.*
+- [A replica in parts](decisions/a-replica-in-parts.md): `Replica` only routes between parts that own their data, at the price of a quarter more lines. *Current.*
+- [What a write costs](decisions/what-a-write-costs.md): a write wakes just a majority, other news goes to a quiet port, and an overload is refused unparsed. *Current.*
+- [The slowest writes](decisions/the-slowest-writes.md): a gateway overwrites its fence in place, since replacing the file held up every write's sync. *Current.*
+- [Failures in a burst, and the peak that fell](decisions/failures-in-a-burst.md): drive threads go first for a core, and a busy copy asks all its peers to store a write. *Current.*
+
+## Control
+
+- [Fifty thousand points in one page](decisions/fifty-thousand-points-in-one-page.md): the file has units and ranges, and the catalog keeps a family as one name and a count. *Current.*
+- [A plant to control](decisions/a-plant-to-control.md): each gateway can simulate a cheap process with an unstable reactor, one step for each scan. *Current.*
+- [Taking over a loop without a bump](decisions/taking-over-a-loop-without-a-bump.md): a successor solved for each integrator from the output that it read back. *Replaced by [the committed state](decisions/state-travels-with-the-command.md).*
+- [Holding an unstable reactor](decisions/holding-an-unstable-reactor.md): an outer loop owns its inner one, and after the safe state its setpoint ramps from the measurement. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): how a successor takes up a loop.*
+- [State travels with the command](decisions/state-travels-with-the-command.md): control is a pure step, and the gateway commits its memory together with its outputs. *Current.*
+- [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
+- [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Current.*
+- [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
+- [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Current.*
+- [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
+- [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
+
+## Running it
+
+- [Transport](decisions/transport.md): both planes use sealed UDP, with sessions agreed at start, so that replay protection needs no disk or clock. *Current.*
+- [Spares for every large message](decisions/spares-for-every-large-message.md): the session adds a Reed-Solomon code while datagrams are lost, and `check` refuses what one command cannot carry. *Current.*
+- [A queue keeps the order](decisions/a-queue-keeps-the-order.md): a piece is sent again only once something later has come without it, and silence draws a small poll. *Current.*
+- [Two networks](decisions/two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure. *Current.*
+- [Threads](decisions/threads.md): one drive thread owns the lease and never blocks, and all that can be slow runs on others. *Current.*
+- [A status that is true](decisions/a-status-that-is-true.md): health follows the outputs that gateways accept, files are compared by a second digest, and reads share control's clamp. *Current.*
+- [A new plant starts from a backup](decisions/a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it. *Current.*
+- [An hour under load](decisions/an-hour-under-load.md): each gateway waits a random time before it compresses a log, since all doing so together made cycles late. *Current.*
+- [Running a plant from one command](decisions/running-a-plant-from-one-command.md): children die with their parent, a client asks who is alive before it writes, and new disks' marks travel apart from a host's share. *Current.*
+- [A console with no server of its own](decisions/a-console-with-no-server.md): the browser calls the copies itself, and a watch sends the present and queues nothing. *Current.*
+- [Guarding the doors](decisions/guarding-the-doors.md): keys change in numbered editions without a restart, floods are filtered, and strangers have seats of their own. *Current.*
+- [A share for each token](decisions/a-share-for-each-token.md): each token has an account of time, memory and watches, which is charged before the work begins. *Current.*
+- [Signing in without a token in the address](decisions/signing-in.md): the link carries a one-time code that only one copy can open, and the plant's authority can vouch for nobody else. *Current.*
+- [Numbers that only rise](decisions/numbers-that-only-rise.md): a node limits how fast epochs and versions may rise, since no fixed limit can save it. *Current.*
+- [A whole line over Modbus](decisions/a-whole-line-over-modbus.md): the benchmark puts every sensor on a device, whose process steps when it is polled. *Current.*
+- [One connection for each address](decisions/one-connection-for-each-address.md): units take turns on it, and a write is checked at the last moment before each sending. *Current.*
+- [What a read-back may be believed](decisions/what-a-read-back-may-be-believed.md): a fault code is no position, and an output that did not show its last write is not believed. *Current.*
+- [Doors of their own](decisions/doors-of-their-own.md): OPC UA and Sparkplug are programs of their own, and we speak OPC UA's secure channel ourselves. *Current.*
+- [Doors for SCADA and historians](decisions/doors-for-scada.md): the adapters ran as threads of the copy, and only the holder's publishes Sparkplug. *Partly replaced by [programs of their own](decisions/doors-of-their-own.md): running inside the copy.*
+- [One strict reading of what people type](decisions/one-strict-reading.md): pairs, choices, repeated keys and encodings are each judged in one place, and what is ambiguous is refused. *Current.*
+- [What a watchdog should watch](decisions/what-a-watchdog-should-watch.md): a node is fed while its threads run, and never restarted for what a restart cannot mend. *Current.*
+
+## Checking it
+
+- [What records can prove](decisions/what-records-can-prove.md): the audit reads only records, and calls a promise broken only by proof, and held only if it was exercised. *Current.*
+- [Commands that computed nothing](decisions/commands-that-computed-nothing.md): a command that only holds the outputs is logged as a `hold`, and ends no gap. *Current.*
+- [Performance, when holds still counted](decisions/performance-when-holds-counted.md): every early run on one machine, by commit, with gaps that are too short. *Replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md).*
+- [Measured on several machines](decisions/measured-on-several-machines.md): every early run across hosts, up to 600 lines. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): its gaps, which are too short.*
+- [Injecting faults from outside](decisions/injecting-faults-from-outside.md): routing rules, a relay and a preloaded library make the faults, and the product has no switch for them. *Current.*
+- [Measuring from outside](decisions/measuring-from-outside.md): figures come from the audited records, and all lines fail at once. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): judging a bump without a twin.*
+- [The outside check on several machines](decisions/the-outside-check-on-several-machines.md): a rough list says what was done, the hosts' own probes say when, and every exception is counted. *Current.*
+- [Judging control from outside](decisions/judging-control-from-outside.md): the check drives a rig whose right outputs follow from the log alone. *Current.*
+- [Model checking, and a hostile reading](decisions/model-check.md): Stateright models of the safety rules run under `cargo test`, beside a reading by someone who wrote none of them. *Current.*
+- [Fuzzing at speed](decisions/fuzzing-at-speed.md): each case starts from a copy of a warm line's memory. *Current.*
+- [Bugs found by simulation](decisions/bugs-found-by-simulation.md): the simulator can stop a thread between any two effects, and the audit is its judge. *Current.*
+- [A hundred thousand seeds](decisions/a-hundred-thousand-seeds.md): search again after every batch of fixes, and stop quoting a silent gateway sooner, to give the slowest takeover slack. *Current.*
+- [One simulator](decisions/one-simulator.md): every story runs both planes, and the two harnesses that each faked one are gone. *Current.*
+- [What the drills found](decisions/what-the-drills-found.md): the point plane must yield to the leases, and a drill must not stall its own network. *Current.*
+- [Late reviews](decisions/late-reviews.md): late protocol changes, and tests changed after failing, get a reader who wrote none of them. *Current.*
+- [Reading the product as a newcomer](decisions/reading-the-product.md): work each thing out in one place, and hold the modules in layers by a test. *Current.*
+- [Folders, crates and words](decisions/the-house.md): `crates/` is what a plant runs and `checks/` what tests it, and private words gave way to plain ones, which it lists. *Current.*
+- [Trying it as a newcomer](decisions/trying-it-as-a-newcomer.md): an operator's tools are a crate apart from the lab, and one page defines the words that users meet. *Current.*
+- [A quicker first build](decisions/a-quicker-first-build.md): `release` does without link-time optimisation, and the package has the profile `dist`. *Current.*
+- [What sixty lines cost](decisions/what-sixty-lines-cost.md): calls between crates skip the table, blocks are smaller, and the relay has a worker for every two cores. *Current.*
+- [Checks that were changed](decisions/checks-that-were-changed.md): a second reader judges each fault test that was edited after it failed. *Current.*
+- [A second reading of the checks that changed](decisions/a-second-reading-of-changed-checks.md): eleven checks got back what they had lost, and those still weaker are listed. *Current.*
+- [A second reading for 0.2.0](decisions/a-second-reading-for-0-2.md): each changed test and each limit has a verdict, what was lost is restored, and a sound dose may stay `unknown` on a bad network. *Current.*
+- [Checking across machines](decisions/checking-across-machines.md): clocks are compared by round trips to one reference, and gateways get hosts apart from the copies. *Current.*
+- [What the fixes cost](decisions/what-the-fixes-cost.md): keep each fix even where it costs speed. It lists every difference between the four releases numbered 0.1.0. *Partly replaced by [the changelog](../CHANGELOG.md): its use as a guide.*
+- [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
+- [Breaking the ordered log](decisions/breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. *Current, not yet in use.*
+
+## Baselines
 
 The baseline, against which later figures are compared, is commit `c32ab63`. Three runs under the standard load, on 32 cores:
 
@@ -13,118 +144,4 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 
 The second round of work starts from commit `2895020`, the first whose gaps count only computed commands and whose load has a recipe.
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
-Gaps in entries from before it are [too short](commands-that-computed-nothing.md).
-
-## Who may drive
-
-- [Timing a lease under drift and pauses](lease-timing.md): whose clock, which margin, and when to renew.
-- [The gateways clock the cycle](gateways-clock-the-cycle.md): one mechanism for rhythm, retry and detection.
-- [Revoking a lease instead of outliving it](takeover-by-fence.md): noticing a failure without being fooled, and where each millisecond goes.
-- [When a holder loses some of its gateways](when-a-holder-loses-some-gateways.md): two late takeovers in a long drill, the class behind them, and a promise that counts from the stamp.
-- [Votes ahead of the fence](votes-ahead-of-the-fence.md): the claimant keeps its voters' promises, which saves a round trip and the 2 s; and a first form that was unsafe.
-- [The gap, measured](the-gap-measured.md): three designs on three networks, against the baseline and etcd, and the targets missed.
-- [A token is a change of voters](tokens-as-leases.md), not a second protocol.
-- [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.
-- [Weighing failure detection](weighing-failure-detection.md) (partly replaced by the table of links): forty rules removed in turn; three went, and a late takeover was found.
-- [One table of links](one-table-of-links.md): the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters.
-- [Every gateway takes a floor](floors.md): it starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won.
-- [Floors, reviewed](floors-reviewed.md): five faults beyond the stated price, what a slow sibling costs, and verdicts on the tests that were changed.
-- [Admitting a gateway](admitting-a-gateway.md) (replaced by floors): whom a gateway that had forgotten waited for, and how the arbiter ended the wait.
-- [Old images after a blackout](old-images-after-a-blackout.md): the gateways' disks as witnesses, and the half second that they miss.
-- [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.
-- [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.
-
-## What is true
-
-- [The order of updates](the-order-of-updates.md): counters, crash vectors without numbered lives, and sensors that do not go backward.
-- [The ordered log](the-ordered-log.md): one log for each line, by Viewstamped Replication on disks that may be old, will replace that. No node runs it yet.
-- [The ordered log's progress](the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than today's points on every network, and a leader's death pauses writes for 43 ms on a healthy one.
-- [Switching to the ordered log](switching-to-the-ordered-log.md): in one step, behind the interface of `points`; what replaces what, and what is still lacking.
-- [A survivor that restarts](a-survivor-that-restarts.md): reads that went backward, on good disks too, and three cases that it could not close.
-- [A value is what is saved](only-saved-values.md): those cases closed by deleting their machinery, and a start with no last moments.
-- [A write that failed](a-write-that-failed.md): withdrawn by its writer or dropped at a restart, and why some must still take effect.
-- [Large messages](large-messages.md): a recipe that was lost with any of its datagrams, and a courier with a fixed window.
-- [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files, and how it knows that it was cut short.
-- [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
-- [A vote before the sensors](a-vote-before-the-sensors.md): a restarting standby held up a takeover for 3.2 s, for two reasons.
-- [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
-- [How an action ended](how-an-action-ended.md): "accepted" was taken for "done", and an old id for a new one.
-- [Whose logic is the line's](whose-logic-is-the-lines.md): a fingerprint that cannot miss a field, and what else looked healthy and was not.
-- [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.
-- [Behind a deep queue](behind-a-deep-queue.md): a network that delays and loses nothing kept a plant dark for good, and five steps that ended it.
-- [The end of congestion](the-end-of-congestion.md): an outage that was the drill's own, a surge that was ours, a smoothing that made it worse, and live pages that nobody could use.
-- [Asking for pages](asking-for-pages.md): copies that never converged without their gateway, answers that did not say what they answered, and two tests that had passed by luck.
-- [A carousel for displays](a-carousel-for-displays.md): a fixed budget replaced the streams of the four entries above, and had to learn to yield all the same.
-- [The carousel reviewed](the-carousel-reviewed.md): a rule that hid a bug and caused two, copies that could differ for good, and three old limits that no fixed budget can meet.
-- [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
-- [A replica in parts](a-replica-in-parts.md): four cycles that had made it one object, a change proved by equal traces, and a quarter more lines.
-- [What a write costs](what-a-write-costs.md): from 9.3 cores to 5.8 by waking fewer threads and running less cold code, an overload that nobody could see, and half a core that we turned down.
-- [The slowest writes](the-slowest-writes.md): a save that nothing waited for held up every write, and a burst in which the client gave out first.
-- [Failures in a burst, and the peak that fell](failures-in-a-burst.md): writes that the client never sent, drive threads that queued for cores, and what sparing a copy costs.
-
-## Control
-
-- [Fifty thousand points in one page](fifty-thousand-points-in-one-page.md): units and families in the file, and a catalog of 0.4 MB instead of 6.5.
-- [A plant to control](a-plant-to-control.md): a cheap simulated process with an unstable reactor in it.
-- [Taking over a loop without a bump](taking-over-a-loop-without-a-bump.md): solve for the integrator, and do not lose or repeat a setpoint step.
-- [Holding an unstable reactor](holding-an-unstable-reactor.md): a cascade exposes a bump in the derivative; 0.04 K through 100 takeovers.
-- [State travels with the command](state-travels-with-the-command.md): control as a pure step whose memory the gateway commits, and why the planned commit rule lost cycles.
-- [Standbys that run every step](standbys-that-run-every-step.md): the rival design, its shorter gap on bad networks, and why sending the state twice does harm.
-- [Replies and orders](replies-and-orders.md): how a deposed holder never has the last word, and a late order starts nothing.
-- [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
-- [Structured Text](structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state and its orders judged by the block that takes them.
-- [Blocks that connect](blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten.
-- [Blocks run in the order of their dependencies](blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for other gateways.
-
-## Running it
-
-- [Transport](transport.md): sealed UDP, and replay protection with no disk and no clock.
-- [Spares for every large message](spares-for-every-large-message.md): the session adds a Reed-Solomon code while datagrams are lost, and `check` refuses what one command cannot carry.
-- [A queue keeps the order](a-queue-keeps-the-order.md): a piece is sent again only once something later has come without it, and silence draws a small poll.
-- [Two networks](two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure.
-- [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
-- [A status that is true](a-status-that-is-true.md): health follows the outputs that gateways accept, files are compared by a second digest, and reads share control's clamp.
-- [A new plant starts from a backup](a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it.
-- [An hour under load](an-hour-under-load.md): what levels off, and late cycles that came every five minutes.
-- [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
-- [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.
-- [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, one that kept operators out, and what fuzzing a live line found.
-- [A share for each token](a-share-for-each-token.md): why charging afterwards fails, and an answer that is memory until it has left.
-- [Signing in without a token in the address](signing-in.md): a one-time code among copies that share nothing, and an authority that can vouch for nobody else.
-- [Numbers that only rise](numbers-that-only-rise.md): why no fixed limit saves a line from one message with the highest version.
-- [A whole line over Modbus](a-whole-line-over-modbus.md): how the benchmark got devices, and what they, TLS, scraping and consoles cost.
-- [One connection for each address](one-connection-for-each-address.md): units take turns, a write is checked at the last moment before each sending, and a server's hang-ups are counted and not guessed at.
-- [What a read-back may be believed](what-a-read-back-may-be-believed.md): a number that is no value is no position, and an output that did not show its write is not sent to what it reads.
-- [Doors of their own](doors-of-their-own.md): one message that stopped a copy, why we now speak OPC UA's secure channel ourselves, and two more ways in that were found afterwards.
-- [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
-- [One strict reading of what people type](one-strict-reading.md): pairs, choices, repeated keys and encodings are each judged in one place, and what is ambiguous is refused.
-- [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.
-
-## Checking it
-
-- [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
-- [Commands that computed nothing](commands-that-computed-nothing.md): why five checks passed a lost cycle, the gap counted again, and a thousand takeovers beside a twin.
-- [Performance, when holds still counted](performance-when-holds-counted.md) and [measured on several machines](measured-on-several-machines.md): every earlier run, by commit. Their gaps are too short.
-- [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
-- [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
-- [The outside check on several machines](the-outside-check-on-several-machines.md): exact times from a rough list of outages, and exceptions that are counted.
-- [Judging control from outside](judging-control-from-outside.md): a rig whose right outputs follow from the log alone.
-- [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
-- [Fuzzing at speed](fuzzing-at-speed.md): a warm line from a copy of its memory, a fuzzer that spent half its time on itself, and three values that killed a copy.
-- [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
-- [A hundred thousand seeds](a-hundred-thousand-seeds.md): stragglers from earlier lives, slack for the slowest takeover, and the stories that pass by luck.
-- [One simulator](one-simulator.md): two harnesses that faked a plane, what they had hidden, and where each of their tests went.
-- [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
-- [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.
-- [Reading the product as a newcomer](reading-the-product.md): a dose that outlived a crash, found where one thing was worked out twice; and what was left alone.
-- [Folders, crates and words](the-house.md): where the daemon was cut and where not, and what the words of older entries are called now.
-- [Trying it as a newcomer](trying-it-as-a-newcomer.md): a crate with two jobs, a guide that was wrong, prose that only its authors could read, and every test on two cores.
-- [A quicker first build](a-quicker-first-build.md): eleven profiles, what each costs to build and to run, and why the package has its own.
-- [What sixty lines cost](what-sixty-lines-cost.md): a collapse that was the relay's, calls that went through a table, and a fifth of the CPU won back to under a tenth.
-- [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
-- [A second reading of the checks that changed](a-second-reading-of-changed-checks.md) with the committed state and the one simulator: eleven restored, and those that are still weaker.
-- [A second reading for 0.2.0](a-second-reading-for-0-2.md): each changed test and each limit has a verdict, what was lost is restored, and a sound dose may stay `unknown` on a bad network.
-- [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, a gateway that costs a factor of nine, and 600 lines on seventy machines.
-- [What the fixes cost](what-the-fixes-cost.md): every difference between the four releases numbered 0.1.0, with the speed that each gave up.
-- [What the console may claim](what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another.
-- [Breaking the ordered log](breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. They found eight faults before anything was built on it, and two more in the cures.
+Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).

@@ -1,7 +1,7 @@
 # Bugs, by symptom
 
 One short entry for each bug: how it showed, its cause, its fix, its test and what the fix cost.
-Those that are still open are under [Known issues](../docs/known-issues.md).
+Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## A test fails now and then
 
@@ -172,7 +172,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 - [A line's only gateway stays dark if it restarts just as its holder dies](a-lone-gateway-stays-dark-when-its-holder-dies-too.md)
 - [A majority with a restarted copy stays dark after a token has ended](a-majority-stays-dark-after-a-token-has-ended.md)
 - [A line's only gateway, with an empty disk, waits if a copy has restarted meanwhile](an-emptied-gateway-waits-beside-a-restart.md)
-- [An epoch falls when everybody who knew of a token has forgotten it](an-image-can-hide-a-generation.md) (its fix, and the one above, are replaced by [floors](floors.md))
+- [An epoch falls when everybody who knew of a token has forgotten it](an-image-can-hide-a-generation.md) (its fix, and the one above, are replaced by [floors](../decisions/floors.md))
 - [Status says that a starting gateway lacks copies that run](running-copies-were-called-missing.md)
 - [A token is below an epoch that a gateway which it leaves out has obeyed](a-token-is-below-a-gateway-that-it-leaves-out.md)
 - [A holder gives a restarted gateway a state from before a token, or one with a stale step](a-holder-gives-back-a-state-from-before-a-token.md)

@@ -81,7 +81,7 @@ About 1 storm in 35 is late (35 of 1,200, and 32 before), which the fix for smal
 the first half second of a takeover, before any answer has timed the queue. On the smallest of them, bursts of small writes still stop output: 60 in 1 run of 12, and hundreds in most.
 `output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill` is expected to fail. The storm's other deep queue carries 50 kB/s whatever the line needs, and so stays excused.
 
-Two cases were far likelier than a storm's, and have [since been mended](a-queue-keeps-the-order.md). Each has a story in `deep_queues.rs`. In both the queue filled to nearly all of its 1.5 s, and every gateway goes without commands.
+Two cases were far likelier than a storm's, and have [since been mended](../decisions/a-queue-keeps-the-order.md). Each has a story in `deep_queues.rs`. In both the queue filled to nearly all of its 1.5 s, and every gateway goes without commands.
 
 | Case | Gap | The same, but |
 |---|---|---|

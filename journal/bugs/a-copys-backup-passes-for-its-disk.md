@@ -23,7 +23,7 @@ A stale receipt would vouch for a backup. On real processes three copies lost a 
 
 **Test.** `a_faithful_copy_is_sound_for_as_long_as_its_machine_can_show_that`, `copies_whose_files_were_moved_within_their_machines_start_unaided`, `each_way_of_putting_a_backup_back_is_noticed`, `files_that_were_set_aside_are_old_if_the_copy_has_caught_up_without_them`, `a_life_under_another_path_leaves_no_receipt_to_vouch_for_a_backup`, `a_file_stays_sound_through_a_new_name_owner_mode_or_time`, the stories of `put_back.rs`, and `copies_whose_files_were_copied_wait_for_a_reseed_and_then_have_every_value`.
 
-**Cost.** After a reboot, on another machine or under another path, a faithful copy looks like a backup. So if most copies' data directories are moved so at once, the line waits for a reseed, which keeps every value if every copy runs. [Move one at a time](../docs/runbooks/replace-a-copy.md#moving-the-copies).
+**Cost.** After a reboot, on another machine or under another path, a faithful copy looks like a backup. So if most copies' data directories are moved so at once, the line waits for a reseed, which keeps every value if every copy runs. [Move one at a time](../../docs/runbooks/replace-a-copy.md#moving-the-copies).
 Neither the gateways nor the copies' agreement can clear the doubt: backups that were taken together, before a write that no gateway heard of, satisfy both.
 One more field in format 5, and about seven more system calls for a save. On ext4 the two for the attribute added 0.1 ms to syncs in a tight loop, and nothing measurable to syncs 12 ms apart.
 If most copies' volumes go back to snapshots with no reboot, the line now waits for a reseed, even if nothing was written since.

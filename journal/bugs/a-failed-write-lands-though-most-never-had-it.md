@@ -6,7 +6,7 @@
 
 **Fix.** C asks them, before it writes back an overdue batch whose writer is silent (`replica/denials.rs`). If enough Serving copies to meet every majority deny having acknowledged it, C lets go.
 
-B may only be paused, with C's acknowledgement in hand. [A seal](a-write-that-failed.md#options) would have the deniers refuse the write for good, through restarts and lost disks. None is needed: a denier that acknowledges it after all
+B may only be paused, with C's acknowledgement in hand. [A seal](../decisions/a-write-that-failed.md#options) would have the deniers refuse the write for good, through restarts and lost disks. None is needed: a denier that acknowledges it after all
 first raises the count by which it tells of restarts, so B begins a new round, and must ask C again. Nothing goes to disk, and nobody is told that the write has failed. The `denial` model holds with four and five copies, and needs each of its four rules.
 
 **Test.** The stories in `denials.rs`, of which the first two failed before. The third has a writer that was only paused, and fails if a denial ends no round. In the fourth the write was saved. The fifth failed with what was tried first.

@@ -1,6 +1,6 @@
 # A large scan is lost on a lossy network
 
-The fix below has since [moved into the session, for every message](spares-for-every-large-message.md).
+The fix below has since [moved into the session, for every message](../decisions/spares-for-every-large-message.md).
 
 **Showed.** On real processes, with no fault but random loss, the longest gap in 8 s was this, in one run each on a busy host. a12e9b08 had 2.4 s with 8,000 inputs at 10%.
 

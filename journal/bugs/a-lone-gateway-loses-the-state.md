@@ -33,7 +33,7 @@ Voters tell a claimant the newest epoch whose lease they have signed, so it know
 gateways and that it hears the claimant, and for 0.5 s from its claim at most, or 0.15 s on a quiet network. That costs a field in each promise, in protocol 9, and one transfer between copies at such a takeover
 (`a_last_holder_that_cannot_drive_gives_the_states_to_the_copy_that_can` and the two after it).
 At 10% loss, with a last holder that the gateways cannot hear, the wait put output up to 70 ms past 2 s from their restart in 3 runs of 400. All 400 had been approximate, and 12 still are.
-The 2 s do not run from that restart ([note 3](../docs/promises.md#where-they-end)). On the congested network such runs took 2.06 s at the median, and 2.12 s with a dead holder, for which nobody waits.
+The 2 s do not run from that restart ([note 3](../../docs/promises.md#where-they-end)). On the congested network such runs took 2.06 s at the median, and 2.12 s with a dead holder, for which nobody waits.
 
 **A bequest could undo a survivor's work,** with no alarm. A restarted gateway says that a survivor may have driven it, but only once it is ready, and only until it obeys. The last holder had heard it
 before that, and its states came after the heir's first order to hold. Now the heir remembers what the gateway said when it was ready

@@ -4,7 +4,7 @@
 
 **Cause.** It came of [the wait that kept an epoch from falling after a token](an-epoch-falls-after-a-token.md). A token leapt above anything that a majority could draw, so a starting gateway had to find somebody who would remember one.
 
-**Fix.** [Eras](../docs/protocol.md#eras). A token sits at the top of its gateways' era, and a gateway that few can remind obeys only the next. A majority is then enough for any gateway that knows its disk to be sound, which [after a reboot it cannot](an-image-can-hide-a-generation.md).
+**Fix.** [Eras](../../docs/protocol.md#eras). A token sits at the top of its gateways' era, and a gateway that few can remind obeys only the next. A majority is then enough for any gateway that knows its disk to be sound, which [after a reboot it cannot](an-image-can-hide-a-generation.md).
 The models `eras`, `lineage` and `token` came first. The design is simpler than the one that we began with, in three ways:
 
 - The gateway learns its floor from a majority's answers, so a claim need not name its life.

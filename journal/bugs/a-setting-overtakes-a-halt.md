@@ -13,10 +13,10 @@ In the same way a locked-out pump ran for up to half a second when its permissiv
   One that only stand-ins back can have no look. It takes the settings that it has once its sources suffice, and no later ones.
 - A motor in automatic that has just become free to start, in a step with other writes, is judged in the next step, as an order is.
 
-**Test.** `stories/overtaking/settings.rs`. An older story required a holder that nobody hears to use a setpoint within a cycle, which is this bug. It [now requires that](checks-that-were-changed.md#a-setpoint-at-a-holder-that-nobody-hears) of a hand station,
+**Test.** `stories/overtaking/settings.rs`. An older story required a holder that nobody hears to use a setpoint within a cycle, which is this bug. It [now requires that](../decisions/checks-that-were-changed.md#a-setpoint-at-a-holder-that-nobody-hears) of a hand station,
 and of a setpoint behind a start that waits for its chain.
 
-**Cost.** [A round trip for each such write](what-the-fixes-cost.md).
+**Cost.** [A round trip for each such write](../decisions/what-the-fixes-cost.md).
 
 **Tried.** To let a setpoint go on after some seconds with no look. If no copy hears another, the valve then moves after all. A holder that withholds it is no worse off than one that has missed it.
 

@@ -22,7 +22,7 @@ With `max_input_age_ms = 5000` and that gateway away, one such start made an unr
 
 **Test.** `stories/overtaking.rs`, and `an_order_must_have_the_time_to_wait_behind_starts_that_read_across_gateways`.
 
-**Cost.** [A round trip for each release](what-the-fixes-cost.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.
+**Cost.** [A round trip for each release](../decisions/what-the-fixes-cost.md). A preview now says what it is for and how far it reaches, which is part of protocol 9.
 
 ## Chains of blocks
 
@@ -43,9 +43,9 @@ It also missed a loop's `track` conditions, a dose's interlock on an alarm (alar
 That also replaces the separate wait for another gateway's block, which a start gave up after queuing for twice `max_input_age_ms`.
 An alarm's delay, a ramp and the process are not waited for: the file asks for that time to pass before anything is forbidden.
 
-**Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip` and those after it, `stories/overtaking/chains.rs`, and the [`release` model](../docs/model-check.md).
+**Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip` and those after it, `stories/overtaking/chains.rs`, and the [`release` model](../../docs/model-check.md).
 
-**Cost.** [A cycle or two after a write to the chain](what-the-fixes-cost.md), and an order that cannot wait for that is not carried out.
+**Cost.** [A cycle or two after a write to the chain](../decisions/what-the-fixes-cost.md), and an order that cannot wait for that is not carried out.
 
 ## The blank state
 
@@ -58,7 +58,7 @@ A recent change from manual needs no date to take effect, so it waits on, and it
 
 ## What remains
 
-The stories are in `stories/overtaking/chains.rs`. The first two were open until [blocks ran in the order of their dependencies](blocks-run-in-order.md).
+The stories are in `stories/overtaking/chains.rs`. The first two were open until [blocks ran in the order of their dependencies](../decisions/blocks-run-in-order.md).
 
 - **`an-automatic-motor-waits-for-no-chain`.** M is in automatic, and needs P running and a written permissive. A stop of N, which trips P, is saved, and then the permissive. M starts and runs on, 12 times of 12, with no fault, whether N is behind its gateway or another.
   Only orders wait for a chain, and the permissive is none. It could be made to wait for the chains of the motors that read it. The story is `a_motor_in_automatic_goes_by_its_chain`.

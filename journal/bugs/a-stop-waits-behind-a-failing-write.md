@@ -34,5 +34,5 @@ With 16 blocks and 6% loss, two commands in three meet a lost request. The fault
 Such a line is not sound. The fault ends with the next command that gets through.
 
 In two runs of five all its motors then stopped. In the two such runs that we traced, no command had got through for over 4 s: each takes 16 reads, and a lost one brings a read-back of 16 more.
-So its outputs had been out of reach for `hold_ms` while its watchdog was fed, and the gateway wrote their safe values and said why, as [the guide](../docs/modbus.md#watchdogs) has it.
+So its outputs had been out of reach for `hold_ms` while its watchdog was fed, and the gateway wrote their safe values and said why, as [the guide](../../docs/modbus.md#watchdogs) has it.
 The test of that is `a_device_whose_every_command_ends_in_a_read_back_is_faulty_and_goes_to_its_safe_state`. Outputs at neighbouring addresses take one request.

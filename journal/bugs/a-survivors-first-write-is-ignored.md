@@ -5,7 +5,7 @@
 **Cause.** A survivor numbers its writes above all that it has seen. It sees what control has used only in the gateways' states, and took writes before those had come.
 
 **Fix.** A write of a point that such a state uses waits for its version until the state has come. A gateway that does not answer is waited for only for `max_input_age_ms`.
-Writes then [give way to what the survivor has missed](../docs/points.md#a-survivor), as before.
+Writes then [give way to what the survivor has missed](../../docs/points.md#a-survivor), as before.
 
 **Test.** `a_survivors_first_write_outranks_what_is_in_a_state_that_it_is_still_fetching`, which fails without it.
 

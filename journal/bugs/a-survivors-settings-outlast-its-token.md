@@ -1,7 +1,7 @@
 # A survivor's superseded setting is driven again after its token has ended
 
 **Showed.** B and C saved a write while A was cut off. A drove without it, under a token, which expired. C was dead. B then came back in reach of A alone, with its lease port open and its points port blocked.
-A was elected, and drove on the superseded setting for 27 s. No majority had confirmed it for over a minute, and [output ought to stop after 30 s](../docs/control.md#takeovers-and-restarts). With no token before it, nothing is driven.
+A was elected, and drove on the superseded setting for 27 s. No majority had confirmed it for over a minute, and [output ought to stop after 30 s](../../docs/control.md#takeovers-and-restarts). With no token before it, nothing is driven.
 
 **Cause.** A step under a token counts as confirmed, so that a survivor is exempt from `max_settings_age`, and the next holder had 30 s from the survivor's last step.
 [The rule for stand-ins](a-majority-stays-dark-after-a-token-has-ended.md) makes sure that the backers *have* every saved write, and not that they can pass it on.

@@ -23,5 +23,5 @@ With every sync delayed by 0.7 s, output stopped for 2.6 and 2.4 s when the hold
 
 **Cost.** None. It stands in for 30 s, like any other, so a disk that hangs for longer counts as failed.
 
-**The other cause** is a want of cores, which is [a limit](../README.md#limits). At the lowest priority beside four times as many busy threads as cores, one run of two had a gap of 2.55 s: the standby's process
+**The other cause** is a want of cores, which is [a limit](../../README.md#limits). At the lowest priority beside four times as many busy threads as cores, one run of two had a gap of 2.55 s: the standby's process
 took 0.7 s to start, and its vote then came 0.6 s late. At normal priority beside the same builds, and before this fix, the drill passed 30 of 30 with a longest gap of 1.37 s. So did `deep-queue`, with 0.51 s.

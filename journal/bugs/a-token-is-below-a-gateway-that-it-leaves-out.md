@@ -1,6 +1,6 @@
 # A token is below an epoch that a gateway which it leaves out has obeyed
 
-*Replaced by [floors](floors.md).*
+*Replaced by [floors](../decisions/floors.md).*
 
 **Showed.** In two stories, written to break [eras](a-lone-gateway-stays-dark-when-its-holder-dies-too.md) before they were released. In the first no disk was bad. A line split, and a gateway that restarted on the majority's side opened a new era.
 That side then died, and a token for the other side was in the old era, which breaks G2. In the second, a token left out two gateways of three, and its survivor restarted on its own disk. The third gateway came back from an image, took its siblings' word, and obeyed a lower epoch.

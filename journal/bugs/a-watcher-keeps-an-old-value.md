@@ -6,7 +6,7 @@ It also stayed for ever, silently, on a copy that was cut off and behind.
 **Cause.** A copy sends what differs from what it last sent, and does not know that this was dropped. The command left a copy only for a stale reading that it had shown.
 
 **Fix.** While any point's last reading was dropped, the command opens the watch again each second. The value that it shows turns `stale` if the dropped reading was not good, or the point has been behind for a second.
-[The API's guide](../docs/api.md#post-v1watch) tells other clients to open it again too.
+[The API's guide](../../docs/api.md#post-v1watch) tells other clients to open it again too.
 
 **Test.** Those in `commands/watching.rs`.
 

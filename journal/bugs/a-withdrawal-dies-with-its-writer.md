@@ -2,7 +2,7 @@
 
 **Showed.** B's write reaches C and fails, while C is cut off. B tells the others so and dies, or it only restarts. When C returns, the valve moves to the failed value.
 
-**Cause.** Only the writer told of a [withdrawal](a-write-that-failed.md), and only from memory.
+**Cause.** Only the writer told of a [withdrawal](../decisions/a-write-that-failed.md), and only from memory.
 
 **Fix.** Every copy that hears of one passes it on, and keeps it in its log until all the others have confirmed it. The `points` model already lets the writer's word arrive at any time, by any way, and after any restart.
 

@@ -25,7 +25,7 @@ What is left is about as often late as [any takeover after that silence](loss-af
 `and_to_a_claimant_that_was_elected_before_it_started` and `a_starting_copy_repeats_its_backing`.
 
 **Cost.** On a `provisional` line that has been dark for 0.8 s, a starting copy may make a candidate go above its ceiling though the others could have done without it. That takes an election, and a sync at each voter.
-So more [eras are opened on a starting copy's backing](../docs/protocol.md#eras).
+So more [eras are opened on a starting copy's backing](../../docs/protocol.md#eras).
 
 **Tried.** A copy that begins to vote long after its silence does not answer a pre-vote that it has just heard, but waits for the next. Its own questions bring that forward, to 50 ms at most unless one is lost.
 We had it answer at once. In 1,248 takeovers beside restarts on the lossy and congested networks, 21 were late instead of 19, and the mean was the same to a millisecond. So that was not kept.

@@ -1,11 +1,11 @@
 # A line's only gateway, with an empty disk, waits if a copy has restarted meanwhile
 
-*Replaced by [floors](floors.md).*
+*Replaced by [floors](../decisions/floors.md).*
 
 **Showed.** The gateway's disk was replaced, and one standby restarted on its own sound disk while the gateway was down. No token had ever been signed, and every node ran. The gateway got no command until `baton arbiter admit`.
 It is the same if every gateway of a line is emptied at once.
 
-**Cause.** A blank gateway takes the word only of [a copy that has heard it at work in this life](admitting-a-gateway.md#review).
+**Cause.** A blank gateway takes the word only of [a copy that has heard it at work in this life](../decisions/admitting-a-gateway.md#review).
 
 **Tried.** We let it take a restarted copy's word too, and have a new era opened, as a gateway with a fence does. The plain case was then driven. But in the second history below, the gateway obeyed epoch 68,719,476,738 and then 8,192. So we took that back.
 

@@ -1,6 +1,6 @@
 # An epoch falls when everybody who knew of a token has forgotten it
 
-*Replaced by [floors](floors.md).*
+*Replaced by [floors](../decisions/floors.md).*
 
 **Showed.** In simulation, a survivor and a line's only gateway both came back from images, and the gateway obeyed a lower epoch than the token's. So it did when a whole majority's clocks had stood still through the token.
 

@@ -17,7 +17,7 @@ Plants of both kept a saved value through rotations before and after the upgrade
 
 **Cost.** Two fields in a greeting, in protocol 8, and one more small file on such a line. Earlier releases refuse its disks, and after a rotation its `public-keys.toml`.
 An image of a node's own disk from before the upgrade is refused, unless it is just what the node adopted. A foreign disk that the other nodes refuse keeps its values, but may have been given this plant's identity by then.
-A rotation by an earlier release's program would lose the identity, and the nodes would refuse its keys: [the guide](../docs/nodes.md) says how to mend that, which worked when it was tried.
+A rotation by an earlier release's program would lose the identity, and the nodes would refuse its keys: [the guide](../../docs/nodes.md) says how to mend that, which worked when it was tried.
 
 ## The first start
 

@@ -6,7 +6,7 @@
 With the plant on one core beside ten busy programs, about one write in twelve was refused. Each refusal took over a second, none had reached the copy, and each time a thread of the adapter or of the client had waited for a core for over a second.
 
 **Fix.** The client asks again, as the guide tells it to, within the same four seconds. It may do so only if the kernel shows that such a thread waited for a core for half a second since the last answer,
-and that none of the adapter's [was at work for a whole second](checks-that-were-changed.md#an-opc-ua-client-that-asks-again).
+and that none of the adapter's [was at work for a whole second](../decisions/checks-that-were-changed.md#an-opc-ua-client-that-asks-again).
 So a write that strangers hold up, by keeping the adapter's thread *busy*, fails the test as before. The other stories that write beside an attack do the same.
 
 **Cost.** None. A host that is busier still ends the client's channel, which has only a second for its renewal.

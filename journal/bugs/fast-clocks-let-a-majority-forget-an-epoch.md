@@ -25,4 +25,4 @@ or handed over, beside one or two restarting standbys or an emptied disk; or a m
 
 A blackout's gap was counted from the last copy's start. No row of 96 runs had a mean more than 9 ms longer. Tokens were not measured: their voters are gateways, which have no tenure.
 
-**Tried.** [Four rules before this one](admitting-a-gateway.md#what-remains), which each asked only for one more fault. They left it to voters to remember, and voters restart. The claimant's memory is enough, since its restart ends its requests.
+**Tried.** [Four rules before this one](../decisions/admitting-a-gateway.md#what-remains), which each asked only for one more fault. They left it to voters to remember, and voters restart. The claimant's memory is enough, since its restart ends its requests.

@@ -1,6 +1,6 @@
 # Breaches that the checks would have passed
 
-**Showed.** [A second reading](a-second-reading-of-changed-checks.md) found four breaches that the outside check passed, and that no drill ever struck a holder in its first 1.2 s.
+**Showed.** [A second reading](../decisions/a-second-reading-of-changed-checks.md) found four breaches that the outside check passed, and that no drill ever struck a holder in its first 1.2 s.
 The audit and the simulator also excused more than any guide does.
 
 **Cause.** C1, C2 and C5 stopped judging an output at the top of its range, however it had got there. C6 owed nothing while control used a write that had failed. W1 let a watch take a value back.

@@ -12,7 +12,7 @@ and after twelve in a row the node is named among the waits. They go only to a n
 
 **Cost.** Two messages and a field, in protocol 8. With four gateways, about 10 kB/s on a line of three copies and 21 kB/s on one of five.
 
-**Since then.** That took 8 to 25 s. [The table of links](one-table-of-links.md) now sends a full heartbeat every 3 s with a short one beside it, so a loss shows at once, and twelve take about a second. A fault shows within 5 s, or 18 on
+**Since then.** That took 8 to 25 s. [The table of links](../decisions/one-table-of-links.md) now sends a full heartbeat every 3 s with a short one beside it, so a loss shows at once, and twelve take about a second. A fault shows within 5 s, or 18 on
 a slow network. The tests of the pings are replaced by `a_link_that_loses_only_long_datagrams_is_called_narrow_within_five_seconds_and_then_sound_again` and `a_lease_port_that_gets_only_short_datagrams_is_named_within_five_seconds`.
 
 **Tried.** To find it within 2 s, every short ping of the point plane was followed by a long one, and two lost in a row were enough. A line of five copies then sent 641 kB/s in place of 345, and at 10% loss it was `degraded` in 153 of 290 looks.

@@ -14,7 +14,7 @@ At first two tokens could take every item, which left a third no room for a whol
 
 **Then four tokens could still take every item,** and two or three the room for requests or references, since the first to come were served.
 
-**Fix of that.** A token that is within an equal share takes back from whoever has the most: [a subscription, a connection or a session ends](../docs/opc-ua.md#limits). Work that the library has begun cannot be ended,
+**Fix of that.** A token that is within an equal share takes back from whoever has the most: [a subscription, a connection or a session ends](../../docs/opc-ua.md#limits). Work that the library has begun cannot be ended,
 so there a refusal leaves a claim, which the others' next requests must respect.
 
 **Test.** `the_viewer_with_the_most_items_gives_an_operator_room_for_its_line_and_is_told`, `viewers_who_never_finish_browsing_do_not_keep_an_operator_from_it`,

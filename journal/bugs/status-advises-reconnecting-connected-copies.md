@@ -4,7 +4,7 @@
 
 **Cause.** It listed the copies that do not vote, in words about copies that do not answer.
 
-**Fix.** `379ee99` made it name only the silent ones. If there are none, it says whose ceilings are lost, and gives the `baton arbiter grant --reseed` that ends the wait. [An earlier entry](late-reviews.md) still listed it as open.
+**Fix.** `379ee99` made it name only the silent ones. If there are none, it says whose ceilings are lost, and gives the `baton arbiter grant --reseed` that ends the wait. [An earlier entry](../decisions/late-reviews.md) still listed it as open.
 
 **Test.** `a_line_that_has_lost_most_ceilings_starts_again_as_its_status_advises`, on real processes.
 

@@ -10,7 +10,7 @@ In seeds 553171011, 771000752 and 81284253 the lease came after 1.5 to 1.8 s, an
 
 Seeds 1400922180 and 2227001098 are later ones of this kind, late by 0.12 s and by 3 ms.
 
-**Cause.** The copy's silence takes 1.5 s, or 1.67 on that clock. Then come nine hops at the least, one after another: it recalls the epoch, answers the gateways, they report their [floor](../docs/protocol.md#eras), a candidate claims an epoch above that, fences and gets its lease, and commands.
+**Cause.** The copy's silence takes 1.5 s, or 1.67 on that clock. Then come nine hops at the least, one after another: it recalls the epoch, answers the gateways, they report their [floor](../../docs/protocol.md#eras), a candidate claims an epoch above that, fences and gets its lease, and commands.
 A hop takes 30 ms on average on that network, and one in ten is lost. A pre-vote and the gateways' complaints add to them.
 
 Safety rests on that order. A gateway that is out of hearing may still be driven on the vote of the copy's last life, so the silence cannot be cut short.
@@ -64,4 +64,4 @@ A pre-vote could say that its sender has heard no majority's ceilings, so that i
 
 ## With floors
 
-A starting copy now gives the gateways [their floor](floors.md) during its silence. After a blackout, none of 24 congested runs is late on true clocks, and 8 are with the slow one, by up to 93 ms.
+A starting copy now gives the gateways [their floor](../decisions/floors.md) during its silence. After a blackout, none of 24 congested runs is late on true clocks, and 8 are with the slow one, by up to 93 ms.

@@ -1,12 +1,14 @@
 # A gateway with an old disk
 
+*Replaced by [floors](floors.md).*
+
 ## The problem
 
 Accepted epochs must never fall at a gateway. A majority's epoch proves itself, since its certificate is fresh. A token's does not: the majority may never have heard of it.
 So a gateway that had obeyed a survivor, came back with an old disk, and heard from nobody who knew, obeyed the returning majority at a lower epoch.
 
 The model check showed this, and so did the simulator (seed 137443). We had called it a limit, and kept the simulator's random faults away from it. That was wrong: the promise has no such
-condition, and an old disk is one of the faults that it is meant for. On real processes [the outside check](../checks/outside/REPORT.md) then broke it on purpose in 11 of 12 tries, over six variants.
+condition, and an old disk is one of the faults that it is meant for. On real processes [the outside check](../../checks/outside/REPORT.md) then broke it on purpose in 11 of 12 tries, over six variants.
 
 ## What can be had
 
@@ -33,7 +35,7 @@ on the word of half the gateways.
 - `a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings` tells the story.
 
 One check had to claim less. The audit owed a restarted gateway output after two leases, whoever was away. On lines of three or more it now owes it once the gateway reaches a sibling
-or every copy. That gives up some time, in a triple fault, for a right answer. [Promises](../docs/promises.md) lists what remains.
+or every copy. That gives up some time, in a triple fault, for a right answer. [Promises](../../docs/promises.md) lists what remains.
 
 ## Waiting for every sibling: built, and not kept
 

@@ -1,7 +1,7 @@
 # A queue keeps the order
 
 ## The problem
-Two cases of [the deep queue](a-burst-fills-a-deep-queue.md#what-remains) needed no storm: a takeover on a link with a quarter to spare that also loses 2%, and a gateway that returns to a recipe of 5,000 points.
+Two cases of [the deep queue](../bugs/a-burst-fills-a-deep-queue.md#what-remains) needed no storm: a takeover on a link with a quarter to spare that also loses 2%, and a gateway that returns to a recipe of 5,000 points.
 Their datagrams had never been counted by kind. Counted, most of both were pieces of one state, sent over and over: up to 520 kB/s on a link of 100.
 
 A piece was sent again when a timer ran out. There were three kinds of timer, chosen by whether the gateway had lately seen a loss, and the queue's own overflow was such a loss.
@@ -22,7 +22,7 @@ Simulated takeovers behind 1.5 s of buffer with a quarter to spare, on 120 lines
 
 | Runs over 2 s, and the longest gap | 2% loss | 5% loss |
 |---|--:|--:|
-| Timers, with [the new detector](../docs/failure-detection.md) | 25, 4.3 s | 31, 6.4 s |
+| Timers, with [the new detector](../../docs/failure-detection.md) | 25, 4.3 s | 31, 6.4 s |
 | 6 KiB of blind repeats on any lossy link | 8, 2.8 s | 20, 4.2 s |
 | 3 KiB | 5, 2.8 s | 9, 3.4 s |
 | None | 0, 1.3 s | 1, 2.8 s |

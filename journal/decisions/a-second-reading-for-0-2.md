@@ -34,7 +34,7 @@ The tests were matched by name and body, so that none inside a crate was missed.
 
 ## The limits
 
-Each row of [the page](../docs/limits.md) was planned as a limit, but for these.
+Each row of [the page](../../docs/limits.md) was planned as a limit, but for these.
 
 - **`a-frozen-gateway-overdoses-unawares`** also covers a sound clock that stays out of reach. Every node that the gateway hears then sees a sound dose beside a dead copy, so that stands.
 - **`a-second-lost-disk-hides-a-generation`** stands: no node in reach remembers the token.

@@ -86,7 +86,7 @@ With every output of the test rig frozen in the sound record, C1, C2, C5, C6 and
 | The fuzz target `disks` | As strict. A version contains its life's id, which is 64 random bits, so one id for both lives let them make the same version, as no real restart does. The assertion stands, and the input is kept as a seed. The old failure was not run again |
 | Control's rig: a restarted gateway forgets its safe state | Stricter. So does a real one, and control is now told less. A search found no older test that restarts between the safe state and the next step. The new test would pass if control did nothing; `an_order_that_was_given_while_control_was_down…` shows that the same valve stays open when it should |
 
-These were the gaps, which [have since been closed](gaps-in-the-checks.md). The first three were shown by doctoring the sound record, which then broke no check.
+These were the gaps, which [have since been closed](../bugs/gaps-in-the-checks.md). The first three were shown by doctoring the sound record, which then broke no check.
 
 | Check | What passes | Why |
 |---|---|---|

@@ -3,7 +3,7 @@
 *Most of this has been [replaced by something simpler](only-saved-values.md), which leaves no exception.*
 
 **Problem.** Reads from one copy must never go backward. A copy that restarts usually keeps that promise by catching up from a majority, but a
-survivor has none. We had written that down as an exception, and [the outside check](../checks/outside/REPORT.md) counted 6,792 values that went back under it.
+survivor has none. We had written that down as an exception, and [the outside check](../../checks/outside/REPORT.md) counted 6,792 values that went back under it.
 A wrong answer is no less wrong for being documented, so we set out to close as much of the exception as could be closed.
 
 ## The cases
@@ -65,7 +65,7 @@ lost disk can catch up while its token still stands, and it then showed saved va
 until the token has ended.
 
 That was still not all. The refusal lived in memory, while catching up cleared the mark on the disk, so one more restart and one more token showed the saved value after all. A second reader found it with a story.
-We first meant to leave it as an exception, since the copy must show that value anyway once it is `serving`. Then [the outside check](../checks/outside/REPORT.md) brought it about on real processes, in 2 tries of 12.
+We first meant to leave it as an exception, since the copy must show that value anyway once it is `serving`. Then [the outside check](../../checks/outside/REPORT.md) brought it about on real processes, in 2 tries of 12.
 Keeping the old mark until the token ends would have counted a sound disk as lost, and a second loss could then have stopped the line. So a disk that has caught up is marked *mended*: sound for every purpose but a survivor's reads.
 
 The next reading found two faults in that. Renewing a token ended one survival 70 ms before the next began, which took the mark away. We twice tried to keep the copy a survivor across that gap (`05c05e4`, `8d55836`), and each time a second reader broke it: with a full disk, with a reseeding token, with a token that was slow.

@@ -1,7 +1,7 @@
 # A whole line over Modbus
 
 The only figures for Modbus came from a script that was not kept, and there were none for scraping. So `baton bench` got `--modbus` and `--scrape`.
-[The table](../docs/benchmarks.md#what-each-option-costs) is in the documentation.
+[The table](../../docs/benchmarks.md#what-each-option-costs) is in the documentation.
 
 - **Every sensor is on the device.** The plan was to put only control's inputs there, but a gateway is real or simulated as a whole, and that rule
   is worth more than a lighter benchmark. So each gateway makes about 90 requests a cycle, and a line's gateways take 14.0% of a core instead of 2.0%.

@@ -49,8 +49,8 @@ Control's replies have no writer to withdraw them. They are only ever written ba
 
 ## What remains
 
-Later changes closed the cases in which [a cut heals](a-failed-write-lands-when-a-cut-heals.md), [anybody knows of the failure](a-withdrawal-dies-with-its-writer.md), [even after a blackout](a-failed-write-lands-after-a-blackout.md),
-or [the writer returns first](a-write-lands-late-after-its-writer-restarts.md). What was left is a helper that regains a majority before it meets any copy that knows:
+Later changes closed the cases in which [a cut heals](../bugs/a-failed-write-lands-when-a-cut-heals.md), [anybody knows of the failure](../bugs/a-withdrawal-dies-with-its-writer.md), [even after a blackout](../bugs/a-failed-write-lands-after-a-blackout.md),
+or [the writer returns first](../bugs/a-write-lands-late-after-its-writer-restarts.md). What was left is a helper that regains a majority before it meets any copy that knows:
 
 - If the copies in its reach could be the rest of a majority that saved the write, no design can tell, as shown above. With three copies and the writer away, that is always so.
-- Otherwise, as can be on a line of four or five, they now [deny the write, and the helper drops it](a-failed-write-lands-though-most-never-had-it.md).
+- Otherwise, as can be on a line of four or five, they now [deny the write, and the helper drops it](../bugs/a-failed-write-lands-though-most-never-had-it.md).

@@ -52,7 +52,7 @@ A new plant is not among them, because `init` writes each fence. `status` names 
 ## How it is checked
 
 The `token` model was changed first. It now has the survivor's disk, any number of bad gateway disks, reminders and passes. It holds with both gateways and the survivor blank at once, and with a gateway left out.
-It also holds on *any* clocks while both gateways lose their disks, which was a stated limit. [The bounds](../docs/model-check.md) are with the others. Each of the five new rules breaks G1 when it is left out.
+It also holds on *any* clocks while both gateways lose their disks, which was a stated limit. [The bounds](../../docs/model-check.md) are with the others. Each of the five new rules breaks G1 when it is left out.
 
 The simulator's storms may now take the survivor's disk together with a gateway's, and roll back one of two gateways. They sign passes at random, and deliver them late and twice.
 `stories/forgetting.rs` has the stories, and `commands/arbiter.rs` the first case on real processes. The outside check has no exception to this promise any more.
@@ -81,7 +81,7 @@ Two checks of the older rules used a lone blank gateway, which the new rule now 
 
 ## What remains
 
-This was before [eras](an-image-can-hide-a-generation.md), which closed the first two for most tokens.
+This was before [eras](../bugs/an-image-can-hide-a-generation.md), which closed the first two for most tokens.
 
 The first three need a gateway whose data *and* log are both old, so that it has no sign of having forgotten, and a token that no majority has followed yet.
 In each, the gateway sees exactly what it sees after a harmless restart, so a design can close it only by waiting in that restart too.
@@ -97,7 +97,7 @@ The last two break the operator's word that a gateway which is left out stays is
 
 A pass is as good as the arbiter's count. If `arbiter/grants` is lost too, it carries only what the copy that asked knows.
 
-One limit had nothing to do with tokens, and [has since been closed](fast-clocks-let-a-majority-forget-an-epoch.md). With clocks beyond the margin, a copy's silent start can end before its last life's vote arrives. Two such restarts in one takeover let a
+One limit had nothing to do with tokens, and [has since been closed](../bugs/fast-clocks-let-a-majority-forget-an-epoch.md). With clocks beyond the margin, a copy's silent start can end before its last life's vote arrives. Two such restarts in one takeover let a
 majority forget an epoch, and a gateway that then loses its fence obeys the older one (15 steps, in the `lease` model).
 
 These rules were built into a copy of that model, on any clocks, with one gateway. None went into the product.

@@ -4,7 +4,7 @@
 
 `scripts/soak DIR` ran 60 mixed lines at `5446192` for an hour, on 12 cores of a 32-core virtual machine. The other 20 cores, and the same disk, were busy with builds and tests throughout. The audit was clean.
 
-![Memory and disk through the hour](../docs/soak.svg)
+![Memory and disk through the hour](../../docs/soak.svg)
 
 | | Target | Found | |
 |---|---|---|---|

@@ -17,7 +17,7 @@ That is enough while all blocks move together. But congestion leaves each copy w
 | The same, naming 32 | 26 |
 | Going through the whole stream with one peer after another (`d9050da`) | 45, within 4 s |
 
-[The outside check](../checks/outside/REPORT.md) then tried it on ten machines. Of 475,875 dead gateways' sensors, 10,668 differed between copies before, and none does now.
+[The outside check](../../checks/outside/REPORT.md) then tried it on ten machines. Of 475,875 dead gateways' sensors, 10,668 differed between copies before, and none does now.
 It also showed what remains: a copy that restarts takes no first value from a peer, lest its reads go backward, so it has none for what it had not fetched when the gateway died. G7 now says so.
 
 Peers could instead have sent each other every block's mark, but that is 360 marks for each stream. The sweep needs nothing new on the wire.

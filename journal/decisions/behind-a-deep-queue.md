@@ -1,5 +1,7 @@
 # Behind a deep queue
 
+*Partly replaced by [the carousel](a-carousel-for-displays.md): how sensors are fetched.*
+
 **Problem.** [The point plane makes room](sharing-a-congested-network.md) when it sees loss. A deep queue loses nothing, and only delays. We counted the plane's bytes on virtual time,
 for five copies under the standard load, as a multiple of their healthy traffic:
 
@@ -32,7 +34,7 @@ The drill then passed twelve times running on one and six lines, and once on six
 - **A first window of four pages,** to soften a blackout, made catching up on a lossy network too slow for two stories. It was taken out.
 
 ## What is left
-The first paragraph has [since been mended](a-line-never-leaves-its-own-queue.md).
+The first paragraph has [since been mended](../bugs/a-line-never-leaves-its-own-queue.md).
 
 The lease plane is now the larger part. At round trips of 0.3 to 1 s it sends 200 to 380 kB/s a line, against 62 in health and a cap of 365, while the point plane sends 50 to 130.
 Elections succeed but their commands come too late, and each new fence lets a gateway repeat its scans ten times more. That is why recovery is slow, and the drill's last takeover has little margin.

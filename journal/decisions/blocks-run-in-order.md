@@ -1,6 +1,6 @@
 # Blocks run in the order of their dependencies
 
-**Problem.** Motors ran first, then loops, then alarms, each in the order of the file. So a trip moved along a chain of blocks by about one in each cycle, and [a start had to wait](a-start-overtakes-its-permissive.md#chains-of-blocks)
+**Problem.** Motors ran first, then loops, then alarms, each in the order of the file. So a trip moved along a chain of blocks by about one in each cycle, and [a start had to wait](../bugs/a-start-overtakes-its-permissive.md#chains-of-blocks)
 until the holder saw its chain at rest. That left two bugs, with no fault needed for either. A motor in automatic, which has no order that could wait, started on a permissive that was about to go. And of thirty motors that were
 started in a row, each needing the one before, 26 ran before the deadline passed. Calculations and programs would have made every chain longer.
 

@@ -13,7 +13,7 @@ is it as strict as before, and was the change fair? Most first versions were nev
 | `stall_command` holds only datagrams of 200 bytes or more (`5207711`) | Yes: a rejection is still demanded | Yes. If the size stops telling a command apart, the drill fails and does not pass in silence. The same commit dropped the hooks on `sendmsg` and `sendmmsg`, which is harmless while nodes use `sendto` |
 | `recover` waits for one holder to last a usable lease (`5207711`) | For each scenario, yes: its fault now hits the real holder. But no drill now strikes in the first 1.2 s after a recovery | Yes: the failure was "G4 not exercised". The needless election behind it is real and remains, as [its journal](what-the-drills-found.md) says. The outside check does strike that early |
 | Nodes are spawned without a fork (`e7fa9de`) | Yes: no scenario or limit changed, and a crowded machine is reported but not excused | Yes. The fork added a 2 s blackout that was on no record |
-| `control-state` claims less after gateways lose power | **No**, for two outputs and the ramp; the rest is as before, and a power cut of the copies was added | For the ramp, yes: the simulated reactor restarts. The outputs are Baton's doing too: a latched or manual loop adopts whatever a restarted gateway reads back. That was unsaid, and [is now stated](../docs/control.md#takeovers-and-restarts) |
+| `control-state` claims less after gateways lose power | **No**, for two outputs and the ramp; the rest is as before, and a power cut of the copies was added | For the ramp, yes: the simulated reactor restarts. The outputs are Baton's doing too: a latched or manual loop adopts whatever a restarted gateway reads back. That was unsaid, and [is now stated](../../docs/control.md#takeovers-and-restarts) |
 | `an_upgrade` runs on a Modbus device | Yes: it still demands a running pump | Yes, for the same reason as the ramp |
 | `a_thief` waits 3 s and bounds `silent_ms` | Stricter: the thief must never have been heard | Yes. A link is not called silent at once |
 | `prometheus` runs with `--takeover wait` | Yes | Yes. The alert is for gaps over 0.5 s, and a fence makes none |
@@ -22,7 +22,7 @@ is it as strict as before, and was the change fair? Most first versions were nev
 
 ## The simulator
 
-| Change | As strict? | Fair? | In [the promises](../docs/promises.md) |
+| Change | As strict? | Fair? | In [the promises](../../docs/promises.md) |
 |---|---|---|---|
 | The storm avoids two ways to forget a token | **No: G1 is narrower.** It also avoids more than the limit needs: any old gateway disk in that time, even with siblings in reach. A story and the model cover that case | Yes, as a stated limit and not as a fix | note 2 |
 | A gateway suspended while starting gets two leases from waking | Slightly less. It is recorded as a stall, whose end also restarts G4's count at the other gateways | Yes | a starting gateway's two leases were missing; now note 3 |
@@ -42,7 +42,7 @@ is it as strict as before, and was the change fair? Most first versions were nev
 
 ## The outside check's own changes
 
-No check was loosened. Its recorder was mended twice after a failure; both are in [its report](../checks/outside/REPORT.md#findings).
+No check was loosened. Its recorder was mended twice after a failure; both are in [its report](../../checks/outside/REPORT.md#findings).
 A third reader judged those two, and the changes below them, which nobody had read.
 
 | Change | As strict? | Fair? |
@@ -69,7 +69,7 @@ Such a copy can win the lease, but it cannot compute: that needs a majority's sn
 the two took turns at holding the outputs, and the safe state came 3 s after the kill. So the wait is right, and ends when its cause does.
 
 It narrows the gap and does not close it. "Level" is timed by when a heartbeat or snapshot arrives, not by when it was sent, and a provisional
-copy skips the wait. [The promises](../docs/promises.md) now say which writes G5 is certain of. The simulator does not run this code: one unit test and the outside check do.
+copy skips the wait. [The promises](../../docs/promises.md) now say which writes G5 is certain of. The simulator does not run this code: one unit test and the outside check do.
 
 ## A starting gateway, and three new outside checks
 
@@ -128,7 +128,7 @@ Each was judged by someone who did not make the change.
 
 | Change | As strict? | Fair? |
 |---|---|---|
-| The outside check's T6 does not ask a handover to wait for a gateway that has just started | On a whole line, yes. It excuses only a gateway that started within two leases, has obeyed nobody since, and is not in the answer's `driven`. Some gateway must still have moved. The record that failed has no `driven`, so only later ones test that clause | Yes. T6 is for a whole line, and this one was not: a gateway had started 1.6 s before the answer, and obeyed the new holder 88 ms after it. The other three already did. The recorder had called the line whole 0.3 s after that start. [The API's document](../docs/api.md#post-v1handover) did say "once the gateways obey", which was too much, and is corrected |
+| The outside check's T6 does not ask a handover to wait for a gateway that has just started | On a whole line, yes. It excuses only a gateway that started within two leases, has obeyed nobody since, and is not in the answer's `driven`. Some gateway must still have moved. The record that failed has no `driven`, so only later ones test that clause | Yes. T6 is for a whole line, and this one was not: a gateway had started 1.6 s before the answer, and obeyed the new holder 88 ms after it. The other three already did. The recorder had called the line whole 0.3 s after that start. [The API's document](../../docs/api.md#post-v1handover) did say "once the gateways obey", which was too much, and is corrected |
 | The story of a renewed token reads every millisecond, and not once (`05c05e4`) | Stricter. It fails with that commit's change to the elector undone | It had passed while the fault remained |
 | The story of a survivor's old disk names its backup (`05c05e4`) | Stricter. It now fails without the call to `creep` | It had drawn a backup at random, and passed without that call |
 
@@ -172,8 +172,8 @@ Each of these changes to the outside check was judged by someone who did not mak
 | Change | As strict? | Fair? |
 |---|---|---|
 | P1 owes `serving` all that was saved before the copy last said anything else (`828a281`) | Stricter: it only adds a later time to those that counted | It had not failed |
-| S3 lets a former survivor say `provisional` on a strict line (`828a281`) | **No:** a request for a token that was *refused* excused the copy too. **Mended** | Yes. [The guides say so](an-ex-survivor-says-serving.md), and P1 still judges its reads |
-| C2 allows the glide of a ramp that restarts from under 0.5% (`04a790e`) | **No:** it allowed that after any restart, however short, from any such output, and upward too. **Mended:** the gap must be long, the output where it was, and the glide downward | Yes. In the record that failed, the ramps that glide had stood for over 3 s, and went on from just where they stood, as [the guide](../docs/control.md#takeovers-and-restarts) says |
+| S3 lets a former survivor say `provisional` on a strict line (`828a281`) | **No:** a request for a token that was *refused* excused the copy too. **Mended** | Yes. [The guides say so](../bugs/an-ex-survivor-says-serving.md), and P1 still judges its reads |
+| C2 allows the glide of a ramp that restarts from under 0.5% (`04a790e`) | **No:** it allowed that after any restart, however short, from any such output, and upward too. **Mended:** the gap must be long, the output where it was, and the glide downward | Yes. In the record that failed, the ramps that glide had stood for over 3 s, and went on from just where they stood, as [the guide](../../docs/control.md#takeovers-and-restarts) says |
 
 ## An allowance for late runs
 
@@ -181,11 +181,11 @@ This was judged by someone who did not make the change.
 
 | Change | As strict? | Fair? |
 |---|---|---|
-| `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` ceased to be an expected failure, and allowed 6 late runs of 100 on the congested network (`a8630c15`) | **No.** About 1 in 100 was still late, and passed with no known issue's name on it. **Mended:** it has its old form again, which allows none and is expected to fail | No. Each late run breaks G4, however few there are. The fix behind it [was undone](waiting-gateways-are-driven-late.md#when-only-the-copies-have-restarted) for another reason |
+| `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` ceased to be an expected failure, and allowed 6 late runs of 100 on the congested network (`a8630c15`) | **No.** About 1 in 100 was still late, and passed with no known issue's name on it. **Mended:** it has its old form again, which allows none and is expected to fail | No. Each late run breaks G4, however few there are. The fix behind it [was undone](../bugs/waiting-gateways-are-driven-late.md#when-only-the-copies-have-restarted) for another reason |
 
 ## An OPC UA client that asks again
 
-[The change](an-opc-ua-test-fails-on-a-busy-host.md) (`af825e1f`) was judged by someone who did not make it. It is **fair**: the adapter must refuse a write that is a second old, whoever held it up.
+[The change](../bugs/an-opc-ua-test-fails-on-a-busy-host.md) (`af825e1f`) was judged by someone who did not make it. It is **fair**: the adapter must refuse a write that is a second old, whoever held it up.
 On an idle host it was as strict, since no thread waits for a core there. On a busy one it was **not as strict**, in two ways, and both are **mended**:
 
 - A thread that strangers keep at work also waits for its core, so the excuse covered the very fault that the stories look for. It now holds only if no thread of the adapter ran for a second.
@@ -195,7 +195,7 @@ This was found by reading, and not with a faulty adapter. One case is still excu
 
 ## Two stories of a certificate that is now forbidden
 
-[A vote now counts only from a tenure that is older than its request](fast-clocks-let-a-majority-forget-an-epoch.md). Two stories staged a certificate that broke that rule, to show that other rules made it harmless.
+[A vote now counts only from a tenure that is older than its request](../bugs/fast-clocks-let-a-majority-forget-an-epoch.md). Two stories staged a certificate that broke that rule, to show that other rules made it harmless.
 Someone who did not change them (`a048ddb7`) judged them, and removed the rules that cite them.
 
 | Check | As strict? |
@@ -214,7 +214,7 @@ This was judged by someone who did not make the change.
 
 | Change | As strict? | Fair? |
 |---|---|---|
-| `a_stop_and_a_setpoint_do_not_wait_…` required such a holder to use a setpoint within 110 ms. It now requires that of a hand station, and the setpoint within 400 ms of the link's return (`c2a1b9d4`) | **No,** for the setpoint. The stop and the start are judged as before. The 110 ms still hold for a setpoint behind a start that waits for its chain, and `nor_does_it_at_a_holder_that_nobody_hears` requires it to be used though the link never returns | Yes, and it cannot be restored. That holder is told the same whether or not it has missed a change to manual, and if it has, [to use the setpoint moves the valve for good](a-setting-overtakes-a-halt.md). [The cost is recorded](what-the-fixes-cost.md) |
+| `a_stop_and_a_setpoint_do_not_wait_…` required such a holder to use a setpoint within 110 ms. It now requires that of a hand station, and the setpoint within 400 ms of the link's return (`c2a1b9d4`) | **No,** for the setpoint. The stop and the start are judged as before. The 110 ms still hold for a setpoint behind a start that waits for its chain, and `nor_does_it_at_a_holder_that_nobody_hears` requires it to be used though the link never returns | Yes, and it cannot be restored. That holder is told the same whether or not it has missed a change to manual, and if it has, [to use the setpoint moves the valve for good](../bugs/a-setting-overtakes-a-halt.md). [The cost is recorded](what-the-fixes-cost.md) |
 
 ## Tests that depended on their host
 

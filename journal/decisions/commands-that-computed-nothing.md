@@ -40,7 +40,7 @@ With nothing else changed, five of the simulator's 2,061 fixed seeds broke G4: 3
 
 `2895020` differs from the commit before it only in its log and its checks. Sixty lines of 3, 4 and 5 copies, on a virtual machine
 with 32 cores, under the standard load with its new recipe. Each round strikes every line's holder at the same moment.
-Three runs each, in order; [the data](../results/runs.csv).
+Three runs each, in order; [the data](../../results/runs.csv).
 
 | Network | Failures a run | Median, ms | p99 | Worst | Cores | Audit |
 |---|---|---|---|---|---|---|
@@ -73,9 +73,9 @@ A gap says when commands come back, and nothing of whether they are right. `scri
 of each kind and 1% of noise on every sensor. One line is left alone. The other goes through 1,000 takeovers in 630 s: 250 each of kills, stalls, handovers
 and cuts. The next fault waits until every gateway has a computed command from a new holder, so every loop sees all 1,000. Errors are of the process's true values, and not of the noisy readings.
 
-![Eight levels through a thousand takeovers, and on an undisturbed twin](../docs/takeovers.svg)
+![Eight levels through a thousand takeovers, and on an undisturbed twin](../../docs/takeovers.svg)
 
-At `2895020`, on a machine that was busy with other work ([the data](../results/takeovers/baseline)):
+At `2895020`, on a machine that was busy with other work ([the data](../../results/takeovers/baseline)):
 
 | Loop | Integrated error, % of span × s | The twin's | Excess, with its 95% margin | Worst drift at the end, % of span | The twin's |
 |---|---|---|---|---|---|

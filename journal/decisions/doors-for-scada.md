@@ -1,5 +1,7 @@
 # Doors for SCADA and historians
 
+*Partly replaced by [programs of their own](doors-of-their-own.md): running inside the copy.*
+
 *This is the first design. The doors have since become [programs of their own](doors-of-their-own.md).*
 
 A plant wants OPC UA and Sparkplug B. Both bring large libraries, and one takes connections from strangers, inside the process that drives the line.

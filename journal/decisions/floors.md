@@ -1,7 +1,7 @@
 # Every gateway takes a floor
 
 **Choice.** A starting gateway asks a majority of copies what they have promised, and obeys a majority only from the next era on, whatever its disk holds.
-Tokens stay at the top of an era that a majority has won. This replaces [the arbiter's pass](admitting-a-gateway.md), and [the seal, the fence's second copy and most generations](an-image-can-hide-a-generation.md).
+Tokens stay at the top of an era that a majority has won. This replaces [the arbiter's pass](admitting-a-gateway.md), and [the seal, the fence's second copy and most generations](../bugs/an-image-can-hide-a-generation.md).
 
 ## The problem
 
@@ -28,7 +28,7 @@ The old rule kept a token from ever falling, and made majorities wait. The new o
 
 ## The model
 
-`eras` has tokens, reseeds, lost and old disks, copies that restart and stand in, and no clock. 15 rules are removed in turn, and [each breaks it](../docs/model-check.md#what-each-rule-prevents).
+`eras` has tokens, reseeds, lost and old disks, copies that restart and stand in, and no clock. 15 rules are removed in turn, and [each breaks it](../../docs/model-check.md#what-each-rule-prevents).
 `token` lost its starting rules, twelve of eighteen, and went from 3.5 million states to 0.4. Rule 9 and the relay bear only on speed, and have stories in the simulator instead.
 
 **The price,** each shown by the model:

@@ -32,7 +32,7 @@ The HTTP target runs a real line in its own process and talks TCP to it, so hype
 | Modbus, HTTP | only faults of the targets themselves: timers that Tokio had no chance to free, and a SIGPIPE | |
 
 ## After protocol 8 and format 5
-Every target ran for about ten minutes before eras came, which found [one bug](a-made-up-answer-ends-a-copy.md). These ran again as the messages and files went on changing, and found nothing.
+Every target ran for about ten minutes before eras came, which found [one bug](../bugs/a-made-up-answer-ends-a-copy.md). These ran again as the messages and files went on changing, and found nothing.
 The last two minutes of the first four were on code that had eras, deflated patches and the enquiries of held-up writes.
 
 | Target | Minutes | Cases |
@@ -57,4 +57,4 @@ The log that `disks` doctors now has an inherited setting. These short runs foun
 | `point_messages` | 16 | 396,765 |
 | `disks` | 2 | 2,658,450 |
 
-[The guide](../docs/security.md#checks) has the totals of the full runs. All figures here are from a machine that was shared, and usually had more threads running than cores.
+[The guide](../../docs/security.md#checks) has the totals of the full runs. All figures here are from a machine that was shared, and usually had more threads running than cores.

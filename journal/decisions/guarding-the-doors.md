@@ -1,6 +1,6 @@
 # Guarding the doors
 
-[The guide](../docs/security.md) says what is guarded. This says why it is done that way. Every figure here was taken on a
+[The guide](../../docs/security.md) says what is guarded. This says why it is done that way. Every figure here was taken on a
 busy shared machine, with a development build, so read them as rough.
 
 ## New keys without a restart

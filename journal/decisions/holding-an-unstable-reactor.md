@@ -1,5 +1,7 @@
 # Holding an unstable reactor
 
+*Partly replaced by [the committed state](state-travels-with-the-command.md): how a successor takes up a loop.*
+
 **Problem.** The reactor's temperature loop sets its jacket's, which strokes a cooling and a steam valve. An error doubles every
 15 s, and the cascade multiplies any bump or noise on its way to the valves.
 

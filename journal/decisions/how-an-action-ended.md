@@ -39,7 +39,7 @@ record's stamp with the gateway's present one, and refuses if they are further a
 
 ## What remains
 - A client that looks only at `state` does not see `repeat`.
-- A dose's time then counted from its acceptance. It now [counts from the write that opens it](../docs/modbus.md#doses).
+- A dose's time then counted from its acceptance. It now [counts from the write that opens it](../../docs/modbus.md#doses).
 - `ran_ms` is the gateway's knowledge. A real device that loses its gateway goes on until its watchdog trips.
 - With the log lost as well, a running dose becomes `unknown`.
 

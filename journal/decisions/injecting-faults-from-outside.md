@@ -47,7 +47,7 @@ verdict now says how late the relay was.
 
 ## Clocks, disks and one thread: a preloaded library
 `libfaketime` hangs Rust's timed waits: they hand the kernel an absolute deadline on `CLOCK_MONOTONIC`, which it bends. A time
-namespace gives an offset but no rate. So we wrote our own, [`checks/preload`](../checks/preload/src/lib.rs). It bends
+namespace gives an offset but no rate. So we wrote our own, [`checks/preload`](../../checks/preload/src/lib.rs). It bends
 `CLOCK_MONOTONIC_RAW` and `CLOCK_BOOTTIME`, the only two that time a lease, and leaves `CLOCK_MONOTONIC` true. Its settings are atomics in
 a mapped file, so a fault starts without any signal, and a clock that changes its rate makes no step.
 

@@ -11,11 +11,11 @@ readings, so nobody outside can run control again beside it.
 | A Modbus device of our own, which knows what it was asked | It would be exact, but it is a second plant to write, and it changes the gateway's timing |
 | **Add a unit whose sensors are constant, or copy an actuator** | Chosen. The right output then follows from the log alone. It needs only the line's file, and rides along in every episode |
 
-[The rig](../checks/outside/README.md#the-test-rig) has 13 actuators behind each gateway. Its pump trips on a level that it fills itself, so trips
+[The rig](../../checks/outside/README.md#the-test-rig) has 13 actuators behind each gateway. Its pump trips on a level that it fills itself, so trips
 go on happening while no write can be saved. With a written point as the cause, the faults that matter most would have stopped the test.
 
 **Does it tell?** On one schedule, with the same 112 takeovers at a gateway, `2895020` broke C1 2,467 times and C2 113 times, and `f54dae7` neither.
-[The report](../checks/outside/REPORT.md#can-it-fail) has the rest. C8 and P13 have failed only on doctored records.
+[The report](../../checks/outside/REPORT.md#can-it-fail) has the rest. C8 and P13 have failed only on doctored records.
 
 **Wrong guesses.** All showed on the first run. The record was judged again, not made again.
 
@@ -25,4 +25,4 @@ go on happening while no write can be saved. With a written point as the cause, 
 - The first exception to C7, for a latch that had no time to be saved, allowed 2 s. That hid the first real finding, in which the latch was 1 s old. Narrowed to 0.5 s, it hid the third.
   Baton no longer needs it, and it is gone.
 
-**What it found** is in [the report](../checks/outside/REPORT.md#findings), from finding 21 on. All the faults in control lay at a gateway's restart, where G9 promises least.
+**What it found** is in [the report](../../checks/outside/REPORT.md#findings), from finding 21 on. All the faults in control lay at a gateway's restart, where G9 promises least.

@@ -1,5 +1,7 @@
 # Large messages on a network that loses datagrams
 
+*Partly replaced by [loss judged by order](a-queue-keeps-the-order.md): its timer, and its fixed window.*
+
 **Problem.** A batch was one message of up to 47 datagrams, and was lost with any one of them. At 10% loss a recipe of 2,400 points, which is 21
 datagrams, arrives once in nine tries, and one of 5,000 once in 90. Each retry sent all of it again, to every copy. Every helper then wrote it back,
 whole, to every other. And a pending batch was one record of every snapshot, so the chunk that held it was as unlikely to arrive: a new holder, which
@@ -65,4 +67,4 @@ a snapshot of 100 kB had not arrived after 20 s, so a starting copy would not ha
 
 ## What remains
 
-A copy that had been cut off pulled from all its peers at once when it returned. It now [pulls from one at a time](a-lagging-copy-gets-a-recipe-from-every-peer.md).
+A copy that had been cut off pulled from all its peers at once when it returned. It now [pulls from one at a time](../bugs/a-lagging-copy-gets-a-recipe-from-every-peer.md).

@@ -1,5 +1,7 @@
 # Latches and alarms are just points
 
+*Partly replaced by [the committed state](state-travels-with-the-command.md): where a latch lives.*
+
 *Latches now live in [the committed state](state-travels-with-the-command.md), and reach these points as [replies](replies-and-orders.md).*
 
 **Problem.** A trip, an acknowledgement or a shelf must survive a takeover and a blackout, and operators reach it through any copy.

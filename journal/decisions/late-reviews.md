@@ -18,7 +18,7 @@ Each has a story in `checks/sim/tests/simulation/stories` that failed before its
 
 The rejection of commands behind a hidden fence, and the fresh count of complaints when it is shown, now have a story each, which fails when the rule
 is removed. No honest holder can reach the first, so its story slips the gateway a command that was meant for its sibling. The simulator has a
-`DeviceStall` fault, and with it the hidden fence is in the table of [removed rules](../docs/removed-rules.md). Only a story injects that fault.
+`DeviceStall` fault, and with it the hidden fence is in the table of [removed rules](../../docs/removed-rules.md). Only a story injects that fault.
 In a trial, random seeds drew it too, in place of gateways' stalled disks and at ten times their weight: after the fixes, 30,000 passed.
 
 ## Read, and found sound
@@ -39,7 +39,7 @@ In a trial, random seeds drew it too, in place of gateways' stalled disks and at
 - An acknowledgement is sealed before its sync. If 1,984 datagrams to that peer overtake it, it is dropped as a replay, and the write is proposed again.
   The simulator does not seal, so it cannot show this.
 - A copy that learns of its old disk only when it is already `serving` stays so while its ceiling is removed and saved again.
-- A majority of lost ceilings beside sound point logs is beyond the assumptions. The status then advised reconnecting copies that were connected, [until that was mended](status-advises-reconnecting-connected-copies.md).
+- A majority of lost ceilings beside sound point logs is beyond the assumptions. The status then advised reconnecting copies that were connected, [until that was mended](../bugs/status-advises-reconnecting-connected-copies.md).
 
 ## Tests that were changed after they failed
 

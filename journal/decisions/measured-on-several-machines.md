@@ -1,6 +1,8 @@
 # Measured on several machines
 
-Every run that was made by [the method of the guide](../docs/several-machines.md). **The gaps here are too short**: they count
+*Partly replaced by [the gap, counted again](commands-that-computed-nothing.md): its gaps, which are too short.*
+
+Every run that was made by [the method of the guide](../../docs/several-machines.md). **The gaps here are too short**: they count
 [commands that computed nothing](commands-that-computed-nothing.md), and the load had no recipe.
 
 All of this ran on virtual machines, whose speeds differ by up to a factor of two and whose network was tunnels that used their own cores.
@@ -48,7 +50,7 @@ Here are 60 lines on ten machines that share 330 Mbit/s, three runs each. Gaps a
 | ... gaps of 200 ms or more; the longest | 1,153 to 1,240; 606 | 56 to 89; 358 |
 | ... needless takeovers | 0 to 2 | 0 to 2 |
 
-What is left goes if [the network honours the mark](../docs/deployment.md#a-network-that-is-shared). These are 20 lines behind one queue of 110 Mbit/s that has a class for DSCP 46, through both events, on each of five machines:
+What is left goes if [the network honours the mark](../../docs/deployment.md#a-network-that-is-shared). These are 20 lines behind one queue of 110 Mbit/s that has a class for DSCP 46, through both events, on each of five machines:
 
 | Gaps of 200 ms or more; the longest | `--dscp 0` | Marked |
 |---|---|---|

@@ -1,5 +1,7 @@
 # Measuring from outside
 
+*Partly replaced by [the gap, counted again](commands-that-computed-nothing.md): judging a bump without a twin.*
+
 **Figures come from the audited records.** Gaps, lateness, bumps and catch-up times are worked out afterwards from the same logs and
 histories that the audit judges. The benchmark asks the nodes nothing about themselves but their state, and polls only a copy that is
 not known to be Serving, so that watching adds nothing to the cost of a healthy plant.

@@ -32,7 +32,7 @@ Numbers that are forgotten at a restart, or that concern one action, only need n
 the daemon's status added a report's age to its `idle`. A log position or an epoch on disk that no line can have reached marks the file as damaged.
 
 ## What is left
-- A thief could still lift counters and log positions to their limits, which [has since been mended](a-stolen-key-lifts-counters-and-positions-for-good.md).
+- A thief could still lift counters and log positions to their limits, which [has since been mended](../bugs/a-stolen-key-lifts-counters-and-positions-for-good.md).
 - A version that is moved down is the one case in which a point's version falls, once, at the upgrade.
 - An old disk with a version between the middle and the top works, but a copy with an empty disk follows it at a generation a minute. An epoch near the top cannot be moved down, since epochs
   must not fall; such a line needs new disks and a restore. Neither can arise from now on.

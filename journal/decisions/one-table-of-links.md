@@ -87,5 +87,5 @@ These had 300 or 400 seeds a row.
 
 `copy/detector.rs` notes loss by gaps in reports, beside the table. A candidate's long probes (`copy/links.rs`) and its turns are as they were. `copy/pacing.rs` is the lease's own rule for a queue.
 
-Seeds 73 and 1834 of the fixed set each failed on the way, and pass or fail by their draws. In both a copy with a slow clock completes a majority on the congested network, which is [still open](waiting-gateways-are-driven-late.md).
+Seeds 73 and 1834 of the fixed set each failed on the way, and pass or fail by their draws. In both a copy with a slow clock completes a majority on the congested network, which is [still open](../bugs/waiting-gateways-are-driven-late.md).
 The notice of a new tenure came from 73. Nothing was mended for 1834, which waits for the point plane.

@@ -1,8 +1,10 @@
 # Performance, when holds still counted
 
-What one machine did, run by run, before [the gap was counted again](commands-that-computed-nothing.md). [Performance](../docs/performance.md) has the present figures.
+*Replaced by [the gap, counted again](commands-that-computed-nothing.md).*
+
+What one machine did, run by run, before [the gap was counted again](commands-that-computed-nothing.md). [Performance](../../docs/performance.md) has the present figures.
 [Measured on several machines](measured-on-several-machines.md) has the figures across hosts, up to 600 lines, the cost by lines, copies and points, and what fits on two cores.
-[Benchmarks](../docs/benchmarks.md) defines each figure.
+[Benchmarks](../../docs/benchmarks.md) defines each figure.
 
 "Now" is `9905663`, and the baseline is `c32ab63`. Each was timed on two otherwise idle virtual machines with 32 cores and one disk: AMD EPYC, or Intel Xeon where a figure is marked †. A figure from another commit names it.
 Figures separated by commas are separate runs, in order, and whatever is compared in one row took turns. None was left out, but for a comparison on the congested network † that was lost unread. Every audit was clean. The EPYC's host was often busy with other tenants, [and it shows](#the-machine).
@@ -57,7 +59,7 @@ The plant † took 5.46, 5.49, 5.43 and 5.12 cores at `e4b8c50`, and 5.29, 5.59,
 The burst took 19 cores, and its 300,000 writes were all saved, with a p99 of 126, 93 and 157 ms; 76, 107 and 115 †. On another EPYC machine, at `561cb61`, that was 341 to 390 ms, and the client left up to 1.9% unsent.
 [The slowest writes](the-slowest-writes.md) traces such waits to the disk. What remains of the plant's cost, and what was tried, is in [What a write costs](what-a-write-costs.md).
 
-![Memory and disk through an hour under load](../docs/soak.svg)
+![Memory and disk through an hour under load](../../docs/soak.svg)
 
 ## One line against etcd
 
@@ -173,4 +175,4 @@ etcd_peer etcd-writes -tuning default writes
 etcd_peer etcd-cost -tuning default -clusters 6 cost
 ```
 
-The baseline runs `one`, and `long` with `steady` and `handover` too. Add `--network` to `long` and `short` to compare the designs on bad networks. The digest's `pooled` lines are the rows of [gap.csv](../results/counting-holds/gap.csv), from which the plot was drawn.
+The baseline runs `one`, and `long` with `steady` and `handover` too. Add `--network` to `long` and `short` to compare the designs on bad networks. The digest's `pooled` lines are the rows of [gap.csv](../../results/counting-holds/gap.csv), from which the plot was drawn.

@@ -5,7 +5,7 @@
 
 | One gateway with | Showed | Cause |
 |---|---|---|
-| 3,000 PID loops, at 10% loss | Gaps of 5 to 6 s, and 4 to 7 safe states in 45 s | A command of dozens of datagrams was lost with any one. [Scans had spares](a-large-scan-is-lost.md), by three messages of their own. Commands had none |
+| 3,000 PID loops, at 10% loss | Gaps of 5 to 6 s, and 4 to 7 safe states in 45 s | A command of dozens of datagrams was lost with any one. [Scans had spares](../bugs/a-large-scan-is-lost.md), by three messages of their own. Commands had none |
 | 6,000 loops, or 4,800 after a recipe, and no fault | Nothing was computed | A patch of over 48 KiB was staged as a snapshot, and the next cycle's patch to that was as large, for ever. The transport's limit had long been 144 KiB |
 
 There were three ways to carry something large: fragments, pieces with a hand-written code, and acknowledged pieces.
@@ -14,7 +14,7 @@ There were three ways to carry something large: fragments, pieces with a hand-wr
 | Option | Verdict |
 |---|---|
 | Cut commands into pieces as scans were | A fourth and a fifth message, and the next large message would be forgotten too |
-| Send scans and commands by the acknowledged transport | One way in all, but a repair takes a round trip and a window takes many, and a command is worthless after a cycle. For scans [it was tried](a-large-scan-is-lost.md), and was late |
+| Send scans and commands by the acknowledged transport | One way in all, but a repair takes a round trip and a window takes many, and a command is worthless after a cycle. For scans [it was tried](../bugs/a-large-scan-is-lost.md), and was late |
 | Spares always | No state, and a quarter more on every healthy link. Earlier, spares on a nearly full link had doubled its gaps |
 | **Spares in the session, for any message of four fragments or more, while its receiver wants them** | Chosen. Nothing above `wire` knows of it |
 

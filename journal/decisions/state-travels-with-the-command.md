@@ -3,7 +3,7 @@
 **Problem.** A takeover moved the right to command, and not the controller's memory. The successor started each loop from the output that
 the gateway reported, solved the integral from one noisy reading, restarted every timer, and guessed from display values which orders had
 been carried out. It also computed nothing until the point plane had brought a majority's settings. So takeovers walked P-only loops off
-their operating point, a valve that an interlock had shut could open again, and [the usual takeover lost a cycle](README.md).
+their operating point, a valve that an interlock had shut could open again, and [the usual takeover lost a cycle](../README.md).
 Each of those had a rule to patch it, and each rule had a case that it got wrong.
 
 **Choice.** The blocks behind one gateway are one pure function, `Section::step(state, inputs) -> state`. The state is a row of 64-bit words: outputs,
@@ -104,7 +104,7 @@ heavily shared. The figure is the integrated error above the twin's. Two steady 
 | Before | +3,215% | +141% | +225% | +218% | never ended |
 | After | +0.04% | −0.06% | +0.06% | −0.82% | 600.7 s, through 954 takeovers (the twin's: 600.8) |
 
-The gap's median was 170 ms, and its worst 212. [The plot](../docs/takeovers.svg) shows both runs.
+The gap's median was 170 ms, and its worst 212. [The plot](../../docs/takeovers.svg) shows both runs.
 
 ## Repeats that kept a queue full
 

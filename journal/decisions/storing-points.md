@@ -43,7 +43,7 @@ looks like a disk one save old, and is left to the positions that other nodes re
 
 ## A torn write, or a file cut short?
 Cutting a file takes its seals too, and leaves a perfect earlier log. The outside check did that to a survivor while every gateway restarted, and
-[11 values read backward](../checks/outside/REPORT.md#findings). We first wrote that nothing could tell, and drafted an exception for the check. That was wrong: a restored backup is a
+[11 values read backward](../../checks/outside/REPORT.md#findings). We first wrote that nothing could tell, and drafted an exception for the check. That was wrong: a restored backup is a
 file that we once wrote, but a cut one need not be.
 
 | Way to tell | |

@@ -1,7 +1,7 @@
 # Structured Text
 
 Baton could not say "pressure high AND level high", and a sequence had to live in an outside script that was not redundant. A program has to meet four conditions that the
-blocks already meet: its step is a pure function, all that it remembers is in the section's state, no input makes it panic, and its cost has a bound. [The guide](../docs/programs.md) says what came of it.
+blocks already meet: its step is a pure function, all that it remembers is in the section's state, no input makes it panic, and its cost has a bound. [The guide](../../docs/programs.md) says what came of it.
 The work was done once on a branch that was never released, and [ported later](#the-port). Revisions and the simulator's survey belonged to that branch. All times above that section are from a 32-core machine that was **shared, at a load of 35 to 90**, in the `dev` profile.
 
 ## Which engine
@@ -101,7 +101,7 @@ The compiler and its machine came over unchanged. What joins them to the line wa
 | left a motor running when it faulted | left a feed pump filling the kettle | stops it once, unless its safe state is `"hold"`. It starts again only on a new order |
 | saw the safe state only at its own actuators | let a sequence of motors go on with `latch` | sees it at the motors and loops that it commands too |
 | did not tell the holder what it read | let a `START` overtake the write before it | is a block of [the schedule](blocks-run-in-order.md) |
-| widened a `REAL` bit for bit | found `TT = 21.3` false in an `LREAL` | takes [the decimal that is shown](an-equal-reading-trips-nothing.md) |
+| widened a `REAL` bit for bit | found `TT = 21.3` false in an `LREAL` | takes [the decimal that is shown](../bugs/an-equal-reading-trips-nothing.md) |
 | guessed ISO 8859-1 for a file that was not UTF-8 | read UTF-16 as noise | says to save it as UTF-8. A byte-order mark and any line ends are taken, and are not in the fingerprint |
 
 A backup would have left out a program's inputs, taking them for control's own records. They are now kept, and restored only with `--with-modes`, since one may be a `START`.

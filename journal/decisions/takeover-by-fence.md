@@ -1,5 +1,7 @@
 # Revoking a lease instead of outliving it
 
+*Partly replaced by [the table of links](one-table-of-links.md): how a failure is noticed.*
+
 ## The problem
 
 With `takeover = "wait"`, a successor lets the old lease's promises expire. At the baseline that gave

@@ -1,5 +1,7 @@
 # Taking over a loop without a bump
 
+*Replaced by [the committed state](state-travels-with-the-command.md).*
+
 *This design was wrong, and [state now travels with the command](state-travels-with-the-command.md).*
 
 **Problem.** A successor has the saved settings, the outputs read back from the gateway, and computed points that may be a

@@ -1,5 +1,7 @@
 # The gap, measured
 
+*Partly replaced by [the gap, counted again](commands-that-computed-nothing.md): its gaps, which are too short.*
+
 Three designs on the same traffic, and etcd beside them. [Revoking a lease](takeover-by-fence.md) explains the design, and
 [Performance](performance-when-holds-counted.md) has the commands and the machine's noise.
 
@@ -22,7 +24,7 @@ The curves join 16 percentiles of 540 kills, power cuts and stalls for each desi
 | Planned handover: worst of 60 | p99 120 | 111, 108, 109; 105, 107, 109 † | 106, **130**, 104; 104, 104, 105 † | **missed** in one run of six |
 | Rolling restart: worst of 60 | p99 120 | | 111, 103, 109; 104, 103, 103 † | met. `561cb61` took 123 once † |
 | Busy: p99 | 500 | | 359, 353, 354; 349, 345, 355 † | met; but missed in [one earlier run](#one-bad-round-on-the-busy-network) |
-| Needless takeovers, healthy | none in 30 line-hours | | none in these runs. At earlier commits, none in [60 line-hours](an-hour-under-load.md) without faults, and 7 in [30](../docs/several-machines.md) on crowded machines | met on a machine of its own |
+| Needless takeovers, healthy | none in 30 line-hours | | none in these runs. At earlier commits, none in [60 line-hours](an-hour-under-load.md) without faults, and 7 in [30](../../docs/several-machines.md) on crowded machines | met on a machine of its own |
 | The same, busy | 1 a line-hour | | none in about 5 line-hours, on the two machines | met; but 35 in that earlier round |
 | The same, congested | 1 a line-hour | | 2 † in about 5 line-hours, none in the 1 without faults; 85 in 300 of virtual time, at `e4b8c50` | met |
 | Congested, no fault: lapses | none | | none in 1 line-hour; **7** in [300 of virtual time](votes-ahead-of-the-fence.md#what-remains), at `e4b8c50` | **missed, rarely** |

@@ -49,7 +49,7 @@ Older entries of this journal use the words on the left.
 | desk, gallery | mailbox, watchers |
 
 *Tenure* stays, because the API's schema has it, and Raft's *term* would be taken for an epoch. *Upset* is what operators say. *Notary* both signs and
-verifies, and `Signer` is taken. [The map](../ARCHITECTURE.md#words) defines them.
+verifies, and `Signer` is taken. [The map](../../ARCHITECTURE.md#words) defines them.
 
 ## What holds it
 

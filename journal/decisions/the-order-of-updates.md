@@ -35,7 +35,7 @@ a gateway's publisher needs no disk.
 The plan was to write them again as new writes. But a disk restored from a backup would then write them a third time, over everything since,
 and a survivor that came back a week later would undo the week. Now the token's generation goes into the counter's high bits, and the writes keep
 their versions. The order is: saved before the token, the survivor's, saved after a majority took the line back.
-That lost saved writes, and [has been replaced](a-survivors-write-replaces-a-later-saved-one.md).
+That lost saved writes, and [has been replaced](../bugs/a-survivors-write-replaces-a-later-saved-one.md).
 
 ## Anti-entropy
 A heartbeat carries a digest and a count of changes. Equal digests move the peer's cursor for free; otherwise we pull what changed after the

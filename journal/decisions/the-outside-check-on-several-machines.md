@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The outside check](../checks/outside/README.md) knew exactly when each fault began and ended, because it did the harm itself. Its checks lean on that: output is
+[The outside check](../../checks/outside/README.md) knew exactly when each fault began and ended, because it did the harm itself. Its checks lean on that: output is
 owed 2 s after a failure, and a write may be called saved only if a majority was in reach during that very call. But a kill leaves the kernel's cache, so it
 could not test a real loss of power. On separate machines somebody else pulls the plug, and knows the time to a second or so.
 
@@ -28,7 +28,7 @@ offsets were known to within 0.2 ms. At `9bf1fc4` the judge found the one breach
 ## On real machines
 
 The recorder ran unchanged on ten virtual machines, whose clocks were known to within 1 to 4 ms, and its first run passed. A pass proves little if the power cuts take nothing, so Baton
-was run once with its syncs disabled. One blackout then broke eight checks. [The report](../checks/outside/REPORT.md#on-several-machines) has every run.
+was run once with its syncs disabled. One blackout then broke eight checks. [The report](../../checks/outside/REPORT.md#on-several-machines) has every run.
 
 The clients' machine is the weak point: it holds the record and the reference clock, and when it was lost, so was a run. Loss and delay were set for all that a host sends,
 so they also slowed its answers to clients, and T3 cannot tell that from a slow copy.
@@ -47,7 +47,7 @@ applies, and the verdict names it. In 45 attacks on a forgotten token, after the
 
 ## Wrong guesses
 
-Three new checks misread the documents, and failed on sound behaviour. [The report](../checks/outside/REPORT.md#new-checks-that-were-wrong-at-first) has each, before and after.
+Three new checks misread the documents, and failed on sound behaviour. [The report](../../checks/outside/REPORT.md#new-checks-that-were-wrong-at-first) has each, before and after.
 
 An older one failed in the last run on 60 lines. O6 believed that the epoch which `grant` prints is the token's, but a reseed can bring a majority back before `grant` has looked. Excusing
 reseeds would have been simpler, and weaker. The checker finds the token's epoch in the logs instead, and the kept record was judged again rather than a new one made.

@@ -56,5 +56,5 @@ Encoding, sealing, opening and decoding a message of 100 outputs takes 1.3 µs i
 
 ## Limits
 - There is no forward secrecy: whoever steals a node's key can read its recorded traffic. The keys protect the valves, and secrecy is incidental.
-- Keys could not at first be changed without a restart; [now they can](../docs/security.md). Sessions depend on the long-lived keys only when they are agreed, which leaves room for it.
+- Keys could not at first be changed without a restart; [now they can](../../docs/security.md). Sessions depend on the long-lived keys only when they are agreed, which leaves room for it.
 - A message sent before its link's first session is lost, and left to the protocol's own retry.

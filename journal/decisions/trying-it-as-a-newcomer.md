@@ -34,7 +34,7 @@ The commands in the guides ran as written. The faults were in what no test had l
 
 The largest fault was the prose. The guides had been shortened until only their authors could read them ("These stand just when nothing may be
 saveable"), and "holder", "epoch" and "provisional" were used from the first screen and defined nowhere that a user would look.
-[One page](../docs/concepts.md) now explains them, and about a hundred passages were rewritten, mostly longer. No plant engineer has read the result.
+[One page](../../docs/concepts.md) now explains them, and about a hundred passages were rewritten, mostly longer. No plant engineer has read the result.
 
 Not tried by hand: the guides that need several machines or systemd, the fuzzers, and the 60-line drills. The machine already had the Debian
 packages that the tests need, so `scripts/test` installed only the Python ones.

@@ -1,8 +1,10 @@
 # Weighing failure detection
 
+*Partly replaced by [the table of links](one-table-of-links.md): the detector that it weighed.*
+
 ## The problem
 
-Failure detection had grown by one rule for each late takeover, with its figures as bare multipliers in nine files. Nobody could say which rules still mattered. So we [wrote down its model](../docs/failure-detection.md),
+Failure detection had grown by one rule for each late takeover, with its figures as bare multipliers in nine files. Nobody could say which rules still mattered. So we [wrote down its model](../../docs/failure-detection.md),
 named each figure once, and removed each rule in turn. We changed no figure.
 
 ## The method

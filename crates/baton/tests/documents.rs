@@ -156,10 +156,16 @@ fn each_limit_has_a_test_that_shows_it() {
 
 #[test]
 fn every_entry_of_the_journal_is_in_an_index() {
-    let index = ["README.md", "bugs.md"].map(|name| prose_of(&root().join("journal").join(name)));
-    let names = pages_in(&["journal"]).map(|page| page.file_name().unwrap().display().to_string());
-    let is_indexed = |name: &String| index.iter().any(|page| page.contains(&format!("]({name}")));
-    let missing: Vec<_> = names.filter(|name| name != "README.md" && !is_indexed(name)).collect();
+    let journal = root().join("journal");
+    let mut missing: Vec<_> = pages_in(&["journal"]).collect();
+    for (index, prefix, folder) in
+        [("README.md", "decisions/", "decisions"), ("bugs/README.md", "", "bugs")]
+    {
+        let (index, folder) = (journal.join(index), journal.join(folder));
+        let prose = prose_of(&index);
+        let is_listed = |name: &Path| prose.contains(&format!("]({prefix}{}", name.display()));
+        missing.retain(|page| *page != index && !page.strip_prefix(&folder).is_ok_and(is_listed));
+    }
     assert!(missing.is_empty(), "{missing:#?}");
 }
 
