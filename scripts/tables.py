@@ -16,6 +16,8 @@ COLOURS = {True: "#0072b2", False: "#d55e00"}
 
 
 def is_standard(run):
+    # A recipe in flight only makes a failure harder.
+    run = run | {"recipe": run["recipe"].replace("in-flight", "on")}
     return all(run[name] == value for name, value in STANDARD.items())
 
 
@@ -68,9 +70,7 @@ def headline(runs):
     """For each network, the current version under the standard load; or else the last that was measured there."""
     rows, is_dated = [], False
     for network, name in NETWORKS.items():
-        # A recipe in flight only makes a failure harder.
-        found = [run for run in runs if is_standard(run | {"recipe": run["recipe"].replace("in-flight", "on")})]
-        found = [run for run in found if run["network"] == network and run["failures"]]
+        found = [run for run in runs if is_standard(run) and run["network"] == network and run["failures"]]
         if not found:
             continue
         last = ([run for run in found if run["label"] == CURRENT] or found)[-1]

@@ -40,7 +40,7 @@ With nothing else changed, five of the simulator's 2,061 fixed seeds broke G4: 3
 
 `2895020` differs from the commit before it only in its log and its checks. Sixty lines of 3, 4 and 5 copies, on a virtual machine
 with 32 cores, under the standard load with its new recipe. Each round strikes every line's holder at the same moment.
-Three runs each, in order; [the data](../../results/runs.csv).
+Three runs each, in order; [the data](../../results/earlier-runs.csv).
 
 | Network | Failures a run | Median, ms | p99 | Worst | Cores | Audit |
 |---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@ Committed state, the carousel, position-independent programs and a lighter profi
 cost at most a tenth more than `2895020`. They cost **21% more CPU and 30% more memory**. And [four runs had collapsed](commands-that-computed-nothing.md#the-gap-counted-again), for no known reason.
 
 Unless it says otherwise, a figure is of 60 mixed lines under the standard load, built with `--release`, on a virtual machine with 32 EPYC cores that ran nothing else.
-Its host had other tenants, and the same program took from 5.1 to 7.5 cores, so only neighbouring runs compare. [Every run](../../results/runs.csv) is kept, as `untuned`, `half-tuned` and `tuned`.
+Its host had other tenants, and the same program took from 5.1 to 7.5 cores, so only neighbouring runs compare. [Every run](../../results/earlier-runs.csv) is kept, as `untuned`, `half-tuned` and `tuned`.
 
 ## The collapse
 
