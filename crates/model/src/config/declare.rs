@@ -24,6 +24,7 @@ pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
         points(unit, &mut families)?;
         unit.table.programs.iter().for_each(|table| programs.declare(unit, table, &mut families));
     }
+    let plain = families.iter().filter(|family| family.kind == PointKind::Written).count();
     for unit in units {
         blocks(unit, &mut families)?;
     }
@@ -33,10 +34,12 @@ pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
         families.extend(Journal::FAMILIES.map(|first| journal(alarm, first)));
     }
     // An alarm's limit takes its scale from the point that it watches, which may be any of those.
-    let others = families::number(&mut families)?;
+    let (others, mut limits) = (families::number(&mut families)?, Vec::new());
     for unit in units {
-        unit.table.alarms.iter().try_for_each(|it| limit(unit, it, &others, &mut families))?;
+        unit.table.alarms.iter().try_for_each(|it| limit(unit, it, &others, &mut limits))?;
     }
+    // They open the blocks' points, so that a client that picks from the catalog's end finds what it did before.
+    families.splice(plain..plain, limits);
     line.catalog = families::number(&mut families)?;
     for gateway in line.roster().gateway_ids() {
         let start = line.actuators.len() as u16;
