@@ -302,6 +302,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A line is `healthy` while a slow disk keeps a copy stale](healthy-beside-a-slow-disk.md)
 - [A gateway's old outputs read `good` when it is heard again](an-old-output-is-good-after-a-cut.md)
 - [`baton check` accepts a line that can never be published](a-line-too-large-to-publish.md)
+- [The catalog's last point needed an engineer](the-catalogs-last-point-needed-an-engineer.md)
 
 ## Security, crashes and hangs
 

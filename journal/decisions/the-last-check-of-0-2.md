@@ -17,7 +17,7 @@ A survivor's 503 for a new dose (897c4767) came later, and was not in that build
 Two of the three bugs were expected: a command mixed values of two batches, and adding copies opened a shut valve. The third is the large line, below.
 
 One story cannot be set up because a survivor's backup is now refused on purpose. The other two, on revoking a token and on a viewer's many connections, have an operator write the catalog's last point with a span of 0 to 100.
-That is now an alarm's `.LIMIT`, which needs an engineer, so they get 403. With those points skipped and nothing else changed, both are sound, with their triggers and without.
+That is now an alarm's `.LIMIT`, which needs an engineer, so they get 403. With those points skipped and nothing else changed, both are sound, with their triggers and without. After [those points were numbered earlier](../bugs/the-catalogs-last-point-needed-an-engineer.md), both are sound as they stand.
 
 ## A very large line still misses its 2 s
 
@@ -31,6 +31,7 @@ With 200,000 saved points among two million, the holder dies just as a standby r
 | 37 | 29 | 1,913, 1,770, 1,771, 1,801 |
 
 The last three runs were planned together, after the first had failed. A starved machine may explain the first miss, but the record does not show that for the second.
+Three more runs, once the other tests had ended, had a worst of 1,644, 1,927 and 1,678 ms. So 2 takeovers of 28 were late.
 A line of the usual size takes 1,280 ms. The likely cause is the work that a starting copy still does before its silence begins, such as parsing the line's file. It was not profiled again, and is not fixed.
 
 ## The promises
@@ -59,6 +60,7 @@ Both `unknown` doses were traced. Every copy was killed within 50 ms in the midd
 | pair 2 | 40 to 104 | 5, 7 | 31, 42 | 25, 25 |
 | pair 3 | 104 to 28 | 9, 6 | 29, 23 | 19, 20 |
 
+A fifth run, beside one large line, failed too: one wait of 34 ms, with the machine up to 24 ms late.
 At each wait the machine itself was 5 to 27 ms late, and the two releases fared alike. That points to the machine, but no run on an idle one has shown that 0.2.0 passes.
 
 ## Changed tests
