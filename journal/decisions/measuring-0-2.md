@@ -49,3 +49,14 @@ The machine was at most 4.5 and 10.2 ms late in those runs, so it is unlikely to
 Each is about the usual 124 ms and one cycle more, and in each the old holder was still running. A guess, not tested: the quicker successor now races something that the old holder still has under way at one gateway.
 The records were not kept. To find it, run `baton bench --lines 60 --copies mixed --seconds 65 --case steady,cut-gateways,deaf,mute --dir DIR`, and give its records to `scripts/explain-gaps`.
 Had we measured only kills and power cuts, as first planned, we would have reported a pure gain.
+
+**That guess was wrong.** Six more runs of those three cases, on d97fab46 and 6b54ffbd, had it three times in 1,080 failures, and the gateways' logs show the same shape each time. In ms from the last cycle that all four got:
+
+| Gateways that missed the next command | The others got it at | All were fenced at | The successor's first command |
+|---|---|---|---|
+| g1, g2 | 100 | 216 | 219 |
+| g1 | 100 | 220 | 223 |
+| g1 | 100 | 221 | 223 |
+
+So the cut fell in the middle of one cycle's commands. Only one or two gateways were late, which does not depose a holder that the others obey, and the takeover began when the rest missed *their* next command.
+A test can place that by hand: cut the holder off between two gateways' commands. No fix was tried, and it is not known whether 0.1.0 escaped this or was only lucky.
