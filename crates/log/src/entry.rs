@@ -7,7 +7,7 @@ use baton_model::{ActionId, CopyId, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{InSync, Version, View};
+use crate::{InSync, UsedIds, Version, View};
 
 /// Something that has a value: a written point, a stream's era, or the time of an order. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
@@ -51,6 +51,8 @@ pub enum Operation {
     Act(ActionId, Dose),
     /// Records what a gateway has said of an action.
     Report(ActionId, Outcome),
+    /// Records ids that a gateway remembers, and a reseed may have given up.
+    Refill(UsedIds),
 }
 
 /// One write that a survivor took without a majority.
@@ -153,7 +155,9 @@ impl Operation {
 
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
-            Self::Merge(_) | Self::Declare(_) | Self::Report(..) => Box::new([].into_iter()),
+            Self::Merge(_) | Self::Declare(_) | Self::Report(..) | Self::Refill(_) => {
+                Box::new([].into_iter())
+            }
         }
     }
 }

@@ -50,6 +50,9 @@ pub use node::Options;
 pub use position::{Mark, Position, Version, View};
 pub use quorum::{InSync, Trust};
 pub use replica::{Replica, Status};
-pub use state::{Cell, Change, MOST_ACTIONS, MOST_KEYS, RETENTION, Refusal, State, Verdict};
+pub use state::{
+    Cell, Change, KEY_HONOURED, MOST_ACTIONS, MOST_KEYS, RETENTION, Refusal, State, UsedIds,
+    Verdict,
+};
 pub use store::{Loss, OpenError, Recovered, Save, Store};
 pub use writes::{LONGEST_KEY, LONGEST_WAIT};

@@ -15,7 +15,7 @@ mod leader;
 mod progress;
 mod sequencer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -318,6 +318,22 @@ impl Replica {
         now: Now,
         token: u32,
         values: &[(Register, f64)],
+    ) -> Result<Ticket, Error> {
+        let values: BTreeMap<_, _> = values.iter().copied().collect();
+        let named = |(name, register): (&str, _)| Some((name.into(), *values.get(&register)?));
+        let named: BTreeMap<_, _> = self.state().names().filter_map(named).collect();
+        if named.len() < values.len() {
+            return Err(Error::CatchingUp);
+        }
+        self.write_alone_by_name(now, token, named)
+    }
+
+    /// The same for names that need have no register yet, as on an empty disk.
+    pub fn write_alone_by_name(
+        &mut self,
+        now: Now,
+        token: u32,
+        values: BTreeMap<String, f64>,
     ) -> Result<Ticket, Error> {
         self.handle_timeout(now);
         let ticket = self.requests.ticket();

@@ -1,6 +1,8 @@
 //! What the committed entries add up to. [`State::apply`] is a pure function, so every copy reaches the same
 //! values and the same verdicts.
 
+mod gap;
+mod keys;
 mod recent;
 #[cfg(test)]
 mod tests;
@@ -11,6 +13,10 @@ use std::time::Duration;
 use baton_model::{ActionId, Outcome, Roster};
 use serde::{Deserialize, Serialize};
 
+use self::gap::Gap;
+pub use self::gap::UsedIds;
+use self::keys::Keys;
+pub use self::keys::{KEY_HONOURED, MOST_KEYS};
 use self::recent::Recent;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
 use crate::{Dose, InSync, Mark, Merge, Operation, Position, Register, Request, Version, View};
@@ -18,9 +24,6 @@ use crate::{Dose, InSync, Mark, Merge, Operation, Position, Register, Request, V
 /// For how long a key is remembered while the line has a leader. This is an hour even on a clock that is a
 /// quarter fast. An action's id is kept as long after the action must have ended.
 pub const RETENTION: Duration = Duration::from_secs(75 * 60);
-
-/// Only the newest keys are kept. To refuse new ones instead would refuse a stop.
-pub const MOST_KEYS: usize = 16_384;
 
 /// New actions are refused while this many ids are remembered.
 pub const MOST_ACTIONS: usize = 65_536;
@@ -40,9 +43,9 @@ pub struct State {
     cells: Vec<Cell>,
     /// The last merge that was judged for each register that has had one, and the version of the last that won.
     merges: BTreeMap<Register, ((u32, u64), Option<Version>)>,
-    /// Each key, with a checksum of its operation.
-    keys: Recent<(u32, Verdict)>,
-    actions: Recent<(Dose, Option<Outcome>)>,
+    keys: Keys,
+    actions: Recent<String, (Dose, Option<Outcome>)>,
+    gap: Gap,
     /// By copy.
     sessions: Vec<Session>,
 }
@@ -85,6 +88,11 @@ pub enum Refusal {
     /// Too many ids of actions are remembered.
     #[error("too many actions are remembered; nothing was started, try again later")]
     TooManyActions,
+    /// Too many keys must still be honoured.
+    #[error(
+        "too many writes with keys have just come; nothing was changed, try again shortly or without a key"
+    )]
+    TooManyKeys,
 }
 
 /// What one entry changed.
@@ -121,8 +129,9 @@ impl State {
             names: BTreeMap::new(),
             cells: Vec::new(),
             merges: BTreeMap::new(),
-            keys: Recent::new(),
-            actions: Recent::new(),
+            keys: Keys::default(),
+            actions: Recent::default(),
+            gap: Gap::default(),
             sessions: vec![Session::default(); roster.copies.into()],
         };
         registers.into_iter().for_each(|(name, cell)| _ = state.declare(&name, cell));
@@ -162,7 +171,7 @@ impl State {
 
     /// Every action that is remembered.
     pub fn actions(&self) -> impl Iterator<Item = (&str, Dose, Option<Outcome>)> {
-        self.actions.iter().map(|(id, &(dose, outcome))| (id, dose, outcome))
+        self.actions.iter().map(|(id, &(dose, outcome))| (id.as_str(), dose, outcome))
     }
 
     /// Whether every value of this merge has been judged, or that of a later one.
@@ -221,10 +230,14 @@ impl State {
             self.branches.push_back((entry.view.branch(), self.mark.position));
             self.branches.drain(..self.branches.len().saturating_sub(MOST_BRANCHES));
         }
+        if entry.view.reseed() > self.mark.position.view.reseed() {
+            self.gap.open(entry.view.reseed(), entry.time);
+        }
         (self.mark, self.time) = (mark, entry.time);
         let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
-        self.keys.expire(expired(RETENTION), MOST_KEYS);
-        self.actions.expire(expired(RETENTION + baton_model::Action::LONGEST), usize::MAX);
+        self.keys.expire(entry.time);
+        self.gap.expire(expired(RETENTION));
+        self.actions.expire(expired(RETENTION + baton_model::Action::LONGEST), 0);
         let mut change = Change {
             position: mark.position,
             values: Vec::new(),
@@ -272,6 +285,9 @@ impl State {
                 .repeat_of(request)
                 .unwrap_or(Verdict { refusal: Some(Refusal::KeyReused), ..fresh });
         }
+        if key.is_some() && self.keys.is_full() {
+            return Verdict { refusal: Some(Refusal::TooManyKeys), ..fresh };
+        }
         let verdict = match self.perform(operation, change) {
             Ok(()) => {
                 let is_repeat = matches!(operation, Operation::Act(..)) && change.action.is_none();
@@ -298,6 +314,9 @@ impl State {
                 values.iter().for_each(|&(register, value)| self.write(register, value, change));
             }
             Operation::Confirm(_) => {}
+            Operation::Refill(ids) => {
+                self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?
+            }
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Declare(names) => {
                 names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
@@ -365,7 +384,7 @@ impl State {
             Some(_) => Err(Refusal::IdReused),
             None if self.actions.len() >= MOST_ACTIONS => Err(Refusal::TooManyActions),
             None => {
-                self.actions.insert(self.time, &id.0, (dose, None));
+                self.actions.insert(self.time, id.0.clone(), (dose, None));
                 Ok(true)
             }
         }

@@ -2,64 +2,67 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A map whose items expire in the order in which they were added.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "Vec<(u64, String, V)>", into = "Vec<(u64, String, V)>")]
-pub(super) struct Recent<V: Clone> {
-    items: BTreeMap<String, V>,
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Recent<K, V> {
+    items: BTreeMap<K, V>,
     /// Each name with its time, oldest first.
-    ages: VecDeque<(u64, String)>,
+    ages: VecDeque<(u64, K)>,
 }
 
-impl<V: Clone> Recent<V> {
-    pub fn new() -> Self {
+impl<K, V> Default for Recent<K, V> {
+    fn default() -> Self {
         Self { items: BTreeMap::new(), ages: VecDeque::new() }
     }
+}
 
+impl<K: Clone + Ord, V> Recent<K, V> {
     pub fn len(&self) -> usize {
         self.ages.len()
     }
 
-    pub fn get(&self, name: &str) -> Option<&V> {
+    pub fn get(&self, name: &K) -> Option<&V> {
         self.items.get(name)
     }
 
-    pub fn get_mut(&mut self, name: &str) -> Option<&mut V> {
+    pub fn get_mut(&mut self, name: &K) -> Option<&mut V> {
         self.items.get_mut(name)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&str, &V)> {
-        self.items.iter().map(|(name, item)| (name.as_str(), item))
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.items.iter()
     }
 
-    pub fn insert(&mut self, time: u64, name: &str, item: V) {
-        if self.items.insert(name.into(), item).is_none() {
-            self.ages.push_back((time, name.into()));
+    pub fn insert(&mut self, time: u64, name: K, item: V) {
+        if self.items.insert(name.clone(), item).is_none() {
+            self.ages.push_back((time, name));
         }
     }
 
-    /// Forgets what is from before that time, and the oldest of the rest if there are more than `most`.
-    pub fn expire(&mut self, before: u64, most: usize) {
-        while self.len() > most || self.ages.front().is_some_and(|&(time, _)| time < before) {
-            let (_, name) = self.ages.pop_front().expect("it is not empty");
+    /// Forgets what is from before that time, but for the newest so many.
+    pub fn expire(&mut self, before: u64, spared: usize) {
+        while self.len() > spared
+            && let Some((_, name)) = self.ages.pop_front_if(|(time, _)| *time < before)
+        {
             self.items.remove(&name);
         }
     }
 }
 
-impl<V: Clone> From<Vec<(u64, String, V)>> for Recent<V> {
-    fn from(items: Vec<(u64, String, V)>) -> Self {
-        let mut recent = Self::new();
-        items.into_iter().for_each(|(time, name, item)| recent.insert(time, &name, item));
-        recent
+impl<K: Ord + Serialize, V: Serialize> Serialize for Recent<K, V> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.ages.iter().map(|(time, name)| (time, name, &self.items[name])))
     }
 }
 
-impl<V: Clone> From<Recent<V>> for Vec<(u64, String, V)> {
-    fn from(Recent { mut items, ages }: Recent<V>) -> Self {
-        let with_item = |(time, name)| items.remove(&name).map(|item| (time, name, item));
-        ages.into_iter().filter_map(with_item).collect()
+impl<'de, K: Clone + Ord + Deserialize<'de>, V: Deserialize<'de>> Deserialize<'de>
+    for Recent<K, V>
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (items, mut recent) = (Vec::deserialize(deserializer)?, Self::default());
+        items.into_iter().for_each(|(time, name, item)| recent.insert(time, name, item));
+        Ok(recent)
     }
 }

@@ -9,20 +9,21 @@ const Y: Register = Register(1);
 struct Log {
     history: History,
     time: Duration,
+    view: View,
 }
 
 impl Log {
     fn new() -> Self {
         let registers = ["x", "y"].map(|name| (name.into(), Cell::default()));
         let first = State::first(Roster { copies: 3, gateways: 0 }, registers);
-        Self { history: History::new(first.into()), time: Duration::ZERO }
+        Self { history: History::new(first.into()), time: Duration::ZERO, view: View(8) }
     }
 
     fn apply(&mut self, request: impl Into<Request>) -> (Verdict, Change) {
         let serial = self.history.tip().index() + 1;
         let id = RequestId { copy: CopyId(0), life: View(8), serial };
         let content = Content::Request { id, oldest_open: serial, request: request.into().into() };
-        self.history.append(Entry { view: View(8), time: self.time.as_millis() as u64, content });
+        self.history.append(Entry { view: self.view, time: self.time.as_millis() as u64, content });
         let change = self.history.commit_toward(serial).unwrap();
         (self.state().verdict(id).unwrap(), change)
     }
@@ -76,7 +77,7 @@ fn a_name_keeps_its_register_and_its_value_when_it_is_declared_again() {
 }
 
 #[test]
-fn a_key_is_remembered_for_its_time_and_a_new_one_is_never_refused() {
+fn a_key_is_remembered_for_its_time_while_it_is_among_the_newest() {
     let mut log = Log::new();
     let first = log.apply(keyed("first", 1.0)).0;
     log.time = RETENTION;
@@ -84,7 +85,42 @@ fn a_key_is_remembered_for_its_time_and_a_new_one_is_never_refused() {
     log.time += Duration::from_millis(1);
     assert!(!log.apply(keyed("first", 1.0)).0.is_repeat);
     assert!((0..=MOST_KEYS).all(|key| log.apply(keyed(key, 2.0)).0.refusal.is_none()));
+    log.time += KEY_HONOURED * 2;
     assert!(log.apply(keyed(1, 2.0)).0.is_repeat && !log.apply(keyed(0, 2.0)).0.is_repeat);
+}
+
+#[test]
+fn no_flood_of_writes_makes_the_log_forget_a_key_that_it_must_still_honour() {
+    let mut log = Log::new();
+    assert!((0..keys::MOST_HONOURED).all(|key| log.apply(keyed(key, 1.0)).0.refusal.is_none()));
+    log.time = KEY_HONOURED * 5 / 4;
+    assert_eq!(log.apply(keyed("new", 2.0)).0.refusal, Some(Refusal::TooManyKeys));
+    assert_eq!(log.apply(write(&[(X, 3.0)], &[])).0.refusal, None);
+    assert!(log.apply(keyed(0, 1.0)).0.is_repeat);
+    assert!(crate::entry::size_of(log.state()) < baton_wire::MAX_CARRIED / 2);
+    log.time += Duration::from_millis(1);
+    assert_eq!(log.apply(keyed("new", 2.0)).1.values, [(X, 2.0)]);
+}
+
+#[test]
+fn a_reseed_leaves_a_gap_at_each_gateway_until_its_ids_have_been_read_back() {
+    let (mut log, id) = (Log::new(), ActionId("dose".into()));
+    let all_of = |reseed, gateway: &str| {
+        Operation::Refill(UsedIds {
+            reseed,
+            ids: vec![id.clone()],
+            completes: Some(gateway.into()),
+        })
+    };
+    assert!(!log.state().has_gap("g1"));
+    log.view = View::of_reseed(2).next_for(CopyId(0));
+    log.apply(all_of(2, "g1"));
+    log.apply(all_of(1, "g2"));
+    assert_eq!(["g1", "g2"].map(|it| log.state().has_gap(it)), [false, true]);
+    assert!(log.state().is_used(&id));
+    log.time = RETENTION * 2;
+    log.apply(write(&[], &[]));
+    assert!(!log.state().has_gap("g2") && !log.state().is_used(&id));
 }
 
 #[test]

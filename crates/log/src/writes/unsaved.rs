@@ -7,7 +7,7 @@ use baton_model::LocalTime;
 use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests};
 use crate::entry::size_of;
 use crate::node::Node;
-use crate::{Effect, Error, Merge, Operation, Register, Request, Ticket, Version};
+use crate::{Effect, Error, Merge, Operation, Request, Ticket, Version};
 
 /// A survivor refuses a write once it holds so many values. Those that it has since replaced do not count.
 const MOST_VALUES: usize = 100_000;
@@ -42,12 +42,8 @@ impl Unsaved {
         node: &Node,
         ticket: Ticket,
         token: u32,
-        values: &[(Register, f64)],
+        values: BTreeMap<String, f64>,
     ) -> Result<(), Error> {
-        // Only a copy with an empty disk lacks a register, and so its name.
-        if values.iter().any(|it| node.history.state().cell(it.0).is_none()) {
-            return Err(Error::CatchingUp);
-        }
         // The survivor runs on its uncommitted writes too, so it replaces those.
         let mut pending = BTreeMap::new();
         for chained in node.history.uncommitted() {
@@ -57,14 +53,15 @@ impl Unsaved {
                 pending.extend(values.iter().map(|it| (it.0, Version::of(chained.mark.position))));
             }
         }
-        let saved = |register| node.history.state()[register].version;
-        let replaced =
-            |register| pending.get(&register).copied().unwrap_or_else(|| saved(register));
-        let values: BTreeMap<_, _> = values.iter().copied().collect();
-        let named = |(name, register): (&str, _)| {
-            Some((name.into(), *values.get(&register)?, replaced(register)))
+        let state = node.history.state();
+        let replaced = |name: &str| {
+            let version = |it| pending.get(&it).copied().unwrap_or(state[it].version);
+            state.register(name).map_or(Version::INITIAL, version)
         };
-        let values = node.history.state().names().filter_map(named);
+        let values = values.into_iter().map(|(name, value)| {
+            let version = replaced(&name);
+            (name, value, version)
+        });
         let merge = Merge { serial: (token, self.last.1 + 1), values: values.collect() };
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);

@@ -1,0 +1,51 @@
+//! The keys under which clients may repeat their requests.
+
+use std::time::Duration;
+
+use ring::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+
+use super::recent::Recent;
+use super::{RETENTION, Verdict};
+
+/// A key is honoured for at least this long, whatever the rate of writes. So no client's deadline may be further off.
+pub const KEY_HONOURED: Duration = Duration::from_secs(10);
+
+/// After that, only so many of the newest are kept, for up to [`RETENTION`].
+pub const MOST_KEYS: usize = 16_384;
+
+/// A request with a new key is refused while so many must be honoured. That takes over 30,000 a second.
+pub(super) const MOST_HONOURED: usize = 24 * MOST_KEYS;
+
+/// A digest of each key, so that a long one takes no more room, with a checksum of its operation and its verdict.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Keys(Recent<[u8; 12], (u32, Verdict)>);
+
+impl Keys {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len() >= MOST_HONOURED
+    }
+
+    pub fn get(&self, key: &str) -> Option<&(u32, Verdict)> {
+        self.0.get(&digest_of(key))
+    }
+
+    pub fn insert(&mut self, time: u64, key: &str, first: (u32, Verdict)) {
+        self.0.insert(time, digest_of(key), first);
+    }
+
+    pub fn expire(&mut self, time: u64) {
+        let ago = |span: Duration| time.saturating_sub(span.as_millis() as u64);
+        self.0.expire(ago(RETENTION), 0);
+        // The leader's clock may be a quarter fast.
+        self.0.expire(ago(KEY_HONOURED * 5 / 4), MOST_KEYS);
+    }
+}
+
+fn digest_of(key: &str) -> [u8; 12] {
+    *digest(&SHA256, key.as_bytes()).as_ref().first_chunk().expect("it has 32 bytes")
+}
