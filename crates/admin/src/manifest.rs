@@ -121,10 +121,7 @@ impl Manifest {
         let written = Self::load(dir)?;
         let plant = PlantDir::new(dir.canonicalize()?);
         let mut manifest = written.clone();
-        // A command line that someone has added to is theirs to keep right.
-        let is_plain =
-            |process: &Process| process.argv.len() == if process.is_node() { 3 } else { 2 };
-        let plain = manifest.processes.iter_mut().filter(|process| is_plain(process));
+        let plain = manifest.processes.iter_mut().filter(|process| process.is_plain());
         plain.for_each(|process| process.locate(&plant, binary));
         if manifest != written {
             manifest.save(dir)?;
@@ -276,6 +273,16 @@ impl Process {
         let root = self.http.as_ref().context("only a copy serves the console")?;
         // A browser sends no fragment to the server, so the code stays out of every access log.
         Ok(format!("{root}/#code={}", sign_in_code(&self.node_dir(plant), token, expires, list)?))
+    }
+
+    /// A node's data directory, even if the plant has been moved or copied since it last ran.
+    pub fn data_in(&self, plant: &Path) -> PathBuf {
+        if self.is_plain() { self.node_dir(plant).data() } else { self.data.clone() }
+    }
+
+    /// A command line that someone has added to is theirs to keep right.
+    fn is_plain(&self) -> bool {
+        self.argv.len() == if self.is_node() { 3 } else { 2 }
     }
 
     /// The directory of its keys, which in a split plant lies in its host's share.

@@ -46,6 +46,17 @@ fn offer(text: impl Display) -> io::Result<bool> {
     }
 }
 
+/// Asks, unless the flag has said `yes`. Any other answer is an error that begins with `otherwise`.
+pub fn confirm(yes: bool, question: &str, otherwise: &str) -> anyhow::Result<()> {
+    if !yes {
+        write!(anstream::stderr(), "{question} Type yes: ")?;
+        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
+        anyhow::ensure!(agreed, "{otherwise}: answer yes, or give --yes");
+    }
+    Ok(())
+}
+
 pub fn remark(text: impl Display) {
     drop(writeln!(anstream::stderr(), "{text}"));
 }

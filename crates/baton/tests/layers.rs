@@ -14,7 +14,7 @@ const LAYERS: &[&[&str]] = &[
     &["lease", "points", "control", "devices"],
     &["line", "api"],
     &["files", "sim", "adapter"],
-    &["node", "admin", "opcua", "sparkplug"],
+    &["node", "admin", "migrate", "opcua", "sparkplug"],
     &["daemon"],
     &["lab", "fuzz"],
     &["baton"],

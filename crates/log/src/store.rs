@@ -81,6 +81,18 @@ impl Recovered {
         (self.label.joined, self.history.tip())
     }
 
+    /// What its committed entries add up to.
+    pub fn state(&self) -> &State {
+        self.history.state()
+    }
+
+    /// Whether its copy has joined a view, or has taken a write as a survivor.
+    pub fn has_run(&self) -> bool {
+        self.label.joined != View::default()
+            || self.history.tip().index() > 0
+            || !self.unsaved.is_empty()
+    }
+
     /// Returns false if the save does not follow from those before it.
     fn replay(&mut self, save: Save) -> bool {
         let (history, run) = (&mut self.history, Run::new(save.after, save.entries));
@@ -128,11 +140,24 @@ pub struct Store<D> {
 
 impl<D: Disk> Store<D> {
     /// Gives a new disk the line's [first state](State::first). From then on, an empty disk means lost data.
-    pub fn init(mut disk: D, owner: &Owner, first: State) -> io::Result<()> {
+    pub fn init(disk: D, owner: &Owner, first: State) -> io::Result<()> {
+        Self::init_as(disk, owner, first, 0, None)
+    }
+
+    /// The same for a line that had a life before its log, with the number of its last reseed, and what this copy had lost.
+    pub fn init_as(
+        mut disk: D,
+        owner: &Owner,
+        first: State,
+        reseed: u32,
+        loss: Option<Loss>,
+    ) -> io::Result<()> {
         if !disk.read()?.is_empty() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a log"));
         }
-        let (label, entries, open, unsaved) = Default::default();
+        let promised = View::of_reseed(reseed.min(View::LAST_RESEED));
+        let label = Label { promised, loss, ..Label::default() };
+        let (entries, open, unsaved) = Default::default();
         let (after, committed) = (first.mark(), first.mark().index());
         let snapshot = Some(Arc::new(first));
         let image = Save { label, snapshot, after, entries, committed, open, unsaved };
@@ -209,10 +234,7 @@ fn recover(
 
 /// To take a failure here for damage would let our first save replace a file that another version can read.
 fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, OpenError> {
-    match postcard::take_from_bytes(payload) {
-        Ok((contents, [])) => Ok(contents),
-        _ => Err(OpenError::Unreadable),
-    }
+    frames::decode(payload).ok_or(OpenError::Unreadable)
 }
 
 #[cfg(test)]
@@ -270,9 +292,7 @@ mod tests {
     }
 
     fn summary_of(file: &[u8]) -> (Option<Loss>, u64, u64, u64) {
-        let mut disk = MemoryDisk::default();
-        disk.replace(file, file.len()).unwrap();
-        summary(&open(disk).1)
+        summary(&open(MemoryDisk::holding(file)).1)
     }
 
     #[test]

@@ -59,15 +59,19 @@ pub enum Foreign {
         /// The gateways that it had.
         gateways: String,
     },
+    /// It is in a format that only the migration reads.
+    #[error(
+        "an earlier release of Baton wrote it; stop the line and run `baton upgrade migrate` on its \
+         plant, or move the directory away if the other nodes already run this release"
+    )]
+    Earlier,
     /// It is whole, and does not name its owner in a form that we know.
     #[error("another release of Baton wrote it; run that release, or move the directory away")]
     Format,
 }
 
 /// The number of the word's form. An earlier release refuses it, and shows it in saying why.
-const FORMAT: &str = "format-3";
-/// That of the release before eras and landmarks, which must not run on what has been written since.
-const EARLIER_FORMAT: &str = "format-2";
+const FORMAT: &str = "format-4";
 /// Stands in a file for the identity of a line that has none.
 const NO_IDENTITY: &str = "-";
 
@@ -87,11 +91,11 @@ impl Owner {
         Self { line: line.into(), node: node.into(), identity, members: None, adopts: false }
     }
 
-    /// Reads the one word that [`Display`](fmt::Display) gives, or that earlier releases wrote.
+    /// Reads the one word that [`Display`](fmt::Display) gives.
     pub fn parse(word: &str) -> Result<Self, Foreign> {
         match word.split('/').collect::<Vec<_>>()[..] {
-            [line, node] => Ok(Self::named(line, node, None)),
-            [line, node, FORMAT | EARLIER_FORMAT, identity, copies, gateways] => {
+            [_, _] | [_, _, "format-2" | "format-3", ..] => Err(Foreign::Earlier),
+            [line, node, FORMAT, identity, copies, gateways] => {
                 let identity = (identity != NO_IDENTITY).then(|| identity.to_owned().try_into());
                 let identity = identity.transpose().map_err(|_| Foreign::Format)?;
                 let members = Some(Members { copies: copies.into(), gateways: gateways.into() });

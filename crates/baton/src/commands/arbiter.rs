@@ -1,11 +1,10 @@
 //! `baton arbiter`.
 
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use baton_admin::arbiter::{self, Arbiter, Petition, Proposal, Risk, Token};
 use baton_admin::client::LineClient;
 use baton_admin::files;
@@ -174,13 +173,7 @@ fn sign(arbiter: &Arbiter, petition: Petition, terms: &Terms) -> Result<Token> {
 }
 
 fn confirm(yes: bool) -> Result<()> {
-    if !yes {
-        write!(anstream::stderr(), "Sign the token? Type yes: ")?;
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-        let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
-        ensure!(agreed, "nothing was signed: answer yes, or give --yes");
-    }
-    Ok(())
+    print::confirm(yes, "Sign the token?", "nothing was signed")
 }
 
 fn warn(proposal: &Proposal, terms: &Terms) {

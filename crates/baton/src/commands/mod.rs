@@ -27,6 +27,7 @@ mod status;
 mod token;
 mod trial;
 mod up;
+mod upgrade;
 mod watch;
 
 use std::process::ExitCode;
@@ -64,6 +65,8 @@ pub enum Command {
     Export(export::Args),
     /// Give a line the setpoints and tuning of a backup
     Restore(restore::Args),
+    /// Bring a plant of an earlier release up to this one
+    Upgrade(upgrade::Args),
     /// Let one survivor drive a line that has lost its majority
     Arbiter(arbiter::Args),
     /// Make, list and revoke the bearer tokens of people and programs
@@ -111,6 +114,7 @@ impl Command {
             Self::Backup(args) => backup::run(args),
             Self::Export(args) => export::run(args),
             Self::Restore(args) => restore::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Arbiter(args) => arbiter::run(args),
             Self::Token(args) => token::run(args),
             Self::Rotate(args) => rotate::run(args),

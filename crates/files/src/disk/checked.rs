@@ -49,7 +49,8 @@ pub fn remove(path: &Path) -> io::Result<()> {
     }
 }
 
-fn with_checksum(text: &str) -> String {
+/// All that the file holds.
+pub fn with_checksum(text: &str) -> String {
     format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))
 }
 

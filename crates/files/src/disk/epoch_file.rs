@@ -54,8 +54,8 @@ impl EpochFile {
         checked::overwrite(&self.path, &self.text(epoch))
     }
 
-    /// Every epoch takes the same room.
-    fn text(&self, Epoch(epoch): Epoch) -> String {
+    /// What it says. Every epoch takes the same room.
+    pub fn text(&self, Epoch(epoch): Epoch) -> String {
         format!("{} {epoch:020}", self.owner)
     }
 

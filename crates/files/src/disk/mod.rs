@@ -1,6 +1,6 @@
 //! A node's data directory, and the small files in it.
 
-mod checked;
+pub mod checked;
 mod data_dir;
 mod epoch_file;
 mod epoch_saver;

@@ -70,6 +70,11 @@ impl PositionsFile {
         self.file.save(text);
     }
 
+    /// What the file says on a line whose log has yet to begin, after the reseed of this number.
+    pub fn first_text(line: &Line, us: GatewayId, reseed: u32) -> String {
+        format!("{} {RESEED}{reseed}", Owner::of(line, us))
+    }
+
     /// Whether the last save has failed, or the present one seems to hang.
     pub fn is_failing(&self) -> bool {
         self.file.is_failing()

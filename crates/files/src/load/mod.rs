@@ -16,7 +16,11 @@ use crate::tokens::ApiTokens;
 
 /// The line in `dir`, provided that its file still fits what `baton init` made of it.
 pub fn line(dir: &LineDir) -> Result<Line> {
-    let line = Line::load(dir.config())?;
+    with_identity(dir, Line::load(dir.config())?)
+}
+
+/// The same for a line whose file has been read.
+pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
     let keys = public_keys(dir)?;
     edits::check(dir, &line, &keys)?;
     let (identity, predates_identities) = (Some(keys.line_identity()), keys.founding.is_none());

@@ -9,6 +9,7 @@
 //! synced already, and that go on past it: a torn frame ends in zeros, and never with the file.
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// A length and a checksum.
 const HEADER: usize = 8;
@@ -26,6 +27,12 @@ pub fn frame(offset: usize, contents: &impl Serialize) -> Vec<u8> {
     header[..4].copy_from_slice(&length.to_le_bytes());
     header[4..].copy_from_slice(&checksum(offset, payload));
     frame
+}
+
+/// What a payload holds, if that is all of it.
+pub fn decode<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
+    let (contents, rest) = postcard::take_from_bytes(payload).ok()?;
+    rest.is_empty().then_some(contents)
 }
 
 /// A seal to be written at `offset`: everything before it has been synced.

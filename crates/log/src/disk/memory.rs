@@ -18,6 +18,13 @@ pub struct MemoryDisk {
 }
 
 impl MemoryDisk {
+    /// One on which this file is synced.
+    pub fn holding(file: &[u8]) -> Self {
+        let mut disk = Self::default();
+        disk.replace(file, file.len()).expect("it is not failing");
+        disk
+    }
+
     /// Keeps some of what was not synced: a part of its length, perhaps with a hole of zeros.
     pub fn lose_power(&mut self, seed: u64) {
         let mut rng = fastrand::Rng::with_seed(seed);

@@ -139,6 +139,21 @@ impl State {
         state
     }
 
+    /// A first state that remembers these actions too, each with its age.
+    pub fn with_actions(
+        mut self,
+        mut actions: Vec<(ActionId, Dose, Option<Outcome>, Duration)>,
+    ) -> Self {
+        assert_eq!(self.mark.index(), 0, "only a first state is added to");
+        actions.sort_by_key(|it| std::cmp::Reverse(it.3));
+        self.time = actions.first().map_or(0, |oldest| oldest.3.as_millis() as u64);
+        for (id, dose, outcome, age) in actions {
+            self.actions.insert(self.time - age.as_millis() as u64, id.0, (dose, outcome));
+        }
+        self.mark.checksum = checksum_after(0, &self);
+        self
+    }
+
     /// The last entry that has been applied.
     pub fn mark(&self) -> Mark {
         self.mark

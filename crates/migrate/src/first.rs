@@ -1,0 +1,47 @@
+//! The merged files, as the state that the log begins with.
+
+use baton_log::{Cell, Dose, State};
+use baton_model::{ActionId, Line};
+
+use crate::merge::Merged;
+use crate::old::{Entry, Name};
+
+/// It has a register for all that the line has, so that a survivor can write before there has been a leader.
+pub fn state(line: &Line, merged: &Merged) -> State {
+    let values = merged.values.iter().filter_map(|(name, &cell)| {
+        let value = if matches!(name, Name::Point(_)) {
+            cell.value
+        } else {
+            f64::from_bits(cell.version.0)
+        };
+        Some((register_name(name)?, Cell { value, ..cell }))
+    });
+    // A proposal that was not known to be saved may have been. Its stamp is from a life of its gateway that is over,
+    // so it cannot run now, and the gateway's log says whether it did.
+    let actions = merged.actions.iter().filter_map(|(id, (entry, age))| match entry {
+        Entry::Saved { action, outcome } => Some((id, action, *outcome, *age)),
+        Entry::Open { proposal, .. } => Some((id, &proposal.as_ref()?.1, None, *age)),
+    });
+    let actuators = actions.clone().filter_map(|it| register_name(&it.1.actuator));
+    let unwritten = actuators.map(|name| (name, Cell::default()));
+    let state = State::first(line.roster(), values.chain(unwritten));
+    let doses = actions.filter_map(|(id, action, outcome, age)| {
+        let actuator = state.register(&register_name(&action.actuator)?)?;
+        let dose =
+            Dose { actuator, value: action.value, duration: action.duration, stamp: action.stamp };
+        Some((ActionId(id.clone()), dose, outcome, age))
+    });
+    let doses = doses.collect();
+    state.with_actions(doses)
+}
+
+fn register_name(name: &Name) -> Option<String> {
+    match name {
+        Name::Point(name) => Some(name.clone()),
+        Name::Incarnation(gateway) => Some(format!("incarnation {gateway}")),
+        Name::Epoch(gateway) => Some(format!("epoch {gateway}")),
+        Name::Actuator(name) => Some(format!("actuator {name}")),
+        // An order's date is from a life of its gateway that is over. With no date, it starts nothing.
+        Name::Issued(_) => None,
+    }
+}

@@ -1,0 +1,352 @@
+//! Decides what to do with each file of one line.
+
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_files::disk::{EpochFile, PositionsFile, checked, read_text};
+use baton_files::layout::LineDir;
+use baton_files::load;
+use baton_log::disk::{Disk, MemoryDisk, frames};
+use baton_log::{Loss, Recovered, State, Store};
+use baton_model::{CopyId, GatewayId, Line, NodeId, Owner};
+use baton_os::retry::once_released;
+use baton_wire::PublicKeys;
+use serde::Serialize;
+
+use crate::merge::{Merged, merge};
+use crate::old::{EpochText, Name, PointFile, PositionsText, is_old_format};
+use crate::step::{Step, contents, keep, kept};
+use crate::verdicts::{Verdict, are_enough, judge};
+use crate::{first, line_file};
+
+const POINTS: &str = "points.log";
+const POSITIONS: &str = "positions";
+
+/// What a migration of one line will do. No node can start on a directory that it has read, while this exists.
+#[derive(Debug, Default)]
+pub struct Plan {
+    /// To be performed in this order. There are none if the line needs no migration.
+    pub steps: Vec<Step>,
+    /// The same, for a person.
+    pub summary: Summary,
+    locks: Vec<File>,
+}
+
+/// What was found, and what the line will begin with.
+#[derive(Debug, Default, Serialize)]
+pub struct Summary {
+    /// The line's name.
+    pub line: String,
+    /// Each node's disk.
+    pub disks: Vec<DiskSummary>,
+    /// How many written points have a value.
+    pub values: usize,
+    /// How many of those values only a survivor had. They become saved.
+    pub unsaved_values: usize,
+    /// How many ids of actions are remembered.
+    pub actions: usize,
+    /// How many writes are left out because they failed.
+    pub failed_writes: usize,
+    /// Whether the other copies have gone on under this release, so that an old disk is only set aside.
+    pub has_moved_on: bool,
+    /// Whether so many disks are bad that saved writes may be missing.
+    pub needs_reseed: bool,
+    /// The lines' files that get `simulate = true`.
+    pub edited: Vec<PathBuf>,
+}
+
+/// One node's disk.
+#[derive(Debug, Serialize)]
+pub struct DiskSummary {
+    /// The node's name.
+    pub node: String,
+    /// Its data directory.
+    pub data: PathBuf,
+    /// What was found there.
+    pub found: Verdict,
+}
+
+/// A copy's disk, which a crash may have left migrated.
+struct CopyDisk {
+    path: PathBuf,
+    /// Whether `path` has an old format.
+    is_old: bool,
+    /// What it has if it has the new one.
+    log: Option<Recovered>,
+}
+
+struct Planner<'a> {
+    line: &'a Line,
+    data: &'a dyn Fn(NodeId) -> PathBuf,
+    plan: Plan,
+}
+
+/// The line in `dir`, as it will be once it is migrated.
+pub fn load_line(dir: &LineDir) -> Result<Line> {
+    match mended_file(dir)? {
+        Some(text) => load::with_identity(dir, Line::parse_at(&dir.config(), &text)?),
+        None => load::line(dir),
+    }
+}
+
+/// A line that has an identity of its own was made under the rule, so its file has a mistake that a person must see.
+fn mended_file(dir: &LineDir) -> Result<Option<String>> {
+    if read_text(&dir.public_keys(), PublicKeys::from_text)?.founding.is_some() {
+        return Ok(None);
+    }
+    Ok(line_file::mended(&dir.config(), &baton_model::read_text(&dir.config())?))
+}
+
+impl Plan {
+    /// Reads, and changes nothing. `dirs` have the line's file, `data` gives each node's data directory, and
+    /// `own` has the copies whose disks a person knows to be this plant's.
+    pub fn make(
+        line: &Line,
+        dirs: &[LineDir],
+        data: &dyn Fn(NodeId) -> PathBuf,
+        own: &[NodeId],
+    ) -> Result<Self> {
+        let mut planner = Planner { line, data, plan: Self::default() };
+        planner.plan.summary.line.clone_from(&line.name);
+        let running = planner.lock()?;
+        dirs.iter().try_for_each(|dir| planner.line_file(dir))?;
+        // Gateways go first. Whenever this is interrupted, the old release then cannot drive on some of the copies.
+        let memories = line.roster().gateway_ids().map(|gateway| planner.gateway(gateway));
+        let memories = memories.collect::<Result<Vec<_>>>()?;
+        planner.check_stopped(&running)?;
+        planner.copies(&memories, own, &running)?;
+        planner.check_stopped(&running)?;
+        Ok(planner.plan)
+    }
+}
+
+impl Planner<'_> {
+    /// Returns the nodes that are running.
+    fn lock(&mut self) -> Result<Vec<NodeId>> {
+        let mut running = Vec::new();
+        for node in self.line.roster().node_ids().filter(|&it| (self.data)(it).exists()) {
+            let path = (self.data)(node);
+            let directory = File::open(&path).with_context(|| cannot_use(&path))?;
+            let take = || Ok(directory.try_lock()?);
+            // Processes that were killed together are gone together, so one wait will do.
+            match if running.is_empty() {
+                once_released(ErrorKind::WouldBlock, take)
+            } else {
+                take()
+            } {
+                Ok(()) => self.plan.locks.push(directory),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => running.push(node),
+                Err(error) => bail!("cannot lock {}: {error}", path.display()),
+            }
+        }
+        Ok(running)
+    }
+
+    fn check_stopped(&self, running: &[NodeId]) -> Result<()> {
+        running.iter().find(|&&it| self.changes(it)).map_or(Ok(()), |&it| Err(self.is_running(it)))
+    }
+
+    fn is_running(&self, node: NodeId) -> anyhow::Error {
+        let (line, node) = (&self.line.name, self.line.name_of(node));
+        anyhow!("{line}/{node} is running; stop every copy and gateway of {line} first")
+    }
+
+    fn changes(&self, node: NodeId) -> bool {
+        self.plan.steps.iter().any(|step| step.path().parent() == Some(&(self.data)(node)))
+    }
+
+    fn line_file(&mut self, dir: &LineDir) -> Result<()> {
+        let Some(text) = mended_file(dir)? else { return Ok(()) };
+        self.plan.summary.edited.push(dir.config());
+        self.keep_and(Step::Write(dir.config(), text.into()))
+    }
+
+    /// Returns the positions that it remembered under the old release. They mean nothing to the log.
+    fn gateway(&mut self, gateway: GatewayId) -> Result<Vec<u64>> {
+        let (line, node) = (self.line, gateway.into());
+        let has_fence = self.epoch_file(node, true)?;
+        let path = (self.data)(node).join(POSITIONS);
+        let read = |path: &Path| match checked::read(path) {
+            Some(text) => PositionsText::parse(&text, line, node).with_context(|| cannot_use(path)),
+            None => Ok(None),
+        };
+        let present = read(&path)?;
+        if let Some(old) = &present {
+            let text = PositionsFile::first_text(line, gateway, old.reseed);
+            self.keep_and(Step::Write(path.clone(), checked::with_checksum(&text).into()))?;
+        }
+        self.note(node, if has_fence { Verdict::Sound } else { Verdict::Empty });
+        Ok(present.or(read(&kept(&path))?).unwrap_or_default().each)
+    }
+
+    /// Converts a fence or a ceiling, or sets it aside. Returns whether the node will have one.
+    fn epoch_file(&mut self, node: NodeId, is_trusted: bool) -> Result<bool> {
+        let file = EpochFile::new(&(self.data)(node), self.line, node);
+        let (path, text) = (file.path(), checked::read(file.path()).unwrap_or_default());
+        let old = EpochText::parse(&text, self.line, node).with_context(|| cannot_use(path))?;
+        let Some(EpochText(epoch)) = old else {
+            file.check_owner().with_context(|| cannot_use(path))?;
+            return Ok(file.load().is_some());
+        };
+        self.keep_and(match is_trusted {
+            true => Step::Write(path.into(), checked::with_checksum(&file.text(epoch)).into()),
+            false => Step::Remove(path.into()),
+        })?;
+        Ok(is_trusted)
+    }
+
+    fn copies(&mut self, memories: &[Vec<u64>], own: &[NodeId], running: &[NodeId]) -> Result<()> {
+        let (line, copies) = (self.line, Vec::from_iter(self.line.roster().copy_ids()));
+        let read = copies.iter().map(|&it| self.read_copy(it, running));
+        let (disks, files): (Vec<_>, Vec<_>) = read.collect::<Result<_>>()?;
+        self.check_gathered(&disks)?;
+        // Old files are replaced last, so with none left there is nothing to finish.
+        if !disks.iter().any(|disk| disk.is_old) {
+            return copies.iter().zip(&disks).try_for_each(|(&it, disk)| self.pass_over(it, disk));
+        }
+        let verdicts = judge(&files, memories, |at| own.contains(&copies[at].into()))
+            .map_err(|at| self.may_be_foreign(copies[at]))?;
+        let is_order = |name: &str, value| {
+            line.catalog.find(name).is_some_and(|it| line.gateway_ordered_by(it, value).is_some())
+        };
+        let merged = merge(&files, &verdicts, is_order);
+        let first = first::state(line, &merged);
+        let has_moved_on = has_moved_on(&disks, &first);
+        self.summarise(&merged, &first, has_moved_on, &verdicts);
+        let mut each = Vec::from_iter(copies.into_iter().zip(&disks).zip(&verdicts));
+        each.sort_by_key(|((_, disk), _)| disk.is_old);
+        for ((copy, disk), &verdict) in each {
+            if has_moved_on && !disk.is_old {
+                self.pass_over(copy, disk)?;
+                continue;
+            }
+            let verdict = if has_moved_on { Verdict::Old } else { verdict };
+            // A ceiling is believed whenever the log beside it is, and an image's is too low.
+            self.epoch_file(copy.into(), !matches!(verdict, Verdict::Old | Verdict::Unrelated))?;
+            let loss = loss_of(verdict).filter(|_| has_moved_on || !are_enough(&verdicts));
+            self.install(copy, disk, &first, (merged.reseed, loss))?;
+            self.note(copy.into(), verdict);
+        }
+        Ok(())
+    }
+
+    fn read_copy(&self, copy: CopyId, running: &[NodeId]) -> Result<(CopyDisk, PointFile)> {
+        let path = (self.data)(copy.into()).join(POINTS);
+        let mut bytes = contents(&path)?;
+        let (is_old, mut log) = (is_old_format(&bytes), None);
+        ensure!(!is_old || !running.contains(&copy.into()), self.is_running(copy.into()));
+        if !is_old && frames::Reader::new(&bytes).frame().is_some() {
+            // From memory, since a file that was brought here would be taken for a backup.
+            let (disk, owner) = (MemoryDisk::holding(&bytes), Owner::of(self.line, copy));
+            let opened = Store::open(disk, owner, self.line.roster());
+            log = Some(opened.with_context(|| cannot_use(&path))?.1);
+            bytes = contents(&kept(&path))?;
+        }
+        let file = PointFile::read(&bytes, self.line, copy).with_context(|| cannot_use(&path))?;
+        Ok((CopyDisk { path, is_old, log }, file))
+    }
+
+    /// A directory that is missing may be on a host or a volume that has been overlooked.
+    fn check_gathered(&self, disks: &[CopyDisk]) -> Result<()> {
+        let directories = disks.iter().filter_map(|disk| disk.path.parent());
+        let missing = directories.filter(|it| !it.exists()).map(|it| it.display().to_string());
+        let missing = Vec::from_iter(missing);
+        ensure!(
+            2 * missing.len() < disks.len(),
+            "there is no {}; bring every node's data directory to this machine and give --disks, \
+             and make an empty directory for any that is lost for good",
+            missing.join(" and no ")
+        );
+        Ok(())
+    }
+
+    fn may_be_foreign(&self, copy: CopyId) -> anyhow::Error {
+        anyhow!(
+            "{} may be another plant's: it names no plant and shares no write with most of the \
+             other copies, but its values would replace theirs. If it is, empty it. If you are sure \
+             that it is this plant's, add `--own {}.{}`",
+            (self.data)(copy.into()).display(),
+            self.line.name,
+            self.line.name_of(copy)
+        )
+    }
+
+    /// Leaves a copy's log as it is. An old ceiling beside it can only have come from a backup.
+    fn pass_over(&mut self, copy: CopyId, disk: &CopyDisk) -> Result<()> {
+        self.epoch_file(copy.into(), false)?;
+        self.note(copy.into(), if disk.log.is_some() { Verdict::Sound } else { Verdict::Empty });
+        Ok(())
+    }
+
+    fn install(
+        &mut self,
+        copy: CopyId,
+        disk: &CopyDisk,
+        first: &State,
+        (reseed, loss): (u32, Option<Loss>),
+    ) -> Result<()> {
+        let mut file = MemoryDisk::default();
+        Store::init_as(&mut file, &Owner::of(self.line, copy), first.clone(), reseed, loss)?;
+        let step = Step::Write(disk.path.clone(), file.read()?);
+        match &disk.log {
+            None => self.keep_and(step)?,
+            Some(log) if (log.extent().1, log.loss()) == (first.mark(), loss) => {}
+            // The old release has run on the other disks since this one was migrated.
+            Some(_) => self.plan.steps.push(step),
+        }
+        Ok(())
+    }
+
+    fn keep_and(&mut self, step: Step) -> Result<()> {
+        self.plan.steps.extend(keep(step.path())?);
+        self.plan.steps.push(step);
+        Ok(())
+    }
+
+    fn note(&mut self, node: NodeId, verdict: Verdict) {
+        let is_current = verdict == Verdict::Sound && !self.changes(node);
+        let found = if is_current { Verdict::Current } else { verdict };
+        let (name, disks) = (self.line.name_of(node), &mut self.plan.summary.disks);
+        disks.push(DiskSummary { node: name.into(), data: (self.data)(node), found });
+        disks.sort_by_key(|disk| self.line.node_named(&disk.node));
+    }
+
+    fn summarise(
+        &mut self,
+        merged: &Merged,
+        first: &State,
+        has_moved_on: bool,
+        verdicts: &[Verdict],
+    ) {
+        let summary = &mut self.plan.summary;
+        summary.has_moved_on = has_moved_on;
+        if !has_moved_on {
+            summary.values = merged.values.keys().filter(|it| matches!(it, Name::Point(_))).count();
+            (summary.unsaved_values, summary.failed_writes) = (merged.unsaved, merged.failed);
+            (summary.actions, summary.needs_reseed) =
+                (first.actions().count(), !are_enough(verdicts));
+        }
+    }
+}
+
+/// Whether it is too late to give the line this first state: it has used another, or a majority is ready to.
+fn has_moved_on(disks: &[CopyDisk], first: &State) -> bool {
+    let logs = || disks.iter().filter_map(|disk| disk.log.as_ref());
+    let differing = logs().filter(|log| log.loss().is_none() && log.extent().1 != first.mark());
+    logs().any(Recovered::has_run) || 2 * differing.count() > disks.len()
+}
+
+fn loss_of(verdict: Verdict) -> Option<Loss> {
+    match verdict {
+        Verdict::Sound | Verdict::Current => None,
+        Verdict::Empty => Some(Loss::Empty),
+        Verdict::Corrupt => Some(Loss::Corrupt),
+        Verdict::Old | Verdict::Unrelated => Some(Loss::Old),
+    }
+}
+
+fn cannot_use(path: &Path) -> String {
+    format!("cannot use {}", path.display())
+}

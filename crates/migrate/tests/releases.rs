@@ -1,0 +1,286 @@
+//! Data directories that earlier releases really wrote, by `scripts/write-old-data`. They must migrate whole for good.
+//!
+//! Each line saved 11 and 5 and ran a dose. It lost two disks, and took 22 under a token that reseeded it. It saved 33
+//! and ran another dose. The point with the 5 was removed. Then `a` took 44 under a second token, and all were killed.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use baton_files::disk::EpochFile;
+use baton_files::layout::{LineDir, PlantDir};
+use baton_files::load;
+use baton_log::disk::FileDisk;
+use baton_log::{Loss, Recovered, State, Store};
+use baton_migrate::{Plan, Step, Summary, Verdict, load_line};
+use baton_model::{ActionId, GatewayId, Outcome, Owner};
+use tempfile::TempDir;
+
+const RELEASES: [&str; 3] = ["format-3", "format-3-with-orders", "format-6"];
+const COPIES: [&str; 3] = ["a", "b", "c"];
+
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+struct Plant(TempDir);
+
+fn files_in(root: &Path) -> Files {
+    let below = |entry: fs::DirEntry| match fs::read(entry.path()) {
+        Ok(bytes) => vec![(entry.file_name().into(), bytes)],
+        Err(_) => {
+            let inner = files_in(&entry.path()).into_iter();
+            inner.map(|(path, bytes)| (Path::new(&entry.file_name()).join(path), bytes)).collect()
+        }
+    };
+    fs::read_dir(root).unwrap().flatten().flat_map(below).collect()
+}
+
+fn written_by(release: &str) -> Files {
+    files_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases").join(release))
+}
+
+impl Plant {
+    fn of(release: &str) -> Self {
+        let plant = Self(tempfile::tempdir().unwrap());
+        plant.put_back(release, "");
+        plant
+    }
+
+    fn put_back(&self, release: &str, part: &str) {
+        for (path, bytes) in written_by(release).iter().filter(|it| it.0.starts_with(part)) {
+            let path = self.0.path().join(path);
+            fs::create_dir_all(path.parent().unwrap())
+                .and_then(|()| fs::write(path, bytes))
+                .unwrap();
+        }
+    }
+
+    fn dir(&self) -> LineDir {
+        PlantDir::new(self.0.path()).line("bar")
+    }
+
+    fn data(&self, node: &str) -> PathBuf {
+        self.dir().node(node).data()
+    }
+
+    fn files(&self) -> Files {
+        files_in(self.0.path())
+    }
+
+    fn wipe(&self, node: &str) {
+        fs::remove_dir_all(self.data(node)).and_then(|()| fs::create_dir(self.data(node))).unwrap();
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        let line = load_line(&self.dir())?;
+        Plan::make(&line, &[self.dir()], &|node| self.data(line.name_of(node)), &[])
+    }
+
+    fn migrate(&self) -> Summary {
+        let plan = self.plan().unwrap();
+        plan.steps.iter().try_for_each(Step::perform).unwrap();
+        plan.summary
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, words: &str) {
+        let refusal = format!("{:#}", self.plan().unwrap_err());
+        assert!(refusal.contains(words), "{refusal}");
+    }
+
+    fn log(&self, copy: &str) -> Recovered {
+        let line = load::line(&self.dir()).unwrap();
+        let owner = Owner::of(&line, line.node_named(copy).unwrap());
+        Store::open(FileDisk::new(self.data(copy)), owner, line.roster()).unwrap().1
+    }
+
+    /// What every copy begins with.
+    fn state(&self) -> State {
+        let [a, b, c] = COPIES.map(|copy| self.log(copy).state().clone());
+        assert!(a == b && b == c);
+        a
+    }
+
+    fn losses(&self) -> [Option<Loss>; 3] {
+        COPIES.map(|copy| self.log(copy).loss())
+    }
+
+    fn value(&self, name: &str) -> Option<f64> {
+        let state = self.state();
+        let cell = state.cell(state.register(name)?)?;
+        (cell.version != baton_log::Version::INITIAL).then_some(cell.value)
+    }
+
+    fn values(&self) -> [Option<f64>; 4] {
+        ["T-BEFORE", "T-ALONE", "T-AFTER", "T-UNSAVED"].map(|name| self.value(name))
+    }
+}
+
+#[test]
+fn every_copy_gets_the_saved_values_the_survivors_write_and_both_actions() {
+    for plant in RELEASES.map(Plant::of) {
+        let summary = plant.migrate();
+        assert!(summary.disks.iter().all(|it| it.found == Verdict::Sound), "{summary:?}");
+        assert_eq!(
+            (plant.values(), plant.losses()),
+            ([11.0, 22.0, 33.0, 44.0].map(Some), [None; 3])
+        );
+        for (id, value) in [("before-the-reseed", 40.0), ("after-the-reseed", 60.0)] {
+            let (dose, outcome) = plant.state().action(&ActionId(id.into())).unwrap();
+            assert_eq!((dose.value, outcome), (value, Some(Outcome::Done)));
+        }
+    }
+}
+
+/// The releases that wrote format 3 dropped a removed point's value themselves.
+#[test]
+fn a_removed_point_keeps_the_value_that_format_6_kept_for_it() {
+    let plant = Plant::of("format-6");
+    plant.migrate();
+    assert_eq!(plant.value("T-REMOVED"), Some(5.0));
+}
+
+#[test]
+fn every_ceiling_is_kept_and_the_fence_is_at_the_last_token() {
+    for (release, token) in
+        RELEASES.into_iter().zip([137_438_953_472, 137_438_953_472, 68_720_015_360])
+    {
+        let plant = Plant::of(release);
+        plant.migrate();
+        let line = load::line(&plant.dir()).unwrap();
+        for node in line.roster().node_ids() {
+            let epoch =
+                EpochFile::new(&plant.data(line.name_of(node)), &line, node).load().unwrap();
+            assert!(node != GatewayId(0).into() || epoch.0 == token, "{release}: {epoch:?}");
+        }
+    }
+}
+
+#[test]
+fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
+    for release in RELEASES {
+        let plant = Plant::of(release);
+        plant.migrate();
+        let files = plant.files();
+        for (path, bytes) in written_by(release) {
+            let kept = PathBuf::from(format!("{}.before-upgrade", path.display()));
+            assert_eq!(files.get(&kept).or(files.get(&path)), Some(&bytes), "{path:?}");
+        }
+        assert_eq!(plant.plan().unwrap().steps, []);
+    }
+}
+
+#[test]
+fn a_migration_that_is_killed_within_any_step_and_repeated_leaves_the_same_files() {
+    for (release, wiped) in RELEASES.into_iter().zip([&[][..], &["c"], &["b", "c"]]) {
+        let whole = Plant::of(release);
+        wiped.iter().for_each(|copy| whole.wipe(copy));
+        let steps = whole.plan().unwrap().steps.len();
+        whole.migrate();
+        for done in 0..steps {
+            let plant = Plant::of(release);
+            wiped.iter().for_each(|copy| plant.wipe(copy));
+            let steps = plant.plan().unwrap().steps;
+            steps[..done].iter().try_for_each(Step::perform).unwrap();
+            if let Step::Write(_, bytes) = &steps[done] {
+                fs::write(steps[done].draft(), &bytes[..bytes.len() / 2]).unwrap();
+            }
+            plant.migrate();
+            assert!(plant.files() == whole.files(), "{release}, after {done} steps");
+        }
+    }
+}
+
+#[test]
+fn one_disk_that_is_empty_missing_or_damaged_anywhere_loses_nothing() {
+    let faults: [fn(&Path); 5] = [
+        |file| fs::remove_file(file).unwrap(),
+        |file| fs::remove_dir_all(file.parent().unwrap()).unwrap(),
+        |file| fs::write(file, "rubbish").unwrap(),
+        |file| fs::write(file, &fs::read(file).unwrap()[..40]).unwrap(),
+        |file| {
+            let mut bytes = fs::read(file).unwrap();
+            let first_seal = bytes.windows(4).position(|it| it == b"SEAL").unwrap();
+            bytes[first_seal - 1] ^= 1;
+            fs::write(file, bytes).unwrap();
+        },
+    ];
+    for (release, fault) in RELEASES.into_iter().flat_map(|it| faults.map(|fault| (it, fault))) {
+        let plant = Plant::of(release);
+        fault(&plant.data("b").join("points.log"));
+        assert_ne!(plant.migrate().disks[1].found, Verdict::Sound);
+        assert_eq!(
+            (plant.values(), plant.losses()),
+            ([11.0, 22.0, 33.0, 44.0].map(Some), [None; 3])
+        );
+    }
+}
+
+#[test]
+fn two_lost_disks_stay_marked_as_lost_so_that_the_line_waits_for_a_reseed() {
+    let plant = Plant::of("format-6");
+    ["a", "b"].into_iter().for_each(|copy| plant.wipe(copy));
+    assert!(plant.migrate().needs_reseed);
+    assert_eq!(plant.losses(), [Some(Loss::Empty), Some(Loss::Empty), None]);
+    assert_eq!(plant.values(), [Some(11.0), Some(22.0), Some(33.0), None]);
+}
+
+#[test]
+fn a_line_most_of_whose_directories_are_elsewhere_is_refused() {
+    let plant = Plant::of("format-6");
+    ["a", "b"].into_iter().for_each(|copy| fs::remove_dir_all(plant.data(copy)).unwrap());
+    plant.assert_refused("give --disks");
+}
+
+#[test]
+fn a_line_with_any_node_running_is_refused() {
+    for node in ["c", "g1"] {
+        let plant = Plant::of("format-6");
+        let running = File::open(plant.data(node)).unwrap();
+        running.lock().unwrap();
+        plant.assert_refused(&format!("bar/{node} is running"));
+    }
+}
+
+#[test]
+fn another_plants_disk_is_refused_whether_or_not_either_plant_has_an_identity() {
+    for (ours, theirs, words) in [
+        ("format-6", "format-3", "of another plant"),
+        ("format-3", "format-6", "of another plant"),
+        ("format-3", "format-3-with-orders", "c/data may be another plant's"),
+    ] {
+        let plant = Plant::of(ours);
+        plant.put_back(theirs, "lines/bar/c");
+        plant.assert_refused(words);
+    }
+}
+
+/// `a` alone has the 44, and its old file has gone.
+#[test]
+fn an_old_backup_of_one_disk_is_set_aside_and_takes_nothing_from_the_migrated_ones() {
+    let plant = Plant::of("format-6");
+    plant.migrate();
+    fs::remove_file(plant.data("a").join("points.log.before-upgrade")).unwrap();
+    let before = ["a", "b"].map(|copy| files_in(&plant.data(copy)));
+    plant.put_back("format-6", "lines/bar/c");
+    assert!(plant.migrate().has_moved_on);
+    assert!(["a", "b"].map(|copy| files_in(&plant.data(copy))) == before);
+    assert_eq!(plant.losses(), [None, None, Some(Loss::Old)]);
+    assert!(!plant.data("c").join("ceiling").exists());
+}
+
+/// The disk that turns up stands for any that has more than it had at the first attempt.
+#[test]
+fn a_minority_that_was_migrated_is_migrated_again_if_the_other_disks_have_more_by_now() {
+    let plant = Plant::of("format-6");
+    plant.wipe("a");
+    let steps = plant.plan().unwrap().steps;
+    steps
+        .iter()
+        .filter(|it| it.path().starts_with(plant.data("b")))
+        .try_for_each(Step::perform)
+        .unwrap();
+    plant.put_back("format-6", "lines/bar/a");
+    plant.migrate();
+    assert_eq!((plant.value("T-UNSAVED"), plant.losses()), (Some(44.0), [None; 3]));
+}
