@@ -26,7 +26,7 @@ static GENUINE: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     Store::init(&mut disk, &LINE, ME).unwrap();
     start_from(&mut disk, BootId(1));
     let (_, recovered) = Store::open(&mut disk, &LINE, ME).unwrap();
-    assert!(format!("{recovered:?}").contains("Inherited"));
+    assert!(format!("{recovered:?}").contains("Merge"));
     payloads(&disk.read().unwrap())
 });
 
@@ -89,7 +89,7 @@ fn framed<'a>(payloads: impl Iterator<Item = &'a Vec<u8>>) -> Vec<u8> {
 fn start_from(disk: &mut MemoryDisk, life: BootId) {
     let Ok((mut store, recovered)) = Store::open(disk, &LINE, ME) else { return };
     let mut now = Now::default();
-    let mut replica = Replica::new(LINE.clone(), ME, life, 0, recovered, now);
+    let mut replica = Replica::new(LINE.clone(), ME, life, recovered, now);
     replica.handle_request(now, Request::Survive { number: 1, reseed: true });
     let inherited = Setting { rank: Rank::new(1 << 20, 1), value: 2.0, ..Setting::default() };
     replica.handle_request(now, Request::InUse(vec![(PointId(1), inherited)]));

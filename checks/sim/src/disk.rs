@@ -5,7 +5,9 @@ use std::io;
 use std::rc::Rc;
 
 use baton_model::{CopyId, Epoch, Line, NodeId};
-use baton_points::{Disk, KnownPositions, MemoryDisk, Provenance, Recovered, Save, Store};
+use baton_points::{
+    Disk, KnownPositions, MemoryDisk, Position, Provenance, Recovered, Save, Store,
+};
 use fastrand::Rng;
 
 /// What can happen to a disk while its node is down.
@@ -82,9 +84,9 @@ impl DataDir {
     }
 
     /// How far a copy's log has come on this disk.
-    pub fn position(&self, line: &Line, copy: CopyId) -> u64 {
+    pub fn position(&self, line: &Line, copy: CopyId) -> Position {
         let opened = Store::open(self.points.borrow().clone(), line, copy);
-        opened.map_or(u64::MAX, |(_, recovered)| recovered.position())
+        opened.expect("a copy can open its own disk").1.position()
     }
 
     pub fn forget_epoch(&mut self) {

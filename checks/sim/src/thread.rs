@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_lease::{GatewayView, Token, TokenError};
+use baton_lease::{Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
 use baton_points::{
@@ -86,18 +86,6 @@ impl Thread {
             stepped: (t, Now::default()),
             wakes_at: Time::NEVER,
             queue_tail: t,
-        }
-    }
-
-    /// A copy's point thread has its drive thread's last view, which is posted without waking it.
-    pub fn hear_stamps(&mut self, drive: &Self, readings: [Duration; 2]) {
-        if let (Machine::Replica { replica, .. }, Machine::Driver { driver, .. }) =
-            (&mut self.machine, &drive.machine)
-        {
-            let [ours, theirs] = [&self.clock, &drive.clock].map(|it| it.clone().advance(readings));
-            for GatewayView { report, age } in driver.elector().gateway_views(theirs).flatten() {
-                replica.handle_stamp(ours, report.quote.gateway, report.quote.stamp, age);
-            }
         }
     }
 

@@ -7,7 +7,7 @@ use baton_model::{ActionId, CopyId, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{InSync, UsedIds, Version, View};
+use crate::{InSync, Place, UsedIds, Version, View};
 
 /// Something that has a value: a written point, a stream's era, or the time of an order. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
@@ -45,7 +45,7 @@ pub enum Operation {
     Merge(Merge),
     /// Gives a register to each of these names that has none.
     Declare(Vec<String>),
-    /// Raises a register to this value, which is a stream's era.
+    /// Raises a register to this value, whose bits are a stream's era.
     Raise(Register, f64),
     /// Records an action, unless its id has been used.
     Act(ActionId, Dose),
@@ -53,6 +53,8 @@ pub enum Operation {
     Report(ActionId, Outcome),
     /// Records ids that a gateway remembers, and a reseed may have given up.
     Refill(UsedIds),
+    /// Writes each of control's replies, unless its register has a value with a later place.
+    Reply(Vec<(Register, f64, Place)>),
 }
 
 /// One write that a survivor took without a majority.
@@ -60,6 +62,8 @@ pub enum Operation {
 pub struct Merge {
     /// The number of the survivor's token, and the write's place among those under it.
     pub serial: (u32, u64),
+    /// Where the survivor's control has had it.
+    pub place: Place,
     /// Each value, with the saved version that it replaced. It goes by name, since a reseed may give up the entry
     /// that declared its register.
     pub values: Vec<(String, f64, Version)>,
@@ -153,6 +157,7 @@ impl Operation {
             }
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
 
+            Self::Reply(values) => Box::new(values.iter().map(|it| it.0)),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
             Self::Merge(_) | Self::Declare(_) | Self::Report(..) | Self::Refill(_) => {

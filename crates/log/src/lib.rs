@@ -51,7 +51,7 @@ pub use position::{Mark, Position, Version, View};
 pub use quorum::{InSync, Trust};
 pub use replica::{Replica, Status};
 pub use state::{
-    Cell, Change, KEY_HONOURED, MOST_ACTIONS, MOST_KEYS, RETENTION, Refusal, State, UsedIds,
+    Cell, Change, KEY_HONOURED, MOST_ACTIONS, MOST_KEYS, Place, RETENTION, Refusal, State, UsedIds,
     Verdict,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store};

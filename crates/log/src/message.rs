@@ -30,6 +30,13 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+impl Message {
+    /// Whether it may replace its recipient's state, and so the numbers of its registers.
+    pub fn has_snapshot(&self) -> bool {
+        matches!(&self.body, Body::Entries(it) if it.snapshot.is_some())
+    }
+}
+
 /// A copy passes messages on between two others, in case the link between those has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Route {

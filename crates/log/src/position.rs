@@ -46,6 +46,11 @@ impl View {
         (self.0 >> Self::RESEED_SHIFT) as u32
     }
 
+    /// Whether a provisional election has come since that reseed.
+    pub fn is_provisional(self) -> bool {
+        self.branch() > Self::of_reseed(self.reseed()).branch()
+    }
+
     /// The only copy that can lead it.
     pub fn leader(self) -> CopyId {
         CopyId((self.0 % (1 << Self::LEADER_BITS)) as u8)
@@ -123,11 +128,27 @@ impl Version {
     pub fn of(position: Position) -> Self {
         Self(Self::ABOVE_COUNTERS + position.view.0, 0, position.index)
     }
+
+    /// That of the entry which wrote it, unless it is from before the log.
+    pub fn position(self) -> Option<Position> {
+        Some(Position { view: View(self.0.checked_sub(Self::ABOVE_COUNTERS)?), index: self.2 })
+    }
 }
 
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}-{:02x}-{:016x}", self.0, self.1, self.2)
+        // By hand and in one piece, because `{:016x}` pads digit by digit and every reading has one.
+        let mut text = [b'-'; 36];
+        write_hex(&mut text[..16], self.0);
+        write_hex(&mut text[17..19], self.1.into());
+        write_hex(&mut text[20..], self.2);
+        f.write_str(str::from_utf8(&text).expect("it is ASCII"))
+    }
+}
+
+fn write_hex(digits: &mut [u8], number: u64) {
+    for (place, digit) in digits.iter_mut().rev().enumerate() {
+        *digit = b"0123456789abcdef"[(number >> (4 * place) & 0xf) as usize];
     }
 }
 

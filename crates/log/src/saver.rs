@@ -36,6 +36,7 @@ pub(crate) struct Saver {
     appended: Option<usize>,
     failed_at: Option<LocalTime>,
     usual_sync: Duration,
+    pub wants_probe: bool,
 }
 
 impl Saver {
@@ -66,11 +67,12 @@ impl Saver {
     ) -> Option<Save> {
         let contents = Contents { label, tip: history.tip(), unsaved: changes };
         let is_resting = || self.failed_at.is_some_and(|at| !timer.has_come(at + RETRY_AFTER));
-        let is_done = self.synced == Some(contents) && self.failed_at.is_none();
+        let is_done =
+            self.synced == Some(contents) && self.failed_at.is_none() && !self.wants_probe;
         if self.in_flight.is_some() || is_done || is_resting() {
             return None;
         }
-        self.in_flight = Some((contents, timer.now.local));
+        (self.in_flight, self.wants_probe) = (Some((contents, timer.now.local)), false);
         let most = (history.state().weight() + SPARE_BYTES) * GROWTH;
         let appended = self.appended.filter(|&bytes| bytes < most);
         let unchanged = history.take_unchanged().filter(|_| appended.is_some());

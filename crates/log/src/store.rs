@@ -12,7 +12,7 @@ use crate::disk::{Disk, Extent, Provenance, Writer, frames, is_old};
 use crate::entry::Entry;
 use crate::history::{History, Run};
 use crate::message::Ending;
-use crate::{Mark, Merge, State, View};
+use crate::{Mark, Merge, Position, State, View};
 
 /// Formats 1 to 6 are those of the points before they had a log.
 const FORMAT: u32 = 7;
@@ -56,6 +56,13 @@ pub struct Save {
     pub(crate) unsaved: Option<Vec<Merge>>,
 }
 
+impl Save {
+    /// Whether it holds nothing but the label, as a promise or a probe does.
+    pub fn is_label_only(&self) -> bool {
+        self.snapshot.is_none() && self.entries.is_empty() && self.unsaved.is_none()
+    }
+}
+
 /// What a disk held when it was opened.
 #[derive(Clone, Debug)]
 pub struct Recovered {
@@ -91,6 +98,15 @@ impl Recovered {
         self.label.joined != View::default()
             || self.history.tip().index() > 0
             || !self.unsaved.is_empty()
+    }
+    /// The same as one position: that view, and the number of entries.
+    pub fn position(&self) -> Position {
+        Position { view: self.label.joined, index: self.history.tip().index() }
+    }
+
+    /// Whether it is as `init` left it, but for saves that bound its copy to nothing.
+    pub fn is_untouched(&self) -> bool {
+        self.label == Label::default() && self.unsaved.is_empty()
     }
 
     /// Returns false if the save does not follow from those before it.

@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Alarm, Command, Epoch, GatewayId, Line, PointId, Stamp};
 
 const AUTHOR_BITS: u32 = 3;
 
 /// A write's place in its point's order: its counter, and then the copy that took it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(pub u64);
 
 impl Rank {
@@ -45,7 +47,7 @@ impl Rank {
 }
 
 /// Orders the replies to one write, by epoch and then by when they were made. No two replies share one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
 
 impl Serial {

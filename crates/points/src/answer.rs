@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Catalog, Outcome, PointId, Stamp};
+use baton_model::{Catalog, LocalTime, Outcome, PointId, Stamp};
 
 use crate::{ACTION_RETENTION, MAX_IDS, Version};
 
@@ -16,6 +16,25 @@ pub const MAX_ACTION_ID: usize = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub(crate) u64);
 
+/// A batch of values that take effect together.
+#[derive(Clone, Debug, Default)]
+pub struct Write {
+    /// If a point is named twice, its last value counts.
+    pub values: Vec<(PointId, f64)>,
+    /// The client's name for it. A repeat under that name gets the first one's answer, and changes nothing.
+    pub key: Option<String>,
+    /// It is refused unless each of these points is at this version.
+    pub conditions: Vec<(PointId, Version)>,
+    /// It is answered by then, and no leader takes it later. Without one, that is within 2 s.
+    pub deadline: Option<LocalTime>,
+}
+
+impl From<Vec<(PointId, f64)>> for Write {
+    fn from(values: Vec<(PointId, f64)>) -> Self {
+        Self { values, ..Self::default() }
+    }
+}
+
 /// A write that has taken effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Written {
@@ -23,6 +42,8 @@ pub struct Written {
     pub version: Version,
     /// Whether a majority has synced it. Only a survivor says no.
     pub saved: bool,
+    /// Whether an earlier write had its key, so that this one has changed nothing.
+    pub is_repeat: bool,
 }
 
 /// What a new action needs from its gateway.
@@ -136,12 +157,21 @@ pub enum Error {
         "this survivor has taken all the writes that it can; nothing was changed, bring a majority back"
     )]
     SurvivorIsFull,
-    /// Its client went away before it had a version.
-    #[error("the client gave up waiting; nothing was changed")]
-    Abandoned,
-    /// It was held up, and might replace a newer value.
-    #[error("the point may have been written again since this write was sent; nothing was changed")]
-    Overtaken,
+    /// It was sent to no leader before its deadline.
+    #[error("no leader could take this in time; nothing was changed")]
+    TooLate,
+    /// The request or its key is too long.
+    #[error("the request or its key is too long; nothing was changed")]
+    TooLarge,
+    /// A point is not at the version that a condition names.
+    #[error("the point has been written since the version given; nothing was changed")]
+    Condition(PointId),
+    /// A survivor cannot know what a majority has saved.
+    #[error("a survivor cannot judge conditions; nothing was changed")]
+    ConditionAtSurvivor,
+    /// The key belongs to a different write.
+    #[error("this key already names a different write; nothing was changed, use a new key")]
+    KeyReused,
     /// The action is new, and cannot be given a deadline without its gateway's stamp.
     #[error("the actuator's gateway is not heard; the action was not started")]
     GatewayUnheard,
@@ -175,4 +205,16 @@ pub enum Error {
     /// The id belongs to a different action.
     #[error("this id already names a different action; use a new id")]
     Conflict,
+}
+
+impl From<baton_log::Error> for Error {
+    fn from(error: baton_log::Error) -> Self {
+        match error {
+            baton_log::Error::CatchingUp => Self::CatchingUp,
+            baton_log::Error::Busy => Self::Busy,
+            baton_log::Error::TooLarge => Self::TooLarge,
+            baton_log::Error::TooLate => Self::TooLate,
+            baton_log::Error::NoMajority => Self::NoMajority,
+        }
+    }
 }

@@ -25,9 +25,6 @@ const AFTER_QUEUE: u32 = 20;
 /// The lease plane's word that it is in a queue counts for so many ticks, and for this round trip at most.
 const LEASES_QUEUE: (u32, Duration) = (3, Duration::from_millis(500));
 
-/// Its word that the link may be narrow counts for so many.
-const NARROW_TICKS: u32 = 20;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Congestion {
     /// The round trip, while a queue stands.
@@ -41,15 +38,12 @@ pub(crate) struct Congestion {
     /// The ticks that are left of the lease plane's word, and its round trip. That comes sooner than our own,
     /// and at a shorter queue, so it holds back repeats but refuses no write.
     leases_queue: (u32, Duration),
-    /// The same for its word that the link may be narrow, with the time for which a repeat would be needless.
-    narrow: (u32, Duration),
 }
 
 impl Congestion {
     /// Notes, at each tick, the round trip to the other copies, if any of them answers.
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
         self.leases_queue.0 = self.leases_queue.0.saturating_sub(1);
-        self.narrow.0 = self.narrow.0.saturating_sub(1);
         self.is_quick = round_trip.is_some_and(|round_trip| round_trip < QUICK);
         let seems_slow = round_trip.filter(|&round_trip| round_trip >= SLOW);
         self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
@@ -69,16 +63,6 @@ impl Congestion {
 
     pub fn note_leases_queue(&mut self, round_trip: Duration) {
         self.leases_queue = (LEASES_QUEUE.0, round_trip.min(LEASES_QUEUE.1));
-    }
-
-    pub fn note_narrow(&mut self, in_flight_for: Duration) {
-        self.narrow = (NARROW_TICKS, in_flight_for.min(LEASES_QUEUE.1));
-    }
-
-    /// If the link may be narrow, for how long a message is probably still on its way.
-    pub fn narrow(self) -> Option<Duration> {
-        let (ticks, in_flight_for) = self.narrow;
-        (ticks > 0).then_some(in_flight_for)
     }
 
     /// The leases' round trip, while they are in a queue.
@@ -104,10 +88,6 @@ impl Congestion {
     /// Whether something may be left of it. Leases repeat themselves in that, and need all the room.
     pub fn is_draining(self) -> bool {
         self.had_queue() && !self.is_quick
-    }
-
-    pub fn needs_exact_timing(self) -> bool {
-        self.suspect_ticks > 0 || self.had_queue()
     }
 
     /// How much longer than usual to wait before asking again. The answer is probably in the queue.

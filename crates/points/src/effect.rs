@@ -2,7 +2,7 @@
 
 use baton_model::{NodeId, PointId};
 
-use crate::{Acted, Error, Loss, Message, Notice, Save, Ticket, Written};
+use crate::{Acted, Error, Loss, Message, Notice, Save, Ticket, View, Written};
 
 /// Something to do, in the order given.
 #[derive(Clone, Debug)]
@@ -16,7 +16,6 @@ pub enum Effect {
     },
     /// Pass this to [`Store::save`](crate::Store::save), and its result to
     /// [`Replica::handle_saved`](crate::Replica::handle_saved). No other comes until then.
-    /// If it succeeds, also send its [`Save::then_send`].
     Save(Save),
     /// Pass this to the side of the copy that drives.
     Notice(Notice),
@@ -43,13 +42,11 @@ pub enum Event {
     MissedReseed,
     /// It has the sensors too, and so answers clients.
     Opened,
-    /// A copy restarted, so acknowledgements of unfinished writes no longer count.
-    AcknowledgementsDiscarded,
-    /// This copy finished saving a write that had been left pending.
-    WroteBack,
-    /// This copy let go of a write that had failed.
-    Withdrew,
-    /// A majority is back, and this many of a survivor's writes are being saved.
+    /// This copy leads the log in this view, which a majority has joined.
+    Leading(View),
+    /// It has ended that view, and dropped what it had not committed.
+    Resigned(View),
+    /// A majority is back, and has saved this many of a survivor's values.
     WritingAgain(usize),
     /// A point was saved elsewhere while this copy, as survivor, held an unsaved value for it.
     Conflict {
@@ -64,8 +61,6 @@ pub enum Event {
     },
     /// A write that control asked for was not attempted.
     SaveRefused(Error),
-    /// A snapshot of so many bytes cannot be sent, so the copy that asked for it cannot catch up.
-    SnapshotTooLarge(usize),
     /// A message made no sense for this line's configuration, and was dropped.
     Misfit(NodeId),
 }
@@ -73,12 +68,12 @@ pub enum Event {
 /// The grounds on which a copy stops catching up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Basis {
-    /// It merged enough Serving copies to meet every majority.
+    /// It joined enough Serving copies to meet every majority.
     Witnesses,
-    /// It merged every copy, and most have sound disks.
+    /// It joined an election that was sure of every saved write.
     ColdStart,
     /// A token let it start from the survivor. Saved writes may be gone.
     Reseed,
-    /// It merged a majority of sound disks and the rest are silent, so it is only Provisional.
+    /// A majority of sound disks elected a leader and the rest are silent, so it is only Provisional.
     BareMajority,
 }

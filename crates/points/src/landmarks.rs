@@ -6,7 +6,13 @@
 use baton_model::{Epoch, LocalTime, SanityLimit};
 use serde::{Deserialize, Serialize};
 
-use crate::version::{COUNTER_SHIFT, as_epoch};
+/// Earlier releases kept a token's generation above this many bits of a counter.
+const COUNTER_SHIFT: u32 = 44;
+
+/// The epoch that is as far along its range as a number that keeps generations above so many bits.
+pub(crate) fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
+    Epoch(number >> (generation_shift - Epoch::of_generation(1).0.trailing_zeros()))
+}
 
 /// The highest numbers that were used without a majority's say. Each only rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,6 @@ use baton_model::{BootId, NodeId, Roster};
 use serde::Serialize;
 
 use crate::message::{Message, Part};
-use crate::record::Reseeds;
 
 /// What the parts of one message may take if it is to fit in one datagram.
 pub(crate) const ROUTINE_BYTES: usize = 1_060;
@@ -108,33 +107,16 @@ impl Outbox {
         *is_urgent = true;
     }
 
-    /// An outbox for the same lives, with nothing in it.
-    pub fn sibling(&self) -> Self {
-        let empty = |mailbox: &Mailbox| Mailbox { parts: VecDeque::new(), ..*mailbox };
-        Self { mailboxes: self.mailboxes.iter().map(empty).collect(), ..*self }
-    }
-
-    /// Drops all that has yet to be sent.
-    pub fn clear(&mut self) {
-        self.mailboxes.iter_mut().for_each(|mailbox| mailbox.parts.clear());
-    }
-
-    pub fn poll(&mut self, restarts_seen: u64, reseeds: Reseeds) -> Option<(NodeId, Message)> {
+    pub fn poll(&mut self) -> Option<(NodeId, Message)> {
         let mailbox = self.mailboxes.iter_mut().find(|mailbox| !mailbox.parts.is_empty())?;
-        let mut parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);
-        if reseeds != Reseeds::default() && matches!(mailbox.node, NodeId::Copy(_)) {
-            parts.insert(0, Part::Reseeds(reseeds));
-        }
+        let parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);
         let is_quiet = !mailbox.is_urgent && {
             mailbox.unread += size_of_encoded(&parts).div_ceil(ROUTINE_BYTES);
             mailbox.unread <= MOST_QUIET
         };
         mailbox.unread = if is_quiet { mailbox.unread } else { 0 };
         mailbox.is_urgent &= !mailbox.parts.is_empty();
-        Some((
-            mailbox.node,
-            Message { from: self.boot, restarts_seen, to: mailbox.boot, parts, is_quiet },
-        ))
+        Some((mailbox.node, Message { from: self.boot, to: mailbox.boot, parts, is_quiet }))
     }
 
     fn index(&self, node: NodeId) -> usize {
@@ -150,14 +132,14 @@ mod tests {
     use baton_model::CopyId;
 
     use super::*;
-    use crate::Version;
+    use crate::stream::Mark;
 
     #[test]
     fn repeats_that_are_read_together_get_one_answer() {
         let mut outbox = Outbox::new(baton_model::example(3).roster(), BootId(1));
-        let answer = |round| Part::Synced { round, version: Version::INITIAL };
+        let answer = |stream| Part::Newest { stream, mark: Mark::default() };
         [1, 2, 1, 2].into_iter().for_each(|round| outbox.greet(CopyId(1), answer(round)));
-        let (_, message) = outbox.poll(0, Reseeds::default()).unwrap();
+        let (_, message) = outbox.poll().unwrap();
         assert_eq!(message.parts, [answer(1), answer(2)]);
     }
 }

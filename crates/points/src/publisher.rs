@@ -10,9 +10,7 @@ use baton_model::{
 use crate::message::{Message, Part};
 use crate::outbox::Outbox;
 use crate::positions::{KnownPositions, Positions};
-use crate::record::Reseeds;
 use crate::stream::{Carousel, Mark, Table};
-use crate::version::mix;
 
 /// The low bits of an incarnation tell lives apart, and the high bits count them.
 const LIFE_BITS: u32 = 32;
@@ -131,7 +129,7 @@ impl Publisher {
         for part in message.parts {
             match part {
                 Part::Report { remembered, era, wants_answer, is_caught_up, landmarks } => {
-                    self.positions.hear(now.local, &remembered);
+                    self.positions.hear(&remembered);
                     self.positions.hear_landmarks(now.local, landmarks);
                     introduce |= landmarks.join(self.positions.known().landmarks) != landmarks;
                     // A report to an earlier life of ours may be older than what that life knew.
@@ -159,7 +157,7 @@ impl Publisher {
 
     /// The next message to send.
     pub fn poll_effect(&mut self) -> Option<(NodeId, Message)> {
-        self.outbox.poll(0, Reseeds::default())
+        self.outbox.poll()
     }
 
     fn introduce(&mut self, to: CopyId) {
@@ -171,7 +169,8 @@ impl Publisher {
 }
 
 fn incarnation_above(era: u64, boot: BootId) -> u64 {
-    ((era >> LIFE_BITS) + 1) << LIFE_BITS | mix([boot.0]) >> LIFE_BITS
+    ((era >> LIFE_BITS) + 1) << LIFE_BITS
+        | baton_model::fingerprint_of_bytes(&boot.0.to_le_bytes()) >> LIFE_BITS
 }
 
 #[cfg(test)]

@@ -1,173 +1,105 @@
-//! The saved values that a copy shows.
+//! The names under which the log keeps a line's points, and the numbers that it has given them.
+//!
+//! A point's register has the point's name. No point's name has a space in it, and every other register's has.
 
-use baton_model::{GatewayId, Line, PointId, PointKind};
-use serde::{Deserialize, Serialize};
+use baton_log::{Cell, Register, State};
+use baton_model::{ActuatorId, GatewayId, Line, PointId, PointKind};
 
-use crate::Version;
-
-/// Something that is saved on a majority: a written point, or after those a stream's era, or after
-/// those the time at which a point's last order was issued.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Register(pub u32);
-
-/// Values that share one version and become visible together.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Batch {
-    pub version: Version,
-    pub values: Vec<(Register, f64)>,
+/// The register that says when a point's last order was issued.
+pub fn issued(point: &str) -> String {
+    format!("issued {point}")
 }
 
-/// The most values that are sure to fit in one datagram.
-const MOST_IN_A_DATAGRAM: usize = 90;
-
-/// Some registers, in a size that fits a datagram. Two that share none may still seem to meet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Footprint([u64; Self::WORDS]);
-
-impl Footprint {
-    const WORDS: usize = 16;
-
-    pub fn meets(&self, other: &Self) -> bool {
-        self.0.iter().zip(other.0).any(|(ours, theirs)| ours & theirs != 0)
-    }
+/// The register with the era of a gateway's sensors. An era is kept as the bits of the value.
+pub fn incarnation(gateway: &str) -> String {
+    format!("incarnation {gateway}")
 }
 
-impl FromIterator<Register> for Footprint {
-    fn from_iter<I: IntoIterator<Item = Register>>(registers: I) -> Self {
-        let mut words = [0; Self::WORDS];
-        for Register(at) in registers {
-            words[(at / u64::BITS) as usize % Self::WORDS] |= 1 << (at % u64::BITS);
-        }
-        Self(words)
-    }
+/// The register with the era of what a gateway's cycles compute.
+pub fn epoch(gateway: &str) -> String {
+    format!("epoch {gateway}")
 }
 
-impl Batch {
-    pub fn footprint(&self) -> Footprint {
-        self.values.iter().map(|&(register, _)| register).collect()
-    }
-
-    pub fn is_large(&self) -> bool {
-        self.values.len() > MOST_IN_A_DATAGRAM
-    }
-
-    /// Roughly its size, in values.
-    pub fn weight(&self) -> usize {
-        self.values.len() + 4
-    }
+/// The register by which actions name an actuator.
+pub fn actuator(actuator: &str) -> String {
+    format!("actuator {actuator}")
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Cell {
-    version: Version,
-    value: f64,
-    /// The count of changes when this one was made, so that a peer can ask for what is new.
-    change: u64,
+/// What a new line begins with. `cell` gives each register's first value, by its name.
+pub fn first_state(line: &Line, cell: impl Fn(&str) -> Cell) -> State {
+    let cells = named(line).map(|(_, name)| (cell(&name), name));
+    State::first(line.roster(), cells.map(|(cell, name)| (name, cell)))
 }
 
-/// The highest saved version that this copy knows of each register.
+/// What a register is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    Point(PointId),
+    Era(u8),
+    Issued(PointId),
+    Actuator(ActuatorId),
+}
+
+/// Every register that the line needs, in the order of their purposes.
+fn named(line: &Line) -> impl Iterator<Item = (Purpose, String)> {
+    let name = |id| line.catalog.point(id).name;
+    let points = line.catalog.range_of(PointKind::Written).map(PointId);
+    let points = points.map(move |id| (Purpose::Point(id), name(id).to_owned()));
+    let gateways = || line.gateways.iter().map(|it| &*it.name);
+    let eras = gateways().map(incarnation).chain(gateways().map(epoch));
+    let orders =
+        line.orders().into_iter().map(move |(id, _)| (Purpose::Issued(id), issued(name(id))));
+    let actuators = line.actuators.iter().zip(0..).filter(|(it, _)| it.actions);
+    let actuators =
+        actuators.map(|(it, id)| (Purpose::Actuator(ActuatorId(id)), actuator(&it.name)));
+    points.chain((0..).map(Purpose::Era).zip(eras)).chain(orders).chain(actuators)
+}
+
+/// The line's registers, as far as the log has declared them.
 #[derive(Clone, Debug)]
 pub(crate) struct Registers {
-    cells: Vec<Cell>,
-    points: u32,
-    /// The first register after the streams', and the orders that it and the rest are for.
-    first_stamp: u32,
+    /// In order.
+    numbers: Vec<(Purpose, Register)>,
+    /// By register. Those of an earlier configuration have none.
+    purposes: Vec<Option<Purpose>>,
     orders: Vec<(PointId, GatewayId)>,
-    changes: u64,
-    digest: u64,
+    pub undeclared: Vec<String>,
 }
 
 impl Registers {
-    pub fn new(line: &Line, streams: usize) -> Self {
-        let points = line.catalog.range_of(PointKind::Written).end;
-        let initial = (0..points).map(|id| line.catalog.initial(PointId(id)));
-        let cell = |value| Cell { version: Version::INITIAL, value, change: 0 };
-        let orders = line.orders();
-        let cells = initial.chain((0..streams + orders.len()).map(|_| 0.0)).map(cell).collect();
-        Self { cells, points, first_stamp: points + streams as u32, orders, changes: 0, digest: 0 }
+    pub fn new(line: &Line, state: &State) -> Self {
+        let (mut numbers, mut undeclared) = (Vec::with_capacity(state.registers()), Vec::new());
+        let mut purposes = vec![None; state.registers()];
+        for (purpose, name) in named(line) {
+            match state.register(&name) {
+                Some(register) => {
+                    numbers.push((purpose, register));
+                    purposes[register.0 as usize] = Some(purpose);
+                }
+                None => undeclared.push(name),
+            }
+        }
+        Self { numbers, purposes, orders: line.orders(), undeclared }
     }
 
-    pub fn len(&self) -> usize {
-        self.cells.len()
+    pub fn are_all_of(&self, state: &State) -> bool {
+        self.purposes.len() == state.registers()
     }
 
-    /// How many of the registers are written points.
-    pub fn points(&self) -> u32 {
-        self.points
+    pub fn of(&self, purpose: Purpose) -> Option<Register> {
+        Some(self.numbers[self.numbers.binary_search_by_key(&purpose, |it| it.0).ok()?].1)
     }
 
-    pub fn of_point(&self, point: PointId) -> Option<Register> {
-        (point.0 < self.points).then_some(Register(point.0))
+    pub fn purpose(&self, register: Register) -> Option<Purpose> {
+        *self.purposes.get(register.0 as usize)?
     }
 
-    pub fn point_of(&self, register: Register) -> Option<PointId> {
-        (register.0 < self.points).then_some(PointId(register.0))
+    pub fn point(&self, register: Register) -> Option<PointId> {
+        if let Purpose::Point(point) = self.purpose(register)? { Some(point) } else { None }
     }
 
-    pub fn of_stream(&self, stream: usize) -> Register {
-        Register(self.points + stream as u32)
-    }
-
-    pub fn stream_of(&self, register: Register) -> Option<usize> {
-        let stream = register.0.checked_sub(self.points).filter(|_| register.0 < self.first_stamp);
-        stream.map(|stream| stream as usize)
-    }
-
-    /// If writes of this register can be orders: where their time is kept, and on whose clock.
-    pub fn stamp_of(&self, register: Register) -> Option<(Register, GatewayId)> {
-        let at = self.orders.binary_search_by_key(&register.0, |(point, _)| point.0).ok()?;
-        Some((Register(self.first_stamp + at as u32), self.orders[at].1))
-    }
-
-    /// The point whose order's time this register keeps.
-    pub fn order_of(&self, register: Register) -> Option<PointId> {
-        Some(self.orders.get(register.0.checked_sub(self.first_stamp)? as usize)?.0)
-    }
-
-    pub fn get(&self, register: Register) -> (Version, f64) {
-        let Cell { version, value, .. } = self.cells[register.0 as usize];
-        (version, value)
-    }
-
-    /// Takes a later saved value.
-    pub fn raise(&mut self, register: Register, version: Version, value: f64) {
-        let cell = &mut self.cells[register.0 as usize];
-        assert!(version > cell.version, "a shown value never goes backward");
-        let place = register.0.into();
-        self.digest ^= cell.version.hash_at(place) ^ version.hash_at(place);
-        self.changes += 1;
-        *cell = Cell { version, value, change: self.changes };
-    }
-
-    /// Puts a register back as it was before any write. Only a reseed does that.
-    pub fn reset(&mut self, line: &Line, register: Register) {
-        let value = self.point_of(register).map_or(0.0, |point| line.catalog.initial(point));
-        let (cell, place) = (&mut self.cells[register.0 as usize], register.0.into());
-        self.digest ^= cell.version.hash_at(place) ^ Version::INITIAL.hash_at(place);
-        *cell = Cell { version: Version::INITIAL, value, change: 0 };
-    }
-
-    /// Whether every value of the batch, or a later one, is shown.
-    pub fn cover(&self, batch: &Batch) -> bool {
-        self.first_uncovered(batch).is_none()
-    }
-
-    pub fn first_uncovered(&self, batch: &Batch) -> Option<Register> {
-        let mut registers = batch.values.iter().map(|&(register, _)| register);
-        registers.find(|&register| self.get(register).0 < batch.version)
-    }
-
-    pub fn changes(&self) -> u64 {
-        self.changes
-    }
-
-    /// Equal at two copies when they show the same versions.
-    pub fn digest(&self) -> u64 {
-        self.digest
-    }
-
-    pub fn changed_since(&self, changes: u64) -> impl Iterator<Item = (Register, Version, f64)> {
-        let changed = (0..).zip(&self.cells).filter(move |(_, cell)| cell.change > changes);
-        changed.map(|(index, cell)| (Register(index), cell.version, cell.value))
+    /// If a point's writes are dated, the gateway on whose clock they are.
+    pub fn dated_by(&self, point: PointId) -> Option<GatewayId> {
+        Some(self.orders[self.orders.binary_search_by_key(&point, |it| it.0).ok()?].1)
     }
 }

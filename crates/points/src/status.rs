@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_model::{CopyId, GatewayId, Gateways};
 
-use crate::{Loss, Standing};
+use crate::{Loss, Standing, View};
 
 /// The state of one copy's points.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,9 +36,13 @@ pub struct Status {
     pub disk_error: Option<String>,
     /// Whether a sync has been under way for over a second.
     pub is_disk_stalled: bool,
-    /// Its synced log position.
+    /// The log's leader, if it hears one. That may be itself.
+    pub leader: Option<CopyId>,
+    /// The last view that it joined.
+    pub view: View,
+    /// How many entries it knows to be committed.
     pub position: u64,
-    /// Batches that it holds and does not know to be saved.
+    /// Entries that it holds and does not know to be committed.
     pub pending: usize,
     /// Points that it shows with a survivor's unsaved value.
     pub unsaved: usize,
@@ -63,8 +67,8 @@ pub enum Waiting {
     /// Its disk names no plant, and calls values saved that no other copy holds. It is another plant's or
     /// has missed a reseed, or another copy's is old. To empty the wrong one ends the wait.
     Disputed,
-    /// A majority has yet to sync the writes that it found pending.
-    WriteBack,
+    /// Every copy has answered, and they have yet to elect a leader.
+    Election,
     /// Its own disk has yet to sync what it fetched.
     Disk,
 }

@@ -61,7 +61,7 @@ impl Answer {
     /// The version under which a majority has the write, if one has.
     pub fn saved(self) -> Option<Version> {
         match self {
-            Self::Written(Written { version, saved: true }) => Some(version),
+            Self::Written(Written { version, saved: true, .. }) => Some(version),
             _ => None,
         }
     }

@@ -101,7 +101,7 @@ impl Judge {
             watched,
             exchanges: Vec::new(),
             control: Control::new(&line, tanks),
-            scrutiny: scrutinises.then(|| Scrutiny::new(tanks)),
+            scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
             pulses: BTreeMap::new(),

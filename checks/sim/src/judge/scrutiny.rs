@@ -2,14 +2,14 @@
 //!
 //! The audit sees only what clients happen to read. This misses nothing, but is too slow for a large line.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use baton_audit::Time;
 use baton_model::{Action, ActionId, CopyId, Epoch, PointId, PointKind, Rank, Serial, Update};
 use baton_points::{Notice, Reading, Request, Version};
 
 use super::{Answer, Asked, CallId, Judge};
-use crate::setup::{SPAN, Tank};
+use crate::setup::SPAN;
 
 type Versions = BTreeMap<PointId, Version>;
 type Finding = Result<(), String>;
@@ -24,8 +24,6 @@ pub(super) struct Scrutiny {
     actions: BTreeMap<ActionId, Action>,
     copies: BTreeMap<CopyId, Seen>,
     given_up: Option<GivenUp>,
-    /// No block reads these, so a preview leaves them out. Reads of them are judged like any other.
-    recipes: BTreeSet<PointId>,
 }
 
 /// What the latest reseed may have given up.
@@ -49,11 +47,6 @@ struct Seen {
 }
 
 impl Scrutiny {
-    pub fn new(tanks: &[Tank]) -> Self {
-        let recipes = tanks.iter().flat_map(|tank| tank.recipe.iter().copied()).collect();
-        Self { recipes, ..Self::default() }
-    }
-
     pub fn started(&mut self, copy: CopyId) {
         let seen = self.copies.entry(copy).or_default();
         let (shown, saved_at_start) = (std::mem::take(&mut seen.shown), self.saved.clone());
@@ -96,7 +89,7 @@ impl Scrutiny {
             Notice::Settings(values) => values.iter().try_for_each(|&update| {
                 let Update::Value(point, setting) = update else { return Ok(()) };
                 let before = seen.settings.insert(point, setting.place());
-                let is_given_up = self.given_up.is_some() && setting.rank == Rank::default();
+                let is_given_up = self.given_up.is_some();
                 check(before <= Some(setting.place()) || is_given_up, || {
                     format!("{point:?} was set back")
                 })
@@ -104,7 +97,8 @@ impl Scrutiny {
             Notice::Refreshed(epoch) if !epoch.is_token() => {
                 let owed = seen.saved_at_refresh.get(epoch).ok_or("a refresh came unasked")?;
                 owed.iter().try_for_each(|(point, saved)| {
-                    let has_it = seen.settings.get(point) >= Some(&saved.setting(0.0).place());
+                    let has_it = seen.settings.get(point)
+                        >= saved.position().map(|it| (it.rank(), Serial::default())).as_ref();
                     check(has_it, || format!("a refresh missed a write of {point:?}"))
                 })
             }
@@ -149,14 +143,6 @@ impl Judge {
         if let (Some(scrutiny), &Request::Refresh(epoch)) = (&mut self.scrutiny, request) {
             let seen = scrutiny.copies.entry(copy).or_default();
             seen.saved_at_refresh.insert(epoch, scrutiny.saved.clone());
-        }
-    }
-
-    /// A preview has reached the copy for this refresh, so only what control can read is owed.
-    pub fn note_preview(&mut self, copy: CopyId, epoch: Epoch) {
-        let Some(Scrutiny { copies, recipes, .. }) = &mut self.scrutiny else { return };
-        if let Some(owed) = copies.entry(copy).or_default().saved_at_refresh.get_mut(&epoch) {
-            owed.retain(|point, _| !recipes.contains(point));
         }
     }
 

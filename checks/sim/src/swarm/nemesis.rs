@@ -28,7 +28,7 @@ const AMBUSHES: &[&[Path]] = {
         &[Cosigned, Surviving],
         &[PointSaveBegun, LabelSaveBegun],
         &[PointsSynced],
-        &[WriteSaved, WroteBack, WrittenAgain],
+        &[WriteSaved, ViewOpened, ViewEnded, WrittenAgain],
         &[CaughtUpFromWitnesses, CaughtUpCold, CaughtUpProvisional, DiskFoundOld, DiskFoundEmpty],
         &[ActionRun],
     ]

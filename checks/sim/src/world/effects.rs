@@ -109,8 +109,6 @@ impl World {
         if faults.disk_is_stalled || must_wait {
             return self.sync_after(at, plane, SYNC_RETRY);
         }
-        let in_flight = host.disk.points_in_flight.as_mut().filter(|_| plane == Plane::Points);
-        let then_send = in_flight.map(|save| std::mem::take(&mut save.then_send));
         let done = match plane {
             Plane::Lease => host.disk.finish_epoch().map(Input::EpochSaved),
             Plane::Points => host.disk.finish_points().map(Input::PointsSaved),
@@ -118,9 +116,6 @@ impl World {
         match &done {
             Some(Input::PointsSaved(Ok(()))) => {
                 self.reach(Path::PointsSynced, node);
-                for (to, message) in then_send.into_iter().flatten() {
-                    self.send(at, to, Plane::Points, message, Input::Points);
-                }
             }
             Some(Input::EpochSaved(_)) if matches!(node, NodeId::Gateway(_)) => {
                 self.judge.disk_mended(node);

@@ -91,7 +91,7 @@ impl Host {
         let machines = match self.node {
             NodeId::Copy(me) => {
                 let recovered = self.disk.open_points(line, me);
-                let replica = Replica::new(line.clone(), me, boot, rng.u64(..), recovered, now);
+                let replica = Replica::new(line.clone(), me, boot, recovered, now);
                 let mut driver = Driver::new(line.clone(), me, boot, epoch, notary, now);
                 driver.trace();
                 [
@@ -166,10 +166,6 @@ impl Host {
     /// Gives a thread its step. Returns how long it may then sleep, on its own clock.
     pub fn step(&mut self, t: Time, plane: Plane) -> Option<Duration> {
         let threads = &mut self.process.as_mut()?.threads;
-        if plane == Plane::Points {
-            let [drive, points] = threads;
-            points.hear_stamps(drive, self.clock.read(t));
-        }
         let thread = &mut threads[plane as usize];
         thread.step(t, self.clock.read(t), self.field.as_mut());
         thread.sleep()

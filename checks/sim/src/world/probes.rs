@@ -77,11 +77,6 @@ impl World {
 
     pub(super) fn note_notice(&mut self, at: usize, notice: &Notice) {
         let NodeId::Copy(copy) = self.hosts[at].node else { return };
-        if let &Notice::Refreshed(epoch) = notice
-            && self.hosts[at].replica(self.now).is_some_and(|(replica, _)| replica.has_a_preview())
-        {
-            self.judge.note_preview(copy, epoch);
-        }
         self.judge.scrutinise_notice(self.now, copy, notice);
         if *notice != Notice::InTouch {
             self.history.notices.entry(copy).or_default().push(notice.clone());

@@ -5,10 +5,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner, fingerprint_of_bytes};
+use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner};
 use baton_os::retry::once_released;
-use baton_points::{Disk, FileDisk, Store};
-use baton_wire::{Origin, Origins};
+use baton_points::{FileDisk, Store};
 
 use super::{EpochFile, OriginsFile, positions_file, receipt_link, run_dir, sync_entry};
 
@@ -48,9 +47,6 @@ impl DataDir {
         };
         check_owner(&path, line, node)?;
         let epoch_file = EpochFile::new(&path, line, node);
-        if line.predates_identities {
-            adopt(&path, line, node).with_context(|| format!("cannot adopt {shown}"))?;
-        }
         Ok(Self { epoch_file, path, _lock: lock })
     }
 
@@ -85,11 +81,7 @@ impl DataDir {
 
     /// Says whether the node would refuse the directory, without taking it.
     pub fn check(path: &Path, line: &Line, node: NodeId) -> Result<()> {
-        check_owner(path, line, node)?;
-        if let NodeId::Copy(copy) = node {
-            Store::open(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
-        }
-        Ok(())
+        check_owner(path, line, node)
     }
 }
 
@@ -97,26 +89,10 @@ impl DataDir {
 fn check_owner(path: &Path, line: &Line, node: NodeId) -> Result<()> {
     EpochFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
     if let NodeId::Copy(copy) = node {
-        Store::check_owner(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
+        Store::open(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
     }
     OriginsFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
     positions_file::check_owner(path, line, node).with_context(|| cannot_use(path))
-}
-
-/// If the node's state names no identity, notes what it was before the node's first save gives it one.
-/// A crash in between does no harm, since the next life finds the same.
-fn adopt(path: &Path, line: &Line, node: NodeId) -> io::Result<()> {
-    let strict = Line { predates_identities: false, ..line.clone() };
-    let epoch_file = EpochFile::new(path, &strict, node);
-    let state = match node {
-        NodeId::Copy(copy) if Store::check_owner(FileDisk::new(path), &strict, copy).is_err() => {
-            FileDisk::new(path).read()?
-        }
-        NodeId::Gateway(_) if epoch_file.check_owner().is_err() => fs::read(epoch_file.path())?,
-        _ => return Ok(()),
-    };
-    let (file, ours) = (OriginsFile::new(path, line, node), fingerprint_of_bytes(&state));
-    file.save(&Origins { ours: Origin::Adopted(ours), ..file.load() })
 }
 
 fn cannot_use(path: &Path) -> String {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use baton_model::{CopyId, Foreign, GatewayId, Line, NodeId, Owner};
-use baton_points::{KnownPositions, Landmarks};
+use baton_points::{KnownPositions, Landmarks, Position, View};
 
 use super::place::Place;
 use super::{KeptFile, checked};
@@ -43,9 +43,11 @@ impl PositionsFile {
         let text = checked::read(&self.path).unwrap_or_default();
         let position = |copy: &String, sign| {
             let mut entries = text.split(' ').filter_map(|entry| entry.split_once(sign));
-            entries.find(|(name, _)| name == copy)?.1.parse().ok()
+            let (index, view) = entries.find(|(name, _)| name == copy)?.1.split_once('@')?;
+            Some(Position { view: View(view.parse().ok()?), index: index.parse().ok()? })
         };
-        let either = |copy| position(copy, WITNESSED).or(position(copy, HEARSAY)).unwrap_or(0);
+        let either =
+            |copy| position(copy, WITNESSED).or(position(copy, HEARSAY)).unwrap_or_default();
         let witnessed = self.copies().filter(|(_, name)| position(name, WITNESSED).is_some());
         KnownPositions {
             each: self.copies.iter().map(either).collect(),
@@ -61,7 +63,8 @@ impl PositionsFile {
     pub fn save(&self, KnownPositions { each, witnessed, landmarks }: &KnownPositions) {
         // Every position takes the same room, so that the file can be written in place.
         let entries = self.copies().zip(each).map(|((copy, name), at)| {
-            format!("{name}{}{at:020}", if witnessed.contains(copy) { WITNESSED } else { HEARSAY })
+            let sign = if witnessed.contains(copy) { WITNESSED } else { HEARSAY };
+            format!("{name}{sign}{:020}@{:020}", at.index, at.view.0)
         });
         let mut text = format!("{} {}", self.owner, entries.collect::<Vec<_>>().join(" "));
         if *landmarks != Landmarks::default() {
@@ -107,6 +110,10 @@ mod tests {
     use super::super::kept_file::RETRY;
     use super::*;
 
+    fn at(each: &[u64]) -> Vec<Position> {
+        each.iter().map(|&index| Position { view: View(index / 2), index }).collect()
+    }
+
     #[test]
     fn the_file_has_a_form_that_the_release_before_landmarks_refuses() {
         let (data, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
@@ -123,8 +130,8 @@ mod tests {
         let wait_until = |holds: &dyn Fn() -> bool| {
             assert!((0..1_000).inspect(|_| thread::sleep(RETRY / 10)).any(|_| holds()));
         };
-        file.save(&KnownPositions { each: vec![1; 3], ..Default::default() });
-        wait_until(&|| file.load().each == [1; 3] && !file.is_failing());
+        file.save(&KnownPositions { each: at(&[1; 3]), ..Default::default() });
+        wait_until(&|| file.load().each == at(&[1; 3]) && !file.is_failing());
         std::fs::rename(&data, &away).unwrap();
         wait_until(&|| file.is_failing());
         std::fs::rename(&away, &data).unwrap();
@@ -139,7 +146,7 @@ mod tests {
         let file = PositionsFile::start(&data, &line, GatewayId(0)).unwrap();
         std::fs::rename(&data, root.path().join("away")).unwrap();
         std::fs::create_dir(&data).unwrap();
-        file.save(&KnownPositions { each: vec![1; 3], ..Default::default() });
+        file.save(&KnownPositions { each: at(&[1; 3]), ..Default::default() });
         let is_written = || data.join(NAME).exists();
         let mut pauses = (0..1_000).map(|_| thread::sleep(RETRY / 10));
         assert!(pauses.any(|()| file.is_failing() || is_written()) && !is_written());
@@ -151,7 +158,7 @@ mod tests {
         let data = root.path().join("not there yet");
         let file = PositionsFile::start(&data, &line, GatewayId(0)).unwrap();
         let known = |each: &[u64], witnessed: &[u8]| KnownPositions {
-            each: each.into(),
+            each: at(each),
             witnessed: witnessed.iter().copied().map(CopyId).collect(),
             landmarks: Landmarks::default(),
         };
@@ -174,7 +181,7 @@ mod tests {
         let (data, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
         let file = PositionsFile::start(data.path(), &line, GatewayId(0)).unwrap();
         let landmarks = Landmarks { reseed: 7, counter: 1 << 60 };
-        let known = KnownPositions { each: vec![1, 2, 3], landmarks, ..KnownPositions::default() };
+        let known = KnownPositions { each: at(&[1, 2, 3]), landmarks, ..KnownPositions::default() };
         file.save(&known);
         let is_saved = |_| {
             thread::sleep(RETRY);

@@ -70,7 +70,7 @@ pub trait Disk {
     fn note_elsewhere(&mut self, _save: Option<Extent>) {}
 }
 
-/// The file `points.log` in a data directory.
+/// The file `writes.log` in a data directory.
 #[derive(Debug)]
 pub struct FileDisk {
     directory: PathBuf,
@@ -117,7 +117,7 @@ impl FileDisk {
     }
 
     fn path(&self) -> PathBuf {
-        self.directory.join("points.log")
+        self.directory.join("writes.log")
     }
 
     fn draft_path(&self) -> PathBuf {
@@ -271,7 +271,7 @@ mod tests {
 
     #[test]
     fn nothing_is_saved_while_the_directory_is_elsewhere_and_its_successor_is_left_alone() {
-        for successor in [None, Some("ceiling"), Some("points.log")] {
+        for successor in [None, Some("ceiling"), Some("writes.log")] {
             let root = tempfile::tempdir().unwrap();
             let [data, away] = ["data", "away"].map(|name| root.path().join(name));
             fs::create_dir(&data).unwrap();

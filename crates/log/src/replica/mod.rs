@@ -34,7 +34,7 @@ use crate::survey::Surveys;
 use crate::timer::Timer;
 use crate::writes::{Large, Moment, Requests, Unsaved};
 use crate::{
-    Effect, Error, Event, InSync, Loss, Mark, Merge, Message, Options, Position, Recovered,
+    Effect, Error, Event, InSync, Loss, Mark, Merge, Message, Options, Place, Position, Recovered,
     Register, Request, State, Ticket, Trust, View,
 };
 
@@ -73,6 +73,8 @@ pub struct Status {
     pub promised: View,
     /// The last view that it joined.
     pub joined: View,
+    /// The first view that this life joined.
+    pub first_view: Option<View>,
     /// Its last entry.
     pub tip: Position,
     /// Its last entry that has been applied.
@@ -282,6 +284,17 @@ impl Replica {
         self.surveys.begin(&self.node);
     }
 
+    /// Asks for a save even if nothing has changed, so that an idle disk which has failed is noticed.
+    pub fn probe_disk(&mut self, now: Now) {
+        self.handle_timeout(now);
+        self.node.saver.wants_probe = true;
+    }
+
+    /// Whether there has been an input since the last poll.
+    pub fn has_input(&self) -> bool {
+        self.has_input
+    }
+
     /// Names the copy that drives, which is then sent every commit at once.
     pub fn set_holder(&mut self, holder: Option<CopyId>) {
         self.node.holder = holder;
@@ -318,6 +331,7 @@ impl Replica {
         now: Now,
         token: u32,
         values: &[(Register, f64)],
+        place: Place,
     ) -> Result<Ticket, Error> {
         let values: BTreeMap<_, _> = values.iter().copied().collect();
         let named = |(name, register): (&str, _)| Some((name.into(), *values.get(&register)?));
@@ -325,7 +339,7 @@ impl Replica {
         if named.len() < values.len() {
             return Err(Error::CatchingUp);
         }
-        self.write_alone_by_name(now, token, named)
+        self.write_alone_by_name(now, token, named, place)
     }
 
     /// The same for names that need have no register yet, as on an empty disk.
@@ -334,10 +348,11 @@ impl Replica {
         now: Now,
         token: u32,
         values: BTreeMap<String, f64>,
+        place: Place,
     ) -> Result<Ticket, Error> {
         self.handle_timeout(now);
         let ticket = self.requests.ticket();
-        self.unsaved.write(&self.node, ticket, token, values).map(|()| ticket)
+        self.unsaved.write(&self.node, ticket, token, values, place).map(|()| ticket)
     }
 
     /// Takes over a survivor's writes, which came with its state, so as to merge them even if it is dead.
@@ -382,6 +397,7 @@ impl Replica {
             },
             promised: node.label.promised,
             joined: node.label.joined,
+            first_view: node.life,
             tip: node.history.tip().position,
             committed: node.history.committed().position,
             synced: node.saver.synced().map(|it| it.tip.position),

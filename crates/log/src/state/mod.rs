@@ -3,6 +3,7 @@
 
 mod gap;
 mod keys;
+mod places;
 mod recent;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use self::gap::Gap;
 pub use self::gap::UsedIds;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
+pub use self::places::Place;
 use self::recent::Recent;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
 use crate::{Dose, InSync, Mark, Merge, Operation, Position, Register, Request, Version, View};
@@ -43,6 +45,8 @@ pub struct State {
     cells: Vec<Cell>,
     /// The last merge that was judged for each register that has had one, and the version of the last that won.
     merges: BTreeMap<Register, ((u32, u64), Option<Version>)>,
+    /// For the values whose places are not those of their entries.
+    places: BTreeMap<Register, Place>,
     keys: Keys,
     actions: Recent<String, (Dose, Option<Outcome>)>,
     gap: Gap,
@@ -129,6 +133,7 @@ impl State {
             names: BTreeMap::new(),
             cells: Vec::new(),
             merges: BTreeMap::new(),
+            places: BTreeMap::new(),
             keys: Keys::default(),
             actions: Recent::default(),
             gap: Gap::default(),
@@ -185,7 +190,7 @@ impl State {
     }
 
     /// Every action that is remembered.
-    pub fn actions(&self) -> impl Iterator<Item = (&str, Dose, Option<Outcome>)> {
+    pub fn actions(&self) -> impl ExactSizeIterator<Item = (&str, Dose, Option<Outcome>)> {
         self.actions.iter().map(|(id, &(dose, outcome))| (id.as_str(), dose, outcome))
     }
 
@@ -332,12 +337,19 @@ impl State {
             Operation::Refill(ids) => {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?
             }
+            Operation::Reply(values) => {
+                for &(register, value, place) in values {
+                    if place > self.place(register) {
+                        self.write_at(register, value, place, change);
+                    }
+                }
+            }
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Declare(names) => {
                 names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
             }
             &Operation::Raise(register, era) => {
-                if era > self[register].value {
+                if era.to_bits() > self[register].value.to_bits() {
                     self.write(register, era, change);
                 }
             }
@@ -365,6 +377,7 @@ impl State {
 
     fn write(&mut self, register: Register, value: f64, change: &mut Change) {
         self.cells[register.0 as usize] = Cell { version: Version::of(change.position), value };
+        self.places.remove(&register);
         change.values.push((register, value));
     }
 
@@ -379,7 +392,7 @@ impl State {
             let mut merged = self.merges.get(&register).and_then(|&(_, merged)| merged);
             let present = self[register].version;
             if present <= replaced || merged == Some(present) {
-                self.write(register, value, change);
+                self.write_at(register, value, merge.place, change);
                 merged = Some(Version::of(change.position));
             } else {
                 change.lost.push((register, value));

@@ -31,7 +31,7 @@ impl<K: Clone + Ord, V> Recent<K, V> {
         self.items.get_mut(name)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&K, &V)> {
         self.items.iter()
     }
 

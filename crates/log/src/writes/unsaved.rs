@@ -7,7 +7,7 @@ use baton_model::LocalTime;
 use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests};
 use crate::entry::size_of;
 use crate::node::Node;
-use crate::{Effect, Error, Merge, Operation, Request, Ticket, Version};
+use crate::{Effect, Error, Merge, Operation, Place, Request, Ticket, Version};
 
 /// A survivor refuses a write once it holds so many values. Those that it has since replaced do not count.
 const MOST_VALUES: usize = 100_000;
@@ -43,6 +43,7 @@ impl Unsaved {
         ticket: Ticket,
         token: u32,
         values: BTreeMap<String, f64>,
+        place: Place,
     ) -> Result<(), Error> {
         // The survivor runs on its uncommitted writes too, so it replaces those.
         let mut pending = BTreeMap::new();
@@ -62,7 +63,7 @@ impl Unsaved {
             let version = replaced(&name);
             (name, value, version)
         });
-        let merge = Merge { serial: (token, self.last.1 + 1), values: values.collect() };
+        let merge = Merge { serial: (token, self.last.1 + 1), place, values: values.collect() };
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);
         }

@@ -92,7 +92,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     Ok(PointThread {
         line: node.line.clone(),
         me,
-        replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
+        replica: Replica::new(node.line.clone(), me, boot, recovered, now),
         boot,
         links,
         transport,
@@ -108,13 +108,13 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         counted_at: now.local,
         start: start::Start::Lease,
         last_look: last_look::LastLook::NotDue(baton_api::State::CatchingUp),
+        looked_at: now.local,
         history: Default::default(),
         files: Files::new(&node.line),
         impairment: Default::default(),
         record_health: Default::default(),
         adapters: Adapters::new(&node.line),
         writes: Default::default(),
-        given_up_at: Vec::new(),
         actions: Default::default(),
         metrics: Metrics::new(node, &traffic),
     })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::State;
-use baton_lease::{GatewayView, Status};
+use baton_lease::Status;
 use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
@@ -50,6 +50,8 @@ pub struct PointThread {
     pub counted_at: LocalTime,
     pub start: Start,
     pub last_look: LastLook,
+    /// When that began.
+    pub looked_at: LocalTime,
     pub history: History,
     pub files: Files,
     pub impairment: Impairment,
@@ -57,8 +59,6 @@ pub struct PointThread {
     pub record_health: RecordHealth,
     pub adapters: Adapters,
     pub writes: Waiters<Written>,
-    /// When the client of a write stops waiting without hanging up, for those that have said.
-    pub given_up_at: Vec<(LocalTime, Ticket)>,
     pub actions: Waiters<Acted>,
     pub metrics: Metrics,
 }
@@ -66,10 +66,7 @@ pub struct PointThread {
 impl PointThread {
     /// Takes every waiting input, does all that follows, and says how long nothing more is due.
     pub fn turn(&mut self) -> Duration {
-        // A peer may ask for the gateways' newest stamps.
-        self.hear_drive_thread();
         let (now, payloads) = self.receive();
-        self.drop_abandoned_writes(now);
         for (from, payload) in payloads {
             match payload {
                 Payload::Points(message) => self.replica.handle_message(now, from, message),
@@ -98,12 +95,10 @@ impl PointThread {
         if self.start != Start::Over || self.last_look != LastLook::Done {
             self.advance_start(now);
         }
+        self.drop_abandoned_writes(now);
         self.perform_effects(now);
         self.note_impairment(now);
         self.to_drive.flush();
-        if self.log.set_awaited(self.replica.awaits_save()) {
-            return Duration::ZERO;
-        }
         self.to_drive
             .limit(self.transport.patience(self.clock.now().local, self.replica.deadline()))
     }
@@ -121,13 +116,10 @@ impl PointThread {
         }
     }
 
-    /// A client that has gone may be writing a newer value elsewhere. This comes before any message that
-    /// could give its old write a version.
+    /// A client that has gone may be writing a newer value elsewhere. This comes after the last message and
+    /// before the first poll, so that its old write cannot replace that value.
     fn drop_abandoned_writes(&mut self, now: Now) {
         for (ticket, _) in self.writes.extract_if(.., |_, waiter| waiter.is_closed()) {
-            self.replica.handle_hang_up(now, ticket);
-        }
-        for (_, ticket) in self.given_up_at.extract_if(.., |(at, _)| *at <= now.local) {
             self.replica.handle_hang_up(now, ticket);
         }
     }
@@ -172,12 +164,6 @@ impl PointThread {
                     if holder.is_none() || epoch.is_token() || present.contains(self.me) {
                         self.counted_at = now.local;
                     }
-                    // After a stall the view may be newer than `now`, and no stamp may pass for older than it is.
-                    let taken_at = self.clock.now();
-                    for &GatewayView { report, age } in view.lease.gateways.iter().flatten() {
-                        let quote = report.quote;
-                        self.replica.handle_stamp(taken_at, quote.gateway, quote.stamp, age);
-                    }
                     (self.view, self.viewed_at) = (view, now.local);
                 }
                 FromDrive::Reply(reply) => reply(),
@@ -189,15 +175,17 @@ impl PointThread {
     fn advance_start(&mut self, now: Now) {
         let points = self.replica.status(now);
         self.start.note_points(now.local, points.standing, points.age);
-        let (fit, has_looked) = (self.fitness(&points), self.replica.has_read_quorum());
-        let settled = self.replica.settled_writes();
+        let (fit, has_looked) =
+            (self.fitness(&points), self.replica.is_level_since(self.looked_at));
+        let settled = points.position;
         // A look ends only once our disk has what it brought. One that has no readers yet may as well wait.
         let has_readers = self.last_look.state(fit) != State::CatchingUp;
         let is_disk_bad = points.disk_error.is_some() || points.is_disk_stalled;
         let is_hopeless =
             points.cut_off || !self.replica.is_in_touch(now) || (has_readers && is_disk_bad);
         if self.last_look.advance(now.local, fit, is_hopeless, has_looked, settled) {
-            self.replica.begin_quorum_read(now);
+            self.looked_at = now.local;
+            self.replica.survey(now);
         }
     }
 
@@ -205,10 +193,7 @@ impl PointThread {
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send { to, message } => self.transport.send_points(now.local, to, message),
-                Effect::Save(mut save) => {
-                    let then_send = std::mem::take(&mut save.then_send);
-                    self.log.save(save, self.transport.prepare(now.local, then_send));
-                }
+                Effect::Save(save) => self.log.save(save),
                 // It matters only to the next cycle, and that one's scan will wake the drive thread.
                 // A setting cannot wait so long: the holder may have to look for earlier writes first.
                 Effect::Notice(notice @ Notice::InTouch) => {

@@ -1,23 +1,18 @@
-//! What every part is lent for the length of one call: who and when we are, and the ways out.
+//! What every role is lent for the length of one call: who and when we are, the log, and the ways out.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Line, Now, Roster};
+use baton_log::{Cell, Options};
+use baton_model::{BootId, CopyId, Line, LocalTime, Now, PointId, PointKind, Roster, Setting};
 
+use super::chores::Chores;
 use super::effects::Effects;
 use super::link::Link;
 use super::peers::Peers;
-use super::stamps::Stamps;
-use super::survivor::{Reseed, Token};
-use super::tickets::Tickets;
-use crate::log::Log;
-use crate::message::Part;
-use crate::registers::Batch;
-use crate::retry::Retry;
-use crate::{Acted, Effect, Error, Standing, Ticket, Written};
+use crate::registers::{Purpose, Registers};
+use crate::{Recovered, Standing, Ticket, Version};
 
-/// It holds no value of any point, and leads to no part that does.
 #[derive(Clone, Debug)]
 pub(super) struct Context {
     pub line: Arc<Line>,
@@ -25,32 +20,44 @@ pub(super) struct Context {
     pub boot: BootId,
     /// The time of the input being handled.
     pub now: Now,
-    /// Set only by [`CatchUp`](super::catch_up::CatchUp).
+    pub started: LocalTime,
+    /// Set only by [`Start`](super::start::Start).
     pub standing: Standing,
-    /// Set only by [`Survivor`](super::survivor::Survivor) and [`reseeds`](super::reseeds).
-    pub token: Option<Token>,
+    /// The number of our token. Set only by [`Survivor`](super::survivor::Survivor).
+    pub token: Option<u32>,
+    pub log: baton_log::Replica,
+    pub registers: Registers,
     pub peers: Peers,
-    pub stamps: Stamps,
     pub link: Link,
-    pub log: Log,
-    pub tickets: Tickets,
+    pub chores: Chores,
     pub effects: Effects,
+    tickets: u64,
 }
 
 impl Context {
-    pub fn new(line: Arc<Line>, me: CopyId, boot: BootId, log: Log, now: Now) -> Self {
+    pub fn new(line: Arc<Line>, me: CopyId, boot: BootId, recovered: Recovered, now: Now) -> Self {
+        let roster = line.roster();
+        let log = baton_log::Replica::new(
+            Options { roster, removes_after: None },
+            me,
+            boot,
+            recovered,
+            now,
+        );
         Self {
             me,
             boot,
             now,
+            started: now.local,
             standing: Standing::CatchingUp,
             token: None,
-            peers: Peers::new(line.roster(), now.local),
-            stamps: Stamps::new(&line),
-            link: Link::new(line.roster(), boot),
+            registers: Registers::new(&line, log.state()),
             log,
-            tickets: Tickets::default(),
+            peers: Peers::new(roster, now.local),
+            link: Link::new(roster, boot),
+            chores: Chores::default(),
             effects: Effects::default(),
+            tickets: 0,
             line,
         }
     }
@@ -64,11 +71,6 @@ impl Context {
         self.roster().copy_ids().filter(move |&copy| copy != me)
     }
 
-    /// Whether this many other copies make a majority, with ourselves if `and_us`.
-    pub fn is_majority(&self, others: usize, and_us: bool) -> bool {
-        others + usize::from(and_us) >= self.roster().majority()
-    }
-
     pub fn is_caught_up(&self) -> bool {
         self.standing > Standing::CatchingUp
     }
@@ -77,52 +79,34 @@ impl Context {
         self.token.is_some()
     }
 
-    /// Whether we are a survivor from which copies with lost disks may start.
-    pub fn is_seed(&self) -> bool {
-        self.token.is_some_and(|token| token.reseed == Reseed::Announced)
-    }
-
     pub fn uptime(&self) -> Duration {
-        self.peers.uptime(self.now.local)
+        self.now.local - self.started
     }
 
-    pub fn peers_in_reach(&self) -> impl Iterator<Item = (CopyId, Standing)> {
-        self.peers.in_reach(self.now.local)
+    pub fn ticket(&mut self) -> Ticket {
+        self.tickets += 1;
+        Ticket(self.tickets)
     }
 
-    /// Whether something large is arriving. What we seem to lack is then most likely that.
-    pub fn is_receiving(&self) -> bool {
-        self.others().any(|peer| self.link.is_receiving(self.now.local, peer))
+    /// They have the lowest ids.
+    pub fn written_points(&self) -> impl ExactSizeIterator<Item = PointId> + use<> {
+        self.line.catalog.range_of(PointKind::Written).map(PointId)
     }
 
-    pub fn broadcast(&mut self, part: &Part) {
-        self.others().for_each(|peer| self.link.send(peer, part.clone()));
+    /// A written point's committed value, or else the file's.
+    pub fn cell(&self, point: PointId) -> Cell {
+        let cell =
+            self.registers.of(Purpose::Point(point)).and_then(|it| self.log.state().cell(it));
+        let initial =
+            || Cell { version: Version::INITIAL, value: self.line.catalog.initial(point) };
+        cell.filter(|it| it.version != Version::INITIAL).unwrap_or_else(initial)
     }
 
-    /// Tells these peers the gateways' times, if a batch bears on orders.
-    pub fn send_times(&mut self, batch: &Batch, to: impl Iterator<Item = CopyId>) {
-        let times = self.stamps.with_batch(self.now.local, batch);
-        if !times.is_empty() {
-            to.for_each(|peer| self.link.send(peer, Part::Times(times.clone())));
-        }
-    }
-
-    /// A timer for a question that we are about to ask.
-    pub fn begin_retry(&mut self, delay: Duration) -> Retry {
-        let retry = Retry::after(self.now.local, delay);
-        self.link.wake_at(retry.at());
-        retry
-    }
-
-    pub fn answer_write(&mut self, ticket: Ticket, answer: Result<Written, Error>) {
-        if self.tickets.close(ticket) {
-            self.effects.push(Effect::Written(ticket, answer));
-        }
-    }
-
-    pub fn answer_action(&mut self, ticket: Ticket, answer: Result<Acted, Error>) {
-        if self.tickets.close(ticket) {
-            self.effects.push(Effect::Acted(ticket, answer));
-        }
+    /// A register's committed value as control takes it, if it has ever been written.
+    pub fn setting(&self, purpose: Purpose) -> Option<Setting> {
+        let (register, state) = (self.registers.of(purpose)?, self.log.state());
+        let cell = state.cell(register).filter(|it| it.version != Version::INITIAL)?;
+        let (rank, serial) = state.place(register);
+        Some(Setting { rank, serial, value: cell.value })
     }
 }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use baton_model::LocalTime;
 
 use super::context::Context;
-use super::pulls::{Pulls, Survey};
+use super::eras::Eras;
+use super::freshness::Freshness;
 use super::streams::Streams;
-use super::values::Values;
 use crate::{Error, Event, Standing};
 
 /// How long no sensor may arrive before we go on without the rest. They then have no value until
@@ -35,8 +35,8 @@ pub(super) struct Opening {
 enum Stage {
     /// Sensors are arriving, and last did at this time.
     Filling(LocalTime),
-    /// They have come, and we fetch what was saved meanwhile.
-    Levelling(Survey),
+    /// They had come by this time, and we make sure of what was saved before it.
+    Levelling(LocalTime),
     Open,
 }
 
@@ -60,10 +60,6 @@ impl Opening {
         }
     }
 
-    pub fn survey(self) -> Option<Survey> {
-        if let Stage::Levelling(survey) = self.stage { Some(survey) } else { None }
-    }
-
     /// The standing that clients are told of.
     pub fn public_standing(&self, cx: &Context) -> Standing {
         if matches!(self.stage, Stage::Open) { cx.standing } else { Standing::CatchingUp }
@@ -74,23 +70,24 @@ impl Opening {
         answers.then_some(()).ok_or(Error::CatchingUp)
     }
 
-    /// If we have `just_caught_up`, our snapshots are recent enough.
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        values: &Values,
-        pulls: &Pulls,
+        eras: &Eras,
+        freshness: &mut Freshness,
         streams: &Streams,
-        just_caught_up: bool,
     ) {
         let is_level = match self.stage {
             Stage::Filling(progressed)
-                if cx.is_caught_up() && self.has_sensors(cx, values, streams, progressed) =>
+                if cx.is_caught_up() && self.has_sensors(cx, eras, streams, progressed) =>
             {
-                self.stage = Stage::Levelling(pulls.survey_from_now());
-                just_caught_up
+                self.stage = Stage::Levelling(cx.now.local);
+                freshness.survey(cx);
+                false
             }
-            Stage::Levelling(survey) => pulls.has_surveyed_majority(cx, survey),
+            Stage::Levelling(since) => {
+                freshness.is_level_since(since) && cx.registers.undeclared.is_empty()
+            }
             Stage::Filling(_) | Stage::Open => return,
         };
         // A provisional copy marks its answers as unconfirmed, and may have nobody to ask.
@@ -103,7 +100,7 @@ impl Opening {
     fn has_sensors(
         &self,
         cx: &Context,
-        values: &Values,
+        eras: &Eras,
         streams: &Streams,
         progressed: LocalTime,
     ) -> bool {
@@ -111,19 +108,21 @@ impl Opening {
         let is_stuck = cx.now.local - progressed >= STALL_TIMEOUT
             || (self.time_fetching(cx) >= self.limit(cx) && is_hindered);
         self.admitted_points(cx) as usize >= cx.line.catalog.len()
-            && (is_stuck || streams.are_complete(values))
+            && (is_stuck || streams.are_complete(eras))
     }
 
     fn limit(&self, cx: &Context) -> Duration {
-        let peers = cx.peers.public_standings(cx.now.local);
-        let open = peers.filter(|&(_, standing)| standing > Standing::CatchingUp);
-        if cx.is_majority(open.count(), false) { LIMIT } else { LIMIT_WHEN_NEEDED }
+        let open = cx
+            .peers
+            .in_reach(cx.now.local)
+            .filter(|it| it.1.public_standing > Standing::CatchingUp);
+        if open.count() >= cx.roster().majority() { LIMIT } else { LIMIT_WHEN_NEEDED }
     }
 
     /// The share of each stream that may be fetched by now. Written points come first, and then all
     /// streams together, so that a slow one has the whole time.
-    pub fn admitted_share(&self, cx: &Context, values: &Values) -> f64 {
-        let written = values.registers().points();
+    pub fn admitted_share(&self, cx: &Context) -> f64 {
+        let written = cx.written_points().len() as u32;
         let streamed = cx.line.catalog.len() as u32 - written;
         f64::from(self.admitted_points(cx).saturating_sub(written)) / f64::from(streamed.max(1))
     }
@@ -135,16 +134,10 @@ impl Opening {
         (self.time_fetching(cx).as_secs_f64() * f64::from(rate)) as u32
     }
 
-    pub fn fetched_points(
-        &self,
-        cx: &Context,
-        values: &Values,
-        pulls: &Pulls,
-        streams: &Streams,
-    ) -> usize {
+    pub fn fetched_points(&self, cx: &Context, eras: &Eras, streams: &Streams) -> usize {
         match self.stage {
-            Stage::Filling(_) if !pulls.has_merged() => 0,
-            Stage::Filling(_) => cx.line.catalog.len() - streams.missing_sensors(values),
+            Stage::Filling(_) if !cx.log.status().is_serving => 0,
+            Stage::Filling(_) => cx.line.catalog.len() - streams.missing_sensors(eras),
             Stage::Levelling(_) | Stage::Open => cx.line.catalog.len(),
         }
     }

@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{GatewayId, Gateways, LocalTime, Roster};
+use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Roster, SanityLimit};
 
 use super::TICK;
 use super::context::Context;
-use super::values::Values;
+use super::disk::OwnDisk;
+use super::eras::Eras;
 use crate::message::Part;
-use crate::outbox::Outbox;
-use crate::version::COUNTER_STEP;
-use crate::{Landmarks, Standing};
+use crate::{Landmarks, Position, Standing};
+
+/// What a report tells of.
+type Sources<'a> = (&'a Eras, &'a OwnDisk);
 
 /// How often gateways are told a position that has not changed, in case they missed it.
 const REPORT_AGAIN: Duration = Duration::from_secs(1);
@@ -19,28 +21,87 @@ const REPORT_AGAIN: Duration = Duration::from_secs(1);
 /// A gateway says with every scan that it does not hear us, and scans at least twice in this time.
 const UNHEARD_LASTS: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Reports {
     /// For each gateway that has told this life what positions it remembers, whether it vouches for us.
     answers: Vec<Option<bool>>,
     /// When each last said that it does not hear us.
     unheard: BTreeMap<GatewayId, LocalTime>,
     at: LocalTime,
-    position: u64,
-    /// When the last save of a write or an action began.
-    saved_at: LocalTime,
+    /// Our own position as last reported, and when we last found that it had moved.
+    position: Position,
+    moved_at: LocalTime,
+    limit: SanityLimit,
     /// The highest that a gateway has told us of, or that we have set.
     pub landmarks: Landmarks,
 }
 
 impl Reports {
-    pub fn new(roster: Roster) -> Self {
-        Self { answers: vec![None; roster.gateways.into()], ..Self::default() }
+    pub fn new(roster: Roster, now: LocalTime) -> Self {
+        Self {
+            answers: vec![None; roster.gateways.into()],
+            unheard: BTreeMap::new(),
+            at: now,
+            position: Position::default(),
+            moved_at: now,
+            limit: SanityLimit::new(Epoch::NONE, now),
+            landmarks: Landmarks::default(),
+        }
     }
 
     /// A gateway has said what positions it remembers.
-    pub fn note_answer(&mut self, from: GatewayId, vouches: bool) {
+    pub fn note_answer(
+        &mut self,
+        now: LocalTime,
+        from: GatewayId,
+        vouches: bool,
+        landmarks: Landmarks,
+    ) {
         self.answers[from.index()] = Some(vouches);
+        self.landmarks.hear(now, &mut self.limit, landmarks);
+    }
+
+    /// Tells the gateways at once of a reseed, and of the first write after a pause. We may not live until the next
+    /// tick, and an image of our disk of any age would then pass for the disk itself.
+    pub fn advance(&mut self, cx: &mut Context, sources: Sources<'_>, reseed: u32) {
+        let position = sources.1.remembered()[cx.me.index()];
+        let ends_a_pause = position != self.position
+            && cx.now.local - std::mem::replace(&mut self.moved_at, cx.now.local) >= TICK * 2;
+        if ends_a_pause || reseed > self.landmarks.reseed {
+            (self.position, self.landmarks.reseed) = (position, reseed.max(self.landmarks.reseed));
+            cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, sources, gateway));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, sources: Sources<'_>) {
+        let position = sources.1.remembered()[cx.me.index()];
+        if cx.standing < Standing::Serving
+            || position != self.position
+            || cx.now.local - self.at >= REPORT_AGAIN
+        {
+            (self.at, self.position) = (cx.now.local, position);
+            for gateway in cx.roster().gateway_ids() {
+                if self.answers[gateway.index()].is_some() {
+                    cx.link.post(gateway, self.report_for(cx, sources, gateway));
+                } else {
+                    self.report_to(cx, sources, gateway);
+                }
+            }
+        }
+    }
+
+    pub fn report_to(&self, cx: &mut Context, sources: Sources<'_>, gateway: GatewayId) {
+        cx.link.greet(gateway, self.report_for(cx, sources, gateway));
+    }
+
+    fn report_for(&self, cx: &Context, (eras, disk): Sources<'_>, gateway: GatewayId) -> Part {
+        Part::Report {
+            remembered: disk.remembered().into(),
+            era: eras.era_of(gateway.index()),
+            wants_answer: self.answers[gateway.index()].is_none(),
+            is_caught_up: cx.is_caught_up(),
+            landmarks: self.landmarks,
+        }
     }
 
     pub fn note_unheard(&mut self, now: LocalTime, by: GatewayId) {
@@ -81,72 +142,5 @@ impl Reports {
     fn gateways_where(&self, test: impl Fn(Option<bool>) -> bool) -> Vec<GatewayId> {
         let answers = (0..).map(GatewayId).zip(&self.answers);
         answers.filter_map(|(gateway, &answer)| test(answer).then_some(gateway)).collect()
-    }
-
-    /// Tells the gateways at once of a reseed, or of the gap in which we count as a survivor, since we may
-    /// not live until the next tick.
-    pub fn set_landmarks(&mut self, cx: &mut Context, values: &Values) {
-        let counter = if cx.is_surviving() { values.newest() } else { 0 };
-        let before = self.landmarks;
-        self.landmarks = before.join(Landmarks { reseed: cx.log.label.reseeds.heard, counter });
-        let coarsely = |it: Landmarks| (it.reseed, it.counter / COUNTER_STEP);
-        if coarsely(self.landmarks) != coarsely(before) {
-            cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, values, gateway));
-        }
-    }
-
-    pub fn tick(&mut self, cx: &mut Context, values: &Values) {
-        let position = cx.log.synced_position();
-        if cx.standing < Standing::Serving
-            || position != self.position
-            || cx.now.local - self.at >= REPORT_AGAIN
-        {
-            (self.at, self.position) = (cx.now.local, position);
-            for gateway in cx.roster().gateway_ids() {
-                if self.answers[gateway.index()].is_some() {
-                    cx.link.post(gateway, self.report_for(cx, values, gateway));
-                } else {
-                    self.report_to(cx, values, gateway);
-                }
-            }
-        }
-    }
-
-    /// While writes follow each other, the ticks show that an image of our disk is old. After a pause,
-    /// an image of any age would pass until the next tick, so the gateways hear when the writer does.
-    pub fn report_once_synced(&mut self, cx: &Context, values: &Values, once_synced: &mut Outbox) {
-        let pause = cx.now.local - std::mem::replace(&mut self.saved_at, cx.now.local);
-        if pause >= TICK * 2 && cx.is_caught_up() {
-            let mut remembered = cx.log.label.remembered.clone();
-            remembered[cx.me.index()] = cx.log.label.position;
-            for gateway in cx.roster().gateway_ids() {
-                once_synced
-                    .send(gateway, self.report_with(cx, values, gateway, remembered.clone()));
-            }
-        }
-    }
-
-    pub fn report_to(&self, cx: &mut Context, values: &Values, gateway: GatewayId) {
-        cx.link.greet(gateway, self.report_for(cx, values, gateway));
-    }
-
-    fn report_for(&self, cx: &Context, values: &Values, gateway: GatewayId) -> Part {
-        self.report_with(cx, values, gateway, cx.log.label.remembered.clone())
-    }
-
-    fn report_with(
-        &self,
-        cx: &Context,
-        values: &Values,
-        gateway: GatewayId,
-        remembered: Vec<u64>,
-    ) -> Part {
-        Part::Report {
-            remembered,
-            era: values.era_of(gateway.index()),
-            wants_answer: self.answers[gateway.index()].is_none(),
-            is_caught_up: cx.is_caught_up(),
-            landmarks: self.landmarks,
-        }
     }
 }

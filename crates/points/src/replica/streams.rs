@@ -11,7 +11,7 @@ use baton_model::{CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, Po
 
 use super::TICK;
 use super::context::Context;
-use super::values::Values;
+use super::eras::Eras;
 use crate::message::Part;
 use crate::stream::{
     Carousel, Delivery, Mark, Mirror, Page, RECEIPT_PERIOD, Receipt, Sample, Table,
@@ -80,20 +80,20 @@ impl Streams {
         self.streams.get(stream).is_some_and(|stream| stream.shown.table.fits(page))
     }
 
-    pub fn missing_sensors(&self, values: &Values) -> usize {
+    pub fn missing_sensors(&self, eras: &Eras) -> usize {
         let missing =
             self.streams[..self.gateways].iter().enumerate().flat_map(|(index, stream)| {
                 let table = &stream.shown.table;
-                table.lacking(values.era_of(index), false).map(|block| table.points_in(block).len())
+                table.lacking(eras.era_of(index), false).map(|block| table.points_in(block).len())
             });
         missing.sum()
     }
 
     /// Whether we have every sensor, and the computed points of any holder that we have heard.
-    pub fn are_complete(&self, values: &Values) -> bool {
+    pub fn are_complete(&self, eras: &Eras) -> bool {
         self.streams.iter().enumerate().all(|(index, Stream { shown, .. })| {
             (index >= self.gateways && shown.era == 0)
-                || shown.table.lacking(values.era_of(index), false).next().is_none()
+                || shown.table.lacking(eras.era_of(index), false).next().is_none()
         })
     }
 
@@ -102,10 +102,10 @@ impl Streams {
     }
 
     /// On first catching up, doubts what we took from an era that has proved to be old.
-    pub fn open(&mut self, values: &Values) {
+    pub fn open(&mut self, eras: &Eras) {
         if !mem::replace(&mut self.is_open, true) {
             for (index, stream) in self.streams.iter_mut().enumerate() {
-                stream.shown.table.doubt_before(values.era_of(index));
+                stream.shown.table.doubt_before(eras.era_of(index));
             }
         }
     }
@@ -117,10 +117,10 @@ impl Streams {
         held.max_by_key(|(_, sample)| sample.version)
     }
 
-    fn origin_of(&self, values: &Values, stream: usize) -> NodeId {
+    fn origin_of(&self, eras: &Eras, stream: usize) -> NodeId {
         match stream < self.gateways {
             true => GatewayId(stream as u8).into(),
-            false => Epoch(values.era_of(stream)).owner().into(),
+            false => Epoch(eras.era_of(stream)).owner().into(),
         }
     }
 
@@ -128,13 +128,13 @@ impl Streams {
     pub fn hear_origin(
         &mut self,
         cx: &Context,
-        values: &Values,
+        eras: &Eras,
         index: usize,
         mark: Mark,
     ) -> Option<GatewayId> {
-        if mark.era == values.era_of(index) {
+        if mark.era == eras.era_of(index) {
             self.streams[index].shown.hear_era(cx.now.local, mark.era);
-        } else if let NodeId::Gateway(gateway) = self.origin_of(values, index) {
+        } else if let NodeId::Gateway(gateway) = self.origin_of(eras, index) {
             return (mark.tick > 0).then_some(gateway);
         }
         None
@@ -144,14 +144,14 @@ impl Streams {
     pub fn take_page(
         &mut self,
         cx: &Context,
-        values: &Values,
+        eras: &Eras,
         index: usize,
         delivery: &Delivery,
     ) -> bool {
         let era = delivery.page.mark.era;
-        let is_wanted = if delivery.relayed { self.is_open } else { era == values.era_of(index) };
+        let is_wanted = if delivery.relayed { self.is_open } else { era == eras.era_of(index) };
         is_wanted
-            && may_show(cx, values, index, era)
+            && may_show(cx, eras, index, era)
             && self.streams[index].shown.take(cx.now.local, delivery)
     }
 
@@ -160,7 +160,7 @@ impl Streams {
     pub fn send_receipt(
         &mut self,
         cx: &mut Context,
-        values: &Values,
+        eras: &Eras,
         index: usize,
         share: f64,
         is_due: bool,
@@ -168,9 +168,9 @@ impl Streams {
         if !is_due && !self.streams[index].shown.may_hurry() {
             return;
         }
-        let (now, era) = (cx.now.local, values.era_of(index));
-        let (origin, may_show) = (self.origin_of(values, index), may_show(cx, values, index, era));
-        let peers = cx.peers_in_reach().map(|(peer, _)| peer).filter(|_| self.is_open);
+        let (now, era) = (cx.now.local, eras.era_of(index));
+        let (origin, may_show) = (self.origin_of(eras, index), may_show(cx, eras, index, era));
+        let peers = cx.peers.in_reach(now).map(|(peer, _)| peer).filter(|_| self.is_open);
         let peers: Vec<_> = peers.collect();
         let silence = cx.line.timing.cycle.max(TICK) * SILENT_CYCLES;
         let is_other = origin != cx.me.into() && cx.roster().node_ids().any(|n| n == origin);
@@ -233,10 +233,10 @@ impl Streams {
     }
 
     /// Shows what we have computed, and sends each peer what it has paid for.
-    pub fn publish(&mut self, cx: &mut Context, values: &Values, index: usize) {
+    pub fn publish(&mut self, cx: &mut Context, eras: &Eras, index: usize) {
         if let Stream { shown, ours: Some((ours, Mark { era, .. })), .. } = &mut self.streams[index]
-            && *era == values.era_of(index)
-            && may_show(cx, values, index, *era)
+            && *era == eras.era_of(index)
+            && may_show(cx, eras, index, *era)
         {
             shown.take_own(cx.now.local, ours);
         }
@@ -256,6 +256,6 @@ impl Streams {
 }
 
 /// A survivor can save nothing, and its operator needs to see the plant all the same.
-fn may_show(cx: &Context, values: &Values, stream: usize, era: u64) -> bool {
-    values.is_era_saved(stream, era) || cx.is_surviving()
+fn may_show(cx: &Context, eras: &Eras, stream: usize, era: u64) -> bool {
+    eras.is_era_saved(stream, era) || cx.is_surviving()
 }

@@ -1,252 +1,177 @@
-//! Writes under the arbiter's token: shown without a majority, and saved when one returns.
+//! Writes under the arbiter's token: used and shown without a majority, and merged when one returns.
 //!
-//! A majority's counters go up in steps, and a survivor counts in the gap above the newest write that it,
-//! control or [an earlier survivor](crate::Landmarks) has held. Its writes then outrank all that it has seen, and yield to whatever a majority saves
-//! later, whether or not that has heard of the token. No node can tell such a write from one that was saved
-//! just before the token and that the survivor missed, so they yield to that too.
-//!
-//! They keep their versions when they are written again, so doing that twice, as an old disk might,
-//! changes nothing.
+//! The log keeps and merges them. This gives each a rank for control, in the gap above the newest write that we or
+//! control have held, and lays them over the committed values.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use baton_model::PointId;
+use baton_log::{Operation, Place, Register};
+use baton_model::{PointId, Rank, Reply, Serial, Setting};
 
 use super::context::Context;
-use super::pulls::{Pulls, Survey};
-use super::state::State;
-use super::tickets::Asker;
-use super::values::Values;
-use crate::log::SaveNumber;
-use crate::record::Record;
-use crate::registers::{Batch, Register};
-use crate::version::COUNTER_STEP;
-use crate::{Error, Event, MAX_BATCH, Standing, Ticket, Version, Written};
+use crate::registers::Purpose;
+use crate::{Effect, Error, Position, Ticket, Version, Written};
 
-/// Each token begins so much further into a gap, up to its middle. A second survivor's
-/// writes then outrank a thousand of the first's that it never saw.
-const ROOM_FOR_A_TOKEN: u64 = 1 << 10;
-
-/// Writes are refused while this much is unsaved. A batch is dropped once it is all overwritten.
-const MAX_WEIGHT: usize = 40 * MAX_BATCH;
+type Values = Vec<(Register, f64)>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Survivor {
-    /// Writes on their way to our own disk. They are shown only then, so that a restart does not
-    /// take them back.
-    syncing: VecDeque<(SaveNumber, Option<Ticket>, Batch)>,
-    /// What the states use that control is still fetching, and the writes that wait for their versions until it has.
+    /// What counts in place of the committed values.
+    overlay: BTreeMap<Purpose, Setting>,
+    /// What control has from a gateway's state, and what the log holds uncommitted. It lasts as long as the token.
+    inherited: BTreeMap<Purpose, Setting>,
+    /// The last entry that is among those.
+    inherited_to: Position,
+    /// The highest counter of a rank that control may have had.
+    newest: u64,
+    /// Writes on their way to our own disk. They count only then, so that a restart does not take them back.
+    syncing: BTreeMap<baton_log::Ticket, (Ticket, Place)>,
+    /// What the states use that control is still fetching, and the writes that wait for their ranks until it has.
     awaited: BTreeSet<Register>,
-    early: BTreeMap<Ticket, Vec<(Register, f64)>>,
-    /// Finds what the majority saved meanwhile, before we write over it.
-    survey: Option<Survey>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Token {
-    pub reseed: Reseed,
-    pub number: u32,
-}
-
-/// How far a token's reseed has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Reseed {
-    NotAllowed,
-    /// It has no number until we are sure to know of every earlier one.
-    Allowed,
-    Announced,
-}
-
-/// How far into a gap the writes under the token of this number begin.
-fn first_place(token: u32) -> u64 {
-    (u64::from(token) * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2)
-}
-
-fn next_version(cx: &Context, values: &mut Values) -> Result<Version, Error> {
-    let least = first_place(cx.token.map_or(0, |token| token.number));
-    values.next_version_in_gap(cx, least).ok_or(Error::SurvivorIsFull)
-}
-
-/// The next holder takes a survivor's control to have every write that the survivor helped to save. So one
-/// that came during the token is used too, like those that were pending when it began.
-fn use_writes_in_doubt(cx: &mut Context, state: &mut State) {
-    let is_unused = |batch: &&Batch| {
-        batch.values.iter().any(|&(at, _)| state.values.is_news_to_control(at, batch.version))
-    };
-    let unused: Vec<_> = state.pending.left_in_doubt(cx).filter(is_unused).cloned().collect();
-    unused.into_iter().for_each(|batch| state.show_unsaved(cx, batch, true));
+    early: BTreeMap<Ticket, Values>,
 }
 
 impl Survivor {
-    pub fn begin(&self, cx: &mut Context, state: &mut State, number: u32, reseed: bool) {
-        let reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
-        cx.token = Some(Token { reseed, number });
-        // Nobody can tell us whether these were saved, so they are the best that we have.
-        state.take_up_set_aside(cx);
-        let pending: Vec<_> = state.pending.batches().cloned().collect();
-        pending.into_iter().for_each(|batch| state.show_unsaved(cx, batch, true));
-        state.values.inherit_what_is_ahead(cx);
+    pub fn begin(&mut self, cx: &mut Context, token: u32) {
+        cx.token = Some(token);
+        self.inherit_uncommitted(cx);
     }
 
     pub fn stop(&mut self, cx: &mut Context) {
         cx.token = None;
         self.awaited.clear();
+        self.inherited.clear();
+        self.inherited_to = Position::default();
         for ticket in std::mem::take(&mut self.early).into_keys() {
-            cx.answer_write(ticket, Err(Error::NoMajority));
+            cx.effects.push(Effect::Written(ticket, Err(Error::TooLate)));
         }
     }
 
-    pub fn await_states(&mut self, cx: &mut Context, values: &mut Values, used: &[PointId]) {
-        self.awaited = used.iter().filter_map(|&it| values.registers().of_point(it)).collect();
-        for (ticket, written) in std::mem::take(&mut self.early) {
-            if self.is_early(&written) {
-                self.early.insert(ticket, written);
-            } else if cx.tickets.is_open(ticket) {
-                match next_version(cx, values) {
-                    Ok(version) => {
-                        self.take_write(cx, values, Batch { version, values: written }, ticket);
-                    }
-                    Err(error) => cx.answer_write(ticket, Err(error)),
-                }
+    pub fn get(&self, purpose: Purpose) -> Option<Setting> {
+        self.overlay.get(&purpose).copied()
+    }
+
+    pub fn points(&self) -> usize {
+        self.overlay.keys().filter(|it| matches!(it, Purpose::Point(_))).count()
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.newest
+    }
+
+    /// Takes a client's write.
+    pub fn write(&mut self, cx: &mut Context, ticket: Ticket, values: Values) -> Result<(), Error> {
+        if values.iter().any(|it| self.awaited.contains(&it.0)) {
+            self.early.insert(ticket, values);
+            return Ok(());
+        }
+        let place = (self.next_rank(cx).ok_or(Error::SurvivorIsFull)?, Serial::default());
+        let token = cx.token.expect("only a survivor writes alone");
+        self.syncing.insert(cx.log.write_alone(cx.now, token, &values, place)?, (ticket, place));
+        Ok(())
+    }
+
+    pub fn reply(&mut self, cx: &mut Context, Reply { rank, serial, values }: Reply) {
+        let named = |(point, value)| Some((cx.registers.of(Purpose::Point(point))?, value));
+        let values = Vec::from_iter(values.into_iter().filter_map(named));
+        let is_kept = cx.log.unsaved().iter().any(|it| it.place == (rank, serial));
+        if let Some(token) = cx.token.filter(|_| !is_kept) {
+            // Control asks again.
+            _ = cx.log.write_alone(cx.now, token, &values, (rank, serial));
+        }
+    }
+
+    fn next_rank(&mut self, cx: &Context) -> Option<Rank> {
+        let next = self.newest.max(cx.log.status().committed.rank().counter()) + 1;
+        self.newest = Some(next).filter(|it| it % Position::GAP > 0)?;
+        Some(Rank::new(next, 0))
+    }
+
+    pub fn await_states(&mut self, cx: &mut Context, used: &[PointId]) {
+        self.awaited = used.iter().filter_map(|&it| cx.registers.of(Purpose::Point(it))).collect();
+        for (ticket, values) in std::mem::take(&mut self.early) {
+            if let Err(error) = self.write(cx, ticket, values) {
+                cx.effects.push(Effect::Written(ticket, Err(error)));
             }
         }
     }
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
         if self.early.remove(&ticket).is_some() {
-            cx.answer_write(ticket, Err(Error::Abandoned));
+            cx.effects.push(Effect::Written(ticket, Err(Error::TooLate)));
         }
     }
 
-    /// Drops the writes from before a reseed that we missed. A survivor under a later token may have known
-    /// nothing of it, if only because its disk was lost, and what that took is still owed.
-    pub fn give_up_writes(&mut self, cx: &mut Context, state: &mut State) {
-        let least = first_place(cx.log.label.reseeds.done + 1);
-        let is_later = |batch: &Batch| batch.version.major % COUNTER_STEP >= least;
-        self.syncing.retain(|(.., batch)| is_later(batch));
-        let owed: Vec<_> =
-            state.values.unsaved().batches().filter(|it| is_later(it)).cloned().collect();
-        state.give_up_values(cx);
-        owed.into_iter().for_each(|batch| state.show_unsaved(cx, batch, false));
-    }
-
-    pub fn survey(&self) -> Option<Survey> {
-        self.survey
-    }
-
-    pub fn is_syncing(&self) -> bool {
-        !self.syncing.is_empty()
-    }
-
-    /// Every unsaved batch, shown or not.
-    pub fn batches<'a>(&'a self, values: &'a Values) -> impl Iterator<Item = &'a Batch> {
-        values.unsaved().batches().chain(self.syncing.iter().map(|(.., batch)| batch))
-    }
-
-    /// Takes a client's write.
-    pub fn write(
+    /// Our disk has a write, or has failed to take it in time.
+    pub fn take_answer(
         &mut self,
         cx: &mut Context,
-        values: &mut Values,
-        written: Vec<(Register, f64)>,
-    ) -> Result<Ticket, Error> {
-        self.early.retain(|&ticket, _| cx.tickets.is_open(ticket));
-        let early = self.early.values().map(Vec::len);
-        if self.batches(values).map(Batch::weight).chain(early).sum::<usize>() > MAX_WEIGHT {
-            return Err(Error::Busy);
-        }
-        if self.is_early(&written) {
-            let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
-            self.early.insert(ticket, written);
-            return Ok(ticket);
-        }
-        let version = next_version(cx, values)?;
-        let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
-        self.take_write(cx, values, Batch { version, values: written }, ticket);
-        Ok(ticket)
-    }
-
-    /// An older write that still waits would replace this one, though its client may have given it up unseen.
-    fn take_write(&mut self, cx: &mut Context, values: &mut Values, batch: Batch, ticket: Ticket) {
-        let written = BTreeSet::from_iter(batch.values.iter().map(|&(at, _)| at));
-        let is_written = |(at, _): &(Register, f64)| written.contains(at);
-        for (older, _) in self.early.extract_if(..ticket, |_, it| it.iter().any(is_written)) {
-            cx.answer_write(older, Err(Error::Overtaken));
-        }
-        self.keep_unsaved(cx, values, batch, Some(ticket));
-    }
-
-    fn is_early(&self, written: &[(Register, f64)]) -> bool {
-        written.iter().any(|(register, _)| self.awaited.contains(register))
-    }
-
-    pub fn keep_unsaved(
-        &mut self,
-        cx: &mut Context,
-        values: &mut Values,
-        batch: Batch,
-        ticket: Option<Ticket>,
+        of: baton_log::Ticket,
+        result: Result<(), Error>,
     ) {
-        if self.batches(values).all(|kept| kept.version != batch.version) {
-            values.note_held(&batch);
-            cx.log.record(Record::Unsaved(batch.clone()));
-            self.syncing.push_back((cx.log.barrier(), ticket, batch));
+        if let Some((ticket, (rank, _))) = self.syncing.remove(&of) {
+            let version = Version(Version::of(cx.log.status().committed).0, 1, rank.0);
+            cx.effects.push(Effect::Written(
+                ticket,
+                result.map(|()| Written { version, saved: false, is_repeat: false }),
+            ));
         }
     }
 
-    pub fn finish_synced_writes(&mut self, cx: &mut Context, state: &mut State) {
-        while let Some((_, ticket, batch)) =
-            self.syncing.pop_front_if(|(save, ..)| cx.log.has_synced(*save))
-        {
-            let version = batch.version;
-            state.show_unsaved(cx, batch, false);
-            if let Some(ticket) = ticket {
-                cx.answer_write(ticket, Ok(Written { version, saved: false }));
+    /// Keeps the clients' settings that came with a gateway's state. Control saves its replies itself.
+    pub fn inherit_from_state(&mut self, settings: Vec<(PointId, Setting)>) {
+        for (point, used) in settings {
+            self.newest = self.newest.max(used.rank.counter());
+            if !used.rank.is_reply() {
+                self.inherited.insert(Purpose::Point(point), used);
             }
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, state: &mut State, pulls: &Pulls) {
-        self.drop_failed_writes(cx);
-        if cx.is_surviving() && !cx.peers.is_in_touch(cx.now.local) {
-            use_writes_in_doubt(cx, state);
-        }
-        state.values.unsaved_mut().drop_overwritten();
-        state.values.tend_inherited(cx);
-        let back =
-            cx.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp).count();
-        let may_disinherit = !cx.is_surviving() && !state.values.inherited.is_empty();
-        if (state.values.unsaved().is_owed() || may_disinherit) && cx.is_majority(back, true) {
-            self.survey.get_or_insert(pulls.survey_from_now());
-        }
-        // The survey may have lacked only ourselves, if we were catching up when the others answered.
-        self.finish_return(cx, state, pulls);
-    }
-
-    /// A write whose client was told that it failed must not take effect when the disk recovers, nor at a
-    /// restart. Control's replies have no ticket, and stay.
-    fn drop_failed_writes(&mut self, cx: &mut Context) {
-        let before = self.syncing.len();
-        self.syncing
-            .retain(|(_, ticket, _)| ticket.is_none_or(|ticket| cx.tickets.is_open(ticket)));
-        if self.syncing.len() < before {
-            cx.log.rewrite();
+    /// Nobody can tell us whether these were saved, so they are the best that we have. They are undated, and so start nothing.
+    pub fn inherit_uncommitted(&mut self, cx: &Context) {
+        for (position, request) in cx.log.uncommitted() {
+            if let Operation::Write { values, .. } = &request.operation
+                && position > self.inherited_to
+                && let Some(rank) = self.next_rank(cx)
+            {
+                self.inherited_to = position;
+                let setting = |&(register, value): &(Register, f64)| {
+                    let point = cx.registers.point(register)?;
+                    Some((
+                        Purpose::Point(point),
+                        Setting { rank, serial: Serial::default(), value },
+                    ))
+                };
+                self.inherited.extend(values.iter().filter_map(setting));
+            }
         }
     }
 
-    /// Once we have seen what the majority saved, our unsaved writes become ordinary ones, and what we
-    /// inherited is either among our values or was never saved.
-    pub fn finish_return(&mut self, cx: &mut Context, state: &mut State, pulls: &Pulls) {
-        if self.survey.take_if(|survey| pulls.has_surveyed_majority(cx, *survey)).is_some() {
-            let owed = state.values.unsaved_mut().take_owed();
-            if !owed.is_empty() {
-                cx.effects.report(Event::WritingAgain(owed.len()));
+    /// Brings the overlay up to date, and returns the points for which it has changed.
+    pub fn refresh(&mut self, cx: &Context) -> Vec<PointId> {
+        let is_kept = |place| !self.syncing.values().any(|it| it.1 == place);
+        let unsaved = cx.log.unsaved().iter().filter(|it| is_kept(it.place)).flat_map(|merge| {
+            let (rank, serial) = merge.place;
+            merge.values.iter().filter_map(move |&(ref name, value, _)| {
+                let purpose = cx.registers.purpose(cx.log.state().register(name)?)?;
+                Some((purpose, Setting { rank, serial, value }))
+            })
+        });
+        let before = std::mem::take(&mut self.overlay);
+        for (purpose, setting) in unsaved.chain(self.inherited.clone()) {
+            self.newest = self.newest.max(setting.rank.counter());
+            let present = self.overlay.get(&purpose).copied().or_else(|| cx.setting(purpose));
+            if present.is_none_or(|it| it.place() < setting.place()) {
+                self.overlay.insert(purpose, setting);
             }
-            if !cx.is_surviving() {
-                state.values.disinherit(cx);
-            }
-            owed.into_iter()
-                .for_each(|batch| state.pending.write_back(cx, &mut state.values, batch));
         }
+        let changed = before
+            .keys()
+            .chain(self.overlay.keys())
+            .filter(|it| before.get(it) != self.overlay.get(it));
+        changed
+            .filter_map(|it| if let &Purpose::Point(point) = it { Some(point) } else { None })
+            .collect()
     }
 }

@@ -1,6 +1,6 @@
 //! A helper that returns to copies which all lack a failed write does not save it, though its writer is gone.
 
-use baton_points::{Event, Standing};
+use baton_points::Standing;
 use baton_sim::CallId;
 
 use super::*;
@@ -66,7 +66,7 @@ fn a_writer_that_was_only_paused_does_not_count_the_helper_that_has_let_go() {
         }
     }
     let b_from_most = story.part(&[B], &[A, C, E]);
-    story.within(2_000, |story| story.has_reported(C, &Event::Withdrew));
+    story.within(2_000, |story| story.status(C).pending == 0);
     story.part(&[D], &[A, C, E]);
     story.heal(paused.concat());
     story.wait(500);
@@ -98,7 +98,6 @@ fn a_saved_write_is_not_dropped_on_the_word_of_too_few_or_of_a_copy_that_shows_i
             story.heal(from_d);
         }
         story.wait(3_000);
-        assert!(!story.has_reported(C, &Event::Withdrew));
         story.reconnect();
         story.heal(down);
         story.end_with_station_at(write.value());

@@ -66,7 +66,7 @@ fn the_acknowledgement_of_a_copy_that_has_since_lost_its_disk_does_not_count() {
     let later = story.write_at(A);
     story.wait(500);
     assert!(story.is_saved(later));
-    assert!(story.times(Path::AcknowledgementsDiscarded) > 0);
+    assert!(story.times(Path::ViewOpened) > 1);
     story.end();
 }
 

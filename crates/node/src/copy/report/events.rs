@@ -45,8 +45,8 @@ pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
             warn!(unsaved, saved, kept, "{} was written both here and to a majority", point.name);
         }
         SaveRefused(why) => warn!("a value that control wanted saved was not: {why}"),
-        SnapshotTooLarge(bytes) => error!(bytes, "another copy needs more than can be sent to it"),
+        Leading(view) => info!(%view, "leads the log"),
+        Resigned(view) => info!(%view, "leads the log no more"),
         Misfit(_) => drop(metrics.misfits.inc()),
-        AcknowledgementsDiscarded | WroteBack | Withdrew => {}
     }
 }

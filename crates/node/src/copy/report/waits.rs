@@ -251,8 +251,8 @@ fn for_points(
             reseed(status, lease),
         ),
         Waiting::Disputed => for_disputed_disk(),
-        Waiting::WriteBack => wait(
-            "a majority has yet to save the unfinished writes that it found",
+        Waiting::Election => wait(
+            "the copies have yet to elect a leader for their log",
             "if this lasts, check the other copies' disks and links",
         ),
         Waiting::Disk => wait("its disk has yet to sync what it fetched", CHECK_DISK),
@@ -524,6 +524,8 @@ mod tests {
             loss: None,
             disk_error: None,
             is_disk_stalled: false,
+            leader: None,
+            view: Default::default(),
             position: 0,
             pending: 0,
             unsaved: 0,

@@ -22,7 +22,6 @@ use http::StatusCode;
 use tokio::sync::Notify;
 
 use self::backlog::Backlog;
-use self::confirm::QuorumReads;
 use self::watch::Watchers;
 use super::TurnedAway;
 use super::change_log::ChangeLog;
@@ -73,7 +72,6 @@ struct Shared {
     thread: Mutex<PointThread>,
     has_input: Notify,
     backlog: Mutex<Backlog>,
-    quorum_reads: QuorumReads,
 }
 
 impl Service {
@@ -94,7 +92,6 @@ impl Service {
             thread: Mutex::new(thread),
             has_input: Notify::new(),
             backlog: Mutex::default(),
-            quorum_reads: QuorumReads::default(),
         }))
     }
 

@@ -24,7 +24,7 @@ impl Service {
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
         let (names, ids) = self.find_each(request.points)?;
         if request.confirm {
-            self.confirm().await?;
+            self.confirm(&ids).await?;
         }
         Ok(by_name(names, self.sample(&ids).await?))
     }
@@ -96,7 +96,7 @@ impl Service {
             version => change_log::Outcome::Unsaved { version },
         };
         let change = Change::Write { points: &values };
-        let points::Written { version, saved } = self
+        let points::Written { version, saved, .. } = self
             .on_behalf_of(caller, needs, change, self.save(batch, timing, held_back), outcome)
             .await?;
         let version = version.to_string();
@@ -107,7 +107,7 @@ impl Service {
     async fn save(
         &self,
         batch: Vec<(PointId, f64)>,
-        ClientTiming { patience, sent }: ClientTiming,
+        ClientTiming { patience, .. }: ClientTiming,
         held_back: Duration,
     ) -> Result<points::Written, Refusal> {
         let (began, line) = (Instant::now(), self.line());
@@ -128,10 +128,11 @@ impl Service {
             if !batch.is_empty() && heard.contains(&None) && batch.iter().all(is_late) {
                 return Err(Error::OrderTooLate);
             }
-            let sent = sent.map(|sent| now.local.min(LocalTime::default() + sent));
-            let ticket = thread.replica.handle_dated_write(now, sent, batch, &heard)?;
-            thread.replica.answer_sooner(ticket, held_back);
-            thread.given_up_at.extend(patience.map(|patience| (now.local + patience, ticket)));
+            let wait = points::LONGEST_WAIT
+                .saturating_sub(held_back)
+                .min(patience.unwrap_or(Duration::MAX));
+            let write = points::Write { deadline: Some(now.local + wait), ..batch.into() };
+            let ticket = thread.replica.handle_write(now, write, &heard)?;
             Ok(enlist(ticket, &mut thread.writes))
         });
         let result = wait_for(answer).await;
@@ -206,13 +207,16 @@ impl Service {
                 let point = self.line().catalog.point(id);
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
             }
-            Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
-            Error::Conflict | Error::Untraceable | Error::Overtaken => Refusal::Conflict(words),
+            Error::BatchSize | Error::TooLarge | Error::BadAction => Refusal::Invalid(words),
+            Error::Conflict | Error::Untraceable | Error::Condition(_) | Error::KeyReused => {
+                Refusal::Conflict(words)
+            }
             Error::Busy | Error::LedgerFull => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped
             | Error::NoMajority
-            | Error::Abandoned
+            | Error::TooLate
+            | Error::ConditionAtSurvivor
             | Error::SurvivorIsFull
             | Error::GatewayUnheard
             | Error::ActionAtSurvivor
@@ -239,13 +243,13 @@ fn by_name(names: Vec<String>, (state, readings): (State, Vec<points::Reading>))
 
 type Answer<T> = oneshot::Receiver<Result<T, Error>>;
 
-fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
+pub(super) fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
     let (waiter, answer) = oneshot::channel();
     waiters.insert(ticket, waiter);
     answer
 }
 
-async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
+pub(super) async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
     answer?.await.expect("every ticket is answered")
 }
 

@@ -1,0 +1,88 @@
+//! How old our written points may be. A survey of a majority says so, a few times a second.
+
+use std::time::Duration;
+
+use baton_model::LocalTime;
+
+use super::context::Context;
+use super::peers::OUT_OF_REACH;
+
+/// Every third tick, so that the log's links need no heartbeats of their own.
+const SURVEY_EVERY: Duration = Duration::from_millis(250);
+/// How long a copy may lag a majority and still be in touch. A recipe on a congested network takes two seconds.
+const LONGEST_LAG: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub(super) struct Freshness {
+    surveyed_at: LocalTime,
+    /// We have every write that was saved before this.
+    level_at: Option<LocalTime>,
+    /// When we last heard a leader.
+    led_at: LocalTime,
+    /// The last commit, and since when later entries have waited.
+    waiting: Option<(u64, LocalTime)>,
+}
+
+impl Freshness {
+    pub fn new(now: LocalTime) -> Self {
+        Self { surveyed_at: now, level_at: None, led_at: now, waiting: None }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        let is_due =
+            cx.now.local - self.surveyed_at >= SURVEY_EVERY + cx.link.congestion().grace() / 4;
+        if is_due && cx.is_caught_up() {
+            self.survey(cx);
+        }
+    }
+
+    pub fn survey(&mut self, cx: &mut Context) {
+        self.surveyed_at = cx.now.local;
+        cx.log.survey(cx.now);
+    }
+
+    pub fn note_level(&mut self, at: LocalTime) {
+        self.level_at = self.level_at.max(Some(at));
+    }
+
+    pub fn advance(&mut self, now: LocalTime, log: &baton_log::Status) {
+        if log.leader.is_some() {
+            self.led_at = now;
+        }
+        self.waiting.take_if(|it| it.0 != log.committed.index || log.tip == log.committed);
+        if log.tip != log.committed {
+            self.waiting.get_or_insert((log.committed.index, now));
+        }
+    }
+
+    pub fn is_level_since(&self, time: LocalTime) -> bool {
+        self.level_at >= Some(time)
+    }
+
+    /// When we were last level with a majority, or else when we started.
+    pub fn level_at(&self, cx: &Context) -> LocalTime {
+        self.level_at.unwrap_or(cx.started)
+    }
+
+    /// Without a leader, a write may have been committed of which no majority knows.
+    pub fn current_at(&self, cx: &Context) -> LocalTime {
+        self.level_at(cx).min(self.led_at)
+    }
+
+    /// Since when the log's uncommitted entries may have been committed without our knowing.
+    pub fn in_doubt_since(&self) -> Option<LocalTime> {
+        self.waiting.map(|it| it.1)
+    }
+
+    /// A copy that hears a majority and is not heard can neither fetch what it missed nor save. One that
+    /// is heard may still be failing to fetch.
+    pub fn is_in_touch(&self, cx: &Context, now: LocalTime) -> bool {
+        let hears_us = |&peer: &_| {
+            let link = cx.log.links().link(peer);
+            let patience = OUT_OF_REACH + link.round_trip().unwrap_or_default();
+            link.answered().is_some_and(|at| now - at < patience)
+        };
+        let is_heard = cx.others().filter(hears_us).count() + 1 >= cx.roster().majority();
+        self.level_at.is_some_and(|at| now - at < if is_heard { LONGEST_LAG } else { OUT_OF_REACH })
+    }
+}

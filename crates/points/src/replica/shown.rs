@@ -1,0 +1,92 @@
+//! The written points as readers get them: committed, and on this copy's own disk.
+//!
+//! A copy that returns alone from a blackout drives on what its disk holds, and that must not be older than
+//! what it has shown. Control and the other copies do not wait. Values appear in the log's order, and all that
+//! wait for one save together, so no reader sees a part of a batch.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_log::Cell;
+use baton_model::{LocalTime, PointId};
+
+use super::context::Context;
+use super::disk::{OwnDisk, SaveNumber};
+
+/// One for the save in flight, and one for the next. A third means that the first one's has failed.
+const MOST_GROUPS: usize = 2;
+
+#[derive(Clone, Debug)]
+pub(super) struct Shown {
+    /// By point.
+    cells: Vec<Cell>,
+    groups: VecDeque<Group>,
+}
+
+/// The values that wait for one save.
+#[derive(Clone, Debug)]
+struct Group {
+    save: SaveNumber,
+    cells: BTreeMap<PointId, Cell>,
+    /// When what is shown in their place was last known to be current.
+    current_at: LocalTime,
+}
+
+impl Shown {
+    pub fn new(cx: &Context) -> Self {
+        Self { cells: cx.written_points().map(|it| cx.cell(it)).collect(), groups: VecDeque::new() }
+    }
+
+    pub fn get(&self, point: PointId) -> Option<Cell> {
+        self.cells.get(point.index()).copied()
+    }
+
+    /// Shows a value once the disk has synced `save`.
+    pub fn show(
+        &mut self,
+        disk: &OwnDisk,
+        (save, current_at): (SaveNumber, LocalTime),
+        point: PointId,
+        cell: Cell,
+    ) {
+        if self.groups.is_empty() && disk.has_synced(save) {
+            self.cells[point.index()] = cell;
+            return;
+        }
+        if self.cells[point.index()] == cell && self.withheld_since(point).is_none() {
+            return;
+        }
+        if self.last_save() < Some(save) {
+            self.merge_failed();
+            self.groups.push_back(Group { save, cells: BTreeMap::new(), current_at });
+        }
+        self.groups.back_mut().expect("one has been pushed").cells.insert(point, cell);
+    }
+
+    fn merge_failed(&mut self) {
+        if let Some(next) = self.groups.remove(MOST_GROUPS - 1) {
+            self.groups[0].save = next.save;
+            self.groups[0].cells.extend(next.cells);
+        }
+    }
+
+    pub fn release_synced(&mut self, disk: &OwnDisk) {
+        while let Some(group) = self.groups.pop_front_if(|it| disk.has_synced(it.save)) {
+            group.cells.into_iter().for_each(|(point, cell)| self.cells[point.index()] = cell);
+        }
+    }
+
+    /// If a later value waits, when the one that is shown was last known to be current.
+    pub fn withheld_since(&self, point: PointId) -> Option<LocalTime> {
+        self.groups.iter().find(|it| it.cells.contains_key(&point)).map(|it| it.current_at)
+    }
+
+    /// The earliest such time of any point.
+    pub fn oldest(&self) -> Option<LocalTime> {
+        self.groups.front().map(|it| it.current_at)
+    }
+
+    /// The save after which readers have all that is committed now, if they lack anything.
+    pub fn last_save(&self) -> Option<SaveNumber> {
+        self.groups.back().map(|it| it.save)
+    }
+}

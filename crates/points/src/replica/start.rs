@@ -1,0 +1,144 @@
+//! From a start to Serving.
+//!
+//! The log does the catching up: a copy that has joined an open view has every saved write. This decides when the
+//! log may begin, when a bare majority may trust its disks, and how far a view that came of that is believed.
+
+use baton_log::{Trust, View};
+use baton_model::{CopyId, Restart};
+
+use super::context::Context;
+use super::reports::Reports;
+use crate::message::Condition;
+use crate::{Basis, Event, Notice, Standing, Waiting};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Start {
+    has_begun: bool,
+    has_said_held_up: bool,
+    /// The last reseed that our disk knew of.
+    reseed: u32,
+}
+
+impl Start {
+    pub fn new(joined: View) -> Self {
+        Self { reseed: joined.reseed(), ..Self::default() }
+    }
+
+    /// Whether our log may speak with the others.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// Only the gateways may know that a disk is old, so they get the time for which we are silent anyway.
+    /// Beside a lost disk, an old one can cost a write. We then wait until there is a gateway to drive.
+    pub fn begin(&mut self, cx: &Context, reports: &Reports) {
+        let may_go_without = || lost_disks(cx).is_empty() || reports.has_any_answer();
+        self.has_begun = reports.gateways_have_answered()
+            || cx.is_surviving()
+            || count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses()
+            || cx.uptime() >= cx.line.timing.lease && may_go_without();
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, reports: &Reports) {
+        if cx.is_caught_up() {
+            return;
+        }
+        let (is_bare, lease) = (is_bare_majority(cx, reports), cx.line.timing.lease);
+        let may_guess = cx.line.restart == Restart::Provisional && cx.uptime() >= lease;
+        if is_bare && may_guess && cx.log.status().leader.is_none() {
+            cx.log.relax(cx.now, Trust::Provisional);
+        }
+        let serving = count_peers(cx, |it| it.standing == Standing::Serving);
+        let are_disks_slow = serving >= cx.roster().witnesses() && cx.uptime() >= lease / 2;
+        if (is_bare || are_disks_slow) && !std::mem::replace(&mut self.has_said_held_up, true) {
+            cx.effects.notify(Notice::HeldUp);
+        }
+    }
+
+    /// Our disk has an open view. Returns whether our standing has risen.
+    pub fn rise(&mut self, cx: &mut Context, view: View) -> bool {
+        let Some(basis) = self.basis(cx, view) else { return false };
+        let standing =
+            if basis == Basis::BareMajority { Standing::Provisional } else { Standing::Serving };
+        let rises = standing > cx.standing;
+        if rises {
+            cx.standing = standing;
+            cx.effects.report(Event::CaughtUp(basis));
+        }
+        rises
+    }
+
+    fn basis(&self, cx: &Context, view: View) -> Option<Basis> {
+        let all = cx.others().count();
+        if count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses() {
+            Some(Basis::Witnesses)
+        } else if !view.is_provisional() && view.reseed() > self.reseed {
+            Some(Basis::Reseed)
+        } else if !view.is_provisional() || count_peers(cx, |it| it.has_joined) == all {
+            Some(Basis::ColdStart)
+        } else {
+            absent(cx).next().map(|_| Basis::BareMajority)
+        }
+    }
+
+    /// What our standing rested on is gone. Returns whether it has fallen.
+    pub fn fall(&mut self, cx: &mut Context) -> bool {
+        let falls = cx.is_caught_up();
+        self.has_said_held_up &= !falls;
+        cx.standing = Standing::CatchingUp;
+        falls
+    }
+
+    pub fn waiting(&self, cx: &Context, reports: &Reports) -> Option<Waiting> {
+        let (log, absent) = (cx.log.status(), Vec::from_iter(absent(cx)));
+        let could_be_provisional =
+            cx.line.restart == Restart::Provisional && log.loss.is_none() && most_are_sound(cx);
+        let has_witnesses =
+            count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses();
+        Some(match cx.standing {
+            Standing::Serving => return None,
+            Standing::CatchingUp if log.is_serving => Waiting::Disk,
+            _ if has_witnesses => Waiting::Fetching,
+            _ if absent.is_empty() && !most_are_sound(cx) => Waiting::Reseed(lost_disks(cx)),
+            _ if absent.is_empty() && !self.has_begun => {
+                Waiting::Positions(reports.unanswered_gateways())
+            }
+            _ if absent.is_empty() => Waiting::Election,
+            _ if could_be_provisional && !reports.gateways_vouch() => {
+                Waiting::Gateways(reports.silent_gateways())
+            }
+            _ => Waiting::Copies(absent),
+        })
+    }
+}
+
+fn count_peers(cx: &Context, test: impl Fn(Condition) -> bool) -> usize {
+    cx.peers.in_reach(cx.now.local).filter(|it| test(it.1)).count()
+}
+
+fn absent(cx: &Context) -> impl Iterator<Item = CopyId> {
+    cx.others().filter(|&copy| !cx.peers.in_reach(cx.now.local).any(|it| it.0 == copy))
+}
+
+/// Ours and those of the peers in reach, if they are known to have lost data.
+fn lost_disks(cx: &Context) -> Vec<CopyId> {
+    let is_lost = |&copy: &CopyId| match copy == cx.me {
+        true => cx.log.status().loss.is_some(),
+        false => cx.peers.in_reach(cx.now.local).any(|it| it.0 == copy && it.1.has_lost_data),
+    };
+    cx.roster().copy_ids().filter(is_lost).collect()
+}
+
+fn most_are_sound(cx: &Context) -> bool {
+    count_peers(cx, |_| true) + 1 - lost_disks(cx).len() >= cx.roster().majority()
+}
+
+/// Whether most disks look sound, ours among them, and some copy has fallen silent.
+fn is_bare_majority(cx: &Context, reports: &Reports) -> bool {
+    // One that has spoken in this life may be a holder that has since died. The line cannot wait a lease for it.
+    let is_silent = |peer| cx.peers.silence(cx.now.local, peer) >= cx.line.timing.lease / 3;
+    cx.others().any(is_silent)
+        && cx.log.status().loss.is_none()
+        && most_are_sound(cx)
+        && reports.gateways_vouch()
+}

@@ -1,0 +1,139 @@
+//! Clients' writes, from their checks to their answers.
+
+use std::collections::BTreeMap;
+
+use baton_log::{LONGEST_WAIT, Operation, Refusal, Register, Request, Verdict};
+use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
+
+use super::context::Context;
+use super::survivor::Survivor;
+use crate::registers::Purpose;
+use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
+
+/// The clients' tickets, by the log's.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Writes(BTreeMap<baton_log::Ticket, Ticket>);
+
+impl Writes {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        survivor: &mut Survivor,
+        write: Write,
+        heard: &[Option<Stamp>],
+    ) -> Result<Ticket, Error> {
+        let Write { values, key, conditions, deadline } = write;
+        check(&cx.line, &values)?;
+        let values = with_marks_and_dates(cx, values, heard)?;
+        if cx.is_surviving() {
+            if !conditions.is_empty() {
+                return Err(Error::ConditionAtSurvivor);
+            }
+            let ticket = cx.ticket();
+            return survivor.write(cx, ticket, values).map(|()| ticket);
+        }
+        cx.link.check_for_queue()?;
+        let conditions =
+            conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
+        let operation =
+            Operation::Write { values, conditions: conditions.collect::<Result<_, Error>>()? };
+        self.submit(cx, Request { key, operation }, deadline)
+    }
+
+    pub fn confirm(&mut self, cx: &mut Context, points: &[PointId]) -> Result<Ticket, Error> {
+        let registers =
+            points.iter().filter_map(|&it| cx.registers.of(Purpose::Point(it))).collect();
+        self.submit(cx, Operation::Confirm(registers).into(), None)
+    }
+
+    fn submit(
+        &mut self,
+        cx: &mut Context,
+        request: Request,
+        deadline: Option<LocalTime>,
+    ) -> Result<Ticket, Error> {
+        let theirs =
+            cx.log.submit(cx.now, request, deadline.unwrap_or(cx.now.local + LONGEST_WAIT))?;
+        Ok(*self.0.entry(theirs).or_insert(cx.ticket()))
+    }
+
+    pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
+        for (theirs, _) in self.0.extract_if(.., |_, ours| *ours == ticket) {
+            cx.log.handle_hang_up(theirs);
+            cx.effects.push(Effect::Written(ticket, Err(Error::NoMajority)));
+        }
+    }
+
+    pub fn take_answer(
+        &mut self,
+        cx: &mut Context,
+        of: baton_log::Ticket,
+        result: Result<Verdict, Error>,
+    ) {
+        let written = |Verdict { position, is_repeat, .. }| Written {
+            version: Version::of(position),
+            saved: true,
+            is_repeat,
+        };
+        if let Some(ticket) = self.0.remove(&of) {
+            cx.effects.push(Effect::Written(ticket, result.map(written)));
+        }
+    }
+}
+
+/// The log's answer, with a refusal as an error.
+pub(super) fn accepted(
+    cx: &Context,
+    answer: Result<Verdict, baton_log::Error>,
+) -> Result<Verdict, Error> {
+    let verdict = answer?;
+    Err(match verdict.refusal {
+        None => return Ok(verdict),
+        Some(Refusal::Condition(register)) => {
+            cx.registers.point(register).map_or(Error::CatchingUp, Error::Condition)
+        }
+        Some(Refusal::Undeclared(_)) => Error::CatchingUp,
+        Some(Refusal::KeyReused) => Error::KeyReused,
+        Some(Refusal::IdReused) => Error::Conflict,
+        Some(Refusal::TooManyActions) => Error::LedgerFull,
+        Some(Refusal::TooManyKeys) => Error::Busy,
+    })
+}
+
+pub(super) fn check(line: &Line, values: &[(PointId, f64)]) -> Result<(), Error> {
+    if !(1..=MAX_BATCH).contains(&values.len()) {
+        return Err(Error::BatchSize);
+    }
+    values.iter().try_for_each(|&(point, value)| {
+        check_writable(line, point)?;
+        let (min, max) = line.catalog.span(point);
+        (min..=max).contains(&value).then_some(()).ok_or(Error::OutOfRange(point))
+    })
+}
+
+fn check_writable(line: &Line, point: PointId) -> Result<(), Error> {
+    let is_written = line.catalog.range_of(PointKind::Written).contains(&point.0);
+    is_written.then_some(()).ok_or(Error::NotWritable(point))
+}
+
+fn register_of(cx: &Context, point: PointId) -> Result<Register, Error> {
+    check_writable(&cx.line, point)?;
+    cx.registers.of(Purpose::Point(point)).ok_or(Error::CatchingUp)
+}
+
+/// Adds a batch's [marks](Line::marks), and when each of its orders was given. An order gets no date if its
+/// gateway has not been `heard`, and is then too late from the start.
+fn with_marks_and_dates(
+    cx: &Context,
+    values: Vec<(PointId, f64)>,
+    heard: &[Option<Stamp>],
+) -> Result<Vec<(Register, f64)>, Error> {
+    let mut values = BTreeMap::from_iter(values);
+    values.extend(cx.line.marks(|point| values.get(&point).copied()));
+    let dates = values.keys().filter_map(|&point| {
+        let stamp = (*heard.get(cx.registers.dated_by(point)?.index())?)?;
+        Some((Purpose::Issued(point), Issued::after(stamp).to_value()))
+    });
+    let all = values.iter().map(|(&point, &value)| (Purpose::Point(point), value)).chain(dates);
+    all.map(|(it, value)| Ok((cx.registers.of(it).ok_or(Error::CatchingUp)?, value))).collect()
+}
