@@ -189,6 +189,7 @@ impl Node {
     pub fn set_aside(&mut self) {
         self.label =
             Label { promised: self.label.promised, loss: Some(Loss::Old), ..Label::default() };
+        self.saver.set_aside();
         self.report(Event::Forked);
     }
 }

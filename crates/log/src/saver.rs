@@ -37,6 +37,8 @@ pub(crate) struct Saver {
     failed_at: Option<LocalTime>,
     usual_sync: Duration,
     pub wants_probe: bool,
+    /// Whether the file is to be kept when it is next replaced, and whether the save in flight does that.
+    sets_aside: (bool, bool),
 }
 
 impl Saver {
@@ -56,6 +58,11 @@ impl Saver {
     /// How much longer than a round trip an answer may take that waits for a disk like ours.
     pub fn allowance(&self) -> Duration {
         self.usual_sync * 2
+    }
+
+    /// The file holds a history that the line has given up.
+    pub fn set_aside(&mut self) {
+        (self.sets_aside.0, self.appended) = (true, None);
     }
 
     pub fn poll(
@@ -82,7 +89,9 @@ impl Saver {
         self.appended = Some(unchanged.and(appended).map_or(0, |before| before + bytes));
         let has_unsaved =
             unchanged.is_some() && self.synced.is_some_and(|it| it.unsaved == changes);
+        self.sets_aside = (false, self.sets_aside.0);
         Some(Save {
+            sets_aside: self.sets_aside.1,
             label,
             snapshot: unchanged.is_none().then(|| history.state().clone()),
             after,
@@ -103,6 +112,7 @@ impl Saver {
             }
             Err(error) => {
                 self.appended = None;
+                self.sets_aside.0 |= self.sets_aside.1;
                 self.failed_at.replace(now).is_none().then(|| Event::DiskFailing(error.to_string()))
             }
         }

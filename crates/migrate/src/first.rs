@@ -2,6 +2,7 @@
 
 use baton_log::{Cell, Dose, State};
 use baton_model::{ActionId, Line};
+use baton_points::registers;
 
 use crate::merge::Merged;
 use crate::old::{Entry, Name};
@@ -23,7 +24,9 @@ pub fn state(line: &Line, merged: &Merged) -> State {
         Entry::Open { proposal, .. } => Some((id, &proposal.as_ref()?.1, None, *age)),
     });
     let actuators = actions.clone().filter_map(|it| register_name(&it.1.actuator));
-    let unwritten = actuators.map(|name| (name, Cell::default()));
+    let blank = registers::first_state(line, |_| Cell::default());
+    let names = blank.names().map(|it| it.0.to_owned());
+    let unwritten = actuators.chain(names).map(|name| (name, Cell::default()));
     let state = State::first(line.roster(), values.chain(unwritten));
     let doses = actions.filter_map(|(id, action, outcome, age)| {
         let actuator = state.register(&register_name(&action.actuator)?)?;
@@ -35,12 +38,18 @@ pub fn state(line: &Line, merged: &Merged) -> State {
     state.with_actions(doses)
 }
 
+/// The reseed that the log's first view comes after. That makes the copies ask the gateways for ids that they may lack,
+/// which is due only while the old ledger said so, by an entry under the empty id. Gateways keep the number either way.
+pub fn reseed(merged: &Merged) -> u32 {
+    if merged.actions.contains_key("") { merged.reseed } else { 0 }
+}
+
 fn register_name(name: &Name) -> Option<String> {
     match name {
         Name::Point(name) => Some(name.clone()),
-        Name::Incarnation(gateway) => Some(format!("incarnation {gateway}")),
-        Name::Epoch(gateway) => Some(format!("epoch {gateway}")),
-        Name::Actuator(name) => Some(format!("actuator {name}")),
+        Name::Incarnation(gateway) => Some(registers::incarnation(gateway)),
+        Name::Epoch(gateway) => Some(registers::epoch(gateway)),
+        Name::Actuator(name) => Some(registers::actuator(name)),
         // An order's date is from a life of its gateway that is over. With no date, it starts nothing.
         Name::Issued(_) => None,
     }

@@ -174,7 +174,7 @@ impl Planner<'_> {
         };
         let present = read(&path)?;
         if let Some(old) = &present {
-            let text = PositionsFile::first_text(line, gateway, old.reseed);
+            let text = PositionsFile::first_text(line, gateway, old.witnessed, old.reseed);
             self.keep_and(Step::Write(path.clone(), checked::with_checksum(&text).into()))?;
         }
         self.note(node, if has_fence { Verdict::Sound } else { Verdict::Empty });
@@ -226,7 +226,8 @@ impl Planner<'_> {
             // A ceiling is believed whenever the log beside it is, and an image's is too low.
             self.epoch_file(copy.into(), !matches!(verdict, Verdict::Old | Verdict::Unrelated))?;
             let loss = loss_of(verdict).filter(|_| has_moved_on || !are_enough(&verdicts));
-            self.install(copy, disk, &first, (merged.reseed, loss))?;
+            let reseed = if has_moved_on { 0 } else { first::reseed(&merged) };
+            self.install(copy, disk, &first, (reseed, loss))?;
             self.note(copy.into(), verdict);
         }
         Ok(())

@@ -17,7 +17,7 @@ pub struct Line {
     pub name: String,
     /// What tells it from others of that name. It comes from the line's keys, and not from its file.
     pub identity: Option<Identity>,
-    /// Whether an earlier release made it, so that its own disks may name no identity.
+    /// Whether an earlier release made it, so that its gateways' logs, and disks that await migration, may name no identity.
     pub predates_identities: bool,
     /// Its timing.
     pub timing: Timing,

@@ -22,11 +22,8 @@ pub struct Owner {
     line: String,
     node: String,
     identity: Option<Identity>,
-    /// Earlier releases did not record it.
+    /// A gateway's log does not record it.
     members: Option<Members>,
-    /// Whether a file that names no identity may be its own.
-    #[serde(skip)]
-    adopts: bool,
 }
 
 /// The names of a line's nodes, in order.
@@ -83,12 +80,12 @@ impl Owner {
             gateways: Vec::from_iter(line.gateways.iter().map(|it| &*it.name)).join(","),
         };
         let named = Self::named(&line.name, line.name_of(node), line.identity);
-        Self { members: Some(members), adopts: line.predates_identities, ..named }
+        Self { members: Some(members), ..named }
     }
 
     /// The owner of a file that does not list the line's nodes.
     pub fn named(line: &str, node: &str, identity: Option<Identity>) -> Self {
-        Self { line: line.into(), node: node.into(), identity, members: None, adopts: false }
+        Self { line: line.into(), node: node.into(), identity, members: None }
     }
 
     /// Reads the one word that [`Display`](fmt::Display) gives.
@@ -105,18 +102,13 @@ impl Owner {
         }
     }
 
-    /// Whether we would take a file of `writer`'s only because our line is older than identities.
-    pub fn adopts(&self, writer: &Self) -> bool {
-        self.adopts && writer.identity.is_none()
-    }
-
     /// Whether we may believe a file that `writer` wrote.
     pub fn accept(&self, writer: &Self) -> Result<(), Foreign> {
         let name = || format!("{}/{}", writer.line, writer.node);
         if (&writer.line, &writer.node) != (&self.line, &self.node) {
             return Err(Foreign::Node(name()));
         }
-        if writer.identity != self.identity && !self.adopts(writer) {
+        if writer.identity != self.identity {
             return Err(Foreign::Plant(name()));
         }
         match &writer.members {

@@ -43,6 +43,11 @@ impl<D: Disk> Store<D> {
         Ok((Self(store), recovered))
     }
 
+    /// Checks only whose the disk is, which spares decoding the rest.
+    pub fn check_owner(disk: D, line: &Line, copy: CopyId) -> Result<(), OpenError> {
+        baton_log::Store::check_owner(disk, &Owner::of(line, copy))
+    }
+
     /// Writes a save, and returns `Ok` only once it is synced.
     pub fn save(&mut self, save: &Save) -> io::Result<()> {
         self.0.save(save)

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::link::{Link, Local};
 use crate::session::claimed_sender;
-use crate::{Dropped, Keyring, LinkState, MAX_DATAGRAM, MAX_MESSAGE, Origin, Origins};
+use crate::{Dropped, Keyring, LinkState, MAX_DATAGRAM, MAX_MESSAGE};
 
 /// The two planes have keys of their own, so that a datagram of one is nothing to the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -53,18 +53,6 @@ impl Endpoint {
             links: links.map(|(peer, link)| (peer, link.into())).collect(),
             outbox: VecDeque::new(),
         }
-    }
-
-    /// Takes what earlier lives knew of the line's disks. Call this before any other input.
-    pub fn handle_origins(&mut self, Origins { ours, first_met }: &Origins) {
-        for (peer, link) in &mut self.links {
-            link.handle_origins(*ours, first_met.get(peer).copied());
-        }
-    }
-
-    /// Each node that has been met, with the origin of the disk that it had the first time.
-    pub fn first_met(&self) -> impl Iterator<Item = (NodeId, Origin)> {
-        self.links.iter().filter_map(|(&node, link)| Some((node, link.first_met()?)))
     }
 
     /// Takes new keys for the same line. Sessions move to the newest edition that both ends have,

@@ -8,8 +8,8 @@ use baton_model::{BootId, NodeId};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
+use crate::Dropped;
 use crate::session::preamble;
-use crate::{Dropped, Origin};
 
 /// Stands where a sealed datagram has its count of fragments, which is never zero.
 const MARK: u8 = 0;
@@ -45,10 +45,6 @@ pub(crate) struct Greeting {
     pub fingerprint: u64,
     /// The newest edition of keys that the sender has.
     pub newest: u32,
-    /// Of the sender's disk.
-    pub origin: Origin,
-    /// Of the disk with which the sender first met the recipient.
-    pub first_met: Option<Origin>,
     pub step: Step,
 }
 

@@ -16,7 +16,6 @@ mod keyring;
 mod keys;
 mod link;
 mod liveness;
-mod origins;
 mod pacer;
 mod queue_watch;
 mod reliable;
@@ -38,7 +37,6 @@ pub use liveness::{
     HEARTBEAT, Health, Heartbeat, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable,
     MOST_PATIENCE, PATIENCE_MEMORY, Padding, PeerLink,
 };
-pub use origins::{Origin, Origins};
 pub use pacer::Pacer;
 pub use queue_watch::QueueWatch;
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};

@@ -20,7 +20,7 @@ use crate::keyring::SharedSecrets;
 use crate::keys::derive;
 use crate::session::{Opened, Session, SessionKey};
 use crate::silence::Silence;
-use crate::{Datagram, Dropped, Origin, Plane};
+use crate::{Datagram, Dropped, Plane};
 
 /// How often we greet a peer that is not known to share our session.
 const HELLO_EVERY: Duration = Duration::from_millis(500);
@@ -38,10 +38,6 @@ pub enum LinkState {
     Greeting,
     /// The peer answers, but its configuration is not ours, so the two do not talk.
     OtherConfiguration,
-    /// The peer answers, but not with the disk that we first met it with, so the two do not talk.
-    OtherDisk,
-    /// The same, of our own disk.
-    Disowned,
     /// A session was agreed. The peer may have died since.
     Open,
 }
@@ -58,9 +54,6 @@ pub(crate) struct Local {
 pub(crate) struct Link {
     us: Local,
     peer: NodeId,
-    origin: Origin,
-    /// That of the disk with which we first met the peer.
-    first_met: Option<Origin>,
     shared: SharedSecrets,
     /// For the peer's greetings, in each edition. Kept, so that a forged one costs one check each.
     greeting_keys: Vec<hmac::Key>,
@@ -83,8 +76,6 @@ impl Link {
         let mut link = Self {
             us,
             peer,
-            origin: Origin::Native,
-            first_met: None,
             shared: Vec::new(),
             greeting_keys: Vec::new(),
             challenge: Challenge { boot: us.boot, serial: 0 },
@@ -108,14 +99,6 @@ impl Link {
         self.greeting_keys =
             shared.iter().map(|(_, key)| self.greeting_key(key, self.peer)).collect();
         self.shared = shared;
-    }
-
-    pub fn handle_origins(&mut self, ours: Origin, first_met: Option<Origin>) {
-        (self.origin, self.first_met) = (ours, first_met);
-    }
-
-    pub fn first_met(&self) -> Option<Origin> {
-        self.first_met
     }
 
     pub fn silent_network(&self, now: LocalTime) -> Option<Network> {
@@ -204,14 +187,9 @@ impl Link {
 
     fn handle_greeting(&mut self, greeting: Greeting, outbox: &mut Outbox) -> Result<(), Dropped> {
         let edition = greeting.newest.min(self.newest());
-        if let Some(why) = self.objection_to(&greeting) {
-            self.refuse(greeting.step, why, edition, outbox);
+        if greeting.fingerprint != self.us.fingerprint {
+            self.refuse(greeting.step, edition, outbox);
             return Err(Dropped::OtherConfiguration);
-        }
-        if let Step::Offer(terms) | Step::Agreed(terms) = greeting.step
-            && terms.theirs == self.challenge
-        {
-            self.first_met.get_or_insert(greeting.origin);
         }
         match greeting.step {
             Step::Hello { session: Some(terms), .. }
@@ -233,25 +211,14 @@ impl Link {
         Ok(())
     }
 
-    /// Why the two must not talk. Each end comes to the same verdict.
-    fn objection_to(&self, greeting: &Greeting) -> Option<LinkState> {
-        if greeting.fingerprint != self.us.fingerprint {
-            Some(LinkState::OtherConfiguration)
-        } else if self.origin.contradicts(greeting.first_met) {
-            Some(LinkState::Disowned)
-        } else {
-            greeting.origin.contradicts(self.first_met).then_some(LinkState::OtherDisk)
-        }
-    }
-
     /// Lets both ends learn why they do not talk, from greetings that cannot be old.
-    fn refuse(&mut self, step: Step, why: LinkState, edition: u32, outbox: &mut Outbox) {
+    fn refuse(&mut self, step: Step, edition: u32, outbox: &mut Outbox) {
         match step {
             Step::Hello { challenge, .. } => self.offer(challenge, edition, outbox),
             Step::Offer(terms) if terms.theirs == self.challenge => {
                 self.challenge.serial += 1;
                 (self.session, self.replaced) = (None, None);
-                self.state = why;
+                self.state = LinkState::OtherConfiguration;
                 self.greet(Step::Offer(terms.flipped()), outbox);
             }
             Step::Offer(_) | Step::Agreed(_) => {}
@@ -299,8 +266,7 @@ impl Link {
     }
 
     fn greet(&self, step: Step, outbox: &mut Outbox) {
-        let (fingerprint, origin, first_met) = (self.us.fingerprint, self.origin, self.first_met);
-        let greeting = Greeting { fingerprint, newest: self.newest(), origin, first_met, step };
+        let greeting = Greeting { fingerprint: self.us.fingerprint, newest: self.newest(), step };
         let (_, used) = &self.shared[0];
         let bytes = greeting.seal(self.us.node, &self.greeting_key(used, self.us.node));
         outbox.push_back(Datagram { to: self.peer, bytes });

@@ -57,12 +57,6 @@ impl World {
         host.disk.replace_point_file(bytes);
     }
 
-    /// Gives the line an identity while its nodes are down, as an upgrade does. Their disks name none.
-    pub fn give_identity(&mut self) {
-        let (identity, line) = (Some(baton_model::Identity(1)), self.line().clone());
-        self.line = baton_model::Line { identity, predates_identities: true, ..line }.into();
-    }
-
     pub(super) fn scrutinise(&mut self, at: usize) {
         let NodeId::Copy(copy) = self.hosts[at].node else { return };
         let points: Vec<_> = self.line.catalog.ids().collect();

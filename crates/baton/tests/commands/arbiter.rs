@@ -238,7 +238,7 @@ fn survive_on_an_empty_disk(plant: &Plant) {
 fn a_copy_whose_disk_is_lost_or_old_gets_no_token_unless_the_operator_accepts_that() {
     for is_image in [false, true] {
         let plant = Plant::start("");
-        let log = plant.process("a").data.join("writes.log");
+        let log = plant.process("a").data.join("points.log");
         let image = fs::read(&log).unwrap();
         plant.site.ok(&format!("set {RECIPE}=77"));
         wait_for_value_at_every_copy(&plant, 77.0);

@@ -1,55 +1,133 @@
-//! A plant that is older than identities takes its own disks, and no other plant's.
+//! Plants of earlier releases, on the files that those really wrote. `crates/migrate/tests/releases.rs` tells their story.
 
 use std::fs;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
-use baton_files::disk::DataDir;
-use baton_model::Line;
 use baton_wire::PublicKeys;
 
-use crate::harness::{Plant, RECIPE, SMALL, Site, copy_tree, eventually};
+use crate::harness::{Plant, Site, copy_tree};
 
-const LINE: &str = "plant/lines/line-01";
+const LINE: &str = "plant/lines/bar";
+const NODES: [&str; 4] = ["a", "b", "c", "g1"];
 
-/// Makes `./plant` as a release without identities did.
-fn init_without_identity(site: &Site) {
-    site.ok(&format!("init plant {SMALL} {}", site.base()));
+fn written_by(release: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../migrate/tests/releases/{release}"))
+}
+
+fn put_back(site: &Site, release: &str, node: &str) {
+    let data = site.path(&format!("{LINE}/{node}/data"));
+    fs::remove_dir_all(&data).unwrap();
+    copy_tree(&written_by(release).join(format!("lines/bar/{node}/data")), &data);
+}
+
+/// Makes `./plant` as that release left it, but at our addresses and with new keys, since no secret was kept.
+fn old_plant(site: &Site, release: &str) {
+    let old = |name| fs::read_to_string(written_by(release).join("lines/bar").join(name)).unwrap();
+    let text = old("line.toml").replace("127.77.0.", site.address(0).trim_end_matches('0'));
+    let simulated =
+        text.replace(", simulate = true", "").replace(r#""g1", a"#, r#""g1", simulate = true, a"#);
+    fs::write(site.path("bar.toml"), simulated).unwrap();
+    site.ok("init plant --from bar.toml");
+    fs::write(site.path(&format!("{LINE}/line.toml")), text).unwrap();
+
     let path = site.path(&format!("{LINE}/public-keys.toml"));
-    let keys = PublicKeys::from_text(&fs::read_to_string(&path).unwrap()).unwrap();
-    fs::write(path, PublicKeys { founding: None, ..keys }.to_text()).unwrap();
-    let line = Line::load(site.path(&format!("{LINE}/line.toml"))).unwrap();
-    for node in site.manifest().nodes() {
-        fs::remove_dir_all(&node.data).unwrap();
-        DataDir::mark_as_member(&node.data, &line, line.node_named(&node.id).unwrap()).unwrap();
+    let mut keys = PublicKeys::from_text(&fs::read_to_string(&path).unwrap()).unwrap();
+    match PublicKeys::from_text(&old("public-keys.toml")).unwrap().founding {
+        Some(founding) => keys.founding.as_mut().unwrap().identity = founding.identity,
+        None => keys.founding = None,
     }
+    fs::write(path, keys.to_text()).unwrap();
+    NODES.iter().for_each(|node| put_back(site, release, node));
 }
 
-fn start() -> Plant {
+fn migrated(release: &str) -> Plant {
     let site = Site::new();
-    init_without_identity(&site);
-    let plant = Plant::run(site);
-    plant.site.ok(&format!("set {RECIPE}=10"));
-    plant
+    old_plant(&site, release);
+    site.ok("upgrade migrate plant --yes");
+    Plant::run(site)
 }
 
-fn put_back(plant: &Plant, node: &str, image: &str) {
-    let data = &plant.process(node).data;
-    fs::remove_dir_all(data).unwrap();
-    copy_tree(&plant.site.path(image), data);
+#[track_caller]
+fn assert_is_whole(site: &Site) {
+    let values = ["T-BEFORE", "T-ALONE", "T-AFTER", "T-UNSAVED"].map(|name| site.value(name));
+    assert_eq!(values, [11.0, 22.0, 33.0, 44.0]);
 }
 
 #[test]
-fn a_disk_that_another_old_plant_has_run_on_since_the_upgrade_is_refused() {
-    let Plant { supervisor, site } = &start();
-    supervisor.stop_all(Duration::ZERO);
+fn a_plant_of_each_earlier_release_runs_once_it_is_migrated_and_takes_its_old_backup() {
+    for release in ["format-3", "format-3-with-orders", "format-6"] {
+        let Plant { site, .. } = &migrated(release);
+        assert_is_whole(site);
+        site.fails("act T-P 1 --duration-ms 200 --id before-the-reseed", "different action");
+        site.ok("set T-BEFORE=12");
+        assert_eq!(site.value("T-BEFORE"), 12.0);
+        site.ok(&format!("restore {} --yes", written_by(release).join("backup.json").display()));
+        assert_eq!(site.value("T-BEFORE"), 11.0);
+    }
+}
+
+#[test]
+fn a_lock_out_outlasts_the_migration_and_a_survivors_start_starts_nothing() {
+    let Plant { site, .. } = &migrated("format-3-with-orders");
+    crate::harness::eventually(|| {
+        (site.value("T-M2.CMD") == 0.0).then_some(()).ok_or("it runs".into())
+    });
+    assert_eq!(["T-M1.TRIP", "T-M1", "T-M2"].map(|name| site.value(name)), [1.0, 0.0, 0.0]);
+}
+
+#[test]
+fn nodes_name_the_migration_until_it_has_been_agreed_to() {
+    let site = &Site::new();
+    old_plant(site, "format-6");
+    site.fails("upgrade migrate plant", "nothing was changed");
+    site.ok("upgrade migrate plant --dry-run");
+    for command in ["check plant", &format!("copy {LINE}/a"), &format!("gateway {LINE}/g1")] {
+        site.fails(command, "baton upgrade migrate");
+    }
+}
+
+#[test]
+fn disks_are_gathered_from_their_hosts_and_migrated_and_copied_back() {
+    let site = Site::new();
+    old_plant(&site, "format-6");
+    let places = NODES.map(|it| [format!("{LINE}/{it}/data"), format!("disks/bar.{it}")]);
+    let places = places.map(|paths| paths.map(|it| site.path(&it)));
+    fs::create_dir(site.path("disks")).unwrap();
+    for [data, gathered] in &places {
+        site.fails("upgrade migrate plant --disks disks --yes", "copy it from its host");
+        fs::rename(data, gathered).unwrap();
+    }
+    site.ok("upgrade migrate plant --disks disks --yes");
+    places.iter().for_each(|[data, gathered]| copy_tree(gathered, data));
+    assert_is_whole(&Plant::run(site).site);
+}
+
+#[test]
+fn a_backup_from_before_the_migration_is_set_aside_while_the_rest_of_the_line_runs() {
+    let plant = migrated("format-6");
+    let site = &plant.site;
+    site.ok("set T-UNSAVED=45");
+    plant.kill(&["a"]);
+    put_back(site, "format-6", "a");
+    site.ok("upgrade migrate plant --yes");
+    plant.restart(&["a"]);
+    site.wait_for_health("healthy");
+    assert_eq!(site.json("get T-UNSAVED --copy a")["points"]["T-UNSAVED"]["value"], 45.0);
+}
+
+#[test]
+fn a_disk_that_was_migrated_with_another_old_plant_is_refused() {
+    let site = &Site::new();
+    old_plant(site, "format-3");
+    site.ok("upgrade migrate plant --yes");
     fs::rename(site.path("plant"), site.path("earlier")).unwrap();
-    init_without_identity(site);
-    fs::rename(site.path("earlier/output"), site.path("plant/output")).unwrap();
+    old_plant(site, "format-3");
+    site.ok("upgrade migrate plant --yes");
     site.ok("check plant");
     for (node, kind) in [("c", "copy"), ("g1", "gateway")] {
         let data = site.path(&format!("{LINE}/{node}/data"));
         fs::remove_dir_all(&data).unwrap();
-        copy_tree(&site.path(&format!("earlier/lines/line-01/{node}/data")), &data);
+        copy_tree(&site.path(&format!("earlier/lines/bar/{node}/data")), &data);
         site.fails("check plant", "of another plant");
         site.fails(&format!("{kind} {LINE}/{node}"), "of another plant");
         fs::remove_dir_all(&data).unwrap();
@@ -58,46 +136,11 @@ fn a_disk_that_another_old_plant_has_run_on_since_the_upgrade_is_refused() {
 
 #[test]
 fn an_old_plant_keeps_its_disks_through_a_rotation() {
-    let plant = start();
+    let plant = migrated("format-3");
     plant.site.ok("rotate");
-    let nodes = ["a", "b", "c", "g1", "g2"];
-    plant.kill(&nodes);
+    plant.kill(&NODES);
     plant.site.ok("check plant");
-    plant.restart(&nodes);
+    plant.restart(&NODES);
     plant.site.wait_for_health("healthy");
-    assert_eq!(plant.site.value(RECIPE), 10.0);
-}
-
-#[test]
-fn after_the_upgrade_no_node_is_let_in_with_a_second_disk_that_names_no_plant() {
-    let plant = start();
-    let (site, nodes) = (&plant.site, ["a", "b", "c", "g1", "g2"]);
-    for node in nodes {
-        let origins = plant.process(node).data.join("origins");
-        let has_met_all = |text: String| text.matches('=').count() == nodes.len();
-        eventually(|| {
-            fs::read_to_string(&origins).is_ok_and(has_met_all).then_some(()).ok_or(node.into())
-        });
-    }
-    plant.kill(&nodes);
-    copy_tree(&plant.process("c").data, &site.path("own"));
-
-    // The other plant's file has one name of its own, which makes its disks differ from ours.
-    let text = fs::read_to_string(site.path(&format!("{LINE}/line.toml"))).unwrap();
-    let other = Line::parse("", &text.replace("RCP", "RCQ")).unwrap();
-    DataDir::mark_as_member(&site.path("foreign"), &other, other.node_named("c").unwrap()).unwrap();
-    put_back(&plant, "c", "foreign");
-    plant.restart(&["a", "b", "g1", "g2"]);
-    for _ in 0..2 {
-        site.spawn(&format!("copy {LINE}/c")).wait_for("another plant's");
-    }
-
-    put_back(&plant, "c", "own");
-    plant.restart(&["c"]);
-    site.wait_for_health("healthy");
-    plant.kill(&["c"]);
-    fs::remove_dir_all(&plant.process("c").data).unwrap();
-    plant.restart(&["c"]);
-    site.wait_for_health("healthy");
-    assert_eq!(site.value(RECIPE), 10.0);
+    assert_is_whole(&plant.site);
 }

@@ -192,7 +192,7 @@ fn any_file_that_an_earlier_plant_of_the_same_name_has_left_is_refused() {
     fs::rename(site.path("earlier/output"), site.path("plant/output")).unwrap();
 
     for (node, left) in [
-        ("c", "data/writes.log"),
+        ("c", "data/points.log"),
         ("c", "data/ceiling"),
         ("g1", "data/fence"),
         ("g1", "data/positions"),

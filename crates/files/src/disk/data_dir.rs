@@ -9,7 +9,7 @@ use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner};
 use baton_os::retry::once_released;
 use baton_points::{FileDisk, Store};
 
-use super::{EpochFile, OriginsFile, positions_file, receipt_link, run_dir, sync_entry};
+use super::{EpochFile, positions_file, receipt_link, run_dir, sync_entry};
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]
@@ -81,7 +81,11 @@ impl DataDir {
 
     /// Says whether the node would refuse the directory, without taking it.
     pub fn check(path: &Path, line: &Line, node: NodeId) -> Result<()> {
-        check_owner(path, line, node)
+        check_owner(path, line, node)?;
+        if let NodeId::Copy(copy) = node {
+            Store::open(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
+        }
+        Ok(())
     }
 }
 
@@ -89,9 +93,8 @@ impl DataDir {
 fn check_owner(path: &Path, line: &Line, node: NodeId) -> Result<()> {
     EpochFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
     if let NodeId::Copy(copy) = node {
-        Store::open(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
+        Store::check_owner(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
     }
-    OriginsFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
     positions_file::check_owner(path, line, node).with_context(|| cannot_use(path))
 }
 
@@ -156,17 +159,19 @@ mod tests {
     }
 
     #[test]
-    fn a_ceiling_of_an_earlier_format_is_read_and_one_of_a_later_format_is_refused() {
+    fn a_ceiling_of_another_format_is_refused_and_an_earlier_one_names_the_migration() {
         let (_root, path, line) = marked();
         let open_with = |owner: &str| {
             let text = format!("{}/a{owner} {:020}", line.name, 8);
             super::super::checked::replace(&path.join("ceiling"), &text).unwrap();
             DataDir::open(path.clone(), &line, A).map(|data| data.epoch_file.load())
         };
-        for readable in ["", "/format-2/-/a,b,c/g1,g2", "/format-3/-/a,b,c/g1,g2"] {
-            assert_eq!(open_with(readable).unwrap(), Some(Epoch(8)));
+        assert_eq!(open_with("/format-4/-/a,b,c/g1,g2").unwrap(), Some(Epoch(8)));
+        for earlier in ["", "/format-2/-/a,b,c/g1,g2", "/format-3/-/a,b,c/g1,g2"] {
+            let error = format!("{:#}", open_with(earlier).unwrap_err());
+            assert!(error.contains("baton upgrade migrate"), "{error}");
         }
-        let error = format!("{:#}", open_with("/format-4/-/a,b,c/g1,g2").unwrap_err());
+        let error = format!("{:#}", open_with("/format-5/-/a,b,c/g1,g2").unwrap_err());
         assert!(error.contains("another release"), "{error}");
     }
 

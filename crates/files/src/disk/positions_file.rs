@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use baton_model::{CopyId, Foreign, GatewayId, Line, NodeId, Owner};
+use baton_model::{Copies, CopyId, Foreign, GatewayId, Line, NodeId, Owner};
 use baton_points::{KnownPositions, Landmarks, Position, View};
 
 use super::place::Place;
@@ -74,8 +74,9 @@ impl PositionsFile {
     }
 
     /// What the file says on a line whose log has yet to begin, after the reseed of this number.
-    pub fn first_text(line: &Line, us: GatewayId, reseed: u32) -> String {
-        format!("{} {RESEED}{reseed}", Owner::of(line, us))
+    pub fn first_text(line: &Line, us: GatewayId, witnessed: Copies, reseed: u32) -> String {
+        let entries = witnessed.iter().map(|copy| format!("{}{WITNESSED}0@0 ", line.name_of(copy)));
+        format!("{} {}{RESEED}{reseed}", Owner::of(line, us), String::from_iter(entries))
     }
 
     /// Whether the last save has failed, or the present one seems to hang.
@@ -95,12 +96,9 @@ fn number_after<T: FromStr + Default>(prefix: &str, text: &str) -> T {
 /// Checks that the file in a data directory, if there is one, is this node's.
 pub(super) fn check_owner(data: &Path, line: &Line, us: NodeId) -> Result<(), Foreign> {
     let Some(text) = checked::read(&data.join(NAME)) else { return Ok(()) };
-    let writer = match text.split(' ').next().filter(|word| !word.contains([WITNESSED, HEARSAY])) {
-        Some(word) => Owner::parse(word)?,
-        // Earlier releases began with the positions, and gave their lines no identity.
-        None => Owner::named(&line.name, line.name_of(us), None),
-    };
-    Owner::of(line, us).accept(&writer)
+    // The first releases began with the positions.
+    let word = text.split(' ').next().filter(|word| word.contains('/')).ok_or(Foreign::Earlier)?;
+    Owner::of(line, us).accept(&Owner::parse(word)?)
 }
 
 #[cfg(test)]
@@ -115,10 +113,10 @@ mod tests {
     }
 
     #[test]
-    fn the_file_has_a_form_that_the_release_before_landmarks_refuses() {
+    fn the_file_has_a_form_that_the_releases_before_the_log_refuse() {
         let (data, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
         let file = PositionsFile::start(data.path(), &line, GatewayId(0)).unwrap();
-        assert!(file.owner.to_string().contains("/format-3/"));
+        assert!(file.owner.to_string().contains("/format-4/"));
     }
 
     #[test]

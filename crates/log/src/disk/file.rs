@@ -4,15 +4,16 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, listxattr};
 
+use super::ration::Ration;
 use super::receipt::Receipt;
 
 /// An extended attribute's name is this, and then how much of the file was synced. A number in its value
-/// would be overwritten by `cp -a`.
-const SYNCED: &str = "user.baton.synced.";
+/// would be overwritten by `cp -a`. Earlier formats had another name, so a migrated file may be copied over theirs.
+const SYNCED: &str = "user.baton.saved.";
 
 /// What a file system knows of a file beside its contents, and keeps when a backup is put back. Neither a
 /// reboot nor a new name or owner changes it. Zero stands for what is not known.
@@ -63,14 +64,19 @@ pub trait Disk {
         Ok(0)
     }
 
-    /// Notes beside the contents that so much of them is synced. The note itself may be lost.
+    /// Gives the file a second name, under which it outlasts the next [`Self::replace`].
+    fn keep_aside(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Notes beside the contents that so much of them is synced. The note itself may be lost, or be a little behind.
     fn note_synced(&mut self, _length: usize) {}
 
     /// Notes a save where no backup of the file has it, or erases that note. It may be lost, but is never an older one.
     fn note_elsewhere(&mut self, _save: Option<Extent>) {}
 }
 
-/// The file `writes.log` in a data directory.
+/// The file `points.log` in a data directory.
 #[derive(Debug)]
 pub struct FileDisk {
     directory: PathBuf,
@@ -79,6 +85,7 @@ pub struct FileDisk {
     file: Option<File>,
     /// The attribute that we last gave it.
     note: Option<String>,
+    notes: Ration,
     receipt: Option<Receipt>,
     /// Another file in the directory, which is trusted whenever this one is.
     companion: Option<PathBuf>,
@@ -89,7 +96,15 @@ impl FileDisk {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         let directory = directory.into();
         let found = File::open(&directory).ok();
-        Self { directory, found, file: None, note: None, receipt: None, companion: None }
+        Self {
+            directory,
+            found,
+            file: None,
+            note: None,
+            notes: Ration::default(),
+            receipt: None,
+            companion: None,
+        }
     }
 
     /// Lets a faithful copy of the file be told from an old one, for as long as this `boot` lasts.
@@ -117,7 +132,7 @@ impl FileDisk {
     }
 
     fn path(&self) -> PathBuf {
-        self.directory.join("writes.log")
+        self.directory.join("points.log")
     }
 
     fn draft_path(&self) -> PathBuf {
@@ -161,10 +176,11 @@ impl Disk for FileDisk {
         let (path, file) = (self.path(), self.file()?);
         file.sync_data()?;
         // A file that has lost its name takes writes as before, and our next life reads none of them.
-        if !lies_at(file, &path) {
+        let Some(found) = found_at(file, &path) else {
             let problem = "the point log has been deleted, moved or replaced";
             return Err(io::Error::new(io::ErrorKind::NotFound, problem));
-        }
+        };
+        self.notes.set_time(Duration::new(found.mtime() as u64, found.mtime_nsec() as u32));
         Ok(())
     }
 
@@ -183,8 +199,15 @@ impl Disk for FileDisk {
         Ok(birth_of(&self.draft_path()))
     }
 
+    fn keep_aside(&mut self) -> io::Result<()> {
+        // A link needs no room, and is synced with the directory when the file is replaced.
+        let Ok(file) = fs::metadata(self.path()) else { return Ok(()) };
+        let aside = self.path().with_extension(format!("log.given-up-{}", file.ino()));
+        if aside.exists() { Ok(()) } else { fs::hard_link(self.path(), aside) }
+    }
+
     fn note_synced(&mut self, length: usize) {
-        let Some(file) = &self.file else { return };
+        let Some(file) = self.file.as_ref().filter(|_| self.notes.take_one()) else { return };
         let name = format!("{SYNCED}{length}");
         // In this order, one note at a time fits in the inode.
         _ = self.note.take().map(|last| fremovexattr(file, last));
@@ -200,8 +223,12 @@ impl Disk for FileDisk {
 
 /// Whether a path still leads to this open file or directory.
 pub fn lies_at(file: &File, path: &Path) -> bool {
-    let identity = |found: io::Result<fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
-    identity(file.metadata()).is_some_and(|ours| identity(fs::metadata(path)) == Some(ours))
+    found_at(file, path).is_some()
+}
+
+fn found_at(file: &File, path: &Path) -> Option<fs::Metadata> {
+    let ours = file.metadata().ok()?;
+    fs::metadata(path).ok().filter(|found| (found.dev(), found.ino()) == (ours.dev(), ours.ino()))
 }
 
 fn birth_of(path: &Path) -> u64 {
@@ -246,6 +273,10 @@ impl<D: Disk> Disk for &mut D {
         D::draft(self)
     }
 
+    fn keep_aside(&mut self) -> io::Result<()> {
+        D::keep_aside(self)
+    }
+
     fn note_synced(&mut self, length: usize) {
         D::note_synced(self, length);
     }
@@ -271,7 +302,7 @@ mod tests {
 
     #[test]
     fn nothing_is_saved_while_the_directory_is_elsewhere_and_its_successor_is_left_alone() {
-        for successor in [None, Some("ceiling"), Some("writes.log")] {
+        for successor in [None, Some("ceiling"), Some("points.log")] {
             let root = tempfile::tempdir().unwrap();
             let [data, away] = ["data", "away"].map(|name| root.path().join(name));
             fs::create_dir(&data).unwrap();

@@ -10,6 +10,7 @@
 mod file;
 pub mod frames;
 mod memory;
+mod ration;
 mod receipt;
 mod writer;
 

@@ -1,6 +1,6 @@
 //! The text of a ceiling, a fence or a gateway's `positions`. Each begins with a word that names its writer.
 
-use baton_model::{Epoch, Foreign, Line, NodeId};
+use baton_model::{Copies, Epoch, Foreign, Line, NodeId};
 
 use super::Writer;
 
@@ -12,6 +12,8 @@ pub struct EpochText(pub Epoch);
 pub struct PositionsText {
     /// How far each had come.
     pub each: Vec<u64>,
+    /// The copies of which it had forgotten nothing.
+    pub witnessed: Copies,
     /// The latest reseed that any had heard of.
     pub reseed: u32,
 }
@@ -42,7 +44,10 @@ impl PositionsText {
             entries.find(|it| it.0 == name).and_then(|it| it.1.parse().ok()).unwrap_or(0)
         };
         let each = line.copies.iter().map(|copy| number_of(&copy.name)).collect();
-        Ok(Some(Self { each, reseed: number_of("reseed") as u32 }))
+        let is_witnessed =
+            |&copy: &_| format!(" {text}").contains(&format!(" {}=", line.name_of(copy)));
+        let witnessed = line.roster().copy_ids().filter(is_witnessed).collect();
+        Ok(Some(Self { each, witnessed, reseed: number_of("reseed") as u32 }))
     }
 }
 

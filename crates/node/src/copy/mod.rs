@@ -31,7 +31,7 @@ pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{Adoption, Port, TrafficMetrics, Transport};
+use crate::transport::{Port, TrafficMetrics, Transport};
 
 /// Starts a copy's other threads, and gives what the calling thread is to run.
 pub fn start(
@@ -50,9 +50,8 @@ pub fn start(
 
 fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let traffic = TrafficMetrics::default();
-    let adoption = Adoption::start(node, &data);
-    let lease_transport = Transport::bind(node, Plane::Lease, &adoption.origins(), &traffic)?;
-    let transport = Transport::bind(node, Plane::Points, &adoption.origins(), &traffic)?;
+    let lease_transport = Transport::bind(node, Plane::Lease, &traffic)?;
+    let transport = Transport::bind(node, Plane::Points, &traffic)?;
     let (disk, path) = (data.point_log(&node.line, me), data.path.clone());
     let ceiling = data.epoch_file.load();
     tracing::info!(ceiling = ceiling.map(|ceiling| ceiling.0), "copy {} starts", node.name());
@@ -96,7 +95,6 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         boot,
         links,
         transport,
-        adoption,
         read_at: now.local,
         clock,
         log,

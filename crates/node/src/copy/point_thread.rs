@@ -20,7 +20,7 @@ use super::point_log::PointLog;
 use super::report::{Adapters, Files, History, Impairment, Metrics, events};
 use super::start::Start;
 use crate::queue;
-use crate::transport::{Adoption, Payload, Port, Transport};
+use crate::transport::{Payload, Port, Transport};
 
 /// A turn comes at least once a tick. After four without one, the thread has been stalled.
 const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
@@ -33,7 +33,6 @@ pub struct PointThread {
     pub me: CopyId,
     pub replica: Replica,
     pub transport: Transport,
-    pub adoption: Adoption,
     /// For each port of each other node.
     pub links: LinkTable<(NodeId, Port)>,
     pub boot: BootId,

@@ -102,7 +102,9 @@ pub fn check_log_owner(dir: &Path, line: &Line, me: GatewayId) -> anyhow::Result
     }
     let writer_of = |file: Vec<u8>| {
         let start: Start = serde_json::from_slice(file.split(|&b| b == b'\n').next()?).ok()?;
-        Some(Owner::named(&start.line, &start.gateway, start.identity))
+        // A migration leaves the log as it is, so on a line that is older than identities it may name none.
+        let identity = start.identity.or(line.identity.filter(|_| line.predates_identities));
+        Some(Owner::named(&start.line, &start.gateway, identity))
     };
     let Some(writer) = log_files::read_backward(dir).find_map(writer_of) else { return Ok(()) };
     Owner::of(line, me).accept(&writer).with_context(|| format!("cannot use {}", dir.display()))

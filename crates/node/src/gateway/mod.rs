@@ -33,7 +33,7 @@ use self::siblings::Siblings;
 use self::simulated::Simulated;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{Adoption, TrafficMetrics, Transport};
+use crate::transport::{TrafficMetrics, Transport};
 
 /// Starts the drive thread, and gives what the calling thread is to run.
 pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
@@ -47,8 +47,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     std::fs::create_dir_all(&log_dir)
         .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
 
-    let (traffic, adoption) = (TrafficMetrics::default(), Adoption::start(&node, &data));
-    let origins = adoption.origins();
+    let traffic = TrafficMetrics::default();
     let (drive_waker, waker) = (Waker::new()?, Waker::new()?);
     let (scans_in, scans) = queue::to(&waker);
     let (telemetry_in, telemetry) = queue::to(&waker);
@@ -62,8 +61,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         publisher,
         positions,
         log_probe: log_files::probe_if_apart(&log_dir, &data.path)?,
-        transport: Transport::bind(&node, Plane::Points, &origins, &traffic)?,
-        adoption,
+        transport: Transport::bind(&node, Plane::Points, &traffic)?,
         scans,
         waker,
     };
@@ -71,7 +69,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let drive_thread = DriveThread {
         me,
         io: open_io(&node, me, &data.path, &drive_waker)?,
-        transport: Transport::bind(&node, Plane::Lease, &origins, &traffic)?,
+        transport: Transport::bind(&node, Plane::Lease, &traffic)?,
         siblings: Siblings::new(node.line.roster(), me, clock.now().local),
         clock,
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,

@@ -11,7 +11,7 @@ use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::{Publisher, Scanned};
 
 use crate::queue;
-use crate::transport::{Adoption, Payload, Telemetry, Transport};
+use crate::transport::{Payload, Telemetry, Transport};
 
 impl queue::Merge for Scanned {
     fn merge(&mut self, next: Self) -> Option<Self> {
@@ -25,7 +25,6 @@ pub struct PointThread {
     pub positions: PositionsFile,
     pub log_probe: Option<KeptFile>,
     pub transport: Transport,
-    pub adoption: Adoption,
     pub scans: queue::Receiver<Scanned>,
     pub roster: Roster,
     pub telemetry: queue::Receiver<Box<Telemetry>>,
@@ -50,7 +49,6 @@ impl PointThread {
                     Payload::Telemetry(_) | Payload::FileDigest(_) | Payload::Pong(..) => {}
                 }
             }
-            self.adoption.follow(&self.transport)?;
             for scan in self.scans.drain() {
                 self.publisher.handle_scan(clock.now(), &scan);
             }

@@ -1,6 +1,5 @@
 //! One plane's port, and for the point plane a second, quiet one that wakes nobody. Each is on every network of the node.
 
-mod adoption;
 mod counters;
 mod flood_filter;
 mod outlets;
@@ -19,13 +18,12 @@ use anyhow::Result;
 use baton_model::{BootId, Line, LocalTime, Network, NodeId, Sockets};
 use baton_os::{ports, random};
 use baton_wire::{
-    Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Origins, Plane, is_greeting,
+    Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane, is_greeting,
 };
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::adoption::Adoption;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
 use self::outlets::Outlets;
@@ -64,12 +62,7 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn bind(
-        node: &Node,
-        plane: Plane,
-        origins: &Origins,
-        traffic: &TrafficMetrics,
-    ) -> Result<Self> {
+    pub fn bind(node: &Node, plane: Plane, traffic: &TrafficMetrics) -> Result<Self> {
         let sockets = bind(address(&node.line, plane, node.id))?;
         let peers = node.line.roster().node_ids().filter(|&peer| peer != node.id).collect();
         let outlets = Outlets::open(&sockets, peers, (plane == Plane::Lease).then_some(node.dscp))?;
@@ -82,8 +75,7 @@ impl Transport {
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
         let flood_filter =
             FloodFilter::new(quiet.iter().chain(&sockets), nodes.flat_map(Sockets::all))?;
-        let mut endpoint = Endpoint::new(&keys, plane, node.line.fingerprint(), boot);
-        endpoint.handle_origins(origins);
+        let endpoint = Endpoint::new(&keys, plane, node.line.fingerprint(), boot);
         Ok(Self {
             any_readable: ports::any_readable(&sockets)?,
             sockets: sockets.into(),

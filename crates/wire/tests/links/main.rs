@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_model::{BootId, CopyId, GatewayId, LocalTime, Network, NodeId};
 use baton_wire::{
     ArbiterKey, Datagram, Dropped, Endpoint, Fragment, KeyError, Keyring, LinkState, MAX_DATAGRAM,
-    MAX_MESSAGE, NodeKey, Origin, Origins, Plane, PublicKeys, TooLarge,
+    MAX_MESSAGE, NodeKey, Plane, PublicKeys, TooLarge,
 };
 
 const A: NodeId = NodeId::Copy(CopyId(0));
@@ -271,31 +271,6 @@ fn nodes_with_different_configurations_both_know_it_and_do_not_talk() {
     pair.restart(G, 7);
     pair.settle();
     assert_eq!(pair.states(), [LinkState::Open; 2]);
-}
-
-#[test]
-fn a_node_is_met_with_one_adopted_disk_at_most() {
-    let (own, foreign) = (Origin::Adopted(1), Origin::Adopted(2));
-    let restart_with = |pair: &mut Pair, ours| {
-        pair.restart(G, 7);
-        pair.end(G).handle_origins(&Origins { ours, ..Origins::default() });
-        pair.settle();
-        (pair.states(), pair.carries(A), pair.carries(G))
-    };
-    let open = ([LinkState::Open; 2], true, true);
-    let refused = ([LinkState::OtherDisk, LinkState::Disowned], false, false);
-    for first in [own, Origin::Native] {
-        let mut pair = Pair::new(0, Plane::Lease);
-        for (origin, outcome) in [
-            (first, open),
-            (foreign, refused),
-            (Origin::Native, open),
-            (foreign, refused),
-            (first, open),
-        ] {
-            assert_eq!(restart_with(&mut pair, origin), outcome, "{origin:?} after {first:?}");
-        }
-    }
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
 
-mod adopted_disks;
 mod after_a_token;
 mod alarm_floods;
 mod bad_networks;

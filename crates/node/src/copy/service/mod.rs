@@ -105,7 +105,6 @@ impl Service {
         loop {
             let patience = {
                 let mut thread = self.lock();
-                thread.adoption.follow(&thread.transport)?;
                 thread.turn()
             };
             tokio::select! {

@@ -1,6 +1,11 @@
 //! The log on disk, in one [file of frames](crate::disk). A save is one frame, so it is there whole or not at all.
 //! That is what makes joining a view atomic.
 
+#[cfg(test)]
+mod provenance_tests;
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::sync::Arc;
 
@@ -54,6 +59,9 @@ pub struct Save {
     pub(crate) open: View,
     /// A survivor's writes that are not yet merged, if they have changed.
     pub(crate) unsaved: Option<Vec<Merge>>,
+    /// Whether the file that it replaces has a history that the line has given up, and so is kept for a person.
+    #[serde(skip)]
+    pub(crate) sets_aside: bool,
 }
 
 impl Save {
@@ -99,7 +107,8 @@ impl Recovered {
             || self.history.tip().index() > 0
             || !self.unsaved.is_empty()
     }
-    /// The same as one position: that view, and the number of entries.
+
+    /// Its [extent](Self::extent) as one position: that view, and the number of entries.
     pub fn position(&self) -> Position {
         Position { view: self.label.joined, index: self.history.tip().index() }
     }
@@ -133,7 +142,7 @@ pub enum OpenError {
     /// It is another node's, or another plant's.
     #[error(transparent)]
     Foreign(#[from] Foreign),
-    /// Another version of Baton wrote it.
+    /// A later version of Baton wrote it.
     #[error("the log has format {0}, and this version of Baton reads format {FORMAT}")]
     Format(u32),
     /// It is of a line with more copies, or fewer.
@@ -176,7 +185,8 @@ impl<D: Disk> Store<D> {
         let (entries, open, unsaved) = Default::default();
         let (after, committed) = (first.mark(), first.mark().index());
         let snapshot = Some(Arc::new(first));
-        let image = Save { label, snapshot, after, entries, committed, open, unsaved };
+        let image =
+            Save { label, snapshot, after, entries, committed, open, unsaved, sets_aside: false };
         // It names no birth, since it has yet to be carried to its host.
         Writer::default().write_image(&mut disk, &(FORMAT, owner, 0_u64), &image).map(drop)
     }
@@ -192,10 +202,20 @@ impl<D: Disk> Store<D> {
         Ok((Self { disk, writer: Writer::default(), owner, born: 0 }, recovered))
     }
 
+    /// Checks only whose the disk is, which spares decoding the rest.
+    pub fn check_owner(mut disk: D, owner: &Owner) -> Result<(), OpenError> {
+        frames::Reader::new(&disk.read()?)
+            .frame()
+            .map_or(Ok(()), |it| read_heading(it, owner).map(drop))
+    }
+
     /// Writes a save, and returns `Ok` only once it is synced.
     pub fn save(&mut self, save: &Save) -> io::Result<()> {
         let length = if save.snapshot.is_some() {
             self.born = self.disk.draft()?;
+            if save.sets_aside {
+                self.disk.keep_aside()?;
+            }
             self.writer.write_image(&mut self.disk, &(FORMAT, &self.owner, self.born), save)?
         } else {
             let length = self.writer.append(&mut self.disk, save)?;
@@ -225,12 +245,7 @@ fn recover(
     let Some(heading) = reader.frame() else {
         return Ok(Some(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }));
     };
-    let (found, born): (Owner, u64) = match postcard::take_from_bytes(heading) {
-        Ok((FORMAT, rest)) => decode(rest)?,
-        Ok((other, _)) => return Err(OpenError::Format(other)),
-        Err(_) => return Err(OpenError::Unreadable),
-    };
-    owner.accept(&found)?;
+    let born = read_heading(heading, owner)?;
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
         let mut save: Save = decode(payload)?;
@@ -248,122 +263,19 @@ fn recover(
     Ok(is_old(Extent { born, length: reader.offset() }, provenance).then_some(Loss::Old))
 }
 
+/// Returns the birth that it names.
+fn read_heading(heading: &[u8], owner: &Owner) -> Result<u64, OpenError> {
+    let (found, born) = match postcard::take_from_bytes(heading) {
+        Ok((FORMAT, rest)) => decode(rest)?,
+        Ok((..FORMAT, _)) => return Err(Foreign::Earlier.into()),
+        Ok((later, _)) => return Err(OpenError::Format(later)),
+        Err(_) => return Err(OpenError::Unreadable),
+    };
+    owner.accept(&found)?;
+    Ok(born)
+}
+
 /// To take a failure here for damage would let our first save replace a file that another version can read.
 fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, OpenError> {
     frames::decode(payload).ok_or(OpenError::Unreadable)
-}
-
-#[cfg(test)]
-mod tests {
-    use baton_model::CopyId;
-
-    use super::*;
-    use crate::disk::{FileDisk, MemoryDisk};
-    use crate::entry::{Content, RequestId};
-    use crate::{Cell, Operation, Register};
-
-    const ROSTER: Roster = Roster { copies: 3, gateways: 0 };
-
-    fn owner() -> Owner {
-        Owner::named("line", "a", None)
-    }
-
-    fn open<D: Disk>(disk: D) -> (Store<D>, Recovered) {
-        Store::open(disk, owner(), ROSTER).unwrap()
-    }
-
-    /// A save that joins this view with so many entries of it, in place of any others.
-    fn joining(view: u64, length: u64, is_image: bool) -> Save {
-        let (first, view) = (State::first(ROSTER, [("x".into(), Cell::default())]), View(view));
-        let entry = |serial| {
-            let write =
-                Operation::Write { values: vec![(Register(0), 1.5)], conditions: Vec::new() };
-            let id = RequestId { copy: CopyId(0), life: view, serial };
-            Entry {
-                view,
-                time: 0,
-                content: Content::Request { id, oldest_open: 0, request: Arc::new(write.into()) },
-            }
-        };
-        Save {
-            label: Label { promised: view, joined: view, ..Label::default() },
-            after: first.mark(),
-            snapshot: is_image.then(|| Arc::new(first)),
-            entries: (0..length).map(entry).collect(),
-            committed: 0,
-            open: View::default(),
-            unsaved: None,
-        }
-    }
-
-    fn summary(recovered: &Recovered) -> (Option<Loss>, u64, u64, u64) {
-        let (joined, tip) = recovered.extent();
-        (recovered.loss(), joined.0, tip.position.view.0, tip.index())
-    }
-
-    fn file_of(saves: &[Save]) -> Vec<u8> {
-        let (mut store, _) = open(MemoryDisk::default());
-        saves.iter().for_each(|save| store.save(save).unwrap());
-        store.disk.read().unwrap()
-    }
-
-    fn summary_of(file: &[u8]) -> (Option<Loss>, u64, u64, u64) {
-        summary(&open(MemoryDisk::holding(file)).1)
-    }
-
-    #[test]
-    fn a_join_that_is_torn_anywhere_leaves_the_old_view_with_its_whole_log() {
-        let saves = [joining(8, 5, true), joining(17, 3, false)];
-        let (before, after) = (file_of(&saves[..1]), file_of(&saves));
-        let written = |file: &[u8]| file.windows(4).rposition(|it| it == b"SEAL").unwrap();
-        for end in written(&before) + frames::SEAL..written(&after) {
-            let mut torn = after.clone();
-            torn[end..].fill(0);
-            let found = summary_of(&torn);
-            let is_whole = torn[..written(&after)] == after[..written(&after)];
-            assert_eq!(
-                found,
-                if is_whole { (None, 17, 17, 3) } else { (None, 8, 8, 5) },
-                "at {end}"
-            );
-        }
-    }
-
-    #[test]
-    fn no_damaged_byte_and_no_cut_passes_for_a_sound_log_that_holds_less() {
-        let file = file_of(&[joining(8, 5, true), joining(17, 3, false)]);
-        for at in 0..file.len() {
-            let mut damaged = file.clone();
-            damaged[at] ^= 0x10;
-            for found in [summary_of(&damaged), summary_of(&file[..at])] {
-                assert!(found.0.is_some() || found == (None, 17, 17, 3), "at {at}: {found:?}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_real_file_is_read_back_and_another_copys_is_refused() {
-        let directory = tempfile::tempdir().unwrap();
-        let disk = || FileDisk::new(directory.path());
-        assert_eq!(open(disk()).1.loss(), Some(Loss::Empty));
-        Store::init(disk(), &owner(), State::first(ROSTER, [])).unwrap();
-        let (mut store, recovered) = open(disk());
-        assert_eq!(summary(&recovered), (None, 0, 0, 0));
-        store.save(&joining(8, 5, true)).unwrap();
-        store.save(&Save { committed: 2, ..joining(17, 3, false) }).unwrap();
-        let (_, recovered) = open(disk());
-        assert_eq!(
-            (summary(&recovered), recovered.history.committed().index()),
-            ((None, 17, 17, 3), 2)
-        );
-        let other = Store::open(disk(), Owner::named("line", "b", None), ROSTER);
-        assert!(matches!(other, Err(OpenError::Foreign(_))));
-    }
-
-    #[test]
-    fn a_file_of_another_format_is_refused_and_not_taken_for_damage() {
-        let mut disk = MemoryDisk::default();
-        Writer::default().write_image(&mut disk, &(6_u32, "anything"), &"else").unwrap();
-        assert!(matches!(Store::open(disk, owner(), ROSTER), Err(OpenError::Format(6))));
-    }
 }
