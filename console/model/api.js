@@ -19,6 +19,9 @@ const ways = new Map();
 /** By root: the `line` and `copy` that should answer there, its `realm`, and the token as `bound` to those. */
 const audiences = new Map();
 
+/** By root: what the copy's clock had read, in `theirs`, by the time `at` which its last answer came. */
+const clocks = new Map();
+
 /** The copy answered, and said no. */
 export class Refusal extends Error {
   constructor(status, detail) {
@@ -67,6 +70,18 @@ export async function call(root, path, { body, patience = PROMPTLY_MS } = {}) {
   return (await send(root, path, body, AbortSignal.timeout(patience))).json();
 }
 
+/**
+ * A change, which the copy does not begin once we have given it up.
+ * A write with a `key` is made once, however often it is sent.
+ */
+export async function change(root, path, { body, patience, key }) {
+  if (!(performance.now() - clocks.get(root)?.at < patience)) await call(root, "/v1/me");
+  const { theirs, at } = clocks.get(root);
+  const headers = { "baton-deadline-ms": Math.floor(theirs + (performance.now() - at + patience) / DRIFT) };
+  if (key) headers["idempotency-key"] = key;
+  return (await send(root, path, body, AbortSignal.timeout(patience), headers)).json();
+}
+
 /** Yields the data of each server-sent event. It throws if the copy falls silent, or its events come late. */
 export async function* stream(root, path, body, signal) {
   const ended = new AbortController();
@@ -94,11 +109,12 @@ export async function* stream(root, path, body, signal) {
   }
 }
 
-async function send(root, path, body, signal) {
-  const headers = { Authorization: `Bearer ${await tokenFor(root, signal)}` };
+async function send(root, path, body, signal, more = {}) {
+  const headers = { ...more, Authorization: `Bearer ${await tokenFor(root, signal)}` };
   const post = body && { method: "POST", body: JSON.stringify(body) };
   const response = await fetchFrom(root, path, { headers, signal, ...post });
   noteRealm(root, response);
+  clocks.set(root, { theirs: Number(response.headers.get("baton-clock-ms")), at: performance.now() });
   if (!response.ok) throw new Refusal(response.status, (await response.json()).detail);
   return response;
 }

@@ -1,17 +1,13 @@
-// What the operator asks for, and what became of it. An order goes once, to a copy that has just
-// answered. It is never repeated, because the operator may have changed their mind by then.
+// What the operator asks for, and what became of it.
 
-import { call } from "./api.js";
+import { Failure, deliver, deliverOnce } from "./delivery.js";
 import { outcomes } from "./outcomes.js";
+import { conditions, noteOwn, present } from "./sight.js";
 import { announce } from "./tasks.js";
 
-/** Longer than a copy waits for a majority, or for a handover. */
-const PATIENCE_MS = 5000;
 /** Good news goes away after this long. Bad news stays until the next order, and doubt until it is dismissed. */
 const GOOD_NEWS_MS = 10_000;
 const IN_DOUBT = ["sending", "unsaved", "unknown"];
-/** How a copy says that a 503 has left everything as it was. */
-const UNCHANGED = /nothing (was|has) changed|catching up/;
 
 /** The last order on each subject, oldest first. */
 const receipts = new Map();
@@ -27,15 +23,28 @@ export function dismiss(key) {
   announce();
 }
 
-/** `what` names the change in its receipt. The promise says whether a copy took it. */
-export function write(line, what, points) {
-  const follow = (copy, answer) => outcomes(line, { copy, points, ...answer });
-  return order(line, String(Object.keys(points)), what, { path: "/v1/write", body: { points } }, follow);
+/**
+ * `what` names the change in its receipt. With a `sight`, it is made only if its point is still as the operator saw it.
+ * The promise says whether a copy took it.
+ */
+export function write(line, what, points, sight) {
+  return order(line, String(Object.keys(points)), what, async (isWanted) => {
+    try {
+      const taken = await deliver(line, { points, if: await conditions(line, sight) }, isWanted);
+      noteOwn(line, taken);
+      return outcomes(line, { points, ...taken });
+    } catch (error) {
+      if (error.state === "overtaken") error.message = await present(line, sight);
+      throw error;
+    }
+  });
 }
 
 export function handOver(line, to) {
-  const follow = (_, status) => [{ state: "done", detail: `Copy ${status.holder} drives the line.` }];
-  return order(line, "handover", `Handover to copy ${to}`, { path: "/v1/handover", body: { to } }, follow);
+  return order(line, "handover", `Handover to copy ${to}`, async () => {
+    const { holder } = await deliverOnce(line, line.source, "/v1/handover", { to });
+    return [{ state: "done", detail: `Copy ${holder} drives the line.` }];
+  });
 }
 
 /** For a change that is not sent at all. */
@@ -43,19 +52,18 @@ export function refuse(line, point, what, why) {
   tell(open(line, point, what), { state: "refused", detail: `${why}. Nothing was changed.` });
 }
 
-async function order(line, subject, what, { path, body }, follow) {
+/** `send` gives all the news of the order. It is wanted until the operator gives another on the same subject. */
+async function order(line, subject, what, send) {
   const last = receipts.get(`${line.name} ${subject}`);
   if (last?.isUnanswered && last.what === what) return false;
-  const [receipt, copy] = [open(line, subject, what), line.source];
-  if (!copy) return tell(receipt, { state: "refused", detail: "No copy can take it, so it was not sent." });
+  const receipt = open(line, subject, what);
   try {
     receipt.isUnanswered = true;
-    report(receipt, follow(copy, await call(line.roots[copy], path, { body, patience: PATIENCE_MS })));
+    report(receipt, await send(() => receipts.get(receipt.key) === receipt));
     return true;
   } catch (error) {
-    const isRefused = error.status < 500 || (error.status && UNCHANGED.test(error.message));
-    const detail = error.status ? error.message : `copy ${copy} did not answer; it may or may not take effect`;
-    tell(receipt, { state: isRefused ? "refused" : "unknown", detail });
+    if (!(error instanceof Failure)) throw error;
+    tell(receipt, { state: error.state, detail: error.message });
   } finally {
     receipt.isUnanswered = false;
   }

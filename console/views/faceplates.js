@@ -5,6 +5,7 @@ import { percent } from "../format.js";
 import { write } from "../model/orders.js";
 import { MOTOR_STATES as STATES } from "../model/outcomes.js";
 import { onlyFor } from "../model/roles.js";
+import { isStop, see } from "../model/sight.js";
 import { sparkline, trend } from "./trend.js";
 import { choice, disarm, entry, flag, guarded, meter, panel, symbol, value } from "./widgets.js";
 
@@ -37,7 +38,7 @@ export const LOOP = {
 };
 
 export const MOTOR = {
-  points: (motor) => [`${motor.name}.STATE`, motor.command.point],
+  points: (motor) => [`${motor.name}.STATE`, motor.command.point, motor.trip.point],
   tile: (live, motor, marks) => [
     h("header", h("b", motor.name), marks, h("span.mode", COMMANDS[whole(live, motor.command.point)]?.toUpperCase())),
     h(".reading", motorState(live, motor)),
@@ -67,12 +68,15 @@ function mode(live, loop) {
 
 function loopPlate(line, live, loop, alarms) {
   const [target, actual] = [whole(live, loop.mode.point), whole(live, `${loop.name}.ACTUAL`)];
-  const setMode = (wanted) => write(line, `${loop.mode.point} = ${MODES[wanted]}`, { [loop.mode.point]: wanted });
+  const setMode = (wanted) => {
+    const { point } = loop.mode;
+    write(line, `${point} = ${MODES[wanted]}`, { [point]: wanted }, isStop(point, wanted) ? undefined : see(line, point, live));
+  };
   const modes = MODES.slice(0, loop.mode.max + 1).map((label, at) => [at, label]);
   const row = (label, field, box) => h(".row", h("label", label), value(live, field), box);
   const tuning = (field) => {
     const term = field.point.split(".").at(-1);
-    return row(TUNING[term] ?? term, field, entry(line, { ...field, role: term === "RATIO" ? "operator" : "engineer" }));
+    return row(TUNING[term] ?? term, field, entry(line, live, { ...field, role: term === "RATIO" ? "operator" : "engineer" }));
   };
   return panel(
     loop.name,
@@ -83,9 +87,9 @@ function loopPlate(line, live, loop, alarms) {
       h(
         ".rows",
         h(".row.main", h("label", "PV"), value(live, loop.pv)),
-        row(target === AUTOMATIC ? "SP" : "Auto SP", loop.setpoint, entry(line, loop.setpoint)),
+        row(target === AUTOMATIC ? "SP" : "Auto SP", loop.setpoint, entry(line, live, loop.setpoint)),
         row("Working SP", loop.working_setpoint),
-        row("OUT", loop.output, entry(line, loop.manual, { disabled: actual !== MANUAL })),
+        row("OUT", loop.output, entry(line, live, loop.manual, { disabled: actual !== MANUAL })),
         meter(live.reading(loop.output.point).value / 100),
         h(".row.modes", h("label", "Mode"), choice(modes, target, setMode, onlyFor("operator"))),
         h(".tuning", loop.tuning.map(tuning)),
@@ -118,19 +122,20 @@ function motorState(live, motor) {
 
 function motorPlate(line, live, motor, alarms) {
   const allowed = onlyFor("operator");
-  const give = (label, { point }, value) => () => {
+  const give = (label, { point }, value) => (sight) => {
     disarm();
-    write(line, `${label} ${motor.name}`, { [point]: value });
+    write(line, `${label} ${motor.name}`, { [point]: value }, sight);
   };
   const button = (label, at) => {
     const attributes = { ...allowed, "aria-pressed": String(at === whole(live, motor.command.point)) };
     const act = give(label, motor.command, at);
     // Stopping must never wait for a second click.
     return at === 0
-      ? h("button", { ...attributes, onclick: act }, label)
-      : guarded(line, `${motor.name} ${label}`, label, act, attributes);
+      ? h("button", { ...attributes, onclick: () => act() }, label)
+      : guarded(line, `${motor.name} ${label}`, label, act, attributes, () => see(line, motor.command.point, live));
   };
-  const reset = motor.first_out && h("button", { ...allowed, onclick: give("Reset", motor.trip, 0) }, "Reset");
+  const onclick = () => give("Reset", motor.trip, 0)(see(line, motor.trip.point, live));
+  const reset = motor.first_out && h("button", { ...allowed, onclick }, "Reset");
   return panel(
     motor.name,
     null,

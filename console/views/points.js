@@ -87,7 +87,7 @@ function detail(line, live, point) {
   return h(
     ".stack",
     { key: point.name },
-    point.kind === "written" && panel(`Write ${point.name}`, null, entry(line, point)),
+    point.kind === "written" && panel(`Write ${point.name}`, null, entry(line, live, point)),
     trend(line, live, point.name, [[{ field: point, style: "pv" }]]),
   );
 }

@@ -4,6 +4,7 @@ import { h } from "../dom.js";
 import { Live } from "../model/live.js";
 import { write } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
+import { see } from "../model/sight.js";
 import { announce, repeat } from "../model/tasks.js";
 import { noSuchTag, notice } from "./frame.js";
 import { flag, guarded, link, panel, symbol } from "./widgets.js";
@@ -104,6 +105,8 @@ function spell(value, { type, members }) {
 /** @param {Line} line @param {Program} program */
 function controls(line, { name, fault, stopped }) {
   const label = stopped ? "Reset" : "Stop";
-  const order = () => write(line, `${label} of ${name}`, { [fault]: stopped ? 0 : 1 });
-  return [h("b.running", stopped ?? "Running"), guarded(line, `${fault} ${label}`, label, order, onlyFor("operator"))];
+  /** @param {import("../model/sight.js").Sight} [sight] */
+  const order = (sight) => write(line, `${label} of ${name}`, { [fault]: stopped ? 0 : 1 }, sight);
+  const look = () => (stopped ? see(line, fault) : undefined);
+  return [h("b.running", stopped ?? "Running"), guarded(line, `${fault} ${label}`, label, order, onlyFor("operator"), look)];
 }

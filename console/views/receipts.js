@@ -11,6 +11,7 @@ const VERDICTS = {
   done: "✓ Done",
   unsaved: "Not saved",
   refused: "Refused",
+  overtaken: "Changed meanwhile",
   unstarted: "Not started",
   undone: "Not in effect",
   unknown: "Outcome unknown",

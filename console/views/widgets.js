@@ -6,6 +6,7 @@ import { PRIORITIES } from "../model/alarms.js";
 import { refuse, write } from "../model/orders.js";
 import { motorCommandedBy } from "../model/outcomes.js";
 import { onlyFor } from "../model/roles.js";
+import { isStop, see } from "../model/sight.js";
 import { announce } from "../model/tasks.js";
 import { Mistake, readValue, valuesOf } from "../model/typing.js";
 
@@ -49,7 +50,7 @@ export function value(live, field, { showsUnit = true } = {}) {
 export const flag = (quality) => !["good", "pending"].includes(quality) && h("span.flag", quality);
 
 /** A box for a new value. It never shows the present one, and keeps what was typed until a copy has taken that. */
-export function entry(line, field, { disabled = false } = {}) {
+export function entry(line, live, field, { disabled = false } = {}) {
   const { point } = field;
   const key = `${line.name} ${point}`;
   const onsubmit = async (event) => {
@@ -60,7 +61,10 @@ export function entry(line, field, { disabled = false } = {}) {
       const value = readValue(typed, field);
       if (motorCommandedBy(point) && value !== 0 && !isConfirmed(key)) return;
       const what = `${point} = ${field.choices?.[value] ?? `${value} ${unit(field)}`}`.trim();
-      if ((await write(line, what, { [point]: value })) && box.value === typed) box.value = "";
+      const sight = isStop(point, value) ? undefined : (box.sight ?? see(line, point, live));
+      // Whatever comes of it, the receipt shows the operator how the point stands now.
+      box.sight = undefined;
+      if ((await write(line, what, { [point]: value }, sight)) && box.value === typed) box.value = "";
     } catch (error) {
       if (!(error instanceof Mistake)) throw error;
       refuse(line, point, `“${typed}” for ${point}`, error.message);
@@ -68,21 +72,30 @@ export function entry(line, field, { disabled = false } = {}) {
     // The next digit then begins a new value, and does not lengthen this one.
     if (box.value === typed) box.select();
   };
+  // The operator has decided by the first key, and then looks at the keyboard.
+  const oninput = ({ target: box }) => {
+    disarm();
+    box.sight = box.value ? (box.sight ?? see(line, point, live)) : undefined;
+  };
   const allowed = { disabled, ...onlyFor(field.role ?? "operator") };
   // A box of the type `number` drops a comma before we can see it.
   const box = { type: "text", inputmode: !field.choices && "decimal", autocomplete: "off", required: true };
   return h(
     "form.entry",
-    { key, onsubmit, oninput: disarm },
+    { key, onsubmit, oninput },
     h("input", { ...box, ...allowed, placeholder: valuesOf(field), "aria-label": point }),
     h("button", { ...allowed, class: isArmed(key) && "armed" }, isArmed(key) ? "Confirm" : "Set"),
   );
 }
 
-/** A button for something that moves the plant at once, and so asks for a second click. */
-export function guarded(line, subject, label, act, attributes = {}) {
+/** A button for something that moves the plant at once, and so asks for a second click. `act` gets what `look` gave at the first. */
+export function guarded(line, subject, label, act, attributes = {}, look) {
   const key = `${line.name} ${subject}`;
-  const onclick = () => isConfirmed(key) && act();
+  const onclick = () => {
+    const sight = isArmed(key) ? armed.sight : look?.();
+    if (isConfirmed(key)) act(sight);
+    else armed.sight = sight;
+  };
   return h("button", { ...attributes, class: isArmed(key) && "armed", onclick }, isArmed(key) ? "Confirm" : label);
 }
 

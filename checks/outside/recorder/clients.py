@@ -14,11 +14,13 @@ from .journal import Journal
 from .operating import Operator
 from .plant import Connection, Plant, readings
 from .rig import sample_of, write_recipe
+from .swaps import Swapper
 from .watcher import watch
 
 WRITES_PER_SECOND = 50
 WRITERS_PER_COPY = 2
 DOSERS = 2
+SWAPPERS = 2
 SETTLE_S = 3
 RECIPE_EVERY_S = 5
 
@@ -39,6 +41,7 @@ class Targets:
         self.recipe = [name for name in names("written") if "-LOT" in name]
         self.recipe_sample = sample_of(self.recipe)
         self.written = recipes[:1020] + self.recipe_sample
+        self.swapped = recipes[1020]
         self.sensors = chance.sample([loop["pv"] for loop in catalog["loops"] if not loop["pv"].startswith("RIG-")], 6)
         self.live = self.sensors + chance.sample([name for name in names("computed") if not name.startswith("RIG-")], 4)
         self.watched = self.hot[:2] + self.groups[0] + self.groups[2][::199] + self.live[5:7]
@@ -69,6 +72,7 @@ class Clients:
                         for copy in self.copies]
             changers = [pool.submit(self._write, copy, n) for copy in self.copies for n in range(WRITERS_PER_COPY)]
             changers += [pool.submit(self._dose, n) for n in range(DOSERS)] + [pool.submit(self._chase), pool.submit(self._load_recipes)]
+            changers += [pool.submit(self._swap, n) for n in range(SWAPPERS)]
             changers += [pool.submit(task, self.stopping) for task in self.operator.tasks()]
             readers += [pool.submit(self.operator.watch_alarms, copy, self.settled) for copy in self.copies]
             try:
@@ -110,6 +114,10 @@ class Clients:
             point = chance.choice(self.targets.hot)
             for connection in chance.sample(connections, len(connections)):
                 self._write_once(connection, [point], {})
+
+    def _swap(self, number):
+        chance, connections = random.Random(f"{self.seed}/swap/{number}"), [self._connect(copy) for copy in self.copies]
+        Swapper(connections, self.journal, self.serial, chance).run(self.targets.swapped, self.stopping)
 
     def _load_recipes(self):
         chance, connections = random.Random(f"{self.seed}/recipes"), [self._connect(copy) for copy in self.copies]

@@ -54,7 +54,7 @@ class Connection:
         else:
             self._http = http.client.HTTPConnection(url.netloc, timeout=timeout_s)
 
-    def call(self, method, path, body=None):
+    def call(self, method, path, body=None, headers=()):
         """Gives the call's `copy`, `begun`, `ended` and `code` (None without an answer), and the body."""
         payload = None if body is None else json.dumps(body).encode()
         begun = now()
@@ -63,8 +63,9 @@ class Connection:
         if begun - self._last_used > IDLE_LIMIT_NS:
             self._http.close()
         try:
-            self._http.request(method, path, payload, self._headers)
+            self._http.request(method, path, payload, self._headers | dict(headers))
             response = self._http.getresponse()
+            self.clock = response.getheader("baton-clock-ms")
             code, text = response.status, response.read()
         except (OSError, http.client.HTTPException):
             self._http.close()

@@ -13,12 +13,13 @@ from .doctored import DOCTORED, add, drop, edit
 from .doctored_rig import DOCTORED_RIG, move
 from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, rejected, sound_files, status
 from .sound_rig import rig_files
+from .swaps import DOCTORED_SWAPS, SOUND_SWAPS
 
 
 def tallies(*doctors, of_rig=False):
     """The promises about control, whose labels begin with C, have a sound record of their own."""
     files = rig_files() if of_rig else sound_files()
-    for doctor in doctors:
+    for doctor in (SOUND_SWAPS, *doctors):
         doctor(files)
     files["faults"].sort(key=lambda entry: entry.get("begun", entry.get("t", 0)))
     for log in ("gateway-g1", "gateway-g2"):
@@ -39,12 +40,12 @@ class Checker(unittest.TestCase):
                 self.assertGreater(tally.exercised, 0)
 
     def test_each_doctored_record_breaks_its_promise(self):
-        for promise, story, doctor in DOCTORED + DOCTORED_RIG:
+        for promise, story, doctor in DOCTORED + DOCTORED_RIG + DOCTORED_SWAPS:
             with self.subTest(story):
                 self.assertTrue(tallies(doctor, of_rig=promise.startswith("C"))[promise].breaches)
 
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED + DOCTORED_RIG})
+        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED + DOCTORED_RIG + DOCTORED_SWAPS})
 
     def test_an_old_disk_excuses_no_stale_read_even_after_a_provisional_start(self):
         old_disk = add("faults", {"kind": "disk", "t": 7000 * MS, "node": "a", "how": "old"})

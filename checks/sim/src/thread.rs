@@ -230,7 +230,8 @@ fn feed_replica(
             return Some((call, replica.handle_write(now, batch, &stamps)));
         }
         Input::Act(call, Dose { id, pump, value, duration }, heard) => {
-            return Some((call, replica.handle_action(now, id, pump, value, duration, heard)));
+            let command = baton_points::Command { actuator: pump, value, duration };
+            return Some((call, replica.handle_action(now, id, command, heard, None)));
         }
         input => unreachable!("{input:?} is not for a replica"),
     }

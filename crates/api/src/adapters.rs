@@ -1,7 +1,6 @@
 //! What a copy and its adapters tell each other. An adapter is a program that speaks another protocol for it.
 
 use std::net::IpAddr;
-use std::time::Duration;
 
 use baton_model::{Line, Mqtt, OpcUa};
 use serde::{Deserialize, Serialize};
@@ -11,23 +10,8 @@ use crate::State;
 
 /// The header in which an adapter says whose request it relays: its own token, a space, and an address.
 pub const RELAYED_HEADER: &str = "baton-relayed";
-/// The header that says for how many more milliseconds somebody waits for a change. An adapter sends
-/// it, since its own clients give up without hanging up.
-pub const PATIENCE_HEADER: &str = "baton-patience-ms";
-/// The header that says when that somebody sent a write, in microseconds of the copy's own
-/// [clock](AdapterAnswer::clock_us). So it stays true however long the adapter takes to pass it on.
-pub const SENT_HEADER: &str = "baton-sent-us";
 /// The file in an adapter's directory that holds its [`AdapterCredentials`].
 pub const CREDENTIALS_FILE: &str = "adapter.json";
-
-/// What is known of a client that may give up without hanging up.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ClientTiming {
-    /// See [`PATIENCE_HEADER`].
-    pub patience: Option<Duration>,
-    /// See [`SENT_HEADER`].
-    pub sent: Option<Duration>,
-}
 
 /// Which protocol an adapter speaks.
 #[derive(

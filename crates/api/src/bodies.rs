@@ -350,6 +350,10 @@ pub struct WriteRequest {
     #[schema(example = json!({"R01-RCP001": 42}))]
     #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
     pub points: BTreeMap<String, f64>,
+    /// Nothing changes unless each of these written points, 5,000 at most, is at that version. `null` is for one with no value yet.
+    #[schema(example = json!({}))]
+    #[serde(rename = "if", default, deserialize_with = "baton_model::strict::distinct_keys")]
+    pub conditions: BTreeMap<String, Option<String>>,
 }
 
 /// The answer to a write.
@@ -359,6 +363,9 @@ pub struct Written {
     pub saved: bool,
     /// The version that each point got.
     pub versions: BTreeMap<String, String>,
+    /// An earlier request had this key. This one changed nothing, and the answer is that one's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeat: bool,
 }
 
 /// A one-shot action.

@@ -6,6 +6,7 @@ pub mod tls;
 
 mod adapters;
 mod bodies;
+mod changes;
 mod networks;
 mod operator;
 mod problem;
@@ -14,6 +15,7 @@ mod role;
 
 pub use self::adapters::*;
 pub use self::bodies::*;
+pub use self::changes::*;
 pub use self::networks::*;
 pub use self::operator::*;
 pub use self::problem::PROBLEM_JSON;

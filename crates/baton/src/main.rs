@@ -8,7 +8,6 @@ mod plant_flags;
 mod points;
 mod print;
 mod target;
-mod writing;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

@@ -18,14 +18,33 @@ pub struct Register(pub u32);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     /// The client's name for it. A repeat under that name gets the first one's verdict, and changes nothing.
-    pub key: Option<String>,
+    pub key: Option<Key>,
+    /// It is refused if an entry after this index has written one of its registers through another copy.
+    pub since: Option<u64>,
     /// What to do.
     pub operation: Operation,
 }
 
+/// A client's name for a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key {
+    /// The name.
+    pub name: String,
+    /// Of what the client asked for. The operation would not do, since each copy adds its own times to an order.
+    pub digest: u32,
+}
+
+impl Request {
+    /// A request under a key, from a client that asked for just this operation.
+    pub fn named(name: Option<String>, operation: Operation) -> Self {
+        let key = name.map(|name| Key { name, digest: checksum_after(0, &operation) });
+        Self { key, ..operation.into() }
+    }
+}
+
 impl From<Operation> for Request {
     fn from(operation: Operation) -> Self {
-        Self { key: None, operation }
+        Self { key: None, since: None, operation }
     }
 }
 

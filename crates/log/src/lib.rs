@@ -44,7 +44,7 @@ mod timer;
 mod writes;
 
 pub use effect::{Effect, Error, Event, Ticket};
-pub use entry::{Dose, Merge, Operation, Register, Request};
+pub use entry::{Dose, Key, Merge, Operation, Register, Request};
 pub use message::{Message, Subject};
 pub use node::Options;
 pub use position::{Mark, Position, Version, View};

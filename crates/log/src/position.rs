@@ -129,6 +129,13 @@ impl Version {
         Self(Self::ABOVE_COUNTERS + position.view.0, 0, position.index)
     }
 
+    /// The version that has just this text.
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut numbers = text.split('-').map(|it| u64::from_str_radix(it, 16).ok());
+        let version = Self(numbers.next()??, numbers.next()?? as u8, numbers.next()??);
+        (version.to_string() == text).then_some(version)
+    }
+
     /// That of the entry which wrote it, unless it is from before the log.
     pub fn position(self) -> Option<Position> {
         Some(Position { view: View(self.0.checked_sub(Self::ABOVE_COUNTERS)?), index: self.2 })

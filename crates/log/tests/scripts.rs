@@ -171,7 +171,7 @@ impl Line {
         } else {
             let operation =
                 Operation::Write { values, conditions: conditions.into_iter().collect() };
-            let request = Request { key: keys.get("key").map(|&it| it.into()), operation };
+            let request = Request::named(keys.get("key").map(|&it| it.into()), operation);
             replica.submit(now, request, now.local + Duration::from_secs(2))
         };
         match ticket {

@@ -99,8 +99,8 @@ pub fn status_of_error(error: &Error) -> StatusCode {
     match error {
         Error::Refused { status: 401 | 403, .. } => StatusCode::BadUserAccessDenied,
         Error::Refused { status: 429, .. } => StatusCode::BadServerTooBusy,
-        // A newer write has overtaken it.
-        Error::Refused { status: 409, .. } => StatusCode::BadOutOfService,
+        // It came too late, or a newer write has overtaken it.
+        Error::Refused { status: 408 | 409, .. } => StatusCode::BadOutOfService,
         Error::Refused { status: ..500, .. } => StatusCode::BadInvalidArgument,
         _ => StatusCode::BadOutOfService,
     }

@@ -5,10 +5,11 @@
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use baton_adapter::Adapter;
-use baton_api::{ClientTiming, CopyState, MAX_BATCH, State};
+use baton_api::client::{CopyClient, Error, Write};
+use baton_api::{ClientTiming, CopyState, MAX_BATCH, State, Written};
 use opcua::server::node_manager::ParsedWriteValue;
 use opcua::types::{ResponseHeader, StatusCode, WriteRequest, WriteResponse, WriteValue};
 use tokio::time::timeout_at;
@@ -114,10 +115,26 @@ async fn save(
         is_open(adapter).await.then_some(turn)
     };
     let _turn = timeout_at(deadline.into(), turn).await.ok()??;
-    let left = deadline.checked_duration_since(Instant::now())?;
-    let timing = ClientTiming { patience: Some(left), sent: adapter.on_copys_clock(likeliest) };
+    let [sent, deadline] = [likeliest, deadline].map(|moment| adapter.on_copys_clock(moment));
+    let timing = ClientTiming { sent: sent?, deadline: deadline? };
     let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);
-    Some(values::status_of_write(&copy.write(batch).await))
+    Some(values::status_of_write(&submit(adapter, &copy, &Write::new(batch)).await))
+}
+
+/// Asks once more if the outcome is open. Even after the deadline, the key shows a write that has been saved.
+async fn submit(
+    adapter: &Adapter,
+    copy: &CopyClient,
+    write: &Write<'_>,
+) -> std::result::Result<Written, Error> {
+    let first = copy.submit(write).await;
+    let knows_keys = adapter.copy_state().is_some_and(|it| it.state == State::Serving);
+    match first {
+        Err(error) if knows_keys && !error.changed_nothing() => {
+            copy.submit(write).await.or(Err(error))
+        }
+        settled => settled,
+    }
 }
 
 /// A copy's 503 does not say that nothing has changed, so one that would give it is not asked.

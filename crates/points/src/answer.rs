@@ -22,11 +22,13 @@ pub struct Write {
     /// If a point is named twice, its last value counts.
     pub values: Vec<(PointId, f64)>,
     /// The client's name for it. A repeat under that name gets the first one's answer, and changes nothing.
-    pub key: Option<String>,
+    pub key: Option<baton_log::Key>,
     /// It is refused unless each of these points is at this version.
     pub conditions: Vec<(PointId, Version)>,
     /// It is answered by then, and no leader takes it later. Without one, that is within 2 s.
     pub deadline: Option<LocalTime>,
+    /// When its client sent it, if that may give up without hanging up. It then replaces nothing that began later.
+    pub sent: Option<LocalTime>,
 }
 
 impl From<Vec<(PointId, f64)>> for Write {
@@ -169,6 +171,9 @@ pub enum Error {
     /// A survivor cannot know what a majority has saved.
     #[error("a survivor cannot judge conditions; nothing was changed")]
     ConditionAtSurvivor,
+    /// It was held up, and might replace a newer value.
+    #[error("the point may have been written again since this write was sent; nothing was changed")]
+    Overtaken,
     /// The key belongs to a different write.
     #[error("this key already names a different write; nothing was changed, use a new key")]
     KeyReused,

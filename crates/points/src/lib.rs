@@ -35,7 +35,7 @@ pub use answer::{
 };
 pub use baton_log::disk::{Disk, Extent, FileDisk, MemoryDisk, Provenance, lies_at};
 pub use baton_log::{
-    LONGEST_WAIT, Loss, MOST_ACTIONS as MAX_IDS, OpenError, Position,
+    Key, LONGEST_WAIT, Loss, MOST_ACTIONS as MAX_IDS, OpenError, Position,
     RETENTION as ACTION_RETENTION, Recovered, Save, Version, View,
 };
 pub use effect::{Basis, Effect, Event};
@@ -45,6 +45,6 @@ pub use message::Message;
 pub use positions::KnownPositions;
 pub use publisher::{Publisher, Scanned};
 pub use refill::{Refill, RefillReader};
-pub use replica::{Replica, SaveNumber};
+pub use replica::{Command, Replica, SaveNumber};
 pub use status::{Status, Waiting};
 pub use store::Store;

@@ -135,7 +135,7 @@ impl Swarm {
         let is_write = matches!(operation, Operation::Write { .. });
         let key = (is_write && self.rng.bool()).then(|| count.to_string());
         let wait = ms([2_000, 2_000, 300, 20][self.rng.usize(..4)]);
-        self.plant.submit(copy, Request { key, operation }, wait);
+        self.plant.submit(copy, Request::named(key, operation), wait);
     }
 
     fn strike(&mut self) {

@@ -1,6 +1,6 @@
 //! Requests to a line, through whichever of its copies answers.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -20,13 +20,19 @@ pub struct LineClient {
     name: String,
     copies: Vec<CopyClient>,
     current: AtomicUsize,
+    has_met_survivor: AtomicBool,
 }
 
 impl LineClient {
     /// A client of every copy of `line`.
     pub fn new(manifest: &Manifest, line: &str) -> Self {
         let copies = manifest.copies(line).map(|copy| CopyClient::new(copy, &manifest.token));
-        Self { name: line.into(), copies: copies.collect(), current: AtomicUsize::new(0) }
+        Self {
+            name: line.into(),
+            copies: copies.collect(),
+            current: AtomicUsize::new(0),
+            has_met_survivor: AtomicBool::new(false),
+        }
     }
 
     /// The same client, giving up on each copy after `timeout`.
@@ -66,14 +72,13 @@ impl LineClient {
 
     /// Picks the copy to try first: the quickest to say that all is well, or else a survivor, which
     /// has writes that no other copy does, or else the least troubled.
-    ///
-    /// A request sent blindly to a frozen copy would wait in its socket, and take effect when it woke.
     pub async fn choose_copy(&self) {
         let ask = async |(at, copy)| (at, prompt_status(copy).await);
         let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
         let mut best = None;
         while let Some((at, answer)) = answers.next().await {
             let Ok(Status { state, holder, waiting, .. }) = answer else { continue };
+            self.has_met_survivor.fetch_or(state == State::Survivor, Ordering::Relaxed);
             let signs = (state != State::CatchingUp, holder.is_some(), waiting.is_empty());
             let is_well = signs == (true, true, true);
             let merit = Some((is_well, state == State::Survivor, signs));
@@ -108,6 +113,11 @@ impl LineClient {
         })
     }
 
+    /// Whether one was among the copies from which we [chose](Self::choose_copy).
+    pub(super) fn has_met_survivor(&self) -> bool {
+        self.has_met_survivor.load(Ordering::Relaxed)
+    }
+
     fn move_to(&self, at: usize) -> &CopyClient {
         self.current.store(at, Ordering::Relaxed);
         &self.copies[at]
@@ -134,6 +144,6 @@ impl LineClient {
     }
 }
 
-async fn prompt_status(copy: &CopyClient) -> Result<Status, Error> {
+pub(super) async fn prompt_status(copy: &CopyClient) -> Result<Status, Error> {
     copy.clone().with_timeout(STATUS_TIMEOUT).status().await
 }

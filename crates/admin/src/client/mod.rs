@@ -1,6 +1,7 @@
 //! The HTTP client: [`CopyClient`] asks one copy once, and [`LineClient`] finds a copy that answers.
 
 mod line;
+mod writing;
 
 pub use baton_api::client::*;
 pub use baton_api::*;

@@ -1,8 +1,7 @@
 //! One request to one copy, never repeated if it may have had an effect.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use baton_lease::{Petition, Token};
@@ -12,13 +11,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::Watch;
 use super::bearer::Bearer;
+use super::deadline::ClockReading;
 use super::routes::{Repeat, Route, Routes};
+use super::{Watch, Write};
 use crate::binding::Audience;
 use crate::{
-    ActionAnswer, ActionRequest, Catalog, ClientTiming, PATIENCE_HEADER, Problem, RELAYED_HEADER,
-    Readings, SENT_HEADER, Status, WatchRequest, Written, tls,
+    ActionAnswer, ActionRequest, CLOCK_HEADER, Catalog, ClientTiming, DEADLINE_HEADER, KEY_HEADER,
+    Problem, RELAYED_HEADER, Readings, SENT_HEADER, Status, WatchRequest, Written, tls,
 };
 
 /// Longer than any copy takes to give up on a majority.
@@ -68,7 +68,7 @@ impl Error {
 
     /// Whether the request itself is at fault, so that no other copy would answer differently.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Refused { status: 400..=428 | 430..=499, .. })
+        matches!(self, Self::Refused { status: 400..=407 | 409..=428 | 430..=499, .. })
     }
 }
 
@@ -78,12 +78,6 @@ struct Read<'a> {
     points: Vec<&'a str>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     confirm: bool,
-}
-
-/// The same for a write.
-#[derive(Serialize)]
-struct Write<'a> {
-    points: BTreeMap<&'a str, &'a f64>,
 }
 
 /// Where a copy answers.
@@ -113,7 +107,8 @@ pub struct CopyClient {
     bearer: Arc<Bearer>,
     timeout: Duration,
     relayed: Option<String>,
-    timing: ClientTiming,
+    timing: Option<ClientTiming>,
+    clock: Arc<Mutex<Option<ClockReading>>>,
 }
 
 impl CopyClient {
@@ -124,7 +119,7 @@ impl CopyClient {
             |root, from| Route::new(root, tls::client_since(&authority, certified_since), from);
         let routes = Routes::new(route(root, from), second.map(|(root, from)| route(root, from)));
         let (bearer, timeout) = (Bearer::new(token, audience).into(), DEFAULT_TIMEOUT);
-        Self { routes, id, bearer, timeout, relayed: None, timing: ClientTiming::default() }
+        Self { routes, id, bearer, timeout, relayed: None, timing: None, clock: Arc::default() }
     }
 
     /// The same client, giving up on each request after `timeout`.
@@ -139,10 +134,10 @@ impl CopyClient {
         Self { relayed: Some(format!("{adapter_token} {from}")), ..self }
     }
 
-    /// The same client, whose changes the copy does not make if they may have been given up.
+    /// The same client, whose changes bear the times of somebody else, for whom it relays.
     #[must_use]
     pub fn with_timing(self, timing: ClientTiming) -> Self {
-        Self { timing, ..self }
+        Self { timing: Some(timing), ..self }
     }
 
     /// The copy's name on its line.
@@ -184,20 +179,24 @@ impl CopyClient {
         begun.map_err(|elapsed| Error::NoAnswer(elapsed.to_string()))?.map(Watch::new)
     }
 
-    /// Writes points as one batch.
+    /// Writes points as one batch that will not be repeated, and so takes up none of the line's room for keys.
     pub async fn write(&self, values: &[(impl AsRef<str>, f64)]) -> Result<Written, Error> {
-        let points = values.iter().map(|(name, v)| (name.as_ref(), v)).collect();
-        self.call(Method::POST, "/v1/write", &Write { points }).await
+        self.submit(&Write::without_key(values)).await
+    }
+
+    /// Sends a write, or repeats it.
+    pub async fn submit(&self, write: &Write<'_>) -> Result<Written, Error> {
+        self.change(Method::POST, "/v1/write", write, write.key.as_deref()).await
     }
 
     /// Asks for a one-shot action, or how it went. This is safe to repeat, at any copy.
     pub async fn act(&self, id: &str, action: &ActionRequest) -> Result<ActionAnswer, Error> {
-        self.call(Method::PUT, &format!("/v1/actions/{id}"), action).await
+        self.change(Method::PUT, &format!("/v1/actions/{id}"), action, None).await
     }
 
     /// Moves the line to the copy `to`.
     pub async fn handover(&self, to: &str) -> Result<Status, Error> {
-        self.call(Method::POST, "/v1/handover", &json!({ "to": to })).await
+        self.change(Method::POST, "/v1/handover", &json!({ "to": to }), None).await
     }
 
     /// What the arbiter must sign to let this copy drive alone.
@@ -212,13 +211,13 @@ impl CopyClient {
 
     /// The copy's metrics, as Prometheus text.
     pub async fn metrics(&self) -> Result<String, Error> {
-        let body = self.send(Method::GET, "/metrics", None).await?;
+        let body = self.send(Method::GET, "/metrics", None, &[]).await?;
         Ok(String::from_utf8_lossy(&body).into_owned())
     }
 
     /// Any `GET` that answers in JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        parse(&self.send(Method::GET, path, None).await?)
+        parse(&self.send(Method::GET, path, None, &[]).await?)
     }
 
     /// Any call that takes and answers JSON.
@@ -228,17 +227,78 @@ impl CopyClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, Error> {
-        let body = serde_json::to_vec(body).map_err(|error| Error::NotSent(error.to_string()))?;
-        parse(&self.send(method, path, Some(body)).await?)
+        parse(&self.send(method, path, Some(encode(body)?), &[]).await?)
     }
 
-    fn with_headers(&self, mut request: RequestBuilder) -> RequestBuilder {
-        if let Some(patience) = self.timing.patience {
-            request = request.header(PATIENCE_HEADER, patience.as_millis().to_string());
+    /// A call that the copy does not begin once we have given it up, however long it was on its way.
+    async fn change<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+        key: Option<&str>,
+    ) -> Result<T, Error> {
+        let (body, began) = (encode(body)?, Instant::now());
+        let answer = match self.send_dated(method.clone(), path, body.clone(), key).await {
+            // The copy has restarted, or its clock has leapt. Its refusal has shown us the new one.
+            Err(Error::Refused { status: 408, .. })
+                if self.timing.is_none() && began.elapsed() < self.timeout / 4 =>
+            {
+                self.send_dated(method, path, body, key).await
+            }
+            answer => answer,
+        };
+        parse(&answer?)
+    }
+
+    async fn send_dated(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+        key: Option<&str>,
+    ) -> Result<Vec<u8>, Error> {
+        let deadline = match self.timing {
+            Some(timing) => timing.deadline,
+            None => self.deadline().await?,
+        };
+        let mut headers = vec![(DEADLINE_HEADER, deadline.as_millis().to_string())];
+        headers.extend(self.timing.map(|it| (SENT_HEADER, it.sent.as_micros().to_string())));
+        headers.extend(key.map(|key| (KEY_HEADER, key.into())));
+        self.send(method, path, Some(body), &headers).await
+    }
+
+    /// For a request that is sent now. It asks the copy for its clock, unless an answer has just shown that.
+    async fn deadline(&self) -> Result<Duration, Error> {
+        let known = || {
+            let now = Instant::now();
+            self.clock().and_then(|reading| reading.deadline(now, now + self.timeout))
+        };
+        if let Some(deadline) = known() {
+            return Ok(deadline);
         }
-        if let Some(sent) = self.timing.sent {
-            request = request.header(SENT_HEADER, sent.as_micros().to_string());
+        let answer = self.send(Method::GET, "/v1/me", None, &[]).await;
+        known().ok_or_else(|| match answer {
+            Err(Error::NotSent(why) | Error::NoAnswer(why)) => Error::NotSent(why),
+            _ => {
+                Error::NotSent(format!("its answers lack `{CLOCK_HEADER}`; is it of this release?"))
+            }
+        })
+    }
+
+    fn hear_clock(&self, response: &Response) {
+        let reading = response.headers().get(CLOCK_HEADER);
+        if let Some(theirs) = reading.and_then(|it| it.to_str().ok()?.parse().ok()) {
+            let theirs = Duration::from_millis(theirs);
+            *self.clock() = Some(ClockReading { theirs, heard_at: Instant::now() });
         }
+    }
+
+    fn clock(&self) -> MutexGuard<'_, Option<ClockReading>> {
+        self.clock.lock().expect("nothing panics under this lock")
+    }
+
+    fn with_relayed(&self, request: RequestBuilder) -> RequestBuilder {
         self.relayed.iter().fold(request, |request, value| request.header(RELAYED_HEADER, value))
     }
 
@@ -247,12 +307,17 @@ impl CopyClient {
         method: Method,
         path: &str,
         json: Option<Vec<u8>>,
+        headers: &[(&str, String)],
     ) -> Result<Vec<u8>, Error> {
         let finish = |request: RequestBuilder| match &json {
             Some(json) => request.header(CONTENT_TYPE, "application/json").body(json.clone()),
             None => request,
         };
-        let response = self.answer(method, path, |it| finish(it.timeout(self.timeout))).await?;
+        let with_headers = |request: RequestBuilder| {
+            headers.iter().fold(request, |request, (name, value)| request.header(*name, value))
+        };
+        let request = |it| finish(with_headers(it).timeout(self.timeout));
+        let response = self.answer(method, path, request).await?;
         Ok(response.bytes().await?.into())
     }
 
@@ -266,8 +331,9 @@ impl CopyClient {
         let is_harmless = method.is_idempotent() || ["/v1/read", "/v1/watch"].contains(&path);
         let repeat = if is_harmless { Repeat::Harmless } else { Repeat::Never };
         let request =
-            |route: &Route| finish(self.with_headers(route.request(method.clone(), path)));
+            |route: &Route| finish(self.with_relayed(route.request(method.clone(), path)));
         let response = self.authorized(repeat, request).await?;
+        self.hear_clock(&response);
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -295,6 +361,10 @@ impl CopyClient {
         }
         self.routes.send(repeat, |it| request(it).bearer_auth(self.bearer.shown())).await
     }
+}
+
+fn encode(body: &impl Serialize) -> Result<Vec<u8>, Error> {
+    serde_json::to_vec(body).map_err(|error| Error::NotSent(error.to_string()))
 }
 
 pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {

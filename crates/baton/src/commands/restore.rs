@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::client::{
-    Catalog, CatalogActuator, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State,
+    Catalog, CatalogActuator, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State, Write,
 };
 use baton_admin::files;
 use baton_control::Trip;
@@ -15,9 +15,9 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::backup::{self, Backup, Purpose};
+use crate::block_on;
 use crate::print::{self, Format, count};
 use crate::target::Target;
-use crate::{block_on, writing};
 
 /// An output is shown to within half of this, in percent.
 const OUTPUT_STEP: f64 = 0.1;
@@ -251,7 +251,7 @@ async fn write(line: &LineClient, changes: &[Change<'_>]) -> Result<bool> {
     let mut saved = true;
     for batch in changes.chunks(MAX_BATCH) {
         let values: Vec<_> = batch.iter().map(|change| (change.point, change.to)).collect();
-        let written = writing::write(line, &values).await;
+        let written = line.write(&Write::new(&values)).await;
         saved &= written.context("the restore may be incomplete: run it again")?.saved;
     }
     Ok(saved)

@@ -4,17 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use baton_admin::client::{Catalog, Error, Kind, LineClient, Written};
+use baton_admin::client::{Catalog, Error, Kind, LineClient, Write, Written, parse_key};
 
 use crate::print::{self, Format};
 use crate::target::Target;
-use crate::{block_on, points, writing};
+use crate::{block_on, points};
+
+type Conditions<'a> = BTreeMap<&'a str, Option<&'a str>>;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// What to write: a number, or a choice such as `stop` or `auto`. Several are saved together, and become visible together
     #[arg(value_name = "POINT=VALUE", required = true, allow_negative_numbers = true)]
     assignments: Vec<String>,
+    /// Change nothing unless this point is still at this version, which `baton get --json` gives: `null` if it has no value. May be repeated
+    #[arg(long = "if", value_name = "POINT=VERSION")]
+    conditions: Vec<String>,
+    /// The write's name. To run the command again with the same one changes nothing more [default: a new one]
+    #[arg(long, value_parser = parse_key)]
+    key: Option<String>,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -23,9 +31,16 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let typed = parse(&args.assignments)?;
-    let (values, written) = block_on(async { set(&args.target.connect().await?, &typed).await })?;
+    let conditions = parse_conditions(&args.conditions)?;
+    let (values, written) = block_on(async {
+        set(&args.target.connect().await?, &typed, conditions, args.key.as_deref()).await
+    })?;
 
-    let outcome = if written.saved { "saved" } else { "in effect, NOT SAVED" };
+    let outcome = match written {
+        Written { saved: false, .. } => "in effect, NOT SAVED",
+        Written { repeat: true, .. } if args.key.is_some() => "saved when this key was first given",
+        _ => "saved",
+    };
     let lines: Vec<_> = values.iter().map(|(name, v)| format!("{name} = {v}  {outcome}")).collect();
     args.format.report(&written, lines.join("\n"))?;
     if !written.saved {
@@ -38,6 +53,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn set<'a>(
     line: &LineClient,
     typed: &[(&'a str, &str)],
+    conditions: Conditions<'_>,
+    key: Option<&str>,
 ) -> Result<(Vec<(&'a str, f64)>, Written)> {
     let number = |&(name, text): &(&'a str, &str)| {
         Some((name, text.parse().ok().filter(|value: &f64| value.is_finite())?))
@@ -46,7 +63,8 @@ async fn set<'a>(
         Some(values) => values,
         None => resolve(&line.catalog().await?, typed)?,
     };
-    match writing::write(line, &values).await {
+    let write = key.into_iter().fold(Write::new(&values).only_if(conditions), Write::with_key);
+    match line.write(&write).await {
         Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 422, .. })) => {
             let better = line.catalog().await.ok().and_then(|it| resolve(&it, typed).err());
             Err(better.unwrap_or(error))
@@ -79,6 +97,17 @@ fn parse(arguments: &[String]) -> Result<Vec<(&str, &str)>> {
         typed.push((name, text));
     }
     Ok(typed)
+}
+
+fn parse_conditions(arguments: &[String]) -> Result<Conditions<'_>> {
+    let mut conditions = Conditions::new();
+    for argument in arguments {
+        let pair = argument.split_once('=').filter(|(_, version)| !version.is_empty());
+        let (name, version) = pair.context("give a version: --if POINT=VERSION")?;
+        let version = Some(version).filter(|&version| version != "null");
+        ensure!(conditions.insert(name, version).is_none(), "give {name} only one condition");
+    }
+    Ok(conditions)
 }
 
 #[cfg(test)]

@@ -8,6 +8,16 @@ fn a_typed_comma_is_taken_as_it_was_meant_or_refused() {
 }
 
 #[test]
+fn an_operator_is_told_when_somebody_else_got_there_first_but_never_for_a_stop() {
+    in_a_browser("operating.py", "rivals", "");
+}
+
+#[test]
+fn a_start_whose_answer_is_lost_is_repeated_at_another_copy_and_undoes_no_stop() {
+    in_a_browser("operating.py", "lost_answer", "");
+}
+
+#[test]
 fn a_second_click_acknowledges_no_second_alarm() {
     in_a_browser("operating.py", "double_clicks", "");
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use baton_admin::client::State;
+use baton_audit::LogEvent;
 
 use crate::harness::{Plant, Relayed, block_on, eventually, text};
 
@@ -34,19 +35,19 @@ fn lose_the_answer_and_stop_the_motor(plant: &Plant) {
 fn a_start_whose_answer_is_lost_is_not_given_again_after_somebody_elses_stop() {
     let plant = Plant::start("");
     lose_the_answer_and_stop_the_motor(&plant);
-    plant.site.fails(START, "may or may not have taken effect");
+    assert_eq!(plant.site.json(START)["repeat"], true);
     assert_eq!(plant.site.value(COMMAND), 0.0);
 }
 
 #[test]
-fn nor_is_one_that_a_restore_gives() {
+fn a_restored_start_whose_answer_is_lost_is_not_given_again_after_somebody_elses_stop() {
     let plant = Plant::start("");
     plant.site.ok("set R01-M206.TRIP=0 R01-M206.CMD=1");
     plant.site.ok("backup backup.json");
     plant.site.ok(&format!("set {COMMAND}=0"));
     lose_the_answer_and_stop_the_motor(&plant);
     let restore = "restore backup.json --with-modes --plant relayed";
-    plant.site.fails(restore, "may or may not have taken effect");
+    assert_eq!(plant.site.json(restore)["saved"], true);
     assert_eq!(plant.site.value(COMMAND), 0.0);
 }
 
@@ -66,6 +67,42 @@ fn a_start_is_saved_once_whether_its_copy_dies_before_or_after_saving_it() {
     });
     assert_eq!(plant.site.json(START)["versions"][COMMAND], first_version.recv().unwrap());
     assert_eq!(read()["value"], 1.0);
+}
+
+#[test]
+fn a_command_that_gets_no_verdict_says_so_though_later_copies_say_that_nothing_changed() {
+    let (plant, is_first) = (Plant::start(""), AtomicBool::new(true));
+    let problem = r#"{"title": "", "status": 503, "detail": "nothing has changed"}"#;
+    plant.relay(move |request| match request.is("POST /v1/write") {
+        true if is_first.swap(false, Ordering::Relaxed) => request.lose_answer(),
+        true => drop(request.answer(503, problem)),
+        false => request.pass(),
+    });
+    plant.site.fails(START, "may or may not have taken effect");
+}
+
+#[test]
+fn a_request_that_a_proxy_delivers_after_its_command_gave_up_changes_nothing() {
+    let (plant, (hold, held)) = (Plant::start(""), std::sync::mpsc::channel());
+    plant.site.ok(&format!("set {COMMAND}=0"));
+    let holder = plant.site.status()["holder"].clone();
+    plant.relay(move |request| match request.is("GET") {
+        true => request.pass(),
+        false => hold.send(request).unwrap(),
+    });
+    let commands =
+        [START, "act R01-DP401 80 --duration-ms 100 --plant relayed", "handover --plant relayed"];
+    let running = commands.map(|command| plant.site.spawn(command));
+    let first: Vec<_> = held.iter().take(commands.len()).collect();
+    // Each has given its first request up once it has made a second.
+    let _second: Vec<_> = held.iter().take(commands.len()).collect();
+    drop(running);
+
+    first.iter().for_each(Relayed::lose_answer);
+    assert_eq!(plant.site.value(COMMAND), 0.0);
+    assert_eq!(plant.site.status()["holder"], holder);
+    let mut log = [plant.log("g1"), plant.log("g2")].into_iter().flatten();
+    assert!(!log.any(|event| matches!(event, LogEvent::Action { .. })));
 }
 
 #[test]

@@ -65,6 +65,59 @@ def commas(plant, page):
     assert len(sent) == 4, sent
 
 
+def rivals(plant, page):
+    go(page, "line-01/loops/R01-FIC305")
+    wait_until_near(page, "R01-FT305", 25)
+    box = page.get_by_role("textbox", name="R01-FIC305.SP", exact=True)
+    with page.expect_response("**/v1/read"):
+        box.press_sequentially("30")
+    plant.baton("set", "R01-FIC305.SP=27")
+    box.press("Enter")
+    expect(receipt(page)).to_contain_text(re.compile("Changed meanwhile.*got there first: R01-FIC305.SP is now 27"))
+    assert plant.value("R01-FIC305.SP") == 27
+    wait_until_near(page, "R01-FIC305.SP", 27)
+    # A write that keeps the value is in no stream, and must not count as a rival for ever.
+    plant.baton("set", "R01-FIC305.SP=27")
+    box.press("Enter")
+    expect(receipt(page)).to_contain_text("✓ Saved R01-FIC305.SP = 30")
+    type_in(page, "R01-FIC305.SP", "31")
+    expect(receipt(page)).to_contain_text("✓ Saved R01-FIC305.SP = 31")
+
+    def after_a_rival(route):
+        if route.request.method == "POST":
+            plant.baton("set", f"R01-P404.CMD={1 - route.request.post_data_json['points']['R01-P404.CMD']}")
+        route.continue_()
+
+    go(page, "line-01/loops/R01-P404")
+    page.route("**/v1/write", after_a_rival)
+    confirm(page, button(page, "Run"))
+    expect(receipt(page)).to_contain_text("Changed meanwhile Run R01-P404")
+    button(page, "Stop").click()
+    expect(receipt(page)).to_contain_text("✓ Saved Stop R01-P404")
+    assert plant.value("R01-P404.CMD") == 0
+
+
+def lost_answer(plant, page):
+    sent = []
+
+    def lose_the_first(route):
+        sent.append(route.request)
+        if len(sent) > 1:
+            return route.continue_()
+        assert route.fetch().ok
+        plant.baton("set", "R01-P404.CMD=0")
+        return route.abort()
+
+    go(page, "line-01/loops/R01-P404")
+    page.route("**/v1/write", lose_the_first)
+    confirm(page, button(page, "Run"))
+    expect(receipt(page)).to_contain_text("Not started Run R01-P404")
+    first, second = sent
+    assert first.url != second.url and first.headers["idempotency-key"] == second.headers["idempotency-key"]
+    assert first.headers["baton-deadline-ms"] != second.headers["baton-deadline-ms"]
+    assert plant.value("R01-P404.CMD") == 0
+
+
 def double_clicks(plant, page):
     sent = writes_of(page)
     plant.baton("set", *(f"R0{unit}-M206.TRIP=1" for unit in (1, 2, 3)))

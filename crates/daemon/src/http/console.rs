@@ -25,6 +25,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "dom.js" "format.js" "icon.svg" "index.html" "main.js" "worker.js"
     "style/base.css" "style/line.css" "style/loops.css" "style/plant.css" "style/programs.css"
     "model/alarms.js" "model/api.js" "model/binding.js" "model/line.js" "model/live.js"
+    "model/delivery.js" "model/sight.js"
     "model/orders.js" "model/outcomes.js" "model/plant.js" "model/roles.js" "model/tasks.js"
     "model/typing.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
@@ -63,7 +64,10 @@ pub async fn allow_other_origins(
         request.method() == Method::OPTIONS && headers.contains_key(ACCESS_CONTROL_REQUEST_METHOD);
     let leave = [
         (ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT"),
-        (ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),
+        (
+            ACCESS_CONTROL_ALLOW_HEADERS,
+            "authorization, content-type, idempotency-key, baton-deadline-ms",
+        ),
         (ACCESS_CONTROL_MAX_AGE, "7200"),
     ];
     let mut response = match asks_leave {

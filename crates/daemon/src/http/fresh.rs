@@ -8,8 +8,9 @@
 //! for too long is *late*: it takes no change, and is closed after its next answer. A shorter wait
 //! counts against the patience of the next request, if that names one.
 //!
-//! A request that the network held up looks new too. Its client's hanging up comes a round trip behind it,
-//! so we wait for that. If it names a patience, it is dated by our last answer, and replaces nothing newer.
+//! A request that the network held up looks new too, unless it bears a deadline. Its client's hanging up
+//! comes a round trip behind it, so we wait for that. If it names a patience, it is dated by our last answer,
+//! and replaces nothing newer.
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
@@ -17,9 +18,9 @@ use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
-use baton_api::{ClientTiming, PATIENCE_HEADER, Problem, SENT_HEADER};
-use baton_node::copy::{Service, TurnedAway};
-use baton_os::tcp;
+use baton_api::{PATIENCE_HEADER, Problem};
+use baton_node::copy::{Service, Terms, TurnedAway};
+use baton_os::{clock, tcp};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -36,9 +37,8 @@ const SOONEST_REPEAT: Duration = Duration::from_millis(100);
 /// It is taken from the time that a write has to find its majority.
 const LONGEST_WAIT_FOR_HANG_UP: Duration = Duration::from_millis(200);
 
-/// A JSON body that arrived just now, from a client that is still there, what that client has
-/// said of its waiting, and how long we held it back to see whether the client would hang up.
-pub struct FreshBody<T>(pub T, pub ClientTiming, pub Duration);
+/// A JSON body that arrived just now, from a client that is still there, and what its headers ask for.
+pub struct FreshBody<T>(pub T, pub Terms);
 
 impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     type Rejection = Problem;
@@ -48,7 +48,7 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         let connection = connection.expect("the listener tracks every connection");
         let patience = number_in(&request, PATIENCE_HEADER).map(Duration::from_millis);
         let patience = patience.map(|patience| patience.min(STALE_AFTER));
-        let sent = number_in(&request, SENT_HEADER).map(Duration::from_micros);
+        let mut terms = super::terms::read(request.headers())?;
         let began = Instant::now();
         let bytes = read_body(request, service).await?;
         // Without a patience, a large body may take its time, so long as it keeps coming.
@@ -72,27 +72,29 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
         let may_be_old = !connection.has_answered() || connection.silence() > SOONEST_REPEAT;
-        let longest = longest_wait_for_hang_up(ClientTiming { patience, sent });
-        let mut held_back = Duration::ZERO;
+        let longest = longest_wait_for_hang_up(patience, terms.deadline.or(terms.sent).is_some());
         if may_be_old && !longest.is_zero() {
             let since = Instant::now();
             _ = timeout(longest, tcp::await_hang_up(connection.socket)).await;
-            held_back = since.elapsed().min(longest);
+            terms.held_back = since.elapsed().min(longest);
             waited = fresh_wait()?;
         }
-        // It may have been sent right after our last answer, and given up as long ago as this.
-        let given_up = patience.and_then(|patience| connection.silence().checked_sub(patience));
-        let sent = sent.or_else(|| Some(service.uptime().saturating_sub(given_up?)));
-        let patience = patience.map(|patience| patience.saturating_sub(age(waited)));
-        Ok(Self(parse(&bytes)?, ClientTiming { patience, sent }, held_back))
+        if let Some(patience) = patience {
+            // It may have been sent right after our last answer, and given up as long ago as this.
+            let given_up = connection.silence().checked_sub(patience);
+            let given_up = given_up.filter(|_| terms.deadline.is_none());
+            terms.sent = terms.sent.or(given_up.map(|ago| clock::moment().earlier_by(ago)));
+            terms.patience = Some(clock::deadline_in(patience).earlier_by(age(waited)));
+        }
+        Ok(Self(parse(&bytes)?, terms))
     }
 }
 
-/// The wait must not itself make a change too late. One that bears its date needs none.
-fn longest_wait_for_hang_up(ClientTiming { patience, sent }: ClientTiming) -> Duration {
-    match sent {
-        Some(_) => Duration::ZERO,
-        None => LONGEST_WAIT_FOR_HANG_UP.min(patience.unwrap_or(STALE_AFTER) / 3),
+/// The wait must not itself make a change too late. One that bears a time of our clock needs none.
+fn longest_wait_for_hang_up(patience: Option<Duration>, is_dated: bool) -> Duration {
+    match is_dated {
+        true => Duration::ZERO,
+        false => LONGEST_WAIT_FOR_HANG_UP.min(patience.unwrap_or(STALE_AFTER) / 3),
     }
 }
 
@@ -122,9 +124,9 @@ mod tests {
     #[test]
     fn the_wait_for_a_hanging_up_makes_no_distant_clients_write_late() {
         let ms = Duration::from_millis;
-        let longest = |patience, sent| longest_wait_for_hang_up(ClientTiming { patience, sent });
-        assert_eq!(longest(None, None), ms(200));
-        assert_eq!(longest(Some(ms(300)), None), ms(100));
-        assert_eq!(longest(Some(ms(300)), Some(ms(1))), Duration::ZERO);
+        let longest = longest_wait_for_hang_up;
+        assert_eq!(longest(None, false), ms(200));
+        assert_eq!(longest(Some(ms(300)), false), ms(100));
+        assert_eq!(longest(Some(ms(300)), true), Duration::ZERO);
     }
 }

@@ -11,8 +11,8 @@ use anyhow::Result;
 use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
-use baton_api::Problem;
 use baton_api::binding::REALM_HEADER;
+use baton_api::{CLOCK_HEADER, Problem};
 use baton_files::disk::read_secret;
 use baton_files::tls;
 use baton_model::{Sockets, read_text};
@@ -173,6 +173,9 @@ async fn converse(
         request.extensions_mut().insert(connection.clone());
         allow_other_origins(request, router.clone()).map_ok(|mut response| {
             response.headers_mut().insert(REALM_HEADER, service.access().newest_realm().into());
+            response
+                .headers_mut()
+                .insert(CLOCK_HEADER, (super::clock::read().as_millis() as u64).into());
             let is_late = connection.note_answer();
             if is_late {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

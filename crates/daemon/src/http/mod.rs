@@ -2,6 +2,7 @@
 //! can keep the replica waiting.
 
 mod catalog;
+mod clock;
 mod connections;
 mod console;
 mod fresh;
@@ -13,6 +14,7 @@ mod patience;
 mod problem;
 mod routes;
 mod sign_in;
+mod terms;
 mod turns;
 
 use axum::http::{Method, StatusCode, Uri};

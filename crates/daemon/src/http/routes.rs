@@ -20,9 +20,10 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::catalog;
 use super::fresh::FreshBody;
 use super::problem::{JsonBody, PROBLEM_JSON};
+use super::terms::{DeadlineHeader, KeyHeader};
+use super::{catalog, clock};
 
 type Answer<T> = Result<Json<T>, Problem>;
 
@@ -118,49 +119,52 @@ async fn last_known(
     Ok(Json(service.last_known(request)?))
 }
 
-/// Writes points, all or none. After a 503 the write may or may not take effect.
+/// Writes points, all or none. After a 503 the write may or may not take effect: repeat it under its key.
 #[utoipa::path(
-    post, path = "/v1/write", request_body = WriteRequest,
+    post, path = "/v1/write", request_body = WriteRequest, params(KeyHeader, DeadlineHeader),
     responses(
         (status = OK, body = Written, description = "A majority has it on disk."),
         (status = ACCEPTED, body = Written, description = "In effect at a survivor, and not saved."),
+        (status = PRECONDITION_FAILED, body = Problem, content_type = PROBLEM_JSON,
+            description = "A point is not at the version that `if` names. Nothing has changed."),
     ),
 )]
 async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request, timing, held_back): FreshBody<WriteRequest>,
+    FreshBody(request, terms): FreshBody<WriteRequest>,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
-    let written = service.write(&caller, request.points, timing, held_back).await?;
+    let written = service.write(&caller, request, terms).await?;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }
 
 /// Runs a one-shot action at most once. Repeat the call, at any copy, to learn how it went.
 #[utoipa::path(
     put, path = "/v1/actions/{id}", request_body = ActionRequest,
-    params(("id" = String, Path, description = "The client's own name for this one action.")),
+    params(("id" = String, Path, description = "The client's own name for this one action."), DeadlineHeader),
     responses((status = OK, body = ActionAnswer, description = "Where it stands.")),
 )]
 async fn act(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     id: Result<Path<String>, PathRejection>,
-    FreshBody(request, ..): FreshBody<ActionRequest>,
+    FreshBody(request, terms): FreshBody<ActionRequest>,
 ) -> Answer<ActionAnswer> {
     let Path(id) = id.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-    Ok(Json(service.act(&caller, &id, &request).await?))
+    Ok(Json(service.act(&caller, &id, &request, &terms).await?))
 }
 
 /// Moves the line to another copy, and answers once that copy drives.
 #[utoipa::path(
-    post, path = "/v1/handover", request_body = HandoverRequest,
+    post, path = "/v1/handover", request_body = HandoverRequest, params(DeadlineHeader),
     responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn handover(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request, ..): FreshBody<HandoverRequest>,
+    FreshBody(request, terms): FreshBody<HandoverRequest>,
 ) -> Answer<Status> {
+    terms.check_deadline()?;
     Ok(Json(service.hand_over(&caller, &request.to).await?))
 }
 
@@ -202,7 +206,7 @@ async fn adapter(
     JsonBody(report): JsonBody<AdapterReport>,
 ) -> Answer<AdapterAnswer> {
     let Path(kind) = kind.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-    Ok(Json(service.report_adapter(&caller, kind, report)?))
+    Ok(Json(service.report_adapter(&caller, kind, report, clock::read())?))
 }
 
 /// This copy's metrics, for Prometheus.

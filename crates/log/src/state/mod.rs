@@ -7,11 +7,12 @@ mod places;
 mod recent;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_model::{ActionId, Outcome, Roster};
+use baton_model::{ActionId, CopyId, Outcome, Roster};
 use serde::{Deserialize, Serialize};
 
 use self::gap::Gap;
@@ -20,8 +21,11 @@ use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
 pub use self::places::Place;
 use self::recent::Recent;
+use self::writers::Writers;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
-use crate::{Dose, InSync, Mark, Merge, Operation, Position, Register, Request, Version, View};
+use crate::{
+    Dose, InSync, Key, Mark, Merge, Operation, Position, Register, Request, Version, View,
+};
 
 /// For how long a key is remembered while the line has a leader. This is an hour even on a clock that is a
 /// quarter fast. An action's id is kept as long after the action must have ended.
@@ -52,6 +56,7 @@ pub struct State {
     gap: Gap,
     /// By copy.
     sessions: Vec<Session>,
+    writers: Writers,
 }
 
 /// A register's value. Until it is first written its version is [`Version::INITIAL`], and its value means nothing.
@@ -97,6 +102,9 @@ pub enum Refusal {
         "too many writes with keys have just come; nothing was changed, try again shortly or without a key"
     )]
     TooManyKeys,
+    /// One of its registers has been written [since](Request::since). Its key stays free.
+    #[error("the point has been written meanwhile; nothing was changed")]
+    Overtaken,
 }
 
 /// What one entry changed.
@@ -104,6 +112,8 @@ pub enum Refusal {
 pub struct Change {
     /// The entry's.
     pub position: Position,
+    /// The copy that took its request.
+    pub through: Option<CopyId>,
     /// The values that it wrote, to take effect together.
     pub values: Vec<(Register, f64)>,
     /// Whether those are a survivor's, and so are no new order to start anything.
@@ -137,6 +147,7 @@ impl State {
             keys: Keys::default(),
             actions: Recent::default(),
             gap: Gap::default(),
+            writers: Writers::default(),
             sessions: vec![Session::default(); roster.copies.into()],
         };
         registers.into_iter().for_each(|(name, cell)| _ = state.declare(&name, cell));
@@ -260,6 +271,7 @@ impl State {
         self.actions.expire(expired(RETENTION + baton_model::Action::LONGEST), 0);
         let mut change = Change {
             position: mark.position,
+            through: entry.id().map(|id| id.copy),
             values: Vec::new(),
             is_merge: false,
             lost: Vec::new(),
@@ -268,8 +280,9 @@ impl State {
         match &entry.content {
             Content::InSync(in_sync) => self.in_sync = *in_sync,
             Content::Request { id, oldest_open, request } => {
-                let verdict = self.judge(request, &mut change);
+                let verdict = self.judge(id.copy, request, &mut change);
                 self.remember(*id, *oldest_open, verdict);
+                change.values.iter().for_each(|it| self.writers.note(it.0, id.copy, mark.index()));
             }
         }
         change
@@ -290,20 +303,34 @@ impl State {
         }
     }
 
-    /// The verdict on the first request with this one's key, if that was the same request.
-    pub(crate) fn repeat_of(&self, request: &Request) -> Option<Verdict> {
-        let &(checksum, first) = self.keys.get(request.key.as_ref()?)?;
-        (checksum == checksum_after(0, &request.operation))
-            .then_some(Verdict { is_repeat: true, ..first })
+    /// The verdict that any request with this key gets, if the key has been used.
+    pub fn verdict_under(&self, key: &Key) -> Option<Verdict> {
+        let &(digest, first) = self.keys.get(&key.name)?;
+        Some(match digest == key.digest {
+            true => Verdict { is_repeat: true, ..first },
+            false => Verdict { refusal: Some(Refusal::KeyReused), ..first },
+        })
     }
 
-    fn judge(&mut self, request: &Request, change: &mut Change) -> Verdict {
-        let Request { key, operation } = request;
+    /// The verdict on the first request with this one's key, if that was the same request.
+    pub(crate) fn repeat_of(&self, request: &Request) -> Option<Verdict> {
+        self.verdict_under(request.key.as_ref()?).filter(|it| it.is_repeat)
+    }
+
+    fn judge(&mut self, copy: CopyId, request: &Request, change: &mut Change) -> Verdict {
+        let Request { key, since, operation } = request;
         let fresh = Verdict { position: change.position, refusal: None, is_repeat: false };
-        if key.as_ref().is_some_and(|key| self.keys.get(key).is_some()) {
-            return self
-                .repeat_of(request)
-                .unwrap_or(Verdict { refusal: Some(Refusal::KeyReused), ..fresh });
+        if let Some(known) = key.as_ref().and_then(|key| self.verdict_under(key)) {
+            return if known.is_repeat {
+                known
+            } else {
+                Verdict { refusal: known.refusal, ..fresh }
+            };
+        }
+        let is_overtaken =
+            |since| operation.registers().any(|it| self.writers.last_but_through(it, copy) > since);
+        if since.is_some_and(is_overtaken) {
+            return Verdict { refusal: Some(Refusal::Overtaken), ..fresh };
         }
         if key.is_some() && self.keys.is_full() {
             return Verdict { refusal: Some(Refusal::TooManyKeys), ..fresh };
@@ -316,7 +343,7 @@ impl State {
             Err(refusal) => Verdict { refusal: Some(refusal), ..fresh },
         };
         if let Some(key) = key {
-            self.keys.insert(self.time, key, (checksum_after(0, operation), verdict));
+            self.keys.insert(self.time, &key.name, (key.digest, verdict));
         }
         verdict
     }

@@ -20,8 +20,12 @@ impl Log {
     }
 
     fn apply(&mut self, request: impl Into<Request>) -> (Verdict, Change) {
+        self.apply_through(CopyId(0), request)
+    }
+
+    fn apply_through(&mut self, copy: CopyId, request: impl Into<Request>) -> (Verdict, Change) {
         let serial = self.history.tip().index() + 1;
-        let id = RequestId { copy: CopyId(0), life: View(8), serial };
+        let id = RequestId { copy, life: View(8), serial };
         let content = Content::Request { id, oldest_open: serial, request: request.into().into() };
         self.history.append(Entry { view: self.view, time: self.time.as_millis() as u64, content });
         let change = self.history.commit_toward(serial).unwrap();
@@ -47,7 +51,7 @@ fn write(values: &[(Register, f64)], conditions: &[(Register, Version)]) -> Oper
 }
 
 fn keyed(key: impl ToString, value: f64) -> Request {
-    Request { key: Some(key.to_string()), operation: write(&[(X, value)], &[]) }
+    Request::named(Some(key.to_string()), write(&[(X, value)], &[]))
 }
 
 fn dose(id: &str, value: f32, boot: u64) -> Operation {
@@ -183,4 +187,19 @@ fn a_snapshot_is_read_back_as_it_was() {
     log.merge((1, 1), 3.0, Version::INITIAL);
     let bytes = postcard::to_stdvec(log.state()).unwrap();
     assert_eq!(&postcard::from_bytes::<State>(&bytes).unwrap(), log.state());
+}
+
+#[test]
+fn a_dated_write_gives_way_only_to_a_later_one_through_another_copy_and_leaves_its_key_free() {
+    let mut log = Log::new();
+    let dated = |key, since| Request { since: Some(since), ..keyed(key, 7.0) };
+    log.apply(write(&[(X, 1.0)], &[]));
+    log.apply_through(CopyId(1), write(&[(Y, 2.0)], &[]));
+    assert_eq!(log.apply(dated("first", 0)).0.refusal, None);
+
+    let rival = log.apply_through(CopyId(1), write(&[(X, 3.0)], &[])).0.position.index;
+    log.apply(write(&[(X, 4.0)], &[]));
+    assert_eq!(log.apply(dated("second", rival - 1)).0.refusal, Some(Refusal::Overtaken));
+    assert_eq!(log.state()[X].value, 4.0);
+    assert_eq!(log.apply(dated("second", rival)).0.refusal, None);
 }

@@ -103,7 +103,7 @@ impl Requests {
             if let Operation::Act(id, _) = &request.operation { Some(&id.0) } else { None };
         let size = size_of(&request);
         if size > LARGEST_REQUEST
-            || request.key.iter().chain(action).any(|it| it.len() > LONGEST_KEY)
+            || request.key.iter().map(|it| &it.name).chain(action).any(|it| it.len() > LONGEST_KEY)
         {
             return Err(Error::TooLarge);
         }

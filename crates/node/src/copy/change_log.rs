@@ -67,6 +67,10 @@ pub enum Outcome {
     Unsaved {
         version: String,
     },
+    /// An earlier request had its key, and made the write.
+    Repeated {
+        version: String,
+    },
     Answered {
         state: ActionState,
     },

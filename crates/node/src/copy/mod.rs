@@ -27,7 +27,7 @@ use self::point_log::PointLog;
 use self::point_thread::PointThread;
 pub use self::report::TurnedAway;
 use self::report::{Adapters, Files, Metrics};
-pub use self::service::{Refusal, Service};
+pub use self::service::{Refusal, Service, Terms};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;

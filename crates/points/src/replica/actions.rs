@@ -23,9 +23,12 @@ pub(super) struct Actions {
 
 /// What an action asks of an actuator.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Command {
+pub struct Command {
+    /// What it moves.
     pub actuator: ActuatorId,
+    /// Where to, in percent of span.
     pub value: f32,
+    /// For how long.
     pub duration: Duration,
 }
 
@@ -49,6 +52,7 @@ impl Actions {
         id: ActionId,
         command: Command,
         heard: Option<Heard>,
+        deadline: Option<LocalTime>,
     ) -> Result<Ticket, Error> {
         let Command { actuator, value, duration } = command;
         let is_allowed = (1..=MAX_ACTION_ID).contains(&id.0.len())
@@ -58,7 +62,8 @@ impl Actions {
             return Err(Error::BadAction);
         }
         let is_repeat = cx.log.state().action(&id).is_some();
-        let saving = if is_repeat { None } else { Some(submit(cx, &id, command, heard)?) };
+        let saving =
+            if is_repeat { None } else { Some(submit(cx, &id, command, heard, deadline)?) };
         let ticket = cx.ticket();
         self.clients.push(Client {
             ticket,
@@ -145,6 +150,7 @@ fn submit(
     id: &ActionId,
     command: Command,
     heard: Option<Heard>,
+    deadline: Option<LocalTime>,
 ) -> Result<baton_log::Ticket, Error> {
     let Command { actuator, value, duration } = command;
     if cx.is_surviving() {
@@ -160,7 +166,7 @@ fn submit(
     }
     let actuator = cx.registers.of(Purpose::Actuator(actuator)).ok_or(Error::CatchingUp)?;
     let act = Operation::Act(id.clone(), Dose { actuator, value, duration, stamp });
-    Ok(cx.log.submit(cx.now, act.into(), cx.now.local + LONGEST_WAIT)?)
+    Ok(cx.log.submit(cx.now, act.into(), deadline.unwrap_or(cx.now.local + LONGEST_WAIT))?)
 }
 
 /// The action of this id, unless its actuator is gone. A gateway's word counts before it is logged.

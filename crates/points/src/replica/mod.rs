@@ -3,7 +3,7 @@
 //!
 //! | Role | Owns |
 //! |---|---|
-//! | [`writes`], [`actions`] | the clients that wait for the log |
+//! | [`writes`], [`dated`], [`actions`] | the clients that wait for the log |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`] | what control has been told |
@@ -17,6 +17,7 @@ mod actions;
 mod chores;
 mod context;
 mod control;
+mod dated;
 mod disk;
 mod effects;
 mod eras;
@@ -39,11 +40,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use baton_model::{
-    ActionId, ActuatorId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointId, Stamp,
-};
+use baton_model::{ActionId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointId, Stamp};
 
-use self::actions::{Actions, Command};
+use self::actions::Actions;
+pub use self::actions::Command;
 use self::context::Context;
 use self::control::Control;
 use self::disk::OwnDisk;
@@ -143,6 +143,11 @@ impl Replica {
         self.writes.begin(&mut self.cx, &mut self.survivor, write.into(), heard)
     }
 
+    /// Whether this write's key has been used, so that it will change nothing.
+    pub fn knows_key_of(&self, write: &Write) -> bool {
+        writes::first_verdict(&self.cx, write).is_some()
+    }
+
     /// Begins to save an entry that changes nothing. By its [`Effect::Written`], this copy has every write that was
     /// saved before, and no write of these points that had failed can still take effect.
     pub fn handle_confirm(&mut self, now: Now, points: &[PointId]) -> Result<Ticket, Error> {
@@ -160,19 +165,18 @@ impl Replica {
     }
 
     /// Saves an action under its id, or finds the one that is saved. `heard` is from the
-    /// actuator's gateway. The answer is an [`Effect::Acted`].
+    /// actuator's gateway. No leader takes it after the `deadline`. The answer is an [`Effect::Acted`].
     pub fn handle_action(
         &mut self,
         now: Now,
         id: ActionId,
-        actuator: ActuatorId,
-        value: f32,
-        duration: Duration,
+        command: Command,
         heard: Option<Heard>,
+        deadline: Option<LocalTime>,
     ) -> Result<Ticket, Error> {
         self.take_input(now);
         self.opening.check_answering(&self.cx)?;
-        self.actions.begin(&mut self.cx, id, Command { actuator, value, duration }, heard)
+        self.actions.begin(&mut self.cx, id, command, heard, deadline)
     }
 
     /// Takes a message from another node of the line.

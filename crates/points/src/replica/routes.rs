@@ -247,7 +247,7 @@ impl Replica {
         self.cx.effects.report(event);
     }
 
-    fn apply(&mut self, Change { position, values, is_merge, lost, action, .. }: Change) {
+    fn apply(&mut self, Change { position, through, values, is_merge, lost, action, .. }: Change) {
         if !self.cx.registers.undeclared.is_empty()
             && !self.cx.registers.are_all_of(self.cx.log.state())
         {
@@ -264,6 +264,9 @@ impl Replica {
                         Cell { version: Version::of(position), value },
                     );
                     self.control.tell(&mut self.cx, &self.survivor, point);
+                    if is_merge || through != Some(self.cx.me) {
+                        self.writes.note_rival(&self.cx, point);
+                    }
                 }
                 Some(Purpose::Era(_)) => self.follow_eras(),
                 _ => {}
@@ -293,6 +296,7 @@ impl Replica {
         for point in cx.written_points() {
             self.shown.show(disk, wait, point, cx.cell(point));
             self.control.tell(cx, &self.survivor, point);
+            self.writes.note_rival(cx, point);
         }
         self.actions.follow_all(cx);
     }

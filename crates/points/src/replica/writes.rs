@@ -6,13 +6,17 @@ use baton_log::{LONGEST_WAIT, Operation, Refusal, Register, Request, Verdict};
 use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
+use super::dated::Dated;
 use super::survivor::Survivor;
 use crate::registers::Purpose;
 use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
 
-/// The clients' tickets, by the log's.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Writes(BTreeMap<baton_log::Ticket, Ticket>);
+pub(super) struct Writes {
+    /// The clients', by the log's.
+    tickets: BTreeMap<baton_log::Ticket, Ticket>,
+    dated: Dated,
+}
 
 impl Writes {
     pub fn begin(
@@ -22,7 +26,51 @@ impl Writes {
         write: Write,
         heard: &[Option<Stamp>],
     ) -> Result<Ticket, Error> {
-        let Write { values, key, conditions, deadline } = write;
+        let (first, sent) = (first_verdict(cx, &write), write.sent);
+        if let Some(first) = first.filter(|it| cx.is_surviving() || !it.is_repeat) {
+            let (answer, ticket) = (written(accepted(cx, Ok(first))?), cx.ticket());
+            cx.effects.push(Effect::Written(ticket, Ok(answer)));
+            return Ok(ticket);
+        }
+        // A repeat changes nothing, however late it is.
+        if first.is_some() {
+            return self.start(cx, survivor, write, heard);
+        }
+        if write.deadline.is_some_and(|deadline| deadline <= cx.now.local) {
+            return Err(Error::TooLate);
+        }
+        let mut points: Vec<_> = write.values.iter().map(|it| it.0).collect();
+        if sent.is_some_and(|sent| self.dated.is_overtaken(sent, &points)) {
+            return Err(Error::Overtaken);
+        }
+        let ticket = self.start(cx, survivor, write, heard)?;
+        points.sort_unstable();
+        self.supersede(cx, sent.unwrap_or(cx.now.local), &points);
+        if let Some(sent) = sent.filter(|_| !cx.is_surviving()) {
+            self.dated.open(ticket, sent, points);
+        }
+        Ok(ticket)
+    }
+
+    /// The client of an older write of these points may be the one that has sent this.
+    fn supersede(&mut self, cx: &mut Context, sent: LocalTime, points: &[PointId]) {
+        points.iter().for_each(|&point| self.dated.note(point, sent));
+        self.dated.older_than(sent, points).into_iter().for_each(|older| self.abandon(cx, older));
+    }
+
+    /// A write of this point may have come through another copy.
+    pub fn note_rival(&mut self, cx: &Context, point: PointId) {
+        self.dated.note(point, cx.now.local);
+    }
+
+    fn start(
+        &mut self,
+        cx: &mut Context,
+        survivor: &mut Survivor,
+        write: Write,
+        heard: &[Option<Stamp>],
+    ) -> Result<Ticket, Error> {
+        let Write { values, key, conditions, deadline, sent } = write;
         check(&cx.line, &values)?;
         let values = with_marks_and_dates(cx, values, heard)?;
         if cx.is_surviving() {
@@ -37,7 +85,8 @@ impl Writes {
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
         let operation =
             Operation::Write { values, conditions: conditions.collect::<Result<_, Error>>()? };
-        self.submit(cx, Request { key, operation }, deadline)
+        let since = sent.map(|_| cx.log.state().mark().index());
+        self.submit(cx, Request { key, since, operation }, deadline)
     }
 
     pub fn confirm(&mut self, cx: &mut Context, points: &[PointId]) -> Result<Ticket, Error> {
@@ -54,11 +103,12 @@ impl Writes {
     ) -> Result<Ticket, Error> {
         let theirs =
             cx.log.submit(cx.now, request, deadline.unwrap_or(cx.now.local + LONGEST_WAIT))?;
-        Ok(*self.0.entry(theirs).or_insert(cx.ticket()))
+        Ok(*self.tickets.entry(theirs).or_insert(cx.ticket()))
     }
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
-        for (theirs, _) in self.0.extract_if(.., |_, ours| *ours == ticket) {
+        self.dated.close(ticket);
+        for (theirs, _) in self.tickets.extract_if(.., |_, ours| *ours == ticket) {
             cx.log.handle_hang_up(theirs);
             cx.effects.push(Effect::Written(ticket, Err(Error::NoMajority)));
         }
@@ -70,15 +120,19 @@ impl Writes {
         of: baton_log::Ticket,
         result: Result<Verdict, Error>,
     ) {
-        let written = |Verdict { position, is_repeat, .. }| Written {
-            version: Version::of(position),
-            saved: true,
-            is_repeat,
-        };
-        if let Some(ticket) = self.0.remove(&of) {
+        if let Some(ticket) = self.tickets.remove(&of) {
+            self.dated.close(ticket);
             cx.effects.push(Effect::Written(ticket, result.map(written)));
         }
     }
+}
+
+fn written(Verdict { position, is_repeat, .. }: Verdict) -> Written {
+    Written { version: Version::of(position), saved: true, is_repeat }
+}
+
+pub(super) fn first_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
+    cx.log.state().verdict_under(write.key.as_ref()?)
 }
 
 /// The log's answer, with a refusal as an error.
@@ -94,6 +148,7 @@ pub(super) fn accepted(
         }
         Some(Refusal::Undeclared(_)) => Error::CatchingUp,
         Some(Refusal::KeyReused) => Error::KeyReused,
+        Some(Refusal::Overtaken) => Error::Overtaken,
         Some(Refusal::IdReused) => Error::Conflict,
         Some(Refusal::TooManyActions) => Error::LedgerFull,
         Some(Refusal::TooManyKeys) => Error::Busy,

@@ -1,20 +1,21 @@
 //! What a copy does for its adapters, which is to hear their reports and to believe whom they relay for.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use baton_api::{AdapterAnswer, AdapterKind, AdapterReport, AdapterSettings};
 
-use super::points::uptime;
 use super::{Refusal, Service};
 use crate::access::Caller;
 
 impl Service {
-    /// Takes an adapter's report, and answers with what it needs to know.
+    /// Takes an adapter's report, and answers with what it needs to know. The `clock` is the one that clients see.
     pub fn report_adapter(
         &self,
         caller: &Caller,
         kind: AdapterKind,
         report: AdapterReport,
+        clock: Duration,
     ) -> Result<AdapterAnswer, Refusal> {
         if !self.is_adapter(caller, kind) {
             let words = format!("only this copy's {kind} adapter may report, with its own token");
@@ -33,7 +34,7 @@ impl Service {
             opcua_of_copies: line.copies.iter().filter_map(|copy| copy.opcua).collect(),
             mqtt: line.mqtt.clone(),
         };
-        let (copy_state, clock_us) = (thread.copy_state(now), Some(uptime(now).as_micros() as u64));
+        let (copy_state, clock_us) = (thread.copy_state(now), Some(clock.as_micros() as u64));
         Ok(AdapterAnswer { copy_state, settings, catalog: self.0.life, clock_us })
     }
 

@@ -3,12 +3,15 @@
 mod adapters;
 mod backlog;
 mod confirm;
+mod keys;
 mod operator;
 mod orders;
 mod points;
 mod programs;
 mod roles;
+mod terms;
 mod watch;
+mod writes;
 
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -22,6 +25,8 @@ use http::StatusCode;
 use tokio::sync::Notify;
 
 use self::backlog::Backlog;
+use self::keys::SurvivorsKeys;
+pub use self::terms::Terms;
 use self::watch::Watchers;
 use super::TurnedAway;
 use super::change_log::ChangeLog;
@@ -36,6 +41,10 @@ pub enum Refusal {
     Invalid(String),
     /// It does not fit the state of the line. Nothing has changed.
     Conflict(String),
+    /// A point is not at the version that it names. Nothing has changed.
+    Changed(String),
+    /// Its deadline had passed. Nothing has changed.
+    Late,
     /// The caller's role does not allow it. Nothing has changed.
     Forbidden(String),
     /// There is too much to do. Nothing has changed.
@@ -49,6 +58,12 @@ impl From<Refusal> for Problem {
         match refusal {
             Refusal::Invalid(detail) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail),
             Refusal::Conflict(detail) => Self::new(StatusCode::CONFLICT, detail),
+            Refusal::Changed(detail) => Self::new(StatusCode::PRECONDITION_FAILED, detail),
+            Refusal::Late => {
+                let detail =
+                    "the deadline had passed when this copy saw the request; nothing has changed";
+                Self::new(StatusCode::REQUEST_TIMEOUT, detail)
+            }
             Refusal::Forbidden(detail) => Self::new(StatusCode::FORBIDDEN, detail),
             Refusal::Busy(detail) => Self::new(StatusCode::TOO_MANY_REQUESTS, detail),
             Refusal::Unavailable(detail) => Self::new(StatusCode::SERVICE_UNAVAILABLE, detail),
@@ -72,6 +87,7 @@ struct Shared {
     thread: Mutex<PointThread>,
     has_input: Notify,
     backlog: Mutex<Backlog>,
+    survivors_keys: Mutex<SurvivorsKeys>,
 }
 
 impl Service {
@@ -92,6 +108,7 @@ impl Service {
             thread: Mutex::new(thread),
             has_input: Notify::new(),
             backlog: Mutex::default(),
+            survivors_keys: Mutex::default(),
         }))
     }
 

@@ -1,17 +1,13 @@
-//! Reads, writes and actions.
+//! Reads and actions.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use baton_api::{
-    ActionAnswer, ActionRequest, ActionState, ClientTiming, ReadRequest, Reading, Readings, State,
-    Written,
-};
-use baton_model::{ActionId, ActuatorId, LocalTime, Now, Outcome, PointId, PointKind};
-use baton_points::{self as points, Acted, Error, Heard, MAX_ACTION_ID, Ticket};
+use baton_api::{ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, State};
+use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
+use baton_points::{self as points, Acted, Command, Error, Heard, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
-use super::{Refusal, Service};
+use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
@@ -79,93 +75,18 @@ impl Service {
         }
     }
 
-    /// Writes a batch, and waits until it is saved. The time for which it was `held_back` counts against that wait.
-    pub async fn write(
-        &self,
-        caller: &Caller,
-        values: BTreeMap<String, f64>,
-        timing: ClientTiming,
-        held_back: Duration,
-    ) -> Result<Written, Refusal> {
-        let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
-        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
-        let roles = batch.iter().map(|&(point, _)| self.access().role_to_write(point));
-        let needs = roles.fold(Role::Operator, Role::max);
-        let outcome = |written: &points::Written| match written.version.to_string() {
-            version if written.saved => change_log::Outcome::Saved { version },
-            version => change_log::Outcome::Unsaved { version },
-        };
-        let change = Change::Write { points: &values };
-        let points::Written { version, saved, .. } = self
-            .on_behalf_of(caller, needs, change, self.save(batch, timing, held_back), outcome)
-            .await?;
-        let version = version.to_string();
-        let versions = values.into_keys().map(|name| (name, version.clone()));
-        Ok(Written { saved, versions: versions.collect() })
-    }
-
-    async fn save(
-        &self,
-        batch: Vec<(PointId, f64)>,
-        ClientTiming { patience, .. }: ClientTiming,
-        held_back: Duration,
-    ) -> Result<points::Written, Refusal> {
-        let (began, line) = (Instant::now(), self.line());
-        let batch = batch.into_iter().map(|(point, value)| Ok((point, self.fit(point, value)?)));
-        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
-        let deadline = line.timing.on_another_clock(line.timing.action_deadline);
-        let answer = self.change(|thread, now| {
-            open_state(thread, now)?;
-            let heard = |gateway| {
-                let view = thread.gateway(gateway, now).filter(|view| view.age < deadline)?;
-                Some(view.report.quote.stamp)
-            };
-            let heard: Vec<_> = line.roster().gateway_ids().map(heard).collect();
-            // Control would take these back. Anything else in the batch may be a stop, and must be saved.
-            let is_late = |&(point, value): &_| {
-                line.gateway_ordered_by(point, value).is_some_and(|at| heard[at.index()].is_none())
-            };
-            if !batch.is_empty() && heard.contains(&None) && batch.iter().all(is_late) {
-                return Err(Error::OrderTooLate);
-            }
-            let wait = points::LONGEST_WAIT
-                .saturating_sub(held_back)
-                .min(patience.unwrap_or(Duration::MAX));
-            let write = points::Write { deadline: Some(now.local + wait), ..batch.into() };
-            let ticket = thread.replica.handle_write(now, write, &heard)?;
-            Ok(enlist(ticket, &mut thread.writes))
-        });
-        let result = wait_for(answer).await;
-        self.lock().metrics.count_write(&result, began.elapsed());
-        result.map_err(|error| self.refusal(error))
-    }
-
-    /// A client's value, if its point takes it.
-    fn fit(&self, point: PointId, value: f64) -> Result<f64, Refusal> {
-        let catalog = &self.line().catalog;
-        if catalog.kind(point) != PointKind::Written {
-            return Err(self.refusal(Error::NotWritable(point)));
-        }
-        let refusal = |misfit| Refusal::Invalid(format!("{} {misfit}", catalog.point(point).name));
-        catalog.domain(point).admit(value).map_err(refusal)
-    }
-
-    /// The clock by which writes are [dated](ClientTiming::sent).
-    pub fn uptime(&self) -> Duration {
-        self.look(|_, now| uptime(now))
-    }
-
     /// Has an action done once, and waits for its outcome.
     pub async fn act(
         &self,
         caller: &Caller,
         id: &str,
         request: &ActionRequest,
+        terms: &Terms,
     ) -> Result<ActionAnswer, Refusal> {
         let actuator = self.line().actuator_named(&request.actuator);
         let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
         let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
-        let work = self.pursue(ActionId(id.into()), actuator, request);
+        let work = self.pursue(ActionId(id.into()), actuator, request, terms);
         let outcome = |&ActionAnswer { state, .. }: &_| change_log::Outcome::Answered { state };
         self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
     }
@@ -175,7 +96,9 @@ impl Service {
         id: ActionId,
         actuator: ActuatorId,
         request: &ActionRequest,
+        terms: &Terms,
     ) -> Result<ActionAnswer, Refusal> {
+        terms.check_deadline()?;
         let line = self.line();
         let (value, duration) = (request.value as f32, Duration::from_millis(request.duration_ms));
         let answer = self.change(|thread, now| {
@@ -187,7 +110,9 @@ impl Service {
                 stamp: gateway.report.quote.stamp,
                 is_vouched_for: gateway.report.knows_its_actions || request.fresh,
             });
-            let ticket = thread.replica.handle_action(now, id, actuator, value, duration, heard)?;
+            let deadline = terms.deadline.map(|deadline| thread.clock.time_of(deadline));
+            let command = Command { actuator, value, duration };
+            let ticket = thread.replica.handle_action(now, id, command, heard, deadline)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
         action_answer(wait_for(answer).await.map_err(|error| self.refusal(error))?)
@@ -207,10 +132,14 @@ impl Service {
                 let point = self.line().catalog.point(id);
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
             }
-            Error::BatchSize | Error::TooLarge | Error::BadAction => Refusal::Invalid(words),
-            Error::Conflict | Error::Untraceable | Error::Condition(_) | Error::KeyReused => {
-                Refusal::Conflict(words)
+            Error::BatchSize | Error::TooLarge | Error::BadAction | Error::KeyReused => {
+                Refusal::Invalid(words)
             }
+            Error::Condition(id) => Refusal::Changed(format!(
+                "{} is not at the version given; nothing was changed, read it again",
+                self.line().catalog.point(id).name
+            )),
+            Error::Conflict | Error::Untraceable | Error::Overtaken => Refusal::Conflict(words),
             Error::Busy | Error::LedgerFull => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped
@@ -231,17 +160,12 @@ pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error>
     Some(thread.state(now)).filter(|&state| state != State::CatchingUp).ok_or(Error::CatchingUp)
 }
 
-/// The reading of our clock that adapters are told, and date their writes by.
-pub(super) fn uptime(now: Now) -> Duration {
-    now.local - LocalTime::default()
-}
-
 fn by_name(names: Vec<String>, (state, readings): (State, Vec<points::Reading>)) -> Readings {
     let readings = readings.into_iter().map(Reading::from);
     Readings { state, points: names.into_iter().zip(readings).collect() }
 }
 
-type Answer<T> = oneshot::Receiver<Result<T, Error>>;
+pub(super) type Answer<T> = oneshot::Receiver<Result<T, Error>>;
 
 pub(super) fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
     let (waiter, answer) = oneshot::channel();

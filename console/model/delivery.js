@@ -1,0 +1,71 @@
+// Takes a change to a line. A write whose outcome is open is repeated under its key, and so is made once at most.
+
+import { Refusal, change } from "./api.js";
+import { sleep } from "./tasks.js";
+
+/** @typedef {import("./line.js").Line} Line */
+
+/** Longer than a copy waits for a handover, and for a majority. */
+const [PATIENCE_MS, WRITES_PATIENCE_MS] = [5000, 3000];
+/** No repeat is begun later, since the operator may have changed their mind by then. */
+const REPEAT_FOR_MS = 4000;
+const PAUSE_MS = 200;
+/** How a copy says that a 503 has left everything as it was. */
+const UNCHANGED = /nothing (was|has) changed|catching up/;
+/** Every request under one key gets the same of these refusals. */
+const VERDICTS = [409, 412, 422];
+
+/** A change that no copy is known to have taken. */
+export class Failure extends Error {
+  /** @param {"refused" | "overtaken" | "unknown"} state @param {string} detail @param {number} status */
+  constructor(state, detail, status = 0) {
+    super(detail);
+    this.state = state;
+    this.status = status;
+  }
+}
+
+/**
+ * Gives the answer to a write, with the `copy` that gave it.
+ * @type {(line: Line, body: object, isWanted: () => boolean) => Promise<object>}
+ */
+export async function deliver(line, body, isWanted) {
+  const [key, until] = [crypto.randomUUID(), performance.now() + REPEAT_FOR_MS];
+  let [copy, doubt] = [line.source, /** @type {Failure | undefined} */ (undefined)];
+  while (isWanted()) {
+    const wasSurvivor = isSurvivor(line, copy);
+    try {
+      return { copy, ...(await deliverOnce(line, copy, "/v1/write", body, key)) };
+    } catch (error) {
+      if (!(error instanceof Failure) || VERDICTS.includes(error.status)) throw error;
+      if (!doubt && error.state !== "unknown") throw error;
+      doubt ??= error;
+    }
+    await sleep(PAUSE_MS);
+    copy = nextAfter(line, copy);
+    // A survivor does not know a majority's keys, nor a majority a survivor's.
+    if (wasSurvivor || isSurvivor(line, copy) || performance.now() > until) break;
+  }
+  throw doubt ?? new Failure("refused", "It was not sent.");
+}
+
+/** @type {(line: Line, copy: string | null, path: string, body: object, key?: string) => Promise<object>} */
+export async function deliverOnce(line, copy, path, body, key) {
+  if (!copy) throw new Failure("refused", "No copy can take it, so it was not sent.");
+  try {
+    return await change(line.roots[copy], path, { body, key, patience: key ? WRITES_PATIENCE_MS : PATIENCE_MS });
+  } catch (error) {
+    if (!(error instanceof Refusal)) throw new Failure("unknown", `copy ${copy} did not answer; it may or may not take effect`);
+    const state = error.status < 500 || UNCHANGED.test(error.message) ? "refused" : "unknown";
+    throw new Failure(error.status === 412 ? "overtaken" : state, error.message, error.status);
+  }
+}
+
+/** @type {(line: Line, copy: string | null) => boolean} */
+export const isSurvivor = (line, copy) => line.saidBy(copy)?.status.state === "survivor";
+
+/** @type {(line: Line, copy: string | null) => string | null} */
+function nextAfter(line, copy) {
+  const answering = line.copies.filter((it) => line.saidBy(it) && line.saidBy(it).status.state !== "catching_up");
+  return answering[(answering.indexOf(copy ?? "") + 1) % answering.length] ?? null;
+}

@@ -1,0 +1,38 @@
+//! What a client asks for beside a change itself: that it be made once, and in time.
+
+use std::time::Duration;
+
+use baton_model::{Deadline, LocalTime};
+use baton_os::clock::{self, SystemClock};
+use baton_points::LONGEST_WAIT;
+
+use super::Refusal;
+
+/// The headers of a change. Its times are moments of this process.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// The client's name for a write.
+    pub key: Option<String>,
+    /// By when it must be begun.
+    pub deadline: Option<Deadline>,
+    /// The same, from a client that has only said for how long it waits.
+    pub patience: Option<Deadline>,
+    /// From when its client may have given it up, and written something newer.
+    pub sent: Option<Deadline>,
+    /// For how long we waited to see whether the client would hang up. It counts against the wait for a majority.
+    pub held_back: Duration,
+}
+
+impl Terms {
+    /// By when a write that begins `now` must have its place in the order.
+    pub(super) fn last_moment(&self, clock: &SystemClock, now: LocalTime) -> LocalTime {
+        let limits = self.deadline.into_iter().chain(self.patience).map(|it| clock.time_of(it));
+        limits.fold(now + LONGEST_WAIT.saturating_sub(self.held_back), LocalTime::min)
+    }
+
+    /// Refuses a change that is too late.
+    pub fn check_deadline(&self) -> Result<(), Refusal> {
+        let has_passed = self.deadline.is_some_and(|it| clock::left_until(it).is_zero());
+        if has_passed { Err(Refusal::Late) } else { Ok(()) }
+    }
+}

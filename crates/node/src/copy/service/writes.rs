@@ -1,0 +1,160 @@
+//! Writes, from their names and terms to their answers.
+
+use std::time::Instant;
+
+use baton_api::{MAX_BATCH, State, WriteRequest, Written};
+use baton_model::{Now, PointId, PointKind};
+use baton_points::{self as points, Error, Version, Write};
+
+use super::keys::{FirstAnswer, key_of};
+use super::points::{Answer, enlist, open_state, wait_for};
+use super::{Refusal, Service, Terms};
+use crate::access::{Caller, Role};
+use crate::copy::change_log::{Change, Outcome};
+use crate::copy::point_thread::PointThread;
+
+/// What a condition is taken to name if its text is no version. No point ever has it.
+const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX);
+
+enum Begun {
+    Alone(Answer<points::Written>),
+    /// Under a key at a survivor. It says whether an earlier request had that.
+    Shared(FirstAnswer, bool),
+}
+
+impl Service {
+    /// Writes a batch, and waits until it is saved.
+    pub async fn write(
+        &self,
+        caller: &Caller,
+        request: WriteRequest,
+        terms: Terms,
+    ) -> Result<Written, Refusal> {
+        let batch = request.points.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
+        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
+        let roles = batch.iter().map(|&(point, _)| self.access().role_to_write(point));
+        let needs = roles.fold(Role::Operator, Role::max);
+        let outcome = |written: &points::Written| match written.version.to_string() {
+            version if written.is_repeat => Outcome::Repeated { version },
+            version if written.saved => Outcome::Saved { version },
+            version => Outcome::Unsaved { version },
+        };
+        let work = async {
+            let values =
+                batch.into_iter().map(|(point, value)| Ok((point, self.fit(point, value)?)));
+            let write = Write {
+                values: values.collect::<Result<_, Refusal>>()?,
+                conditions: self.conditions(&request)?,
+                key: terms.key.as_ref().map(|key| key_of(caller, key, &request)),
+                ..Write::default()
+            };
+            self.save(write, &terms).await
+        };
+        let change = Change::Write { points: &request.points };
+        let points::Written { version, saved, is_repeat } =
+            self.on_behalf_of(caller, needs, change, work, outcome).await?;
+        let version = version.to_string();
+        let versions = request.points.into_keys().map(|name| (name, version.clone()));
+        Ok(Written { saved, versions: versions.collect(), repeat: is_repeat })
+    }
+
+    /// A client's value, if its point takes it.
+    fn fit(&self, point: PointId, value: f64) -> Result<f64, Refusal> {
+        let catalog = &self.line().catalog;
+        if catalog.kind(point) != PointKind::Written {
+            return Err(self.refusal(Error::NotWritable(point)));
+        }
+        let refusal = |misfit| Refusal::Invalid(format!("{} {misfit}", catalog.point(point).name));
+        catalog.domain(point).admit(value).map_err(refusal)
+    }
+
+    fn conditions(&self, request: &WriteRequest) -> Result<Vec<(PointId, Version)>, Refusal> {
+        if request.conditions.len() > MAX_BATCH {
+            return Err(Refusal::Invalid(format!("a write takes at most {MAX_BATCH} conditions")));
+        }
+        let condition = |(name, version): (&String, &Option<String>)| {
+            let point = self.find(name)?;
+            if self.line().catalog.kind(point) != PointKind::Written {
+                return Err(Refusal::Invalid(format!(
+                    "{name}: only a written point can be a condition"
+                )));
+            }
+            let parse = |text| Version::parse(text).unwrap_or(NO_SUCH_VERSION);
+            Ok((point, version.as_deref().map_or(Version::INITIAL, parse)))
+        };
+        request.conditions.iter().map(condition).collect()
+    }
+
+    async fn save(&self, mut write: Write, terms: &Terms) -> Result<points::Written, Refusal> {
+        let (began, timeliness) = (Instant::now(), terms.check_deadline());
+        let result = loop {
+            let begun = self.change(|thread, now| {
+                write.deadline.get_or_insert_with(|| terms.last_moment(&thread.clock, now.local));
+                write.sent = terms.sent.map(|sent| thread.clock.time_of(sent).min(now.local));
+                self.begin(thread, now, write.clone())
+            });
+            break match begun {
+                Err(error) => Err(error),
+                Ok(Begun::Shared(first, is_repeat)) => first
+                    .get()
+                    .await
+                    .map(|it| points::Written { is_repeat: is_repeat || it.is_repeat, ..it }),
+                Ok(Begun::Alone(answer)) => match wait_for(Ok(answer)).await {
+                    // The replica has now seen the rival, and so can tell whether that is really newer.
+                    Err(Error::Overtaken) => continue,
+                    result => result,
+                },
+            };
+        };
+        self.lock().metrics.count_write(&result, began.elapsed());
+        if result == Err(Error::TooLate) {
+            timeliness?;
+        }
+        result.map_err(|error| self.refusal(error))
+    }
+
+    fn begin(&self, thread: &mut PointThread, now: Now, write: Write) -> Result<Begun, Error> {
+        let state = open_state(thread, now)?;
+        let mut keys = self.0.survivors_keys.lock().expect("a panic ends the process");
+        let key = write.key.clone();
+        if let Some(key) = &key
+            && let Some(first) = keys.first_with(key)?
+        {
+            return Ok(Begun::Shared(first, true));
+        }
+        let answer = self.hand_in(thread, now, write)?;
+        Ok(match key.filter(|_| state == State::Survivor) {
+            Some(key) => Begun::Shared(keys.remember(key, answer), false),
+            None => Begun::Alone(answer),
+        })
+    }
+
+    fn hand_in(
+        &self,
+        thread: &mut PointThread,
+        now: Now,
+        write: Write,
+    ) -> Result<Answer<points::Written>, Error> {
+        let line = self.line();
+        let deadline = line.timing.on_another_clock(line.timing.action_deadline);
+        let heard = |gateway| {
+            let view = thread.gateway(gateway, now).filter(|view| view.age < deadline)?;
+            Some(view.report.quote.stamp)
+        };
+        let heard: Vec<_> = line.roster().gateway_ids().map(heard).collect();
+        // Control would take these back. Anything else in the batch may be a stop, and must be saved.
+        let is_late = |&(point, value): &_| {
+            line.gateway_ordered_by(point, value).is_some_and(|at| heard[at.index()].is_none())
+        };
+        let batch = &write.values;
+        if !batch.is_empty()
+            && heard.contains(&None)
+            && batch.iter().all(is_late)
+            && !thread.replica.knows_key_of(&write)
+        {
+            return Err(Error::OrderTooLate);
+        }
+        let ticket = thread.replica.handle_write(now, write, &heard)?;
+        Ok(enlist(ticket, &mut thread.writes))
+    }
+}

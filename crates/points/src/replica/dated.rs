@@ -1,0 +1,48 @@
+//! Writes that say when their client sent them, since it may give one up at any time without hanging up.
+//!
+//! Such a write must replace nothing that began after it was sent. We judge what we know of when it comes, and
+//! drop it if a newer one comes through us. The log judges [what comes through the others](baton_log::Request::since).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{LocalTime, PointId};
+
+use crate::Ticket;
+
+/// No client gives up sooner. It also covers the time that we take to hear of a write which was saved just before.
+const LEAST_WAIT: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Dated {
+    /// By point, the latest time at which a write of it may have been sent.
+    newest: Vec<LocalTime>,
+    open: BTreeMap<Ticket, (LocalTime, Vec<PointId>)>,
+}
+
+impl Dated {
+    pub fn note(&mut self, point: PointId, sent: LocalTime) {
+        self.newest.resize(self.newest.len().max(point.index() + 1), LocalTime::default());
+        self.newest[point.index()] = sent.max(self.newest[point.index()]);
+    }
+
+    pub fn is_overtaken(&self, sent: LocalTime, points: &[PointId]) -> bool {
+        points.iter().any(|it| self.newest.get(it.index()) > Some(&(sent + LEAST_WAIT)))
+    }
+
+    pub fn open(&mut self, ticket: Ticket, sent: LocalTime, points: Vec<PointId>) {
+        self.open.insert(ticket, (sent, points));
+    }
+
+    pub fn close(&mut self, ticket: Ticket) {
+        self.open.remove(&ticket);
+    }
+
+    /// The open writes that a write of these points, which are sorted, is newer than.
+    pub fn older_than(&self, sent: LocalTime, points: &[PointId]) -> Vec<Ticket> {
+        let is_older = |(theirs, of): &(LocalTime, Vec<PointId>)| {
+            *theirs + LEAST_WAIT < sent && of.iter().any(|it| points.binary_search(it).is_ok())
+        };
+        self.open.iter().filter(|it| is_older(it.1)).map(|it| *it.0).collect()
+    }
+}
