@@ -30,6 +30,9 @@ struct Arguments {
     /// The bytes a second of each line's healthy log for which the congested queue is sized. With none, the log has only its headroom.
     #[arg(long, default_value_t = 0.0)]
     sized_for: f64,
+    /// Only the networks whose names contain this.
+    #[arg(long, default_value = "")]
+    on: String,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -56,7 +59,7 @@ struct Figures {
 }
 
 fn main() {
-    let Arguments { table, copies, seeds, sized_for } = Arguments::parse();
+    let Arguments { table, copies, seeds, sized_for, on } = Arguments::parse();
     let mut congested = Conditions::congested(HEALTHY_RATE + sized_for);
     congested.queue.iter_mut().for_each(|queue| queue.others = HEALTHY_RATE * 59.0);
     println!(
@@ -68,6 +71,9 @@ fn main() {
         ("congested", congested),
         ("queue full", Conditions::SATURATED),
     ] {
+        if !name.contains(&on) {
+            continue;
+        }
         let measure = |seed| match table {
             Table::Writes => writes(copies, network, seed),
             Table::Points => points(copies, network, seed),

@@ -26,12 +26,14 @@
 
 pub mod disk;
 
+mod belief;
 mod effect;
 mod entry;
 mod fetch;
 mod history;
 mod message;
 mod node;
+mod pace;
 mod peers;
 mod position;
 mod quorum;

@@ -179,7 +179,7 @@ pub(crate) struct Entries {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Proposal {
     pub id: RequestId,
-    /// A large request has gone ahead.
+    /// None if it is large and has gone ahead, or is in the log already.
     pub request: Option<Arc<Request>>,
     /// The latest number that its copy had heard before it last saw the client waiting.
     pub seen: u64,

@@ -12,11 +12,14 @@ use baton_wire::{HEARTBEAT, Health, LinkTable};
 
 use crate::entry::size_of;
 use crate::message::{Body, Message, News, ROOM, Route};
+use crate::pace::Pace;
 use crate::timer::{Repeat, Timer};
 use crate::{Effect, Subject};
 
 /// A few very late answers leave a link's timeout long for seconds, in which a request could not be repeated in time.
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(400);
+
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// One life of a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +44,10 @@ struct Peer {
     probes: usize,
     /// Its question, if that came straight from it and is still to be answered.
     echo: Option<Stamp>,
-    /// Whether a question of its own came through another copy, and is still to be answered.
-    asked_by_detour: bool,
+    /// The copies through which a question of its own came that is still to be answered.
+    asked_through: Copies,
+    /// The last copy that passed on anything of its own.
+    heard_through: Option<CopyId>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +63,7 @@ pub(crate) struct Peers {
     me: Life,
     roster: Roster,
     links: LinkTable,
+    pub pace: Pace,
     peers: Vec<Peer>,
     letters: Vec<Letter>,
     relayed: Vec<(CopyId, Message)>,
@@ -67,7 +73,15 @@ impl Peers {
     pub fn new(me: Life, roster: Roster) -> Self {
         let peers = vec![Peer::default(); roster.copies.into()];
         let (letters, relayed) = Default::default();
-        Self { me, roster, links: LinkTable::default(), peers, letters, relayed }
+        Self {
+            me,
+            roster,
+            links: LinkTable::default(),
+            pace: Pace::new(me.copy, roster),
+            peers,
+            letters,
+            relayed,
+        }
     }
 
     pub fn others(&self) -> impl Iterator<Item = CopyId> + Clone + use<> {
@@ -103,11 +117,16 @@ impl Peers {
     }
 
     pub fn timeout(&self, copy: CopyId) -> Duration {
-        self.links.link(copy).timeout().min(LONGEST_TIMEOUT)
+        self.links.link(copy).prompt_timeout().min(LONGEST_TIMEOUT)
     }
 
     pub fn least_timeout(&self) -> Duration {
         self.others().map(|copy| self.timeout(copy)).min().unwrap_or(LONGEST_TIMEOUT)
+    }
+
+    /// An election's messages are small and everything waits for them, so they are repeated sooner, but not into a queue.
+    pub fn election_timeout(&self) -> Duration {
+        self.least_timeout().min(ELECTION_TIMEOUT.max(self.pace.round_trip()))
     }
 
     /// How long a rival of that copy leaves it, when it may be about to show itself as a candidate or a leader.
@@ -159,6 +178,7 @@ impl Peers {
         match message.echo.and_then(|echo| echo.age(self.me.boot, now)) {
             Some(age) => {
                 link.note_answer(now, now - age);
+                self.pace.note_answer(now, from, age);
                 let known = &mut self.peers[from.index()].answered_by;
                 *known = known.filter(|it| it.1 > now - age).or(Some((hop.boot, now - age)));
             }
@@ -176,7 +196,10 @@ impl Peers {
             }
             Route::From(copy, boot) => {
                 self.hear(now, Life { copy, boot });
-                self.peers[copy.index()].asked_by_detour |= message.is_question;
+                self.peers[copy.index()].heard_through = Some(from);
+                if message.is_question {
+                    self.peers[copy.index()].asked_through.insert(from);
+                }
                 Life { copy, boot }
             }
         };
@@ -200,7 +223,7 @@ impl Peers {
         for copy in self.others() {
             self.probe(timer, copy);
             let is_due = timer.has_come(self.links.link(copy).next_heartbeat());
-            let is_owed = self.peers[copy.index()].asked_by_detour;
+            let is_owed = !self.peers[copy.index()].asked_through.is_empty();
             match self.letters.iter_mut().find(|it| it.to == copy && subject(&it.body).is_none()) {
                 Some(letter) => letter.is_question |= is_due,
                 None if is_due => self.ask(copy, Body::Ping),
@@ -230,14 +253,14 @@ impl Peers {
             self.emit(now, to, Message { sent, ..message }, effects);
         }
         for copy in self.others() {
-            self.peers[copy.index()].asked_by_detour = false;
+            self.peers[copy.index()].asked_through = Copies::default();
             if self.peers[copy.index()].echo.is_some() {
                 self.emit(now, copy, direct(false, Body::Ping), effects);
             }
             let link = self.links.link(copy);
             timer.has_come(link.next_heartbeat());
             if link.late_since().is_some() {
-                let timeout = self.timeout(copy);
+                let timeout = self.probe_timeout(timer, copy);
                 let probe = self.peers[copy.index()].probe.get_or_insert(Repeat::begun(timer));
                 probe.poll(timer, timeout);
             }
@@ -246,7 +269,7 @@ impl Peers {
 
     /// Otherwise a lost heartbeat would count as a lateness of 300 ms, and make the link as patient as it can be.
     fn probe(&mut self, timer: &Timer, to: CopyId) {
-        let timeout = self.timeout(to);
+        let timeout = self.probe_timeout(timer, to);
         let (link, probe) = (self.links.link(to), &mut self.peers[to.index()].probe);
         probe.take_if(|_| link.late_since().is_none());
         if probe.as_mut().and_then(|it| it.poll(timer, timeout)).is_some() {
@@ -255,23 +278,31 @@ impl Peers {
         }
     }
 
-    fn detours(&self, timer: &Timer, letter: &Letter) -> Copies {
-        let is_cut = self.is_suspect(timer.now.local, letter.to) && !self.is_lost(timer, letter.to);
-        let is_reply =
-            self.peers[letter.to.index()].asked_by_detour && subject(&letter.body).is_none();
+    /// One that is lost will show itself when it is back.
+    fn probe_timeout(&self, timer: &Timer, copy: CopyId) -> Duration {
+        let timeout = self.timeout(copy);
+        if self.is_lost(timer, copy) { (timeout * 4).min(HEARTBEAT).max(timeout) } else { timeout }
+    }
 
-        let is_usable =
-            |&copy: &CopyId| copy != letter.to && !self.is_suspect(timer.now.local, copy);
-        let usable = self.others().filter(is_usable);
-        if is_cut || is_reply {
-            return usable.collect();
+    /// Each hop is a question that may itself be lost. Through all at once, they would breed on a lossy network.
+    fn detours(&self, timer: &Timer, letter: &Letter) -> Copies {
+        let (now, peer) = (timer.now.local, &self.peers[letter.to.index()]);
+        if !peer.asked_through.is_empty() && subject(&letter.body).is_none() {
+            return peer.asked_through;
         }
-        if !letter.is_probe {
+        let link = self.links.link(letter.to);
+        let is_cut = self.is_suspect(now, letter.to) && !self.is_lost(timer, letter.to);
+        let is_unusually_late =
+            link.late_since().is_some_and(|it| now - it >= link.patience(now) / 3);
+        if !(is_cut || letter.is_probe && is_unusually_late) {
             return Copies::default();
         }
-        // Each hop is a question that may itself be lost. Through all at once, probes would breed on a lossy network.
-        let turn = self.peers[letter.to.index()].probes % usable.clone().count().max(1);
-        usable.skip(turn).take(1).collect()
+        let usable = self.others().filter(|&it| it != letter.to && !self.is_suspect(now, it));
+        let proven = usable.clone().find(|&it| !letter.is_probe && peer.heard_through == Some(it));
+        proven
+            .or_else(|| usable.clone().nth(peer.probes % usable.count().max(1)))
+            .into_iter()
+            .collect()
     }
 
     fn emit(

@@ -48,6 +48,13 @@ impl InSync {
         Self { old: copies, new: copies }
     }
 
+    /// Whether a line of this size could draw a quorum from it.
+    pub(crate) fn fits(self, roster: Roster) -> bool {
+        let all = roster.copy_ids().collect();
+        self.is_quorum(roster, all)
+            && [self.old, self.new].iter().all(|it| it.without(all).is_empty())
+    }
+
     pub(crate) fn contains(self, copy: CopyId) -> bool {
         self.old.contains(copy) || self.new.contains(copy)
     }

@@ -31,6 +31,8 @@ const LONGEST_REST: Duration = Duration::from_millis(400);
 #[derive(Clone, Debug)]
 pub struct Pacer {
     window: f64,
+    /// What an arrival adds to it, by the last round trip.
+    growth: f64,
     rests_until: Option<LocalTime>,
     /// The newest sending that anybody has answered quickly. Whatever went before it was in no queue of ours.
     passed: LocalTime,
@@ -47,6 +49,7 @@ impl Default for Pacer {
     fn default() -> Self {
         Self {
             window: FIRST_WINDOW,
+            growth: 1.0,
             rests_until: None,
             passed: LocalTime::default(),
             paths: BTreeMap::new(),
@@ -57,11 +60,18 @@ impl Default for Pacer {
 impl Pacer {
     /// A datagram that this has let go has arrived. The sender never has more than `most` on their way.
     pub fn note_arrival(&mut self, now: LocalTime, at: NodeId, round_trip: Duration, most: usize) {
-        let watch = self.note_sample(now, at, round_trip);
-        if !watch.has_queue() {
-            let growth = (1.0 - round_trip.div_duration_f64(watch.limit())).max(LEAST_GROWTH);
-            self.window = (self.window + growth).min(most as f64);
-        }
+        self.note_sample(now, at, round_trip);
+        self.grow(1.0, most);
+    }
+
+    /// The same for so many datagrams whose own round trips are not known, as when their answers wait for a disk.
+    pub fn grow(&mut self, datagrams: f64, most: usize) {
+        self.window = (self.window + self.growth * datagrams).min(most as f64);
+    }
+
+    /// How many datagrams may be on their way, for a sender that never rests.
+    pub fn window(&self) -> usize {
+        self.window as usize
     }
 
     /// Anything else has been answered. A slow answer that a quick one has overtaken shows at most a queue on
@@ -83,8 +93,7 @@ impl Pacer {
         }
     }
 
-    /// Returns what that path now shows.
-    fn note_sample(&mut self, now: LocalTime, from: NodeId, sample: Duration) -> QueueWatch {
+    fn note_sample(&mut self, now: LocalTime, from: NodeId, sample: Duration) {
         self.note_passage(now - sample, sample);
         let Path { watch, samples } = self.paths.entry(from).or_default();
         samples.push_front((now, sample));
@@ -92,12 +101,12 @@ impl Pacer {
         let recent = samples.iter().filter(|&&(at, _)| now - at < SAMPLES.1);
         let round_trip = recent.map(|&(_, took)| took).fold(sample, Duration::min);
         watch.note(now, round_trip);
-        let watch = *watch;
+        self.growth = (1.0 - sample.div_duration_f64(watch.limit())).max(LEAST_GROWTH);
         if watch.has_queue() {
+            self.growth = 0.0;
             let rest = round_trip.saturating_sub(watch.limit()) * RESTS_PER_DELAY;
             (self.window, self.rests_until) = (1.0, Some(now + rest.min(LONGEST_REST)));
         }
-        watch
     }
 
     /// The longest of the round trips that have just been seen, since one queue may hold them all.
@@ -108,7 +117,7 @@ impl Pacer {
 
     /// Whether one more datagram may join so many that are on their way to peers that answer.
     pub fn has_room(&self, in_flight: usize) -> bool {
-        self.rests_until.is_none() && in_flight < self.window as usize
+        self.rests_until.is_none() && in_flight < self.window()
     }
 
     /// Call this at the [deadline](Self::deadline), and when there is nothing more to send.

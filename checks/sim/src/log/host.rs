@@ -148,7 +148,7 @@ impl Host {
             replica: Replica::new(self.options, self.copy, boot, recovered, Now::default()),
             store,
             in_flight: None,
-            transport: ReliableTransport::default(),
+            transport: ReliableTransport::paced(),
             life: self.lives,
             lives: BTreeMap::new(),
             calls: BTreeMap::new(),

@@ -181,8 +181,6 @@ fn a_token_that_has_reseeded_the_line_excuses_no_second_election() {
 #[test]
 fn a_copy_that_must_fetch_entries_on_a_lossy_network_serves_soon_after_the_last_fault() {
     for seed in [304_242, 321_195] {
-        baton_known::still_fails("the-logs-fetch-can-be-slow", "CatchingUp", || {
-            baton_sim::log::run(seed, false);
-        });
+        baton_sim::log::run(seed, false);
     }
 }

@@ -6,7 +6,6 @@
 
 use baton_model::{BootId, CopyId, LocalTime};
 
-use super::ELECTION_TIMEOUT;
 use crate::fetch::Need;
 use crate::history::Run;
 use crate::message::{Body, Promise};
@@ -144,7 +143,7 @@ impl Candidate {
     }
 
     fn ask(&mut self, node: &mut Node) {
-        let timeout = node.peers.least_timeout().min(ELECTION_TIMEOUT);
+        let timeout = node.peers.election_timeout();
         if self.repeat.poll(&node.timer, timeout).is_some() {
             let elect = Body::Elect { view: self.view, serial: self.serial };
             node.peers.others().for_each(|copy| node.peers.ask(copy, elect.clone()));

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
-use super::ELECTION_TIMEOUT;
 use crate::fetch::Need;
 use crate::history::Run;
 use crate::message::{Ack, Append, Body, Invitation, Membership, News, Question, Rank};
-use crate::node::{Node, TERM_OF_GRACE};
+use crate::node::{CYCLE, Node, TERM_OF_GRACE};
 use crate::peers::Life;
 use crate::quorum::{Standing, Voter};
 use crate::timer::{Repeat, Sending};
@@ -57,6 +56,8 @@ struct Following {
     /// The last entry that it has sent without a request that we lack.
     hollow: u64,
     acknowledged: Option<Mark>,
+    /// Our request for another view.
+    petition: Repeat,
     /// Who waits for our word.
     tell: Copies,
 }
@@ -333,10 +334,12 @@ impl Following {
         } else if self.start(node).is_some() {
             Membership::Joining
         } else {
-            Membership::Barred {
-                promised: view,
-                wants_view: self.has_the_bulk && self.invitation.is_some(),
+            let wants_view = self.has_the_bulk && self.invitation.is_some();
+            let timeout = node.peers.timeout(view.leader()).max(CYCLE);
+            if wants_view && self.petition.poll(&node.timer, timeout).is_some() {
+                self.tell.insert(view.leader());
             }
+            Membership::Barred { promised: view, wants_view }
         };
         let tell = std::mem::take(&mut self.tell);
         for copy in node.peers.others().filter(|&copy| tell.contains(copy)) {
@@ -371,7 +374,7 @@ impl Canvass {
             return Some((above, trust));
         }
 
-        self.repeat.poll(&node.timer, node.peers.least_timeout().min(ELECTION_TIMEOUT))?;
+        self.repeat.poll(&node.timer, node.peers.election_timeout())?;
         let pre_vote = Body::PreVote {
             question: self.question,
             promised: node.label.promised,

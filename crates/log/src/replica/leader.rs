@@ -86,7 +86,7 @@ impl Leader {
         self.follower(copy).into_iter().for_each(Progress::remind);
     }
 
-    pub fn take_ack(&mut self, node: &Node, from: Life, Ack { view, membership }: Ack) {
+    pub fn take_ack(&mut self, node: &mut Node, from: Life, Ack { view, membership }: Ack) {
         if view != self.view {
             return;
         }

@@ -25,6 +25,7 @@ use baton_wire::LinkTable;
 use self::candidate::Candidate;
 use self::follower::Follower;
 use self::leader::{End, Leader};
+use crate::belief::Belief;
 use crate::fetch::{self, Fetcher, Need};
 use crate::message::{Body, Entries, News, Question};
 use crate::node::Node;
@@ -38,14 +39,12 @@ use crate::{
     Register, Request, State, Ticket, Trust, View,
 };
 
-/// An election's messages are small and everything waits for them, so they are repeated at least this often.
-const ELECTION_TIMEOUT: Duration = Duration::from_millis(50);
-
 /// One copy's log.
 #[derive(Clone, Debug)]
 pub struct Replica {
     node: Node,
     role: Role,
+    belief: Belief,
     requests: Requests,
     unsaved: Unsaved,
     fetcher: Fetcher,
@@ -111,6 +110,7 @@ impl Replica {
         };
         Self {
             role: Role::Follower(Follower::new(&node, Duration::ZERO)),
+            belief: Belief::new(now.local, label.promised, node.history.tip(), node.history.time()),
             node,
             requests: Requests::default(),
             unsaved: Unsaved::new(unsaved),
@@ -141,6 +141,9 @@ impl Replica {
     /// Takes a message from another copy.
     pub fn handle_message(&mut self, now: Now, from: CopyId, message: Message) {
         self.handle_timeout(now);
+        if !self.belief.admits(now.local, self.node.roster(), &message) {
+            return;
+        }
         let Some((from, news, body)) = self.node.peers.receive(now.local, from, message) else {
             return;
         };
@@ -298,6 +301,12 @@ impl Replica {
     /// Names the copy that drives, which is then sent every commit at once.
     pub fn set_holder(&mut self, holder: Option<CopyId>) {
         self.node.holder = holder;
+    }
+
+    /// The leases need the network for so long. On a link that may be narrow, only one datagram of requests or
+    /// entries is then on its way to each peer.
+    pub fn make_room(&mut self, now: Now, span: Duration) {
+        self.node.peers.pace.make_room(now.local + span);
     }
 
     /// Lets an election of ours ask less of its voters, if it must. That opens a new [branch](View::branch).

@@ -10,7 +10,7 @@ use crate::node::{CYCLE, Node};
 use crate::timer::Repeat;
 use crate::writes::Moment;
 
-/// The bytes of entries that may be on their way to one follower.
+/// No more bytes of entries are on their way to one follower, however quick its link.
 const WINDOW: usize = 16 * ROOM;
 
 /// What an entry takes in a message, if its request has gone ahead.
@@ -93,7 +93,7 @@ impl Progress {
         self.needs_reminder = true;
     }
 
-    pub fn take_ack(&mut self, node: &Node, boot: BootId, membership: Membership) {
+    pub fn take_ack(&mut self, node: &mut Node, boot: BootId, membership: Membership) {
         let Membership::Joined { held, synced } = membership else {
             self.needs_reminder |= self.member.take_if(|member| *member != boot).is_some();
             self.is_barred = membership != Membership::Joining;
@@ -108,6 +108,8 @@ impl Progress {
         (self.is_barred, self.heard_at) = (false, node.now());
         self.held = self.held.max(held.min(node.history.tip().index()));
         self.sent = self.sent.max(self.held);
+        let arrived = node.history.after(before.1).take((self.held - before.1) as usize);
+        node.peers.pace.note_arrival(self.copy, arrived.map(size_as_sent).sum());
         // An acknowledgement counts for good, even if its copy has since lost its disk.
         let synced = synced.filter(|&it| node.history.contains(it)).map(|it| it.index());
         self.synced = self.synced.max(synced.filter(|&it| it >= self.invitation.start));
@@ -138,7 +140,9 @@ impl Progress {
         if is_late || is_idle {
             self.sent = self.held;
             self.send(node, view, moment, urgency, true);
-        } else if self.needs_reminder || has_news && is_due() {
+        } else if self.needs_reminder
+            || has_news && is_due() && node.peers.pace.has_turn(&node.timer, self.copy)
+        {
             self.send(node, view, moment, urgency, false);
             while self.member.is_some() && self.has_more(node) {
                 self.send(node, view, moment, urgency, false);
@@ -153,12 +157,14 @@ impl Progress {
     }
 
     /// Whether there are entries to send, and room for them.
-    fn has_more(&self, node: &Node) -> bool {
+    fn has_more(&self, node: &mut Node) -> bool {
         let in_flight = node.history.after(self.held).take((self.sent - self.held) as usize);
+        let in_flight = in_flight.map(size_as_sent).sum();
         self.takes_entries(node)
             && self.sent < node.history.tip().index()
             && node.history.mark_at(self.held).is_some()
-            && in_flight.map(size_as_sent).sum::<usize>() < WINDOW
+            && in_flight < WINDOW
+            && node.peers.pace.has_room(node.timer.now.local, self.copy, in_flight)
     }
 
     /// Sends one datagram. If there is room, it repeats every entry that is not acknowledged, which
@@ -214,6 +220,7 @@ impl Progress {
         }
         (self.told, self.sent_at, self.needs_reminder) =
             (history.committed().index(), node.now(), false);
+        node.peers.pace.take_turn(self.sent_at, self.copy);
         match is_question {
             true => node.peers.ask(self.copy, Body::Append(append)),
             false => node.peers.send(self.copy, Body::Append(append)),

@@ -238,6 +238,8 @@ impl State {
     /// Whether it can be a state of a line of this size.
     pub(crate) fn fits(&self, roster: Roster) -> bool {
         self.sessions.len() == usize::from(roster.copies)
+            && self.in_sync.fits(roster)
+            && self.names.values().all(|&it| self.cell(it).is_some())
     }
 
     /// The verdict on a request that its copy may still wait for.

@@ -28,6 +28,9 @@ const LARGEST_REQUEST: usize = 512 << 10;
 const MOST_BYTES: usize = LARGEST_REQUEST;
 const MOST_REQUESTS: usize = 1_024;
 
+/// Requests of up to so many bytes, such as a stop, wait for no larger ones.
+const SMALL: usize = 160;
+
 /// What a proposal adds to its request, at most.
 const PROPOSAL_BYTES: usize = 56;
 
@@ -83,6 +86,7 @@ struct Attempt {
     holders: Copies,
     /// The number that the leader drew for this request.
     own: Option<u64>,
+    is_forwarded: bool,
     is_in_our_log: bool,
 }
 
@@ -184,13 +188,14 @@ impl Requests {
     pub fn forward(&mut self, node: &mut Node, moment: Moment) -> (u64, Vec<Proposal>) {
         let (leader, view) = (moment.view.leader(), moment.view);
         let Some(&oldest_open) = self.open.keys().next() else { return Default::default() };
-        for id in node.history.uncommitted().filter_map(|it| it.entry.id()) {
+        for id in
+            node.history.uncommitted().filter_map(|it| it.entry.id()).filter(|_| node.is_in(view))
+        {
             if let Some((attempt, repeat)) = self.attempt(id).filter(|it| !it.0.is_in_our_log) {
                 (attempt.is_in_our_log, *repeat) = (true, Repeat::begun(&node.timer));
             }
         }
-        let due = self.open.values_mut().filter_map(|open| open.propose(node, moment));
-        let due: Vec<_> = due.collect();
+        let due = self.take_due(node, moment);
         if leader == node.me.copy {
             return (oldest_open, due.into_iter().map(|it| it.0).collect());
         }
@@ -205,17 +210,73 @@ impl Requests {
         }
         Default::default()
     }
+
+    /// The proposals that are due, with their sizes, as far as the pace allows.
+    fn take_due(&mut self, node: &mut Node, moment: Moment) -> Vec<(Proposal, usize)> {
+        let (leader, mut due) = (moment.view.leader(), Vec::new());
+        if leader != node.me.copy && !node.peers.pace.has_turn(&node.timer, leader) {
+            return due;
+        }
+        let mut in_flight = InFlight::default();
+        self.open
+            .values()
+            .filter(|it| it.is_in_flight(moment.view))
+            .for_each(|it| in_flight.add(it));
+        for open in self.open.values_mut().filter(|it| matches!(it.stage, Stage::Proposing(_))) {
+            let is_new = !open.is_in_flight(moment.view);
+            if is_new
+                && !node.peers.pace.has_room(node.timer.now.local, leader, in_flight.ahead_of(open))
+            {
+                continue;
+            }
+            due.extend(open.propose(node, moment));
+            if is_new && open.is_in_flight(moment.view) {
+                in_flight.add(open);
+            }
+        }
+        if !due.is_empty() {
+            node.peers.pace.take_turn(node.timer.now.local, leader);
+        }
+        due
+    }
+}
+
+/// The bytes of the requests that have been forwarded and are not committed.
+#[derive(Default)]
+struct InFlight {
+    small: usize,
+    all: usize,
+}
+
+impl InFlight {
+    fn add(&mut self, open: &Open) {
+        self.all += open.size_as_sent();
+        self.small += if open.size <= SMALL { open.size_as_sent() } else { 0 };
+    }
+
+    fn ahead_of(&self, open: &Open) -> usize {
+        if open.size <= SMALL { self.small } else { self.all }
+    }
 }
 
 impl Open {
-    fn answer(&mut self, node: &Node, doubters: &mut Copies) -> Option<Result<Verdict, Error>> {
-        let is_ours = |copy| node.peers.news(copy).open.branch() == self.branch;
+    fn is_in_flight(&self, view: View) -> bool {
+        matches!(&self.stage, Stage::Proposing(it) if it.view == view && it.is_forwarded)
+    }
+
+    fn size_as_sent(&self) -> usize {
+        PROPOSAL_BYTES + if self.size > LARGE { 0 } else { self.size }
+    }
+
+    fn answer(&mut self, node: &mut Node, doubters: &mut Copies) -> Option<Result<Verdict, Error>> {
         let is_given_up = node.label.promised.branch() != self.branch || node.label.loss.is_some();
-        if let (Stage::Proposing(_), Some(verdict)) =
+        if let (Stage::Proposing(attempt), Some(verdict)) =
             (&self.stage, node.history.state().verdict(self.id))
         {
+            node.peers.pace.note_arrival(attempt.view.leader(), self.size_as_sent());
             (self.stage, self.repeat) = (Stage::Committed(verdict), Repeat::begun(&node.timer));
         }
+        let is_ours = |copy| node.peers.news(copy).open.branch() == self.branch;
         if let (Stage::Committed(verdict), false) = (&self.stage, is_given_up) {
             let knows = |copy| {
                 is_ours(copy) && node.peers.news(copy).committed.index() >= verdict.position.index
@@ -256,14 +317,14 @@ impl Open {
         {
             return None;
         }
-        self.was_forwarded = true;
+        (self.was_forwarded, attempt.is_forwarded) = (true, true);
         let proposal = Proposal {
             id: self.id,
-            request: (!is_large).then(|| self.request.clone()),
+            request: (!is_large && !attempt.is_in_our_log).then(|| self.request.clone()),
             seen: moment.number.max(attempt.own.unwrap_or(0)),
 
             deadline: moment.stamp_before(self.deadline),
         };
-        Some((proposal, PROPOSAL_BYTES + if is_large { 0 } else { self.size }))
+        Some((proposal, self.size_as_sent()))
     }
 }

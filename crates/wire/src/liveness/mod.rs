@@ -34,6 +34,9 @@ const MEAN_ANSWERS: u32 = 8;
 /// What is assumed of a link that has never answered.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// No jitter makes a usual answer take so many times as long as a quick one.
+const MOST_JITTER: u32 = 32;
+
 /// The present round trip is that of so many links.
 const TIMED_LINKS: usize = 3;
 
@@ -207,7 +210,13 @@ impl PeerLink {
         self.usual_answer().unwrap_or(FIRST_TIMEOUT).max(LEAST_TIMEOUT)
     }
 
-    /// The same without its floor, once there has been an answer.
+    /// The same for a link that is seldom timed, whose means would remember a stall for seconds.
+    pub fn prompt_timeout(&self) -> Duration {
+        let lately = self.latest.map(|(_, [last, before])| last.min(before) * MOST_JITTER);
+        self.timeout().min(lately.unwrap_or(Duration::MAX)).max(LEAST_TIMEOUT)
+    }
+
+    /// The timeout without its floor, once there has been an answer.
     pub fn usual_answer(&self) -> Option<Duration> {
         self.estimate.map(|(mean, deviation)| mean + deviation * DEVIATIONS)
     }

@@ -184,7 +184,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     }
 
     fn timeout(&self) -> Duration {
-        self.link.round_trip().map_or(self.first_timeout, |_| self.link.timeout())
+        self.link.round_trip().map_or(self.first_timeout, |_| self.link.prompt_timeout())
     }
 
     /// For how long a piece that has been overtaken may still come.

@@ -1,0 +1,103 @@
+//! How much the log may send, so that it leaves the network to the leases.
+//!
+//! Requests and entries have a [window](Pacer) of bytes for each peer, which a burst cannot exceed. Most of a busy
+//! line's bytes are headers and answers, though. So they also go only a few times in each round trip: the longer a
+//! queue grows, the more of them share a datagram. Elections, surveys and answers never wait.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_model::{CopyId, LocalTime, Roster};
+use baton_wire::Pacer;
+
+use crate::message::ROOM;
+use crate::node::CYCLE;
+use crate::timer::Timer;
+
+/// Jitter delays some datagrams, and a queue all. So the network's round trip is the least of so many.
+const SAMPLES: usize = 8;
+
+/// A link that could be filled would delay some of those answers by more than this.
+const QUICK: Duration = Duration::from_millis(3);
+
+/// No window has more datagrams.
+const MOST: usize = 512;
+
+/// All peers together get so many turns in a round trip.
+const TURNS: u32 = 4;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Pace {
+    me: CopyId,
+    /// By copy. Our own is for the requests that we append ourselves.
+    lanes: Vec<Lane>,
+    round_trips: VecDeque<Duration>,
+    /// Until then every window is one datagram.
+    yields_until: LocalTime,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Lane {
+    pacer: Pacer,
+    /// When it was last sent requests or entries, and when they last filled its window.
+    turn: LocalTime,
+    filled_at: Option<LocalTime>,
+}
+
+impl Pace {
+    pub fn new(me: CopyId, roster: Roster) -> Self {
+        let (round_trips, yields_until) = Default::default();
+        Self { me, lanes: vec![Lane::default(); roster.copies.into()], round_trips, yields_until }
+    }
+
+    pub fn note_answer(&mut self, now: LocalTime, from: CopyId, round_trip: Duration) {
+        self.round_trips.truncate(SAMPLES - 1);
+        self.round_trips.push_front(round_trip);
+        for lane in [from, self.me] {
+            self.lanes[lane.index()].pacer.note_round_trip(now, from.into(), round_trip);
+        }
+    }
+
+    pub fn make_room(&mut self, until: LocalTime) {
+        self.yields_until = self.yields_until.max(until);
+    }
+
+    /// Whether a burst could fill some link.
+    pub fn may_be_narrow(&self) -> bool {
+        self.round_trips.iter().any(|&it| it > QUICK)
+    }
+
+    /// What the network itself takes.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips.iter().min().copied().filter(|&it| it > QUICK).unwrap_or_default()
+    }
+
+    /// Whether that copy may be sent requests or entries now.
+    pub fn has_turn(&self, timer: &Timer, to: CopyId) -> bool {
+        let spacing = (self.round_trip() * (self.lanes.len() as u32 - 1) / TURNS).min(CYCLE);
+        timer.has_come(self.lanes[to.index()].turn + spacing)
+    }
+
+    pub fn take_turn(&mut self, now: LocalTime, to: CopyId) {
+        self.lanes[to.index()].turn = now;
+    }
+
+    /// Whether more may join so many bytes that are on their way to that copy.
+    pub fn has_room(&mut self, now: LocalTime, to: CopyId, in_flight: usize) -> bool {
+        let (may_be_narrow, lane) = (self.may_be_narrow(), &mut self.lanes[to.index()]);
+        let is_idle = lane.filled_at.take_if(|&mut at| now - at > CYCLE * 10).is_some();
+        lane.pacer.handle_timeout(now, is_idle);
+        let window = if now < self.yields_until { 1 } else { lane.pacer.window() };
+        let has_room = !may_be_narrow || in_flight < window * ROOM;
+        lane.filled_at = lane.filled_at.max((!has_room).then_some(now));
+        has_room
+    }
+
+    /// So many bytes have arrived. A window that is not being used shows nothing, and does not grow.
+    pub fn note_arrival(&mut self, at: CopyId, bytes: usize) {
+        let lane = &mut self.lanes[at.index()];
+        if lane.filled_at.is_some() {
+            lane.pacer.grow(bytes as f64 / ROOM as f64, MOST);
+        }
+    }
+}
