@@ -16,6 +16,8 @@ use crate::{Event, InSync, View};
 
 /// While so many bytes are uncommitted, requests are ignored. Their copies send them again.
 const MOST_UNCOMMITTED: usize = 1 << 20;
+/// A view lasts for so many timeouts, or for a second, before it is ended for a restarted copy. An election takes four.
+const LEAST_TERM_TIMEOUTS: u32 = 25;
 
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
@@ -193,8 +195,9 @@ impl Leader {
         let is_heard = |it: &&Progress| !node.timer.has_come(it.heard_at() + TERM_OF_GRACE);
         let heard = self.followers.iter().filter(is_heard).map(|it| it.copy).chain([node.me.copy]);
         let has_quorum = node.in_sync().is_quorum(node.roster(), heard.collect());
-        // So a copy that keeps restarting costs an election a second at most.
-        if !self.petitions.is_empty() && node.timer.has_come(self.since + TERM_OF_GRACE) {
+        // So a copy that keeps restarting leaves most of the time for writes.
+        let least_term = (node.peers.least_timeout() * LEAST_TERM_TIMEOUTS).min(TERM_OF_GRACE);
+        if !self.petitions.is_empty() && node.timer.has_come(self.since + least_term) {
             return Some(End::Renewal(std::mem::take(&mut self.petitions)));
         }
         if !has_quorum {

@@ -270,7 +270,7 @@ impl State {
         let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
         self.keys.expire(entry.time);
         self.gap.expire(expired(RETENTION));
-        self.actions.expire(expired(RETENTION + baton_model::Action::LONGEST), 0);
+        self.actions.expire(expired(RETENTION), 0);
         let mut change = Change {
             position: mark.position,
             through: entry.id().map(|id| id.copy),
@@ -389,6 +389,7 @@ impl State {
                     known.filter(|known| known.map(Outcome::rank) < Some(outcome.rank()))
                 {
                     (*known, change.action) = (Some(*outcome), Some(id.clone()));
+                    self.actions.renew(self.time, &id.0);
                 }
             }
         }

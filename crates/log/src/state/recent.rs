@@ -41,6 +41,14 @@ impl<K: Clone + Ord, V> Recent<K, V> {
         }
     }
 
+    /// Makes an item as young as this time.
+    pub fn renew(&mut self, time: u64, name: &K) {
+        let at = self.ages.iter().rposition(|it| it.1 == *name);
+        if let Some((_, name)) = at.and_then(|at| self.ages.remove(at)) {
+            self.ages.push_back((time, name));
+        }
+    }
+
     /// Forgets what is from before that time, but for the newest so many.
     pub fn expire(&mut self, before: u64, spared: usize) {
         while self.len() > spared

@@ -14,11 +14,15 @@ use crate::{ACTION_RETENTION, Acted, Effect, Error, Heard, MAX_ACTION_ID, Notice
 /// How long a client waits for a saved action's outcome before it is told "pending".
 const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(1);
 
+/// Ids grow older only with the log's entries, so even an idle line that remembers any gets one this often.
+const AGE_EVERY: Duration = Duration::from_secs(60);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Actions {
     clients: Vec<Client>,
     /// Those that control has been told to pursue.
     pursued: BTreeSet<ActionId>,
+    aged_at: LocalTime,
 }
 
 /// What an action asks of an actuator.
@@ -42,6 +46,8 @@ struct Client {
     /// Its request to the log, until that is answered.
     saving: Option<baton_log::Ticket>,
     is_repeat: bool,
+    /// Its answer if the log then has no action of its id.
+    refusal: Error,
 }
 
 impl Actions {
@@ -62,8 +68,17 @@ impl Actions {
             return Err(Error::BadAction);
         }
         let is_repeat = cx.log.state().action(&id).is_some();
-        let saving =
-            if is_repeat { None } else { Some(submit(cx, &id, command, heard, deadline)?) };
+        let (saving, refusal) =
+            match (!is_repeat).then(|| submit(cx, &id, command, heard, deadline)) {
+                None => (None, Error::Conflict),
+                // It may be a repeat of one that we have missed, which needs no gateway.
+                Some(Err(error @ (Error::GatewayUnheard | Error::Untraceable))) => {
+                    let confirm = Operation::Confirm(Vec::new()).into();
+                    (Some(cx.log.submit(cx.now, confirm, cx.now.local + LONGEST_WAIT)?), error)
+                }
+                Some(saving) => (Some(saving?), Error::Conflict),
+            };
+        let is_repeat = is_repeat || refusal != Error::Conflict;
         let ticket = cx.ticket();
         self.clients.push(Client {
             ticket,
@@ -73,6 +88,7 @@ impl Actions {
             heard,
             saving,
             is_repeat,
+            refusal,
         });
         Ok(ticket)
     }
@@ -86,7 +102,8 @@ impl Actions {
         let Some(at) = self.clients.iter().position(|it| it.saving == Some(of)) else { return };
         match result {
             Ok(verdict) => {
-                (self.clients[at].saving, self.clients[at].is_repeat) = (None, verdict.is_repeat)
+                (self.clients[at].saving, self.clients[at].is_repeat) =
+                    (None, verdict.is_repeat || self.clients[at].is_repeat)
             }
             Err(error) => {
                 cx.effects.push(Effect::Acted(self.clients.remove(at).ticket, Err(error)))
@@ -120,6 +137,18 @@ impl Actions {
         Vec::from_iter(ids).into_iter().for_each(|id| self.follow(cx, id));
     }
 
+    pub fn tick(&mut self, cx: &mut Context) {
+        if cx.now.local - self.aged_at < AGE_EVERY {
+            return;
+        }
+        self.aged_at = cx.now.local;
+        self.follow_all(cx);
+        let remembers = cx.log.state().actions().len() > 0 || cx.log.state().gap().is_some();
+        if remembers && cx.log.status().leader == Some(cx.me) {
+            cx.chores.add(Operation::Confirm(Vec::new()));
+        }
+    }
+
     pub fn take_outcome(&mut self, cx: &mut Context, id: ActionId, outcome: Outcome) {
         if record(cx, &id).is_some_and(|(_, known)| known.map(Outcome::rank) < Some(outcome.rank()))
         {
@@ -131,12 +160,11 @@ impl Actions {
 
 impl Client {
     fn answer(&self, cx: &Context) -> Option<Result<Acted, Error>> {
-        let is_same = |&(Action { actuator, value, duration, .. }, _): &_| {
-            self.command == Command { actuator, value, duration }
-        };
-        let Some((action, outcome)) = record(cx, &self.id).filter(is_same) else {
+        let Some((action, outcome)) = record(cx, &self.id) else { return Some(Err(self.refusal)) };
+        let Action { actuator, value, duration, .. } = action;
+        if self.command != (Command { actuator, value, duration }) {
             return Some(Err(Error::Conflict));
-        };
+        }
         // The log's time stands still in a blackout, so by the gateway's clock the record may be long forgotten.
         let age = self.heard.and_then(|heard| heard.stamp.since(action.stamp));
         let outcome = if age > Some(ACTION_RETENTION) { Some(Outcome::Reused) } else { outcome };

@@ -17,6 +17,8 @@ pub(super) struct Freshness {
     surveyed_at: LocalTime,
     /// We have every write that was saved before this.
     level_at: Option<LocalTime>,
+    /// When we learned that.
+    levelled_at: Option<LocalTime>,
     /// When we last heard a leader.
     led_at: LocalTime,
     /// The last commit, and since when later entries have waited.
@@ -25,7 +27,7 @@ pub(super) struct Freshness {
 
 impl Freshness {
     pub fn new(now: LocalTime) -> Self {
-        Self { surveyed_at: now, level_at: None, led_at: now, waiting: None }
+        Self { surveyed_at: now, level_at: None, levelled_at: None, led_at: now, waiting: None }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -41,8 +43,8 @@ impl Freshness {
         cx.log.survey(cx.now);
     }
 
-    pub fn note_level(&mut self, at: LocalTime) {
-        self.level_at = self.level_at.max(Some(at));
+    pub fn note_level(&mut self, now: LocalTime, at: LocalTime) {
+        (self.level_at, self.levelled_at) = (self.level_at.max(Some(at)), Some(now));
     }
 
     pub fn advance(&mut self, now: LocalTime, log: &baton_log::Status) {
@@ -78,11 +80,10 @@ impl Freshness {
     /// is heard may still be failing to fetch.
     pub fn is_in_touch(&self, cx: &Context, now: LocalTime) -> bool {
         let hears_us = |&peer: &_| {
-            let link = cx.log.links().link(peer);
-            let patience = OUT_OF_REACH + link.round_trip().unwrap_or_default();
-            link.answered().is_some_and(|at| now - at < patience)
+            cx.log.links().link(peer).answered_at().is_some_and(|at| now - at < OUT_OF_REACH)
         };
         let is_heard = cx.others().filter(hears_us).count() + 1 >= cx.roster().majority();
-        self.level_at.is_some_and(|at| now - at < if is_heard { LONGEST_LAG } else { OUT_OF_REACH })
+        self.levelled_at
+            .is_some_and(|at| now - at < if is_heard { LONGEST_LAG } else { OUT_OF_REACH })
     }
 }

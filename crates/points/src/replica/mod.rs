@@ -219,8 +219,12 @@ impl Replica {
 
     /// When to call [`Self::handle_timeout`] next.
     pub fn deadline(&self) -> LocalTime {
-        let ours = self.next_tick.min(self.cx.log.deadline());
-        self.cx.link.deadline().map_or(ours, |at| at.min(ours))
+        let log = self.start.has_begun().then(|| self.cx.log.deadline());
+        let start = self.start.deadline(&self.cx);
+        log.into_iter()
+            .chain(start)
+            .chain(self.cx.link.deadline())
+            .fold(self.next_tick, LocalTime::min)
     }
 
     /// The next thing to do.

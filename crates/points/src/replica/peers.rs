@@ -12,9 +12,19 @@ pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub(super) struct Peers {
     /// By [`CopyId`]. Our own place stays unheard.
-    peers: Vec<(Option<LocalTime>, Condition)>,
+    peers: Vec<Peer>,
     majority: usize,
     started: LocalTime,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Peer {
+    /// When we first heard its present life, and when we last heard any.
+    met_at: LocalTime,
+    spoke_at: Option<LocalTime>,
+    /// When it last addressed this life of ours.
+    heard_at: Option<LocalTime>,
+    condition: Condition,
 }
 
 impl Peers {
@@ -23,23 +33,35 @@ impl Peers {
         Self { peers, majority: roster.majority(), started: now }
     }
 
-    /// A peer has addressed this life of ours.
-    pub fn hear(&mut self, now: LocalTime, from: CopyId) {
-        self.peers[from.index()].0 = Some(now);
+    pub fn meet(&mut self, now: LocalTime, copy: CopyId) {
+        self.peers[copy.index()] = Peer { met_at: now, ..Peer::default() };
+    }
+
+    pub fn hear(&mut self, now: LocalTime, from: CopyId, is_for_us: bool) {
+        let peer = &mut self.peers[from.index()];
+        (peer.spoke_at, peer.heard_at) = (Some(now), peer.heard_at.max(is_for_us.then_some(now)));
+    }
+
+    /// Whether a peer has had so long to answer. A life that has never addressed ours may be long dead, and its
+    /// message a straggler. So its time counts from when those who did answer appeared.
+    pub fn has_had(&self, now: LocalTime, copy: CopyId, span: Duration) -> bool {
+        let is_overdue = self.in_reach(now).all(|it| now - self.peers[it.0.index()].met_at >= span);
+        self.silence(now, copy) >= span || is_overdue && self.peers[copy.index()].heard_at.is_none()
     }
 
     pub fn note_condition(&mut self, of: CopyId, condition: Condition) {
-        self.peers[of.index()].1 = condition;
+        self.peers[of.index()].condition = condition;
     }
 
     pub fn silence(&self, now: LocalTime, peer: CopyId) -> Duration {
-        now - self.peers[peer.index()].0.unwrap_or(self.started)
+        now - self.peers[peer.index()].spoke_at.unwrap_or(self.started)
     }
 
     pub fn in_reach(&self, now: LocalTime) -> impl Iterator<Item = (CopyId, Condition)> + Clone {
         let peers = (0..).map(CopyId).zip(&self.peers);
-        let heard = peers.filter(move |(_, it)| it.0.is_some_and(|at| now - at < OUT_OF_REACH));
-        heard.map(|(copy, it)| (copy, it.1))
+        let heard =
+            peers.filter(move |(_, it)| it.heard_at.is_some_and(|at| now - at < OUT_OF_REACH));
+        heard.map(|(copy, it)| (copy, it.condition))
     }
 
     pub fn is_cut_off(&self, now: LocalTime) -> bool {

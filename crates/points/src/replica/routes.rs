@@ -33,13 +33,11 @@ impl Replica {
     pub(super) fn hear_copy(&mut self, from: CopyId, message: Message) {
         let is_for_us = message.to == Some(self.cx.boot);
         if self.cx.link.meet(from.into(), message.from) {
-            self.cx.peers.note_condition(from, Condition::default());
+            self.cx.peers.meet(self.cx.now.local, from);
             self.opening.begin_pacing(self.cx.now.local);
             self.send_heartbeat(from, true);
         }
-        if is_for_us {
-            self.cx.peers.hear(self.cx.now.local, from);
-        }
+        self.cx.peers.hear(self.cx.now.local, from, is_for_us);
         for part in message.parts.into_iter().filter(|it| is_for_us || matches!(it, Part::Log(_))) {
             self.take_from_copy(from, part);
         }
@@ -149,6 +147,7 @@ impl Replica {
         cx.link.tick(cx.now.local, cx.log.links());
         self.disk.tick(cx);
         self.freshness.tick(cx);
+        self.actions.tick(cx);
         self.start.tick(cx, reports);
         self.reseed.tick(cx, reports);
         if cx.is_surviving() && cx.log.status().leader.is_none() {
@@ -183,7 +182,7 @@ impl Replica {
         if !self.start.has_begun() && may_fetch() {
             self.start.begin(&self.cx, &self.reports);
         }
-        loop {
+        while self.start.has_begun() {
             let cx = &mut self.cx;
             cx.chores.submit(cx.now, &mut cx.log);
             cx.log.set_holder(self.eras.holder());
@@ -204,7 +203,6 @@ impl Replica {
         use baton_log::Effect::*;
         let cx = &mut self.cx;
         match effect {
-            Send(..) | Carry(..) if !self.start.has_begun() => {}
             Send(to, message) => cx.link.greet(to, Part::Log(message.into())),
             Carry(to, subject, message) => cx.link.carry(cx.now.local, to, subject, &message),
             Save(save) => {
@@ -225,7 +223,7 @@ impl Replica {
                 self.refresh_overlay();
             }
             Level(at) => {
-                self.freshness.note_level(at);
+                self.freshness.note_level(cx.now.local, at);
                 self.control.note_level(cx, at);
             }
             Event(event) => self.take_event(event),

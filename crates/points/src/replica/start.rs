@@ -4,12 +4,16 @@
 //! log may begin, when a bare majority may trust its disks, and how far a view that came of that is believed.
 
 use baton_log::{Trust, View};
-use baton_model::{CopyId, Restart};
+use baton_model::{CopyId, LocalTime, Restart};
 
+use super::TICK;
 use super::context::Context;
 use super::reports::Reports;
 use crate::message::Condition;
 use crate::{Basis, Event, Notice, Standing, Waiting};
+
+/// An election takes four, and more when some are lost.
+const ELECTION_ROUND_TRIPS: u32 = 25;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Start {
@@ -44,7 +48,10 @@ impl Start {
             return;
         }
         let (is_bare, lease) = (is_bare_majority(cx, reports), cx.line.timing.lease);
-        let may_guess = cx.line.restart == Restart::Provisional && cx.uptime() >= lease;
+        // The absent get the time for which we are silent anyway, less what the election will take.
+        let round_trip = cx.log.links().present_round_trip(cx.started).unwrap_or_default();
+        let may_guess = cx.line.restart == Restart::Provisional
+            && cx.uptime() + TICK + round_trip * ELECTION_ROUND_TRIPS >= lease;
         if is_bare && may_guess && cx.log.status().leader.is_none() {
             cx.log.relax(cx.now, Trust::Provisional);
         }
@@ -53,6 +60,11 @@ impl Start {
         if (is_bare || are_disks_slow) && !std::mem::replace(&mut self.has_said_held_up, true) {
             cx.effects.notify(Notice::HeldUp);
         }
+    }
+
+    /// When a bare majority has waited long enough.
+    pub fn deadline(&self, cx: &Context) -> Option<LocalTime> {
+        Some(cx.started + cx.line.timing.lease).filter(|&at| at > cx.now.local)
     }
 
     /// Our disk has an open view. Returns whether our standing has risen.
@@ -77,7 +89,8 @@ impl Start {
         } else if !view.is_provisional() || count_peers(cx, |it| it.has_joined) == all {
             Some(Basis::ColdStart)
         } else {
-            absent(cx).next().map(|_| Basis::BareMajority)
+            let has_waited = cx.uptime() >= cx.line.timing.lease;
+            (has_waited && absent(cx).next().is_some()).then_some(Basis::BareMajority)
         }
     }
 
@@ -136,7 +149,7 @@ fn most_are_sound(cx: &Context) -> bool {
 /// Whether most disks look sound, ours among them, and some copy has fallen silent.
 fn is_bare_majority(cx: &Context, reports: &Reports) -> bool {
     // One that has spoken in this life may be a holder that has since died. The line cannot wait a lease for it.
-    let is_silent = |peer| cx.peers.silence(cx.now.local, peer) >= cx.line.timing.lease / 3;
+    let is_silent = |peer| cx.peers.has_had(cx.now.local, peer, cx.line.timing.lease / 3);
     cx.others().any(is_silent)
         && cx.log.status().loss.is_none()
         && most_are_sound(cx)

@@ -199,6 +199,11 @@ impl PeerLink {
         self.answered
     }
 
+    /// When its last answer came.
+    pub fn answered_at(&self) -> Option<LocalTime> {
+        self.latest.map(|(at, _)| at)
+    }
+
     /// The mean round trip, once there has been one. If the last two were both longer, the link has changed.
     pub fn round_trip(&self) -> Option<Duration> {
         let ((mean, _), (_, [last, before])) = self.estimate.zip(self.latest)?;

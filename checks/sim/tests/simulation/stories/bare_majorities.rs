@@ -160,8 +160,7 @@ fn an_epoch_does_not_fall_when_a_whole_machine_comes_back_from_an_image() {
 #[test]
 fn a_failed_write_does_not_land_on_a_line_that_has_run_without_it() {
     let mut story = Story::driven(Setup::default());
-    let write = story.write_at(B);
-    assert_eq!(story.until(Path::PointSaveBegun), B);
+    let write = story.append_write_at(B);
     story.part(&[B], &[A, C]);
     story.wait(100);
     let stalled = story.inject(Fault::DiskStall(B));

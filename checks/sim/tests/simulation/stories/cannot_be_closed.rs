@@ -18,7 +18,7 @@ fn a_failed_write_stays_failed_even_if_its_writer_dies() {
     still_fails("a-failed-write-can-land-late", "has moved its valve", || {
         let mut story = line_of(3);
         let a_from_the_rest = story.part(&[A], &[B, C]);
-        let write = story.stamp_write_at_b();
+        let write = story.append_write_at(B);
         let deaf = story.cut(&[C], &[B]);
         story.wait(20);
         let mute = story.cut(&[B], &[C]);

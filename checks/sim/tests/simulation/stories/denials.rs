@@ -9,6 +9,7 @@ use super::*;
 fn with_a_write_at_one_helper(copies: u8, points: usize, seed: u64) -> (Story, CallId) {
     let mut story = Story::steady(Setup { copies, recipe_points: 100, ..Setup::default() }, seed);
     story.plane = Some(Plane::Points);
+    story.lead_from(B);
     let write = story.world.write(copy(B), &story.world.writable_points()[..points]);
     assert_eq!(story.until(Path::PointSaveBegun), B);
     let rest = Vec::from_iter(story.copies().into_iter().filter(|it| ![B, C].contains(it)));
@@ -82,7 +83,7 @@ fn a_saved_write_is_not_dropped_on_the_word_of_too_few_or_of_a_copy_that_shows_i
     over_seeds(12, |seed| {
         let mut story = Story::steady(Setup { copies: 5, ..Setup::default() }, seed);
         story.plane = Some(Plane::Points);
-        let write = story.stamp_write_at_b();
+        let write = story.append_write_at(B);
         story.part(&[B, D], &[A, E]);
         let [from_most, from_d] = [story.part(&[C], &[A, E]), story.part(&[C], &[D])];
         let slow = story.clog(&[D], &[B]);

@@ -12,14 +12,35 @@ const LONG: u64 = 60_000;
 pub(super) fn line_of(copies: u8) -> Story {
     let mut story = Story::steady(Setup { copies, ..Setup::default() }, 0);
     story.plane = Some(Plane::Points);
+    story.lead_from(B);
     story
 }
 
 impl Story {
-    /// Begins a write at B, and stops when B has stamped it and not yet told anybody.
-    pub(super) fn stamp_write_at_b(&mut self) -> CallId {
-        let write = self.write_at(B);
-        assert_eq!(self.until(Path::PointSaveBegun), B);
+    /// Has the log elect leaders until this one leads it. The holder stays.
+    pub(super) fn lead_from(&mut self, node: NodeId) {
+        let plane = self.plane.replace(Plane::Points);
+        let others = Vec::from_iter(self.copies().into_iter().filter(|&it| it != node));
+        for phase in 0..100 {
+            if self.status(node).leader == Some(copy(node)) {
+                self.plane = plane;
+                return;
+            }
+            let [spokes, rim] = [self.part(&[node], &others), self.cut(&others, &others)];
+            self.wait(1_100 + phase * 7);
+            self.heal(spokes);
+            self.wait(200);
+            self.heal(rim);
+            self.wait(1_500);
+        }
+        panic!("{node:?} never came to lead");
+    }
+
+    /// Begins a write at a copy that leads, and stops when that has appended it and not yet told anybody.
+    pub(super) fn append_write_at(&mut self, node: NodeId) -> CallId {
+        self.lead_from(node);
+        let write = self.write_at(node);
+        assert_eq!(self.until(Path::PointSaveBegun), node);
         write
     }
 
@@ -51,7 +72,7 @@ impl Story {
 #[test]
 fn a_failed_write_stays_failed_when_its_copy_is_reconnected() {
     let mut story = line_of(3);
-    let write = story.stamp_write_at_b();
+    let write = story.append_write_at(B);
     let cut = story.part(&[B], &[A, C]);
     story.await_failure(write);
     story.wait(LONG);
@@ -64,6 +85,7 @@ fn a_failed_recipe_that_was_still_on_its_way_does_not_arrive_after_its_withdrawa
     for phase in (0..200).step_by(25) {
         let mut story = Story::steady(Setup { recipe_points: 2_400, ..Setup::default() }, 0);
         story.plane = Some(Plane::Points);
+        story.lead_from(B);
         story.inject(Fault::Network(Conditions { latency: ms(20), ..QUIET }));
         let write = story.world.write(copy(B), &story.world.writable_points());
         assert_eq!(story.until(Path::PointSaveBegun), B);
@@ -78,7 +100,7 @@ fn a_failed_recipe_that_was_still_on_its_way_does_not_arrive_after_its_withdrawa
 #[test]
 fn a_failed_write_stays_failed_when_its_copy_is_killed_at_once_and_restarts_later() {
     let mut story = line_of(3);
-    let write = story.stamp_write_at_b();
+    let write = story.append_write_at(B);
     let cut = story.part(&[B], &[A, C]);
     story.await_failure(write);
     let down = story.inject(Fault::PowerCut(B));
@@ -91,7 +113,7 @@ fn a_failed_write_stays_failed_when_its_copy_is_killed_at_once_and_restarts_late
 #[test]
 fn a_failed_write_stays_failed_when_its_copy_restarts_while_another_is_away() {
     let mut story = line_of(3);
-    let write = story.stamp_write_at_b();
+    let write = story.append_write_at(B);
     let cut = story.part(&[B], &[A, C]);
     story.await_failure(write);
     story.wait(20);
@@ -108,7 +130,7 @@ fn a_failed_write_stays_failed_when_its_copy_restarts_while_another_is_away() {
 #[test]
 fn a_write_that_was_never_answered_does_not_come_back_with_its_copy() {
     let mut story = line_of(3);
-    story.stamp_write_at_b();
+    story.append_write_at(B);
     let cut = story.part(&[B], &[A, C]);
     story.wait(500);
     let down = story.inject(Fault::Kill(B));
@@ -121,7 +143,7 @@ fn a_write_that_was_never_answered_does_not_come_back_with_its_copy() {
 /// Of five copies, B and C hold B's write, and are cut off from the rest.
 fn with_a_write_at_a_minority() -> (Story, CallId, Vec<FaultId>) {
     let mut story = line_of(5);
-    let write = story.stamp_write_at_b();
+    let write = story.append_write_at(B);
     let cut = story.part(&[B, C], &[A, D, E]);
     story.wait(200);
     assert_eq!(story.pending_at(C), 1);
@@ -175,8 +197,7 @@ impl Story {
     /// The write reaches one other disk. All copies are then cut apart for so long, and meet again.
     /// Says whether the write has taken effect.
     fn lands_after_a_cut(&mut self, writer: NodeId, millis: u64) -> bool {
-        let write = self.write_at(writer);
-        assert_eq!(self.until(Path::PointSaveBegun), writer);
+        let write = self.append_write_at(writer);
         assert_ne!(self.until(Path::PointSaveBegun), writer);
         self.plane = None;
         let cuts = [self.part(&[A], &[B, C]), self.part(&[B], &[C])].concat();
@@ -261,7 +282,7 @@ fn a_write_that_failed_at_a_survivor_stays_failed_when_its_disk_works_again() {
 #[test]
 fn a_write_that_another_copy_has_counted_on_is_not_withdrawn() {
     let mut story = line_of(3);
-    let write = story.stamp_write_at_b();
+    let write = story.append_write_at(B);
     let a_from_b = story.part(&[A], &[B]);
     story.cut(&[C], &[B]);
     story.wait(20);
@@ -290,7 +311,7 @@ fn control_takes_a_saved_write_that_its_writer_could_not_announce_and_nobody_can
             let others: Vec<_> = story.copies().into_iter().filter(|&node| node != B).collect();
             let links = Links { from: others.clone(), to: vec![B], only: None };
             story.inject(Fault::Delay(links, ms(100)));
-            let write = story.stamp_write_at_b();
+            let write = story.append_write_at(B);
             story.wait(90);
             story.cut(&[B], &others);
             assert!(story.await_answer(write).saved().is_some());

@@ -7,7 +7,7 @@ use super::*;
 fn with_a_failed_write_at_c(copies: u8) -> Story {
     let mut story = line_of(copies);
     let rest: Vec<_> = story.copies().into_iter().filter(|it| ![B, C].contains(it)).collect();
-    let write = story.stamp_write_at_b();
+    let write = story.append_write_at(B);
     let from_b = story.part(&[B], &rest);
     story.part(&[C], &rest);
     story.cut(&[C], &[B]);
@@ -79,7 +79,7 @@ fn a_failed_write_stays_failed_when_a_blackout_ends_the_cut() {
 fn a_withdrawn_write_that_a_write_back_has_saved_outlasts_a_blackout_and_a_lost_disk() {
     for lost in [A, C] {
         let mut story = line_of(3);
-        let write = story.stamp_write_at_b();
+        let write = story.append_write_at(B);
         story.part(&[A], &[B]);
         story.cut(&[C], &[B]);
         story.wait(20);
@@ -101,7 +101,7 @@ fn a_withdrawn_write_that_a_write_back_has_saved_outlasts_a_blackout_and_a_lost_
 #[test]
 fn a_reseed_keeps_a_withdrawn_write_that_a_copy_with_a_sound_disk_has_shown() {
     let mut story = line_of(5);
-    let write = story.stamp_write_at_b();
+    let write = story.append_write_at(B);
     let c_from_the_rest = story.part(&[C], &[D, E]);
     let c_from_a = story.cut(&[C], &[A]);
     story.part(&[A, B], &[D, E]);
@@ -131,7 +131,7 @@ fn a_write_whose_writer_died_before_it_could_fail_is_withdrawn_by_the_writers_ne
     for (copies, dies_again) in [4, 5].into_iter().flat_map(|n| [(n, false), (n, true)]) {
         let mut story = line_of(copies);
         let rest: Vec<_> = story.copies().into_iter().filter(|it| ![B, C].contains(it)).collect();
-        story.stamp_write_at_b();
+        story.append_write_at(B);
         let from_b = story.part(&[B], &rest);
         story.part(&[C], &rest);
         story.within(500, |story| story.status(C).pending == 1);
@@ -155,7 +155,7 @@ fn a_write_whose_writer_died_before_it_could_fail_is_withdrawn_by_the_writers_ne
 fn the_writers_next_life_withdraws_no_write_that_it_called_saved() {
     for copies in [3, 4, 5] {
         let mut story = line_of(copies);
-        let write = story.stamp_write_at_b();
+        let write = story.append_write_at(B);
         story.the_moment(500, |story| story.world.answer(write).is_some());
         let others: Vec<_> = story.copies().into_iter().filter(|&it| it != B).collect();
         story.cut(&[B], &others);

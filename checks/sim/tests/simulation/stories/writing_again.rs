@@ -13,8 +13,7 @@ impl Story {
     /// A copy loses power with a write that no other has.
     fn die_with_a_write(&mut self, node: NodeId) {
         let others: Vec<_> = self.copies().into_iter().filter(|&other| other != node).collect();
-        self.write_at(node);
-        assert_eq!(self.until(Path::PointSaveBegun), node);
+        self.append_write_at(node);
         self.part(&[node], &others);
         self.wait(100);
         self.inject(Fault::PowerCut(node));
@@ -63,8 +62,7 @@ fn nor_does_it_if_the_others_restart_before_the_later_write() {
 #[test]
 fn a_write_that_failed_does_not_replace_the_one_that_was_saved_to_make_sure() {
     let mut story = Story::serving(small(5));
-    let failed = story.write_at(B);
-    assert_eq!(story.until(Path::PointSaveBegun), B);
+    let failed = story.append_write_at(B);
     story.part(&[B, C], &[A, D, E]);
     story.wait(20);
     story.part(&[B], &[C]);
@@ -97,8 +95,7 @@ fn a_write_that_was_given_up_at_a_cut_off_copy_does_not_replace_a_later_one() {
 fn a_write_that_was_given_up_and_whose_proposal_is_delayed_does_not_replace_a_later_one() {
     for (first, second) in PAIRS {
         let mut story = Story::serving(small(3));
-        let abandoned = story.write_at(first);
-        assert_eq!(story.until(Path::PointSaveBegun), first);
+        let abandoned = story.append_write_at(first);
         story.clog(&[first], &[second, C]);
         story.wait(300);
         story.world.hang_up(copy(first), abandoned);
