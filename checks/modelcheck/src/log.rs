@@ -50,6 +50,8 @@ pub enum Rule {
     OnlyTheLeaderCounts,
     /// The in-sync set changes through a stage in which both sets count.
     JointStage,
+    /// Only a voter that has not restarted can say that it never had an entry.
+    OnlyTheRunningDeny,
 }
 
 /// What a copy finds when it restarts.
@@ -288,7 +290,7 @@ impl Log {
         let length = if hears_of_ending {
             self.ending(&source).filter(|&it| it < best.length)?
         } else {
-            best.length
+            self.undenied(state, view, me, best)
         };
         seen.reach("an uncommitted entry is dropped", hears_of_ending);
         seen.reach(
@@ -307,9 +309,30 @@ impl Log {
         Some(())
     }
 
+    /// How much of the best log is left, without what enough running voters lack.
+    fn undenied(&self, state: &State, view: usize, me: usize, best: Label) -> u8 {
+        let (mut ballots, log) =
+            (state.views[view].ballots, state.views[usize::from(best.joined)].log);
+        ballots[me] = Some(Self::ballot_of(&state.nodes[me], Set::default()));
+        let [old, new] = self.sets(&log.until(best.length));
+        let can_deny = |it: &Ballot| {
+            (it.is_running || !self.has(Rule::OnlyTheRunningDeny))
+                && it.label.joined == best.joined
+                && self.sets(&log.until(it.label.length)) == [new, new]
+        };
+        let mut lengths = Vec::from_iter(
+            new.iter().filter_map(|it| ballots[it]).filter(can_deny).map(|it| it.label.length),
+        );
+        lengths.sort_unstable();
+        lengths
+            .get(new.len() - self.majority())
+            .filter(|_| old == new)
+            .map_or(best.length, |&it| it.min(best.length))
+    }
+
     fn can_elect(&self, set: Set, ballots: &[Option<Ballot>; COPIES]) -> bool {
         let is_synced = |it: &Ballot| it.is_synced;
-        let lost = ballots.iter().flatten().filter(|it| it.label.is_lost && is_synced(it)).count();
+        let lost = ballots.iter().flatten().filter(|it| it.label.is_lost).count();
         let images = if self.has(Rule::DoubtRestartedDisks) {
             self.minority().saturating_sub(lost)
         } else {
@@ -317,10 +340,7 @@ impl Log {
         };
         let voters = set.iter().filter_map(|it| ballots[it]);
         let running = voters.clone().filter(|it| it.is_running).count();
-        let restarted = voters
-            .clone()
-            .filter(|it| !it.is_running && !it.label.is_lost && is_synced(it))
-            .count();
+        let restarted = voters.clone().filter(|it| !it.is_running && !it.label.is_lost).count();
         let vouching = running + restarted.saturating_sub(images);
         voters.filter(is_synced).count() >= self.majority()
             && set.len() - vouching < self.majority()

@@ -27,8 +27,10 @@ fn no_committed_entry_is_lost_while_the_in_sync_set_changes() {
 fn no_committed_entry_is_lost_on_random_paths_with_all_of_that() {
     let model =
         Log { elections: 3, writes: 2, restarts: 4, changes: 1, syncs_at_once: false, ..LINE };
-    if let Some(story) = wander(&model, 10_000) {
-        panic!("{story}");
+    for copies in 3..=5 {
+        if let Some(story) = wander(&Log { copies, ..model }, 10_000) {
+            panic!("{story}");
+        }
     }
     assert!(wander(&Log { without: Some(Rule::JoinOnlyIfNamed), ..model }, 10_000).is_some());
 }
@@ -47,5 +49,6 @@ common::each_rule_is_needed! {
     without_one_moment_for_all_promises: OneMoment keeps SavedIsNeverLost in LINE;
     without_the_whole_log_at_a_join: JoinWithWholeLog keeps SavedIsNeverLost in Log { restarts: 0, ..LINE };
     without_the_latest_view_first: LatestViewFirst keeps SavedIsNeverLost in Log { writes: 2, restarts: 0, ..LINE };
+    without_denials_only_from_running_voters: OnlyTheRunningDeny keeps SavedIsNeverLost in ONE_ELECTION;
     without_only_the_leader_counting: OnlyTheLeaderCounts keeps SavedIsNeverLost in ONE_ELECTION;
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{CopyId, LocalTime, Roster};
+use baton_model::{Copies, CopyId, LocalTime, Roster};
 
 use crate::history::History;
 use crate::message::{News, Promise, Rank};
@@ -46,6 +46,8 @@ pub(crate) struct Node {
     /// The first view that this life joined.
     pub life: Option<View>,
     pub trust: Trust,
+    /// The copies that an election must count, unless it is strict.
+    pub present: Copies,
     /// How many views have been promised since one opened.
     pub elections: u32,
     /// The copy that drives, and so needs every commit at once.

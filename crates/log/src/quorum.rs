@@ -72,8 +72,8 @@ impl InSync {
         };
         let synced = those(&|voter| voter.is_synced);
         let running = those(&|voter| voter.standing == Standing::Running);
-        let restarted = those(&|voter| voter.standing == Standing::Restarted && voter.is_synced);
-        let bad = those(&|voter| voter.standing == Standing::Bad && voter.is_synced);
+        let restarted = those(&|voter| voter.standing == Standing::Restarted);
+        let bad = those(&|voter| voter.standing == Standing::Bad);
         let minority = usize::from(roster.copies) - roster.majority();
         let images = match trust {
             Trust::Strict => minority.saturating_sub(bad.len()),

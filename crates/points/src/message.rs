@@ -65,4 +65,6 @@ pub(crate) struct Condition {
     /// Whether it has joined an open view.
     pub has_joined: bool,
     pub has_lost_data: bool,
+    /// Whether it has waited long enough for the absent, on a line that may be provisional.
+    pub would_guess: bool,
 }

@@ -42,7 +42,7 @@ pub(super) struct Exchange {
     copy: CopyId,
     pub begun: Time,
     pub asked: Asked,
-    is_with_survivor: bool,
+    pub is_with_survivor: bool,
     pub answer: Option<(Time, Answer)>,
 }
 

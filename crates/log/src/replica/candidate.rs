@@ -11,6 +11,7 @@ use crate::history::Run;
 use crate::message::{Body, Promise};
 use crate::node::Node;
 use crate::peers::Life;
+use crate::quorum::Standing;
 use crate::timer::Repeat;
 use crate::{Mark, Trust, View};
 
@@ -128,6 +129,11 @@ impl Candidate {
         let all = theirs.chain([(node.me.copy, node.promise())]);
         let (source, best) = all.clone().max_by_key(|(_, promise)| promise.rank())?;
         let voters: Vec<_> = all.map(|(copy, promise)| promise.of(copy)).collect();
+        // An election that may give up writes gives up none of a copy that is there.
+        let is_counted = |copy| ballots.iter().any(|it| it.voter.copy == copy);
+        if self.trust != Trust::Strict && !node.present.iter().all(is_counted) {
+            return None;
+        }
         if !ballots.iter().all(overlap)
             || !best.in_sync.can_elect(node.roster(), &voters, self.trust)
         {
@@ -138,8 +144,28 @@ impl Candidate {
         let shorter = node.history.committed().index()..best.tip.index();
         let ending = endings
             .flatten()
+            // Unless a later view did, of which a reseed may have lost every trace.
+            .filter(|_| !matches!(self.trust, Trust::Reseed(_)))
             .find(|it| it.view == best.joined && shorter.contains(&it.last.index()));
-        Some((source, ending.map_or(best.tip, |it| it.last)))
+        let denied =
+            self.end_of_possible_commits(node, best).filter(|it| shorter.contains(&it.index()));
+        Some((source, ending.map(|it| it.last).or(denied).unwrap_or(best.tip)))
+    }
+
+    /// A running voter never acknowledged what it lacks, and never will. So no quorum can have had what enough of them lack.
+    fn end_of_possible_commits(&self, node: &Node, best: Promise) -> Option<Mark> {
+        let set = Some(best.in_sync.new).filter(|&it| it == best.in_sync.old)?;
+        let theirs = self.ballots.iter().map(|it| (it.voter.copy, it.promise));
+        let can_deny = |(copy, it): &(CopyId, Promise)| {
+            set.contains(*copy)
+                && (it.standing, it.joined, it.in_sync)
+                    == (Standing::Running, best.joined, best.in_sync)
+        };
+        let mut tips = Vec::from_iter(
+            theirs.chain([(node.me.copy, node.promise())]).filter(can_deny).map(|it| it.1.tip),
+        );
+        tips.sort_by_key(|it| it.index());
+        tips.get(set.len().checked_sub(node.roster().majority())?).copied()
     }
 
     fn ask(&mut self, node: &mut Node) {

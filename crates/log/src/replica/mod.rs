@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use std::{io, mem};
 
-use baton_model::{BootId, CopyId, LocalTime, Now};
+use baton_model::{BootId, Copies, CopyId, LocalTime, Now};
 use baton_wire::LinkTable;
 
 use self::candidate::Candidate;
@@ -101,6 +101,7 @@ impl Replica {
             open,
             life: None,
             trust: Trust::Strict,
+            present: Copies::default(),
             elections: 0,
             holder: None,
             large: Large::default(),
@@ -317,12 +318,18 @@ impl Replica {
             !matches!(trust, Trust::Reseed(number) if number > View::LAST_RESEED),
             "no line has so many tokens"
         );
-        self.node.trust = trust;
+        let is_new = mem::replace(&mut self.node.trust, trust) != trust;
         self.node.forget_reseed_before(self.node.open);
         // Such an election needs a view of a new branch.
-        if matches!(&self.role, Role::Candidate(it) if it.trust != self.node.trust) {
+        if matches!(&self.role, Role::Candidate(it) if it.trust != self.node.trust && (is_new || now.local >= it.undisturbed_until))
+        {
             self.follow(Duration::ZERO);
         }
+    }
+
+    /// Names the other copies that are known to run. A [relaxed](Self::relax) election waits for their logs.
+    pub fn set_present(&mut self, copies: Copies) {
+        self.node.present = copies;
     }
 
     /// Another node remembers that our disk once held more. That matters only until we have joined a view.
@@ -387,6 +394,11 @@ impl Replica {
     /// What the committed entries add up to.
     pub fn state(&self) -> &State {
         self.node.history.state()
+    }
+
+    /// When a copy was last heard, by any route.
+    pub fn heard_at(&self, copy: CopyId) -> Option<LocalTime> {
+        self.node.peers.heard_at(copy)
     }
 
     /// How the links to the other copies stand.

@@ -47,10 +47,10 @@ impl Freshness {
         (self.level_at, self.levelled_at) = (self.level_at.max(Some(at)), Some(now));
     }
 
-    pub fn advance(&mut self, now: LocalTime, log: &baton_log::Status) {
-        if log.leader.is_some() {
-            self.led_at = now;
-        }
+    pub fn advance(&mut self, cx: &Context, log: &baton_log::Status) {
+        let now = cx.now.local;
+        let heard_at = |leader| if leader == cx.me { Some(now) } else { cx.log.heard_at(leader) };
+        self.led_at = log.leader.and_then(heard_at).unwrap_or(self.led_at);
         self.waiting.take_if(|it| it.0 != log.committed.index || log.tip == log.committed);
         if log.tip != log.committed {
             self.waiting.get_or_insert((log.committed.index, now));

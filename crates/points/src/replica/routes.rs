@@ -149,6 +149,9 @@ impl Replica {
         self.freshness.tick(cx);
         self.actions.tick(cx);
         self.start.tick(cx, reports);
+        if matches!(self.reseed, Reseed::NotAllowed) {
+            self.start.relax(cx);
+        }
         self.reseed.tick(cx, reports);
         if cx.is_surviving() && cx.log.status().leader.is_none() {
             self.survivor.inherit_uncommitted(cx);
@@ -182,15 +185,19 @@ impl Replica {
         if !self.start.has_begun() && may_fetch() {
             self.start.begin(&self.cx, &self.reports);
         }
+        if !self.start.has_begun() {
+            self.advance_start(&self.cx.log.status());
+        }
         while self.start.has_begun() {
             let cx = &mut self.cx;
             cx.chores.submit(cx.now, &mut cx.log);
+            cx.log.set_present(super::start::present(cx));
             cx.log.set_holder(self.eras.holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));
             let log = cx.log.status();
             effects.into_iter().for_each(|effect| self.perform(effect, &log));
             self.disk.advance(&self.cx, &log);
-            self.freshness.advance(self.cx.now.local, &log);
+            self.freshness.advance(&self.cx, &log);
             self.advance_start(&log);
             if !self.cx.log.has_input() {
                 break;
@@ -343,6 +350,7 @@ impl Replica {
             public_standing: opening.public_standing(cx),
             has_joined,
             has_lost_data: log.loss.is_some(),
+            would_guess: self.start.would_guess,
         };
         if mem::replace(&mut self.condition, condition) != condition {
             self.cx.others().for_each(|peer| self.send_heartbeat(peer, true));

@@ -4,7 +4,7 @@
 //! log may begin, when a bare majority may trust its disks, and how far a view that came of that is believed.
 
 use baton_log::{Trust, View};
-use baton_model::{CopyId, LocalTime, Restart};
+use baton_model::{Copies, CopyId, LocalTime, Restart};
 
 use super::TICK;
 use super::context::Context;
@@ -19,6 +19,9 @@ const ELECTION_ROUND_TRIPS: u32 = 25;
 pub(super) struct Start {
     has_begun: bool,
     has_said_held_up: bool,
+    pub would_guess: bool,
+    /// Whether we have let our log trust the disks.
+    is_relaxed: bool,
     /// The last reseed that our disk knew of.
     reseed: u32,
 }
@@ -39,11 +42,22 @@ impl Start {
         let may_go_without = || lost_disks(cx).is_empty() || reports.has_any_answer();
         self.has_begun = reports.gateways_have_answered()
             || cx.is_surviving()
-            || count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses()
+            || has_witnesses(cx)
             || cx.uptime() >= cx.line.timing.lease && may_go_without();
     }
 
+    /// A copy that has not restarted probably has the better log, so it stands on the word of one that has.
+    pub fn relax(&mut self, cx: &mut Context) {
+        let is_wanted = (self.would_guess
+            || count_peers(cx, |it| it.would_guess) > 0 && cx.is_caught_up())
+            && cx.log.status().leader.is_none();
+        if std::mem::replace(&mut self.is_relaxed, is_wanted) || is_wanted {
+            cx.log.relax(cx.now, if is_wanted { Trust::Provisional } else { Trust::Strict });
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context, reports: &Reports) {
+        self.would_guess = false;
         if cx.is_caught_up() {
             return;
         }
@@ -52,11 +66,8 @@ impl Start {
         let round_trip = cx.log.links().present_round_trip(cx.started).unwrap_or_default();
         let may_guess = cx.line.restart == Restart::Provisional
             && cx.uptime() + TICK + round_trip * ELECTION_ROUND_TRIPS >= lease;
-        if is_bare && may_guess && cx.log.status().leader.is_none() {
-            cx.log.relax(cx.now, Trust::Provisional);
-        }
-        let serving = count_peers(cx, |it| it.standing == Standing::Serving);
-        let are_disks_slow = serving >= cx.roster().witnesses() && cx.uptime() >= lease / 2;
+        self.would_guess = is_bare && may_guess && !has_witnesses(cx);
+        let are_disks_slow = has_witnesses(cx) && cx.uptime() >= lease / 2;
         if (is_bare || are_disks_slow) && !std::mem::replace(&mut self.has_said_held_up, true) {
             cx.effects.notify(Notice::HeldUp);
         }
@@ -82,7 +93,7 @@ impl Start {
 
     fn basis(&self, cx: &Context, view: View) -> Option<Basis> {
         let all = cx.others().count();
-        if count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses() {
+        if has_witnesses(cx) {
             Some(Basis::Witnesses)
         } else if !view.is_provisional() && view.reseed() > self.reseed {
             Some(Basis::Reseed)
@@ -106,12 +117,10 @@ impl Start {
         let (log, absent) = (cx.log.status(), Vec::from_iter(absent(cx)));
         let could_be_provisional =
             cx.line.restart == Restart::Provisional && log.loss.is_none() && most_are_sound(cx);
-        let has_witnesses =
-            count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses();
         Some(match cx.standing {
             Standing::Serving => return None,
             Standing::CatchingUp if log.is_serving => Waiting::Disk,
-            _ if has_witnesses => Waiting::Fetching,
+            _ if has_witnesses(cx) => Waiting::Fetching,
             _ if absent.is_empty() && !most_are_sound(cx) => Waiting::Reseed(lost_disks(cx)),
             _ if absent.is_empty() && !self.has_begun => {
                 Waiting::Positions(reports.unanswered_gateways())
@@ -127,6 +136,19 @@ impl Start {
 
 fn count_peers(cx: &Context, test: impl Fn(Condition) -> bool) -> usize {
     cx.peers.in_reach(cx.now.local).filter(|it| test(it.1)).count()
+}
+
+/// Whether the Serving copies in reach meet every majority.
+fn has_witnesses(cx: &Context) -> bool {
+    count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses()
+}
+
+/// The peers that are still waited for. One that has spoken in this life may be a holder that has since died, and
+/// the line cannot wait a whole lease for that one.
+pub(super) fn present(cx: &Context) -> Copies {
+    cx.others()
+        .filter(|&it| !cx.peers.has_had(cx.now.local, it, cx.line.timing.lease / 3))
+        .collect()
 }
 
 fn absent(cx: &Context) -> impl Iterator<Item = CopyId> {
@@ -148,9 +170,7 @@ fn most_are_sound(cx: &Context) -> bool {
 
 /// Whether most disks look sound, ours among them, and some copy has fallen silent.
 fn is_bare_majority(cx: &Context, reports: &Reports) -> bool {
-    // One that has spoken in this life may be a holder that has since died. The line cannot wait a lease for it.
-    let is_silent = |peer| cx.peers.has_had(cx.now.local, peer, cx.line.timing.lease / 3);
-    cx.others().any(is_silent)
+    present(cx).len() < cx.others().count()
         && cx.log.status().loss.is_none()
         && most_are_sound(cx)
         && reports.gateways_vouch()

@@ -118,7 +118,7 @@ fn a_provisional_line_still_waits_for_a_copy_that_starts_along_with_its_majority
     story.blackout();
     story.start(&[A, G1, G2]);
     story.wait(5_000);
-    let deaf = story.cut(&[A], &[C]);
+    let deaf = story.cut(&[A, B], &[C]);
     story.start(&[C, B]);
     story.wait(300);
     assert_eq!(story.status(A).standing, Standing::CatchingUp);

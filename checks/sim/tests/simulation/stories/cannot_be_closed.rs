@@ -1,7 +1,6 @@
 //! Values that surprise, where no node can tell the history from one in which they are right.
 
-use baton_known::still_fails;
-use baton_points::{Disk, MemoryDisk, Standing, Store};
+use baton_points::{Disk, MemoryDisk, Quality, Standing, Store};
 
 use super::clients::*;
 use super::failed_writes::line_of;
@@ -11,27 +10,24 @@ fn valve(story: &Story) -> f64 {
     story.world.last_accepted(gateway(G1)).unwrap().station
 }
 
-/// Had C's acknowledgement reached B, the client would have been told "saved", and A and C would have
-/// seen exactly the same.
+/// Had C's acknowledgement reached B, B would have shown the write, and A and C would have seen exactly the same.
 #[test]
-fn a_failed_write_stays_failed_even_if_its_writer_dies() {
-    still_fails("a-failed-write-can-land-late", "has moved its valve", || {
-        let mut story = line_of(3);
-        let a_from_the_rest = story.part(&[A], &[B, C]);
-        let write = story.append_write_at(B);
-        let deaf = story.cut(&[C], &[B]);
-        story.wait(20);
-        let mute = story.cut(&[B], &[C]);
-        story.await_failure(write);
-        let down = story.inject(Fault::PowerCut(B));
-        story.wait(60_000);
-        story.heal([a_from_the_rest, deaf, mute].concat());
-        story.wait(3_000);
-        story.heal(down);
-        let ended_at = valve(&story);
-        story.end_with_station_at(ended_at);
-        assert_ne!(ended_at, write.value(), "a write that failed a minute ago has moved its valve");
-    });
+fn a_failed_write_may_land_if_its_leader_dies_and_its_point_is_stale_until_that_is_settled() {
+    // Limit: a-failed-write-can-land-late
+    let mut story = line_of(3);
+    story.part(&[A], &[B, C]);
+    let write = story.append_write_at(B);
+    story.cut(&[C], &[B]);
+    story.wait(20);
+    story.cut(&[B], &[C]);
+    story.await_failure(write);
+    let down = story.inject(Fault::PowerCut(B));
+    story.wait(60_000);
+    assert_eq!([A, C].map(|node| story.shown(node)), [(0.0, Quality::Stale); 2]);
+    story.reconnect();
+    story.wait(3_000);
+    story.heal(down);
+    story.end_with_station_at(write.value());
 }
 
 /// All that a copy would find on its disk.
@@ -43,7 +39,7 @@ fn on_disk(story: &Story, node: NodeId) -> String {
 }
 
 #[test]
-fn a_failed_write_looks_like_a_saved_one_to_all_but_its_writer() {
+fn a_failed_write_looks_like_a_committed_one_to_all_but_its_leader() {
     let [failed, saved] = [false, true].map(|is_acknowledged| {
         let mut story = line_of(3);
         story.part(&[A], &[B, C]);
@@ -54,7 +50,7 @@ fn a_failed_write_looks_like_a_saved_one_to_all_but_its_writer() {
             story.cut(&[C], &[B]);
         }
         story.wait(2_500);
-        assert_eq!(story.await_answer(write).saved().is_some(), is_acknowledged);
+        assert_eq!(story.shown(B).0 == write.value(), is_acknowledged);
         [A, C].map(|node| (on_disk(&story, node), story.status(node).pending))
     });
     assert_eq!(failed, saved);

@@ -212,6 +212,7 @@ fn late_answers_from_a_queue_that_has_gone_do_not_hold_up_a_snapshot() {
     for point in story.world.writable_points() {
         story.write(A, &[point]).1.unwrap();
     }
+    story.lead_from(A);
     let links = Links { from: vec![D], to: vec![A, B], only: Some(Plane::Points) };
     let queue = story.inject(Fault::Delay(links, ms(2_500)));
     let cut = story.cut(&[A, B, C], &[A, B]);
@@ -227,4 +228,21 @@ fn late_answers_from_a_queue_that_has_gone_do_not_hold_up_a_snapshot() {
     let took = story.expect(C, Standing::Serving);
     assert!(took < ms(200), "it took {took:?}");
     story.end();
+}
+
+#[test]
+fn a_line_comes_back_from_a_blackout_beside_a_full_disk() {
+    for full in [A, B, C] {
+        let mut story = Story::serving(small(3));
+        let value = story.save(A);
+        story.blackout();
+        story.inject(Fault::DiskFull(full));
+        story.start_all();
+        story.within(2_000, |story| story.holder_at(G1).is_some() && story.times(Path::Leased) > 1);
+        let sound = story.next_after(full);
+        story.expect(sound, Standing::Serving);
+        assert_eq!(story.shown(sound).0, value);
+        story.save(sound);
+        story.end();
+    }
 }

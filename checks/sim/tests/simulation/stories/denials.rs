@@ -77,9 +77,9 @@ fn a_writer_that_was_only_paused_does_not_count_the_helper_that_has_let_go() {
     story.end_with_station_at(write.value());
 }
 
-/// B, C and D save it, and only D hears so. C then meets A and E, and perhaps D.
+/// B, C and D commit it, and only D hears so. C then meets A and E, and perhaps D.
 #[test]
-fn a_saved_write_is_not_dropped_on_the_word_of_too_few_or_of_a_copy_that_shows_it() {
+fn a_committed_write_is_not_dropped_on_the_word_of_too_few_or_of_a_copy_that_shows_it() {
     over_seeds(12, |seed| {
         let mut story = Story::steady(Setup { copies: 5, ..Setup::default() }, seed);
         story.plane = Some(Plane::Points);
@@ -91,7 +91,7 @@ fn a_saved_write_is_not_dropped_on_the_word_of_too_few_or_of_a_copy_that_shows_i
         story.part(&[B], &[C]);
         story.heal(slow);
         story.wait(200);
-        assert!(story.world.answer(write).unwrap().saved().is_some());
+        assert_eq!(story.shown_at(B), Some(write.value()));
         let down = story.inject(Fault::PowerCut(B));
         story.wait(3_000 + seed * 17);
         story.heal(from_most);

@@ -300,20 +300,19 @@ fn a_write_that_another_copy_has_counted_on_is_not_withdrawn() {
     story.end_with_station_at(write.value());
 }
 
-/// The writer dies as it answers. Too few sound disks are left to save the write again, so no copy will show it.
+/// The writer dies as it answers. Too few sound disks are left to elect another leader.
 #[test]
-fn control_takes_a_saved_write_that_its_writer_could_not_announce_and_nobody_can_save_again() {
+fn control_takes_a_saved_write_whose_writer_dies_as_it_answers_though_nobody_can_be_elected() {
     let cases: [(u8, &[NodeId]); 3] = [(3, &[A]), (4, &[A]), (5, &[A, E])];
     for (copies, bad_disks) in cases {
         for fault in [Fault::DiskFull, Fault::DiskStall] {
             let mut story = line_of(copies);
             story.inject_at(bad_disks, fault);
             let others: Vec<_> = story.copies().into_iter().filter(|&node| node != B).collect();
-            let links = Links { from: others.clone(), to: vec![B], only: None };
+            let links = Links { from: others, to: vec![B], only: None };
             story.inject(Fault::Delay(links, ms(100)));
             let write = story.append_write_at(B);
-            story.wait(90);
-            story.cut(&[B], &others);
+
             assert!(story.await_answer(write).saved().is_some());
             story.kill(&[B]);
             story.wait(2_500);

@@ -46,8 +46,7 @@ fn a_write_is_not_saved_while_a_majority_of_disks_cannot_take_it() {
 fn the_acknowledgement_of_a_copy_that_has_since_lost_its_disk_does_not_count() {
     let mut story = driven_with(5);
     // Only B gets E's write, and acknowledges it.
-    story.write_at(E);
-    assert_eq!(story.until(Path::PointSaveBegun), E);
+    story.append_write_at(E);
     story.part(&[E], &[A, D]);
     let e_from_c = story.part(&[E], &[C]);
     let b_from_rest = story.cut(&[B], &[A, C, D]);

@@ -35,15 +35,16 @@ fn a_peer_that_is_catching_up_does_not_make_an_old_value_good() {
 }
 
 #[test]
-fn a_saved_write_that_nobody_can_finish_leaves_its_point_stale_at_every_copy() {
+fn a_committed_write_that_nobody_can_finish_leaves_its_point_stale_at_every_copy() {
     for reader in [B, C] {
         let mut story = Story::serving(small(3));
+        story.lead_from(A);
         story.inject(Fault::DiskFull(C));
         story.cut(&[A], &[C]);
         let write = story.world.write(copy(A), &[story.recipe(0)]);
         while story.until(Path::PointSaveBegun) != B {}
         story.cut(&[A], &[B]);
-        assert!(story.await_answer(write).saved().is_some());
+        story.the_moment(10, |story| story.shown(A).0 == write.value());
         story.inject(Fault::PowerCut(A));
         story.assert_never_good_without(reader, write.value());
     }
@@ -62,14 +63,19 @@ fn heartbeats_that_come_late_do_not_make_an_old_value_good() {
 }
 
 #[test]
-fn a_write_that_is_slow_to_be_saved_leaves_every_copy_good() {
+fn a_write_that_is_slow_to_be_saved_leaves_every_other_point_good() {
     let mut story = Story::serving(small(3));
     story.inject_at(&[A, B, C], Fault::DiskFull);
     story.world.write(copy(A), &[story.recipe(0)]);
     for _ in 0..60 {
         story.wait(50);
-        assert_eq!([A, B, C].map(|node| story.shown(node).1), [Quality::Good; 3]);
+        let other = story.recipe(1);
+        assert_eq!(
+            [A, B, C].map(|node| story.read(node, other).unwrap().quality),
+            [Quality::Good; 3]
+        );
     }
+    assert_eq!([A, B, C].map(|node| story.shown(node).1), [Quality::Stale; 3], "it may yet land");
 }
 
 /// Only the links from a point's source are slow, so the copy stays level with its majority.

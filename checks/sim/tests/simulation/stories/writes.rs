@@ -148,14 +148,6 @@ pub(super) fn saved_but_shown_nowhere() -> (Story, f64) {
     (story, call.value())
 }
 
-#[test]
-fn a_write_left_pending_is_written_back_and_then_shown() {
-    let (mut story, value) = saved_but_shown_nowhere();
-    story.wait(500);
-    assert_eq!((story.shown(A).0, story.shown(B).0), (value, value));
-    story.end();
-}
-
 /// A line that has been saving through A, with the help of B, on disks that take this long. From
 /// now on they take a millisecond.
 fn leaning_on_b(sync: Duration) -> Story {
@@ -182,17 +174,28 @@ fn a_write_whose_query_a_helper_left_unanswered_does_not_wait_for_its_sync_too()
 }
 
 #[test]
-fn a_busy_line_asks_every_copy_at_once_unless_its_disks_are_slow() {
-    for (sync, asks_all) in [(ms(1), true), (ms(40), false)] {
-        let mut story = leaning_on_b(sync);
-        story.inject(Fault::DiskStall(B));
-        for nth in 1..=20 {
-            story.world.write(copy(A), &[story.recipe(nth)]);
-        }
-        story.wait(1);
+fn a_write_that_only_a_dead_leader_knew_to_be_committed_is_shown_by_the_next() {
+    let mut story = Story::serving(small(3));
+    let value = story.append_write_at(C).value();
+    story.part(&[C], &[B]);
+    story.the_moment(100, |story| story.status(A).pending == 1);
+    story.cut(&[C], &[A]);
+    story.the_moment(10, |story| story.shown(C).0 == value);
+    story.kill(&[C]);
+    assert_eq!((story.shown(A).0, story.shown(B).0), (0.0, 0.0));
+    story.wait(500);
+    assert_eq!((story.shown(A).0, story.shown(B).0), (value, value));
+    story.end();
+}
+
+#[test]
+fn a_disk_that_hangs_costs_a_write_a_few_milliseconds_whichever_it_is() {
+    for hung in [A, B, C] {
+        let mut story = leaning_on_b(ms(1));
+        story.inject(Fault::DiskStall(hung));
         let call = story.write_at(A);
-        story.world.run_for(HOP + ms(3));
-        assert_eq!(story.world.answer(call).is_some(), asks_all);
+        story.wait(10);
+        assert!(story.world.answer(call).and_then(Answer::saved).is_some(), "{hung:?}");
         story.end();
     }
 }
