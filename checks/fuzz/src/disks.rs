@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use baton_files::disk::{EpochFile, PositionsFile};
-use baton_model::{BootId, CopyId, Epoch, Line, Now, PointId, Rank, Setting};
-use baton_points::{Disk, Effect, Error, MemoryDisk, Replica, Request, Store};
+use baton_model::{BootId, CopyId, Epoch, Line, LogPosition, Now, PointId, Setting, Writer};
+use baton_points::{Disk, Effect, MemoryDisk, Replica, Request, Store};
 use tempfile::TempDir;
 
 use crate::{Edit, case};
@@ -91,13 +91,10 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     let mut now = Now::default();
     let mut replica = Replica::new(LINE.clone(), ME, life, recovered, now);
     replica.handle_request(now, Request::Survive { number: 1, reseed: true });
-    let inherited = Setting { rank: Rank::new(1 << 20, 1), value: 2.0, ..Setting::default() };
+    let inherited =
+        Setting::new(2.0, LogPosition { view: 8, index: 1 << 20 }, Writer::Client(None));
     replica.handle_request(now, Request::InUse(vec![(PointId(1), inherited)]));
-    match replica.handle_write(now, vec![(PointId(0), 1.0)], &[]) {
-        // The disk holds a version at the very end of a gap.
-        Err(Error::SurvivorIsFull) => return,
-        taken => _ = taken.expect("a survivor takes writes"),
-    }
+    replica.handle_write(now, vec![(PointId(0), 1.0)], &[]).expect("a survivor takes writes");
     let mut is_written = false;
     for _ in 0..2 {
         while let Some(effect) = replica.poll_effect() {

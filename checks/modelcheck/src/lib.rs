@@ -8,11 +8,13 @@
 
 pub mod action;
 pub mod bequest;
+pub mod chain;
 pub mod commit;
 pub mod denial;
 pub mod drift;
 pub mod ending;
 pub mod eras;
+pub mod halts;
 pub mod handback;
 pub mod held_up;
 pub mod lease;
@@ -21,7 +23,6 @@ pub mod log;
 pub mod order;
 pub mod outlines;
 pub mod points;
-pub mod release;
 pub mod reseed;
 pub mod rollback;
 pub mod standing_in;

@@ -70,7 +70,9 @@ pub enum Guarantee {
     /// done, or cut, was.
     OutcomeIsTrue,
     /// A start is acted on only with every write that was saved before it was begun.
-    ReleaseOvertakesNothing,
+    StartOvertakesNothing,
+    /// No motor runs on an order that was given before a halt which its section has met.
+    HaltStands,
     /// G9: an obeyed state descends from the one obeyed before, or is announced as approximate.
     TakeoverChangesNothing,
     /// G9: no command undoes the safe state, or a device's own move, without having seen it.

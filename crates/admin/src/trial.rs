@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use baton_control::{Aged, Readback, Sample, Section, Settings, State, Step};
 use baton_model::{
-    Binding, BootId, Epoch, GatewayId, Io, Issued, Line, LocalTime, PointId, PointKind, Rank,
-    Reply, Serial, Setting, Stamp, Update, as_shown,
+    Binding, BootId, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition, PointId,
+    PointKind, Stamp, Writer, Writes, as_shown,
 };
 use baton_plant::Simulator;
 
@@ -20,6 +20,7 @@ pub struct Trial<'a> {
     values: HashMap<PointId, f64>,
     /// Sensors that read a given value, whatever the process does.
     forced: HashMap<PointId, f64>,
+    halts: Halts,
     cycles: u32,
     writes: u64,
     /// How often control has started from nothing, and in which cycle it last did.
@@ -56,6 +57,7 @@ impl<'a> Trial<'a> {
             parts: line.roster().gateway_ids().map(part).collect(),
             values,
             forced,
+            halts: Halts::new(line),
             cycles: 0,
             writes: 0,
             life: 1,
@@ -94,13 +96,9 @@ impl<'a> Trial<'a> {
 
     /// Writes a written point, as an operator would.
     pub fn write(&mut self, id: PointId, value: f64) {
-        self.writes += 1;
-        let rank = Rank::new(self.writes, 0);
         let marks = self.line.marks(|point| (point == id).then_some(value));
-        for (id, value) in marks.into_iter().chain([(id, value)]) {
-            self.tell(Update::Value(id, Setting { rank, value, ..Setting::default() }));
-            self.tell(Update::Issued(id, rank, Issued::after(self.stamp())));
-        }
+        let writer = Writer::Client(Some(Issued::after(self.stamp())));
+        self.save(writer, marks.into_iter().chain([(id, value)]).collect());
     }
 
     /// Has a sensor read this from now on, or with `None`, what the process gives again. NaN is bad.
@@ -132,23 +130,19 @@ impl<'a> Trial<'a> {
             process.write(&state.outputs(section.actuators()));
             let shown = section.shown(state).into_iter();
             self.values.extend(shown.map(|it| (it.point, it.value.map_or(f64::NAN, as_shown))));
-            let replies = settings.unsaved(section, state, Serial::default());
-            for Reply { rank, serial, values } in replies {
-                values.into_iter().for_each(|(id, value)| {
-                    self.tell(Update::Value(id, Setting { rank, serial, value }))
-                });
-            }
+            let replies = settings.unsaved(section, state, &self.halts).into_iter();
+            self.save(Writer::Control, replies.map(|(id, value, _)| (id, value)).collect());
         }
         self.cycles += 1;
     }
 
-    fn tell(&mut self, update: Update) {
-        if let Update::Value(id, setting) = update {
-            self.values.insert(id, setting.value);
+    fn save(&mut self, writer: Writer, values: Vec<(PointId, f64)>) {
+        self.writes += 1;
+        self.values.extend(values.iter().copied());
+        let entry = Writes::of_entry(LogPosition { view: 0, index: self.writes }, writer, values);
+        for Part { settings, section, .. } in &mut self.parts {
+            settings.update(section, &self.line.catalog, &entry);
         }
-        self.parts
-            .iter_mut()
-            .for_each(|it| it.settings.update(&it.section, &self.line.catalog, update));
     }
 
     fn stamp(&self) -> Stamp {
@@ -176,9 +170,10 @@ impl<'a> Trial<'a> {
                 .remote_points()
                 .map(|(id, _)| Some(Aged { value: read(id), age: Duration::ZERO }))
                 .collect(),
-            offers: settings.offers(section, state, false),
+            offers: settings.offers(section, state),
+            through: settings.through(section, state),
             is_confirmed: true,
-            epoch: Epoch::NONE,
+            unsettled: Vec::new(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use baton_control::{Aged, Sample, Section, State, Step};
-use baton_model::{BootId, Epoch, GatewayId, Io, Line, LocalTime, Stamp};
+use baton_model::{BootId, GatewayId, Io, Line, LocalTime, Stamp};
 use baton_plant::{Options, Simulator, generate};
 
 /// The file ends in the table of its 20 trains, so this gives each 15 function blocks.
@@ -80,7 +80,8 @@ impl Gateway {
             remote: vec![None::<Aged>; self.section.remote_points().count()],
             offers: Vec::new(),
             is_confirmed: true,
-            epoch: Epoch::NONE,
+            through: Some(Default::default()),
+            unsettled: Vec::new(),
         };
         let began = Instant::now();
         let next = self.section.step(&self.state, &step).state;

@@ -109,7 +109,7 @@ impl AlarmBlock {
             taken: layout.slot(config.taken),
             changing: Timer::new(layout),
             shelf: Timer::new(layout),
-            raised_at: layout.cell(),
+            raised_at: layout.cutoff(config.acknowledged),
             watched: layout.cell(),
         }
     }
@@ -117,7 +117,8 @@ impl AlarmBlock {
     /// To acknowledge and to shelve are orders. The other points are not a client's to change.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
         // The copy that takes an unshelving marks the whole shelf as spent.
-        let was_unshelved = scan.is_written(self.shelved) && !scan.rank(self.shelved).is_reply();
+        let was_unshelved =
+            scan.is_written(self.shelved) && scan.setting(self.shelved) == Alarm::LONGEST_SHELF_H;
         [self.active, self.shelved, self.taken].into_iter().for_each(|slot| scan.put_back(slot));
         if scan.is_start {
             return self.take_back_unseen_orders(scan);
@@ -133,25 +134,24 @@ impl AlarmBlock {
         }
     }
 
-    /// In a blank state, an order that came too late looks like one that was carried out last week.
-    /// Only what the gateway has logged tells them apart, or else what control has saved.
+    /// In a blank state, an order that came too late looks like one that was carried out last week. Only what the
+    /// gateway has logged tells them apart. Without that a saved order stands, since it answers the last saved alarm.
     fn take_back_unseen_orders(&self, scan: &mut Scan<'_>) {
+        let Some(taken) = self.logged(scan) else { return };
         let is_old = |slot| scan.order(slot, 0) != Order::Timely;
         let (is_old_acknowledgement, is_old_shelf) =
             (is_old(self.acknowledged), is_old(self.shelve));
-        let (logged, saved) = (self.logged(scan), scan.setting(self.taken));
-        if is_old_acknowledgement && logged.unwrap_or(saved) == Alarm::AWAITS_ACKNOWLEDGEMENT {
+        if is_old_acknowledgement && taken == Alarm::AWAITS_ACKNOWLEDGEMENT {
             scan.reply(self.acknowledged, 0.0);
         }
         if is_old_shelf && scan.setting(self.shelve) > 0.0 {
-            // A log that has no shelf ends none: the alarm may have moved here from another gateway.
-            let logged = logged.filter(|&length_h| length_h > 0.0);
-            let taken = logged.unwrap_or(saved);
+            // A log that has no shelf ends none that was begun: the alarm may have moved here from another gateway.
+            let length_h = if taken > 0.0 { taken } else { scan.setting(self.taken) };
             // Control pays for a shelf as it begins. Earlier releases saved nothing else of it.
-            if logged.is_none() && scan.setting(self.shelved) == 0.0 {
+            if taken <= 0.0 && scan.setting(self.shelved) == 0.0 {
                 scan.reply(self.shelve, 0.0);
-            } else if taken > 0.0 && taken as f32 != scan.setting(self.shelve) as f32 {
-                scan.reply(self.shelve, taken);
+            } else if length_h > 0.0 && length_h as f32 != scan.setting(self.shelve) as f32 {
+                scan.reply(self.shelve, length_h);
             }
         }
     }
@@ -170,7 +170,7 @@ impl AlarmBlock {
 
     /// Whether an operator has just acknowledged, shelved or unshelved it.
     pub fn is_ordered(&self, scan: &Scan<'_>) -> bool {
-        [self.acknowledged, self.shelve].iter().any(|&it| scan.rank(it) != it.get(scan.before).rank)
+        [self.acknowledged, self.shelve].iter().any(|&it| scan.is_written(it))
     }
 
     /// Whether it is clear, and has cause to be raised, unless that is in doubt.

@@ -5,7 +5,7 @@ use baton_model::{BlockId, Line, Schedule};
 use crate::alarm::{AlarmBlock, Wait};
 use crate::calculation::CalculationBlock;
 use crate::layout::Layout;
-use crate::motor::MotorBlock;
+use crate::motor::{Lags, MotorBlock};
 use crate::pid_loop::LoopBlock;
 use crate::program::ProgramBlock;
 use crate::scan::Scan;
@@ -27,19 +27,21 @@ impl Block {
     /// Those of the layout's gateway.
     pub fn all(layout: &mut Layout<'_>, schedule: &Schedule) -> Box<[Self]> {
         let (Line { calculations, motors, alarms, .. }, gateway) = (layout.line, layout.gateway);
+        let lags = schedule.after_circles().into_iter().zip(schedule.after_gateways());
         let ours = schedule
             .blocks
             .iter()
-            .zip(schedule.after_circles())
+            .zip(lags.map(|(follows_a_circle, follows_a_gateway)| Lags {
+                follows_a_circle,
+                follows_a_gateway,
+            }))
             .filter(|it| it.0.gateway == gateway);
-        let blocks = ours.map(|(block, follows_a_circle)| match block.id {
+        let blocks = ours.map(|(block, lags)| match block.id {
             BlockId::Calculation(at) => {
                 Self::Calculation(CalculationBlock::new(layout, &calculations[at]).into())
             }
             BlockId::Program(at) => Self::Program(ProgramBlock::new(layout, at).into()),
-            BlockId::Motor(at) => {
-                Self::Motor(MotorBlock::new(layout, &motors[at], follows_a_circle).into())
-            }
+            BlockId::Motor(at) => Self::Motor(MotorBlock::new(layout, &motors[at], lags).into()),
             BlockId::Master(at) | BlockId::Cascade(at) => {
                 Self::Loop(LoopBlock::new(layout, at).into())
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Alarm, Epoch, Line, PointId, Reply, Serial, Setting, Update};
+use baton_model::{Alarm, Epoch, Line, LogPosition, PointId, Reply, Serial, Writes};
 
 use crate::{AlarmState, Section, State};
 
@@ -73,10 +73,11 @@ pub struct Journal {
     /// Each alarm's.
     keys: Vec<u64>,
     /// The ring's points that have been written.
-    saved: BTreeMap<PointId, Setting>,
-    unsaved: BTreeMap<PointId, Reply>,
+    saved: BTreeMap<PointId, f64>,
+    through: LogPosition,
+    /// By the first point of each one's slot.
+    unsaved: BTreeMap<PointId, Entry>,
     last_sequence: u64,
-    last_serial: Serial,
     /// Each alarm's state as last entered, and as last noted in this epoch.
     entered: Vec<AlarmState>,
     noted: Vec<Option<AlarmState>>,
@@ -95,7 +96,7 @@ impl Journal {
             saved: BTreeMap::new(),
             unsaved: BTreeMap::new(),
             last_sequence: 0,
-            last_serial: Serial::default(),
+            through: LogPosition::default(),
             entered: vec![AlarmState::Normal; line.alarms.len()],
             noted: vec![None; line.alarms.len()],
             waiting: Vec::new(),
@@ -103,14 +104,14 @@ impl Journal {
         })
     }
 
-    /// Takes news of any written point.
-    pub fn update(&mut self, update: Update) {
-        if let Update::Value(point, setting) = update
-            && self.ring.has(point)
-        {
-            self.saved.insert(point, setting);
-            let is_covered = |reply: &Reply| (reply.rank, reply.serial) <= setting.place();
-            self.unsaved.retain(|&first, reply| first != point || !is_covered(reply));
+    /// Takes the next committed entries of the line's log.
+    pub fn update(&mut self, writes: &Writes) {
+        self.through = writes.through;
+        for (point, setting) in writes.settings.iter().filter(|it| self.ring.has(it.0)) {
+            self.saved.insert(*point, setting.value);
+            if self.unsaved.get(point).is_some_and(|it| it.sequence as f64 <= setting.value) {
+                self.unsaved.remove(point);
+            }
         }
     }
 
@@ -124,7 +125,7 @@ impl Journal {
 
     /// Goes on from the entries of earlier holders. Call it in each epoch, once those are known.
     pub fn resume(&mut self) {
-        let entries = entries(self.ring, |id| self.saved.get(&id).map_or(BLANK, |it| it.value));
+        let entries = entries(self.ring, |id| self.saved.get(&id).copied().unwrap_or(BLANK));
         if entries.len() < LENGTH {
             self.entered.fill(AlarmState::Normal);
         }
@@ -155,32 +156,35 @@ impl Journal {
     }
 
     /// Makes an entry of each change that has been noted. The journal must have been resumed.
-    pub fn enter(&mut self, epoch: Epoch) -> Vec<Reply> {
-        let keyless = std::mem::take(&mut self.keyless).into_iter();
-        let mut replies: Vec<_> = keyless.map(|entry| self.write(entry, epoch)).collect();
+    pub fn enter(&mut self, epoch: Epoch) -> Reply {
+        let mut entries = std::mem::take(&mut self.keyless);
         for entry in std::mem::take(&mut self.waiting) {
             let last = std::mem::replace(&mut self.entered[usize::from(entry.alarm)], entry.state);
             if last != entry.state {
                 self.last_sequence += 1;
-                replies.push(self.write(Entry { sequence: self.last_sequence, ..entry }, epoch));
+                entries.push(Entry { sequence: self.last_sequence, ..entry });
             }
         }
-        replies
+        let slot = |entry: Entry| (self.ring.slot(entry.sequence)[0], entry);
+        let newest = BTreeMap::from_iter(entries.into_iter().map(slot));
+        self.unsaved.extend(&newest);
+        self.reply(epoch, newest.values())
     }
 
     /// The entries that have yet to be seen saved.
-    pub fn unsaved(&self) -> impl Iterator<Item = Reply> {
-        self.unsaved.values().cloned()
+    pub fn unsaved(&self, epoch: Epoch) -> Reply {
+        self.reply(epoch, self.unsaved.values())
     }
 
-    fn write(&mut self, entry: Entry, epoch: Epoch) -> Reply {
-        let points = self.ring.slot(entry.sequence);
-        let places = points.iter().filter_map(|point| self.saved.get(point).map(Setting::place));
-        let (rank, serial) = places.max().unwrap_or_default();
-        self.last_serial = self.last_serial.max(serial).next(epoch, None);
-        let values = points.into_iter().zip(entry.encode()).collect();
-        let reply = Reply { rank: rank.reply(), serial: self.last_serial, values };
-        self.unsaved.insert(points[0], reply.clone());
-        reply
+    fn reply<'a>(&self, epoch: Epoch, entries: impl Iterator<Item = &'a Entry>) -> Reply {
+        let values =
+            entries.flat_map(|it| self.ring.slot(it.sequence).into_iter().zip(it.encode()));
+        let values = values.map(|(point, value)| (point, value, Serial::default())).collect();
+        Reply {
+            seen: self.through,
+            number: (epoch, self.last_sequence),
+            cutoffs: BTreeMap::new(),
+            values,
+        }
     }
 }

@@ -6,8 +6,7 @@ use std::ops::Range;
 
 use baton_logic::Role;
 use baton_model::{
-    ActuatorId, GatewayId, Line, PointId, PointKind, Rank, Serial, Setting, Target, as_shown,
-    value_of,
+    ActuatorId, GatewayId, Line, PointId, PointKind, Serial, Target, as_shown, value_of,
 };
 
 use crate::program::{Memory, Variable};
@@ -40,16 +39,35 @@ pub struct Signal {
     pub is_sound: Option<Cell<bool>>,
 }
 
-/// A written point's version in the state. A line has thousands, and each is kept three times.
+/// A written point in the state. A line has thousands, and each is kept three times.
 #[derive(Clone, Copy, Debug)]
 pub struct Slot {
     /// Its position among the section's settings.
     pub index: u32,
-    /// Its other words follow this one.
-    rank: Cell<Rank>,
+    /// Holds the difference from the initial value's bits, so that a blank state has the file's values.
+    moved: Cell<u64>,
     /// As bytes, which need no padding.
     initial: [u8; 8],
-    takes_replies: bool,
+    /// Whether this section's blocks write it. No other section then has a slot for it.
+    pub is_kept: bool,
+}
+
+/// What a slot holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Held {
+    pub value: f64,
+    pub author: Author,
+    /// That of the last write by a survivor that it has had.
+    pub serial: Serial,
+}
+
+/// Where a slot's value has come from. If that is not the log, the holder sees to it that the log gets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::FromRepr)]
+pub enum Author {
+    #[default]
+    Log,
+    Control,
+    Survivor,
 }
 
 /// A point of another section, as last learned, and when that was read on the clock of this section's gateway.
@@ -78,31 +96,39 @@ impl Signal {
 }
 
 impl Slot {
+    /// The second word, from its low bits up. The token's number has the rest.
+    const AUTHOR_BITS: u32 = 2;
+    const COUNT_BITS: u32 = 36;
+
+    pub fn initial(self) -> f64 {
+        f64::from_ne_bytes(self.initial)
+    }
+
     pub fn value(self, state: &State) -> f64 {
-        f64::from_bits(state.get(self.moved()) ^ u64::from_ne_bytes(self.initial))
+        f64::from_bits(state.get(self.moved) ^ u64::from_ne_bytes(self.initial))
     }
 
-    pub fn get(self, state: &State) -> Setting {
-        let serial = self.serial().map(|cell| state.get(cell)).unwrap_or_default();
-        Setting { rank: state.get(self.rank), serial, value: self.value(state) }
+    pub fn get(self, state: &State) -> Held {
+        let word = state.get(self.provenance());
+        let author =
+            Author::from_repr(word as usize % (1 << Self::AUTHOR_BITS)).unwrap_or_default();
+        let rest = word >> Self::AUTHOR_BITS;
+        let serial = Serial {
+            token: (rest >> Self::COUNT_BITS) as u32,
+            count: rest % (1 << Self::COUNT_BITS),
+        };
+        Held { value: self.value(state), author, serial }
     }
 
-    pub fn set(self, state: &mut State, setting: Setting) {
-        state.set(self.rank, setting.rank);
-        state.set(self.moved(), setting.value.to_bits() ^ u64::from_ne_bytes(self.initial));
-        if let Some(cell) = self.serial() {
-            state.set(cell, setting.serial);
-        }
+    pub fn set(self, state: &mut State, Held { value, author, serial }: Held) {
+        state.set(self.moved, value.to_bits() ^ u64::from_ne_bytes(self.initial));
+        let count = serial.count.min((1 << Self::COUNT_BITS) - 1);
+        let serial = u64::from(serial.token) << Self::COUNT_BITS | count;
+        state.set(self.provenance(), serial << Self::AUTHOR_BITS | author as u64);
     }
 
-    /// Holds the difference from the initial value's bits, so that a blank state has the file's values.
-    fn moved(self) -> Cell<u64> {
-        Cell(self.rank.0 + 1, PhantomData)
-    }
-
-    /// Only a point that control can reply to has one.
-    fn serial(self) -> Option<Cell<Serial>> {
-        self.takes_replies.then_some(Cell(self.rank.0 + 2, PhantomData))
+    fn provenance(self) -> Cell<u64> {
+        Cell(self.moved.0 + 1, PhantomData)
     }
 }
 
@@ -121,6 +147,8 @@ pub struct Layout<'a> {
     /// By the programs' positions among the line's.
     pub memories: BTreeMap<usize, Memory>,
     pub settings: Vec<(PointId, Slot)>,
+    /// For each point that takes orders, when control last made earlier ones void.
+    pub cutoffs: BTreeMap<PointId, Cell<u64>>,
     pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
 }
 
@@ -139,6 +167,7 @@ impl<'a> Layout<'a> {
             soundness: BTreeMap::new(),
             memories: BTreeMap::new(),
             settings: Vec::new(),
+            cutoffs: BTreeMap::new(),
             mirrors: Vec::new(),
         };
         for block in loops.clone() {
@@ -181,6 +210,14 @@ impl<'a> Layout<'a> {
     pub fn cell<T>(&mut self) -> Cell<T> {
         self.words += 1;
         Cell(self.words - 1, PhantomData)
+    }
+
+    /// A word for when control last made this point's earlier orders void.
+    #[track_caller]
+    pub fn cutoff(&mut self, point: PointId) -> Cell<u64> {
+        let cell = self.cell();
+        self.cutoffs.insert(point, cell);
+        cell
     }
 
     /// A word of a loop that, if `is_busy`, changes in every cycle.
@@ -262,14 +299,14 @@ impl<'a> Layout<'a> {
         cell
     }
 
-    fn new_slot(&mut self, point: PointId, takes_replies: bool) -> Slot {
+    fn new_slot(&mut self, point: PointId, is_kept: bool) -> Slot {
         let slot = Slot {
             index: self.settings.len() as u32,
-            rank: self.cell(),
+            moved: self.cell(),
             initial: self.line.catalog.initial(point).to_ne_bytes(),
-            takes_replies,
+            is_kept,
         };
-        self.words = slot.serial().map_or(slot.moved().0, |serial| serial.0) + 1;
+        self.words = slot.provenance().0 + 1;
         self.settings.push((point, slot));
         slot
     }

@@ -34,7 +34,7 @@ pub use journal::Journal;
 pub use motor::{MotorState, Trip};
 pub use pid::{Pid, Stuck, Tuning};
 pub use section::{Section, Shown};
-pub use settings::{Offer, Settings};
+pub use settings::{Offer, Route, Settings};
 pub use state::{Patch, State};
 pub use step::{Aged, Latches, Readback, Sample, Step, Stepped};
 pub use watch::GRACE_S;

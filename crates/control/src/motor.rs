@@ -5,7 +5,7 @@ use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
 
-use crate::layout::{Layout, Signal, Slot};
+use crate::layout::{Author, Layout, Signal, Slot};
 use crate::order::Halt;
 use crate::scan::{Millis, Room, Scan};
 use crate::state::Cell;
@@ -82,17 +82,24 @@ impl Trip {
     }
 }
 
+/// Why a write may take more than one step to show in the blocks that a motor reads.
+#[derive(Clone, Copy, Debug)]
+pub struct Lags {
+    pub follows_a_circle: bool,
+    pub follows_a_gateway: bool,
+}
+
 #[derive(Debug)]
 pub struct MotorBlock {
     point: PointId,
+    command_point: PointId,
     actuator: Cell<f32>,
     fails_open: bool,
     stops_when_safe: bool,
     auto: Option<(Signal, OnOff)>,
     permissives: Guards,
     interlocks: Guards,
-    /// Whether it reads a circle of blocks, which may take more than one step to settle.
-    follows_a_circle: bool,
+    lags: Lags,
     /// What shows that it runs, and how long that may disagree.
     feedback: Option<(Watch, f64)>,
     command: Halt,
@@ -111,22 +118,23 @@ pub struct MotorBlock {
     ordered_at: Cell<Millis>,
     /// Whether an approximate start found it off, and has had no reading to say if it should be.
     is_unexplained: Cell<bool>,
-    /// Whether it runs because its present command switched it on, and not since before that.
-    was_switched_on: Cell<bool>,
+    /// Since when it would have started, had the blocks that it reads settled.
+    waits_since: Cell<Millis>,
 }
 
 impl MotorBlock {
-    pub fn new(layout: &mut Layout<'_>, config: &Motor, follows_a_circle: bool) -> Self {
+    pub fn new(layout: &mut Layout<'_>, config: &Motor, lags: Lags) -> Self {
         let confirmation = config.confirmation.as_ref();
         Self {
             point: config.state,
+            command_point: config.command,
             actuator: layout.output(config.actuator),
             fails_open: config.fails_open,
             stops_when_safe: layout.line.actuators[config.actuator.index()].safe.is_some(),
             auto: config.auto.map(|auto| (layout.signal(auto.pv), auto)),
             permissives: Guards::permissives(layout, &config.permissives),
             interlocks: Guards::interlocks(layout, &config.interlocks),
-            follows_a_circle,
+            lags,
             feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
             command: Halt::new(layout, config.command, config.held),
             trip: Halt::new(layout, config.trip, config.locked),
@@ -138,31 +146,26 @@ impl MotorBlock {
             bad_input: Timer::new(layout),
             ordered_at: layout.cell(),
             is_unexplained: layout.cell(),
-            was_switched_on: layout.cell(),
+            waits_since: layout.cell(),
         }
     }
 
     /// To start and to reset are orders. To stop and to lock out hold whenever they arrive.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
         let (command, trip) = (&self.command, &self.trip);
-        [command, trip].into_iter().for_each(|halt| halt.take_news(scan));
-        if self.is_halted(scan) {
-            [command, trip].into_iter().for_each(|halt| halt.reconsider_release(scan));
-        }
+        [command, trip].into_iter().for_each(|halt| halt.take_unsaved(scan));
         let lock_out = trip.is_news(scan).then(|| scan.setting(trip.mark));
         let was_tripped = lock_out.is_some() || trip.point.value(scan.before) != 0.0;
-        if !self.is_tripped(scan) && trip.take_release(scan, lock_out) && was_tripped {
-            match lock_out {
-                // An earlier reset may have come before it.
-                Some(_) => command.cutoff.move_to_write(scan, trip.point),
-                None => command.cutoff.move_to_change(scan, trip.point),
-            }
-        }
+        let is_reset =
+            !self.is_tripped(scan) && trip.take_order(scan, None, lock_out) && was_tripped;
+        // A reset that only repeats an earlier one changes nothing, unless a lock-out may have come between.
+        let reset = scan.write(trip.point).filter(|_| is_reset);
+        let reset = reset.map(|it| if lock_out.is_some() { it.turn } else { it.since });
         if scan.is_new_life {
             scan.set(self.ordered_at, 0);
         }
         let stop = self.is_halted(scan).then_some(Command::Stop.value());
-        if self.command(scan) != Command::Stop && command.take_release(scan, stop) {
+        if self.command(scan) != Command::Stop && command.take_order(scan, reset, stop) {
             scan.set(self.ordered_at, scan.issued(command.point).unwrap_or_default());
             scan.set(self.is_unexplained, false);
         }
@@ -213,11 +216,13 @@ impl MotorBlock {
         let was_on = was_left_on && self.is_on(&scan.next.state);
         let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
         let is_found_off = self.is_found_off(scan, is_known, was_left_on && !was_on);
-        let runs_on = was_on && !self.begins_anew(scan);
+        let runs_on = was_on && !self.is_halted(scan);
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
-        let is_early = !runs_on && self.is_early(scan, free);
+        let waits = !runs_on && (self.is_early(scan, free) || self.is_unsettled(scan));
+        // An order is not refused for what its conditions showed before the writes that preceded it.
+        let is_undecided = waits && self.is_ordered(scan);
         let [interlocks, permissives] =
-            [interlocks, permissives].map(|it| if is_early { Verdict::Unknown } else { it });
+            [interlocks, permissives].map(|it| if is_undecided { Verdict::Unknown } else { it });
         let cause = self.cause_to_trip(scan, was_on, is_found_off, interlocks, feedback);
         let tripped = self.latch(scan, cause);
 
@@ -227,9 +232,15 @@ impl MotorBlock {
         {
             scan.reply(self.command.point, Command::Stop.value());
         }
-        let on = self.is_wanted(scan, runs_on) && (runs_on || free && !is_early);
+        let is_wanted = self.is_wanted(scan, runs_on);
+        let on = is_wanted && (runs_on || free && !waits);
         self.switch(scan, on);
-        scan.set(self.was_switched_on, on && (self.is_carried_out(scan) || !runs_on));
+        let since =
+            Some(scan.get(self.waits_since)).filter(|&since| since != 0).unwrap_or(scan.now);
+        scan.set(
+            self.waits_since,
+            if is_wanted && (is_undecided || free && waits) { since } else { 0 },
+        );
         if on && !runs_on && self.command(scan) == Command::Run {
             scan.note_order(self.actuator, scan.get(self.ordered_at));
         }
@@ -265,6 +276,10 @@ impl MotorBlock {
         Shown { point: self.point, value, deadband: 0.0 }
     }
 
+    pub fn waiting(&self, state: &State) -> Option<PointId> {
+        (state.get(self.waits_since) != 0).then_some(self.command_point)
+    }
+
     pub fn trip_to_log(&self, state: &State) -> Option<(u16, u8)> {
         let trip = Trip::of(self.trip.point.value(state)).filter(|_| self.auto.is_some())?;
         Some((self.actuator.0 as u16, trip.value() as u8))
@@ -290,7 +305,7 @@ impl MotorBlock {
     /// it is off, though control did not leave it so, or does not know.
     fn is_found_off(&self, scan: &mut Scan<'_>, is_known: bool, has_stopped: bool) -> bool {
         let is_unordered = has_stopped && !is_known && !self.is_ordered(scan);
-        let is_missed = is_unordered || has_stopped && is_known && !self.begins_anew(scan);
+        let is_missed = is_unordered || has_stopped && is_known && !self.is_halted(scan);
         if self.command(scan) != Command::Auto {
             return is_missed;
         }
@@ -364,20 +379,26 @@ impl MotorBlock {
         Trip::of(scan.setting(self.trip.point)).is_some()
     }
 
-    /// Whether it has been stopped or locked out since the last step, whatever came after.
+    /// Whether it has been stopped or locked out since the last step, whatever came after. A command that
+    /// follows is then a start, even if no cycle came between them.
     fn is_halted(&self, scan: &Scan<'_>) -> bool {
         self.command.is_news(scan) || self.trip.is_news(scan)
     }
 
-    /// A command that follows a halt is a start, even if no cycle came between them. But if it has
-    /// switched the motor on already, a halt that it overtook changes nothing.
-    fn begins_anew(&self, scan: &Scan<'_>) -> bool {
-        self.is_halted(scan) && !self.is_carried_out(scan)
-    }
-
-    fn is_carried_out(&self, scan: &Scan<'_>) -> bool {
-        let point = self.command.point;
-        scan.get(self.was_switched_on) && scan.rank(point) == point.get(scan.before).rank
+    /// Whether the blocks that it reads may have yet to show what earlier writes do. An order that waits for that
+    /// expires, and in automatic it goes on after as long.
+    ///
+    /// Nearly every program is in a circle with the motors that it runs, and goes by their last states as its
+    /// author expects. So its orders wait only for other gateways.
+    fn is_unsettled(&self, scan: &Scan<'_>) -> bool {
+        let since = scan.get(self.waits_since);
+        let is_overdue = since != 0 && scan.now.saturating_sub(since) >= scan.deadline();
+        let is_a_programs = self.command.point.get(&scan.next.state).author == Author::Control;
+        let may_wait = (self.lags.follows_a_gateway || !is_a_programs)
+            && !(is_overdue && self.command(scan) == Command::Auto);
+        // A halt that has gone ahead must grant no permissive.
+        may_wait && scan.step.unsettled.contains(&self.command_point)
+            || scan.is_ahead && !self.permissives.is_empty()
     }
 
     /// Whether it has a command that may still start it.
@@ -395,7 +416,7 @@ impl MotorBlock {
         let is_repeat =
             was_ordered && Command::of(self.command.point.value(scan.before)) == self.command(scan);
         let own = [&self.command, &self.trip].map(|it| [it.point.index, it.mark.index]);
-        self.follows_a_circle
+        self.lags.follows_a_circle
             && (self.is_ordered(scan) && !is_repeat || is_freed)
             && scan.written.keys().any(|index| !own.as_flattened().contains(index))
     }

@@ -3,20 +3,23 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{GatewayId, Rank, Serial, Setting, Timing};
+use baton_model::{LogPosition, Serial, Timing};
 
-use crate::layout::{Signal, Slot, Source};
+use crate::layout::{Author, Held, Signal, Slot, Source};
 use crate::state::{Cell, Word};
-use crate::{State, Step, Stepped};
+use crate::{Route, State, Step, Stepped};
 
 /// A time on a section's clock, in milliseconds. The clock goes on from holder to holder, and from
 /// one life of the gateway to the next. Zero is no time at all.
 pub type Millis = u64;
 
+/// A write's place among those that one step takes.
+pub type Turn = (LogPosition, Serial);
+
 /// How many words may change in one step, for each kind of work that can wait for the next. That is
 /// about two datagrams, and enough to raise 28 alarms.
 const ROOM_WORDS: usize = 450;
-/// A reply changes a setting's rank, value and serial.
+/// A reply changes a setting's value, which is as long as two other words, and its author.
 const REPLY_WORDS: usize = 3;
 
 /// A share of a step's patch.
@@ -59,13 +62,14 @@ pub enum Order {
 pub struct Written {
     /// When, if that was in time.
     pub issued: Option<Millis>,
-    /// See [`Offer::repeats`](crate::Offer::repeats).
-    pub repeats: Option<Rank>,
+    pub turn: Turn,
+    /// The turn of the first write of this step to give it this value.
+    pub since: Turn,
+    pub route: Route,
 }
 
 pub struct Scan<'a> {
     pub step: &'a Step,
-    pub gateway: GatewayId,
     pub timing: Timing,
     /// The state after the last step.
     pub before: &'a State,
@@ -87,7 +91,9 @@ pub struct Scan<'a> {
     pub written: BTreeMap<u32, Written>,
     /// By [`Slot::index`]: the orders that programs have given in this step.
     pub asked: BTreeMap<u32, f64>,
-    pub last_serial: Cell<Serial>,
+    /// Whether the last step left halts that had gone ahead of earlier entries, and whether this one does.
+    pub was_ahead: bool,
+    pub is_ahead: bool,
     /// By position: when the order was given that put an actuator where it is, if one did.
     pub orders: &'a [Cell<Millis>],
     /// Roughly how many words its blocks have changed so far.
@@ -165,9 +171,14 @@ impl Scan<'_> {
         self.set(self.orders[actuator.0 as usize], given_at);
     }
 
-    /// The place of a written point's value in the order of writes.
-    pub fn rank(&self, slot: Slot) -> Rank {
-        slot.get(&self.next.state).rank
+    /// The write of this point that this step has taken, if any.
+    pub fn write(&self, slot: Slot) -> Option<Written> {
+        self.written.get(&slot.index).copied()
+    }
+
+    /// Whether this step has taken a halt of this point that could not be saved.
+    pub fn is_halted_unsaved(&self, slot: Slot) -> bool {
+        self.write(slot).is_some_and(|it| it.route == Route::Unsaved)
     }
 
     /// Whether this step has taken a new version of the point.
@@ -230,10 +241,7 @@ impl Scan<'_> {
     pub fn reply(&mut self, slot: Slot, value: f64) {
         let last = slot.get(&self.next.state);
         if last.value != value {
-            let serial = self.get(self.last_serial).max(last.serial);
-            let serial = serial.next(self.step.epoch, Some(self.gateway));
-            self.set(self.last_serial, serial);
-            slot.set(&mut self.next.state, Setting { rank: last.rank.reply(), serial, value });
+            slot.set(&mut self.next.state, Held { value, author: Author::Control, ..last });
             self.changed_words += REPLY_WORDS;
         }
     }

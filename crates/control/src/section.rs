@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use baton_model::{BootId, GatewayId, Line, LocalTime, PointId, ROUNDING, Serial, Stamp, Timing};
+use baton_model::{
+    BootId, GatewayId, Issued, Line, LocalTime, LogPosition, PointId, ROUNDING, Stamp, Timing,
+    Writer,
+};
 
 use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
 use crate::blocks::Block;
-use crate::layout::{Layout, Mirror, Signal, Slot, Source};
+use crate::layout::{Author, Held, Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
 use crate::scan::{Millis, Scan, Upset, Written};
 use crate::state::Cell;
-use crate::{AlarmState, Latches, Offer, State, Step, Stepped};
+use crate::{AlarmState, Latches, Offer, Route, State, Step, Stepped};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
 const LONGEST_STEP_CYCLES: u32 = 5;
@@ -38,7 +41,6 @@ pub struct Shown {
 /// One gateway's blocks. It holds their configuration, and nothing that changes.
 #[derive(Debug)]
 pub struct Section {
-    gateway: GatewayId,
     timing: Timing,
     words: usize,
     ordinary_patch: usize,
@@ -47,6 +49,7 @@ pub struct Section {
     /// By point.
     signals: Box<[(PointId, Signal)]>,
     pub(crate) settings: Box<[(PointId, Slot)]>,
+    cutoffs: BTreeMap<PointId, Cell<Millis>>,
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
     /// These run in the order in which they stand here.
     blocks: Box<[Block]>,
@@ -64,7 +67,13 @@ struct Header {
     life: Cell<u64>,
     taken: Cell<u64>,
     upsets: Cell<u64>,
-    last_serial: Cell<Serial>,
+    /// The two halves of the position up to which it has taken the log.
+    view: Cell<u64>,
+    index: Cell<u64>,
+    /// How many steps in a row have left later entries untaken, and the last of those whose halt has gone ahead.
+    steps_behind: Cell<u64>,
+    ahead_view: Cell<u64>,
+    ahead_index: Cell<u64>,
     /// When it began from the blank state, unless that was the gateway's first start.
     lost_at: Cell<Millis>,
     /// While the settings are unconfirmed: when the last step was taken for which they were not.
@@ -81,7 +90,11 @@ impl Section {
             life: layout.cell(),
             taken: layout.cell(),
             upsets: layout.cell(),
-            last_serial: layout.cell(),
+            view: layout.cell(),
+            index: layout.cell(),
+            steps_behind: layout.cell(),
+            ahead_view: layout.cell(),
+            ahead_index: layout.cell(),
             lost_at: layout.cell(),
             confirmed_at: layout.cell(),
         };
@@ -91,7 +104,6 @@ impl Section {
             alarms.filter(|&((alarm, _), is_watched)| alarm.gateway == gateway && !is_watched);
         let others = others.map(|((config, at), _)| AlarmBlock::new(layout, at, config)).collect();
         Self {
-            gateway,
             timing: line.timing,
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             header,
@@ -102,6 +114,7 @@ impl Section {
             ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
             signals: layout.signals().collect(),
             settings: std::mem::take(&mut layout.settings).into(),
+            cutoffs: std::mem::take(&mut layout.cutoffs),
             mirrors: std::mem::take(&mut layout.mirrors),
         }
     }
@@ -117,6 +130,7 @@ impl Section {
         self.take_readback(&mut scan);
         self.take_remote(&mut scan);
         step.offers.iter().for_each(|offer| self.take_offer(&mut scan, offer));
+        self.note_position(&mut scan);
         self.note_confirmation(&mut scan);
 
         // Every late order is refused before any block can read it.
@@ -144,6 +158,14 @@ impl Section {
     pub fn scanned(&self, state: &State) -> Stamp {
         let taken = LocalTime::default() + Duration::from_millis(state.get(self.header.taken));
         Stamp::new(BootId(state.get(self.header.life)), taken)
+    }
+
+    /// A date from which an order for this point counts, if control has made earlier ones void. It lies midway to the
+    /// next scan, since the section's clock counts whole cycles.
+    pub fn cutoff(&self, state: &State, point: PointId) -> Option<Issued> {
+        let at = Some(state.get(*self.cutoffs.get(&point)?)).filter(|&at| at != 0)?;
+        let ago = Duration::from_millis(state.get(self.header.clock).saturating_sub(at));
+        Some(Issued::after(self.scanned(state).later_by(self.timing.cycle / 2).earlier_by(ago)))
     }
 
     /// The positions of the actuators that an order has put where they are, and how old that is in `state`.
@@ -202,9 +224,48 @@ impl Section {
         self.alarm_blocks().map(|block| block.entry(state))
     }
 
-    /// The serial of the last reply that went into `state`.
-    pub fn last_serial(&self, state: &State) -> Serial {
-        state.get(self.header.last_serial)
+    /// The position up to which `state` has taken the log, unless it is blank. From step to step that never falls.
+    pub fn position(&self, state: &State) -> Option<LogPosition> {
+        let Header { clock, view, index, .. } = self.header;
+        (state.get(clock) != 0)
+            .then(|| LogPosition { view: state.get(view), index: state.get(index) })
+    }
+
+    /// For how long, under any number of holders, it has been driven without entries that those had.
+    pub fn behind(&self, state: &State) -> Duration {
+        self.timing
+            .cycle
+            .saturating_mul(state.get(self.header.steps_behind).try_into().unwrap_or(!0))
+    }
+
+    /// The `.CMD` of each motor that waits in `state` for the blocks that it reads to settle.
+    pub fn waiting(&self, state: &State) -> impl Iterator<Item = PointId> {
+        self.motors().filter_map(|block| block.waiting(state))
+    }
+
+    /// The position of the last halt that has gone ahead, until `state` has taken the log up to there.
+    pub(crate) fn ahead(&self, state: &State) -> Option<LogPosition> {
+        let Header { ahead_view, ahead_index, .. } = self.header;
+        let ahead = LogPosition { view: state.get(ahead_view), index: state.get(ahead_index) };
+        (ahead > self.position(state)?).then_some(ahead)
+    }
+
+    fn note_position(&self, scan: &mut Scan<'_>) {
+        let (Header { view, index, steps_behind, ahead_view, ahead_index, .. }, step) =
+            (&self.header, scan.step);
+        let position = self.position(scan.before).max(step.through).unwrap_or_default();
+        let halts = step.offers.iter().filter(|it| it.route == Route::Ahead);
+        let ahead = halts.map(|it| it.setting.position).chain(self.ahead(scan.before)).max();
+        let ahead = ahead.filter(|&ahead| ahead > position);
+        scan.is_ahead = ahead.is_some();
+        let ahead = ahead.unwrap_or_default();
+        let behind =
+            if step.through.is_none() { scan.get(*steps_behind).saturating_add(1) } else { 0 };
+        scan.set(*view, position.view);
+        scan.set(*index, position.index);
+        scan.set(*ahead_view, ahead.view);
+        scan.set(*ahead_index, ahead.index);
+        scan.set(*steps_behind, behind);
     }
 
     /// For how long, under any number of holders, the settings in `state` have gone unconfirmed.
@@ -271,7 +332,6 @@ impl Section {
         state.set(self.header.taken, sample.taken.millis());
         Scan {
             step,
-            gateway: self.gateway,
             timing: self.timing,
             before,
             is_approximate: state.get(self.header.lost_at) != 0,
@@ -284,7 +344,8 @@ impl Section {
             upsets: vec![Upset::default(); self.rests.len()],
             written: BTreeMap::new(),
             asked: BTreeMap::new(),
-            last_serial: self.header.last_serial,
+            was_ahead: self.ahead(before).is_some(),
+            is_ahead: false,
             orders: &self.orders,
             changed_words: 0,
         }
@@ -345,13 +406,25 @@ impl Section {
         }
     }
 
-    /// A reply from a state that was lost counts as a write that came too late: it can trip, but not start.
-    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, issued, repeats }: &Offer) {
+    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, route, repeats }: &Offer) {
         let Some(&(_, slot)) = self.settings.get(index as usize) else { return };
-        let age = issued.and_then(|issued| issued.age_at(scan.step.sample.taken));
+        let held = slot.get(&scan.next.state);
+        let (value, serial) = (setting.value, held.serial.max(setting.serial));
+        let author = match route {
+            Route::Log | Route::Ahead => Author::Log,
+            Route::Survivor => Author::Survivor,
+            Route::Unsaved => Author::Control,
+        };
+        // Of a reply that a survivor has kept, only the serial is news. It tells when that is merged.
+        if (route, setting.writer) == (Route::Survivor, Writer::Control) && !scan.is_start {
+            let author = if held.value == value { author } else { held.author };
+            return slot.set(&mut scan.next.state, Held { author, serial, ..held });
+        }
+        let age = setting.issued().and_then(|issued| issued.age_at(scan.step.sample.taken));
         let age = age.filter(|&age| age < self.timing.action_deadline);
         let issued = age.map(|age| scan.now.saturating_sub(age.as_millis() as Millis));
-        scan.written.insert(index, Written { issued, repeats });
-        slot.set(&mut scan.next.state, setting);
+        let turn = (setting.position, setting.serial);
+        scan.written.insert(index, Written { issued, turn, since: repeats.unwrap_or(turn), route });
+        slot.set(&mut scan.next.state, Held { value, author, serial });
     }
 }

@@ -1,13 +1,14 @@
-//! The written points that one section uses, as this copy's point plane has them.
+//! The written points that one section uses, as this copy's log has them.
 //!
-//! A section runs on the settings in its state. This is where a holder finds out which of those to
-//! replace, and which of control's replies have yet to be saved.
+//! A section runs on the settings in its state, which are those of the log up to the state's position, and its own
+//! replies. This is where a holder finds what the state lacks of the log, and what the log lacks of the state.
 
 use std::collections::BTreeMap;
 
-use baton_model::{Alarm, Catalog, Issued, PointId, Rank, Reply, Serial, Setting, Update};
+use baton_model::{Alarm, Catalog, Halts, LogPosition, PointId, Serial, Setting, Writer, Writes};
 
-use crate::layout::Slot;
+use crate::layout::{Author, Slot};
+use crate::scan::Turn;
 use crate::{AlarmState, Section, State};
 
 /// How many writes of one value in a row are remembered, before the last.
@@ -18,136 +19,245 @@ const MOST_REPEATS: usize = 8;
 pub struct Offer {
     /// Its position among [`Section::written_points`].
     pub index: u32,
-    /// The version to take.
+    /// The write.
     pub setting: Setting,
-    /// When it was issued, if it is an order and that is known.
-    pub issued: Option<Issued>,
+    /// How it has come.
+    pub route: Route,
     /// The first write that it only repeats, if the section has missed that one too.
-    pub repeats: Option<Rank>,
+    pub(crate) repeats: Option<Turn>,
+}
+
+/// How a write reaches a section.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// In its turn, with every entry before it.
+    Log,
+    /// From a survivor, which cannot append to the log.
+    Survivor,
+    /// It is a halt in the log, and goes ahead of entries that cannot reach the gateway yet.
+    Ahead,
+    /// It is a halt that could not be saved. It counts as a trip does.
+    Unsaved,
 }
 
 /// One copy's view of one section's written points.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// In the order of [`Section::written_points`].
-    each: Vec<Setting>,
-    /// For the orders that have been given since this copy started, by position.
-    issued: BTreeMap<u32, (Rank, Issued)>,
-    /// And for those that only repeat the orders before them, the ranks of these.
-    repeated: BTreeMap<u32, Vec<Rank>>,
-    /// What a survivor has from an earlier state, by position.
-    inherited: BTreeMap<u32, Setting>,
+    through: LogPosition,
+    /// The last write of each of [`Section::written_points`]. Most have had none.
+    saved: Vec<Option<Box<Setting>>>,
+    /// For the orders that only repeat those before them, the turns of these.
+    repeated: BTreeMap<u32, Vec<Turn>>,
+    /// What a survivor runs on beyond those, and the last entry that it holds.
+    alone: Option<(LogPosition, BTreeMap<u32, Setting>)>,
+    /// Whether any survivor has had time to save its writes. Those that the log still lacks then give way to it.
+    pub is_complete: bool,
+}
+
+impl Offer {
+    /// A halt that could not be saved, if the section uses its point.
+    pub fn unsaved(section: &Section, point: PointId, value: f64) -> Option<Self> {
+        let setting = Setting::new(value, LogPosition::default(), Writer::Client(None));
+        Some(Self {
+            index: section.index_of(point)?,
+            setting,
+            route: Route::Unsaved,
+            repeats: None,
+        })
+    }
 }
 
 impl Settings {
     /// Every point at its initial value.
     pub fn new(section: &Section) -> Self {
-        let blank = section.blank();
-        let each = section.settings.iter().map(|(_, slot)| slot.get(&blank)).collect();
         Self {
-            each,
-            issued: BTreeMap::new(),
+            through: LogPosition::default(),
+            saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
-            inherited: BTreeMap::new(),
+            alone: None,
+            is_complete: false,
         }
     }
 
-    /// Takes news of any written point. A value that was saved under wider limits is brought within
-    /// the present ones, and so is whatever else a peer or a disk has given, even if it is no number.
-    pub fn update(&mut self, section: &Section, catalog: &Catalog, update: Update) {
-        let (Update::Value(point, _) | Update::Issued(point, ..)) = update;
-        let Some(index) = section.index_of(point) else { return };
-        match update {
-            Update::Value(_, setting) => {
-                self.note_repeat(index, setting);
-                self.each[index as usize] =
-                    Setting { value: catalog.as_used(point, setting.value), ..setting };
-            }
-            Update::Issued(_, rank, issued) => _ = self.issued.insert(index, (rank, issued)),
+    /// Takes the next committed entries.
+    pub fn update(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
+        self.through = writes.through;
+        for (index, setting) in used_by(section, catalog, writes) {
+            self.note_repeat(index, setting);
+            self.saved[index as usize] = Some(setting.into());
         }
     }
 
-    /// The state that the point plane shows for one of the section's alarms.
+    /// Takes what a survivor runs on though it is not committed. A setting that is committed ends that.
+    pub fn update_alone(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
+        for (index, setting) in used_by(section, catalog, writes) {
+            self.note_repeat(index, setting);
+            let (_, alone) = self.alone.get_or_insert_default();
+            _ = if setting.position <= self.through {
+                alone.remove(&index)
+            } else {
+                alone.insert(index, setting)
+            };
+        }
+        self.alone.get_or_insert_default().0 = writes.through;
+    }
+
+    /// Forgets all of that, since the token has ended.
+    pub fn rejoin(&mut self) {
+        self.alone = None;
+    }
+
+    /// How far the log is covered once `state` has taken its [offers](Self::offers). A successor that lacks a halt
+    /// which has gone ahead gives it nothing, since an earlier entry might undo that.
+    pub fn through(&self, section: &Section, state: &State) -> Option<LogPosition> {
+        let ahead = section.ahead(state);
+        match &self.alone {
+            Some((held, _)) => ahead.max(Some(self.through.max(*held))),
+            None => Some(self.through).filter(|&through| Some(through) >= ahead),
+        }
+    }
+
+    /// The state that the log shows for one of the section's alarms.
     pub fn alarm_state(&self, section: &Section, alarm: &Alarm) -> AlarmState {
         let index = |point| section.index_of(point).expect("the alarm is this section's");
-        AlarmState::of(alarm, |point| self.each[index(point) as usize].value)
+        AlarmState::of(alarm, |point| self.value(section.settings[index(point) as usize].1))
     }
 
-    /// The settings that are later than those in `state`.
-    ///
-    /// If `is_complete`, this copy is known to have every saved write. One that the state has beyond those
-    /// was never saved, or was given up, and the saved one is offered in its place.
-    pub fn offers(&self, section: &Section, state: &State, is_complete: bool) -> Vec<Offer> {
-        let offers = section.settings.iter().zip(&self.each).filter(|((_, slot), ours)| {
-            let used = slot.get(state);
-            // Two lives of one copy can give two writes one rank. The point plane's order decides.
-            let differs = ours.place() != used.place() || ours.value != used.value;
-            differs && (ours.place() >= used.place() || is_complete && !used.rank.is_reply())
-        });
-        let offer = |((_, slot), &setting): (&(_, Slot), &Setting)| {
-            let issued = self.issued.get(&slot.index).filter(|(rank, _)| *rank == setting.rank);
-            let mut repeated = self.repeated.get(&slot.index).into_iter().flatten().copied();
-            let repeats = repeated.find(|&rank| rank > slot.get(state).rank);
-            Offer { index: slot.index, setting, issued: issued.map(|&(_, issued)| issued), repeats }
-        };
-        offers.map(offer).collect()
-    }
-
-    /// Replaces the settings that only [`Self::survivors_offers`] gives.
-    pub fn inherit(&mut self, section: &Section, catalog: &Catalog, all: &[(PointId, Setting)]) {
-        let ours = all.iter().filter_map(|&(point, setting)| {
-            let value = catalog.as_used(point, setting.value);
-            Some((section.index_of(point)?, Setting { value, ..setting }))
-        });
-        self.inherited = ours.collect();
-    }
-
-    /// The offers under a token. An inherited order is undated, and so starts nothing.
-    pub fn survivors_offers(&self, section: &Section, state: &State) -> Vec<Offer> {
-        let mut offers = self.offers(section, state, false);
-        for (&index, &setting) in &self.inherited {
-            let used = section.settings[index as usize].1.get(state);
-            if setting.place() > used.place().max(self.each[index as usize].place()) {
-                let offer = Offer { index, setting, issued: None, repeats: None };
-                match offers.binary_search_by_key(&index, |offer| offer.index) {
-                    Ok(at) => offers[at] = offer,
-                    Err(at) => offers.insert(at, offer),
-                }
-            }
+    /// All that `state` lacks.
+    pub fn offers(&self, section: &Section, state: &State) -> Vec<Offer> {
+        if self.through(section, state).is_none() {
+            return Vec::new();
         }
-        offers
-    }
-
-    /// The settings in `state` that the point plane lacks: control's replies, and writes that it missed.
-    pub fn ahead<'a>(
-        &'a self,
-        section: &'a Section,
-        state: &'a State,
-    ) -> impl Iterator<Item = (PointId, Setting)> {
-        let used = section.settings.iter().map(|&(point, slot)| (point, slot.get(state)));
-        used.zip(&self.each).filter(|((_, used), ours)| used.place() > ours.place()).map(|it| it.0)
-    }
-
-    /// Control's replies in `state` that came after `after`, and that the point plane lacks.
-    pub fn unsaved(&self, section: &Section, state: &State, after: Serial) -> Vec<Reply> {
-        let replies = self.ahead(section, state).filter(|(_, used)| used.serial > after);
-        let reply = |(point, Setting { rank, serial, value })| Reply {
-            rank,
-            serial,
-            values: vec![(point, value)],
+        let held = self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through));
+        let position = section.position(state).max(section.ahead(state).filter(|&it| it > held));
+        let offer = |&(_, slot): &(_, Slot)| {
+            let (setting, route) = self.lacked_by(slot, state, position)?;
+            let taken = (position.unwrap_or_default(), slot.get(state).serial);
+            let is_missed = |turn: &Turn| turn.0 > taken.0 || turn.1 > taken.1;
+            let repeats =
+                self.repeated.get(&slot.index).into_iter().flatten().copied().find(is_missed);
+            Some(Offer { index: slot.index, setting, route, repeats })
         };
-        replies.map(reply).collect()
+        section.settings.iter().filter_map(offer).collect()
+    }
+
+    /// What the log lacks of `state`, and must get: control's replies, and the halts of a survivor that may be dead.
+    pub fn unsaved(
+        &self,
+        section: &Section,
+        state: &State,
+        halts: &Halts,
+    ) -> Vec<(PointId, f64, Serial)> {
+        let position = section.position(state);
+        let unsaved = |&(point, slot): &(_, Slot)| {
+            let (held, saved) = (slot.get(state), self.value(slot));
+            let is_owed = held.value != saved
+                && (held.author == Author::Control
+                    || held.author == Author::Survivor && halts.halts(point, saved, held.value))
+                && self
+                    .lacked_by(slot, state, position)
+                    .is_none_or(|it| it.0.writer == Writer::Control);
+            // Another section may have had that serial too, and would take an unsaved halt for the survivor's write.
+            let hides_serial =
+                held.author == Author::Control && !slot.is_kept && self.alone.is_none();
+            is_owed.then_some((
+                point,
+                held.value,
+                if hides_serial { Serial::default() } else { held.serial },
+            ))
+        };
+        section.settings.iter().filter_map(unsaved).collect()
+    }
+
+    /// What `state` has from entries that this copy lacks, or from another survivor.
+    pub fn missed(&self, section: &Section, state: &State) -> Vec<(PointId, Setting)> {
+        let position = section.position(state);
+        let missed = |&(point, slot): &(_, Slot)| {
+            let (held, saved) = (slot.get(state), self.saved[slot.index as usize].as_ref());
+            let used = Setting::new(held.value, position?, Writer::Client(None));
+            let missed = match held.author {
+                Author::Log if used.position > self.through => used,
+                Author::Survivor => {
+                    Setting { position: LogPosition::UNSAVED, serial: held.serial, ..used }
+                }
+                Author::Log | Author::Control => return None,
+            };
+            let differs =
+                [saved.map_or(slot.initial(), |it| it.value), self.value(slot)] != [held.value; 2];
+            (differs && self.lacked_by(slot, state, position).is_none()).then_some((point, missed))
+        };
+        section.settings.iter().filter_map(missed).collect()
+    }
+
+    /// A blank state has no `position`, and lacks every write.
+    fn lacked_by(
+        &self,
+        slot: Slot,
+        state: &State,
+        position: Option<LogPosition>,
+    ) -> Option<(Setting, Route)> {
+        let held = slot.get(state);
+        // What came with another state lies beyond our log, so taking it does not raise the position.
+        let lacks = |entry: Setting| {
+            let is_within =
+                self.alone.as_ref().is_some_and(|it| entry.position <= it.0) || position.is_none();
+            Some(entry.position) > position
+                && (is_within || held.author == Author::Log && held.value != entry.value)
+        };
+        match self.alone(slot.index).copied() {
+            Some(alone) if alone.serial > held.serial => return Some((alone, Route::Survivor)),
+            Some(entry) if entry.serial == Serial::default() && lacks(entry) => {
+                return Some((entry, Route::Log));
+            }
+            _ => {}
+        }
+        let written = self.saved[slot.index as usize].as_deref().copied();
+        let initial = Setting::new(slot.initial(), LogPosition::default(), Writer::Client(None));
+        let saved = written.or((held.value != initial.value).then_some(initial))?;
+        let is_echo = saved.writer == Writer::Control && slot.is_kept && position.is_some()
+            || saved.serial != Serial::default() && saved.serial <= held.serial;
+        // The log has given up an entry that the state took, or has a reply from a state that was lost.
+        let has_strayed = (held.author == Author::Log
+            || held.author == Author::Survivor && self.is_complete)
+            && held.value != saved.value
+            && Some(self.through) >= position
+            && self.alone.is_none();
+        (Some(saved.position) > position && !is_echo || has_strayed).then_some((saved, Route::Log))
+    }
+
+    fn alone(&self, index: u32) -> Option<&Setting> {
+        self.alone.as_ref()?.1.get(&index)
+    }
+
+    fn latest(&self, index: u32) -> Option<&Setting> {
+        self.alone(index).or(self.saved[index as usize].as_deref())
+    }
+
+    fn value(&self, slot: Slot) -> f64 {
+        self.latest(slot.index).map_or(slot.initial(), |it| it.value)
     }
 
     fn note_repeat(&mut self, index: u32, next: Setting) {
-        let last = self.each[index as usize];
-        let was_order = self.issued.get(&index).is_some_and(|(rank, _)| *rank == last.rank);
-        if was_order && last.value == next.value {
-            let ranks = self.repeated.entry(index).or_default();
-            ranks.push(last.rank);
-            ranks.drain(..ranks.len().saturating_sub(MOST_REPEATS));
-        } else {
-            self.repeated.remove(&index);
+        match self.latest(index).filter(|it| it.issued().is_some() && it.value == next.value) {
+            Some(&Setting { position, serial, .. }) => {
+                let turns = self.repeated.entry(index).or_default();
+                turns.push((position, serial));
+                turns.drain(..turns.len().saturating_sub(MOST_REPEATS));
+            }
+            None => _ = self.repeated.remove(&index),
         }
     }
+}
+
+/// A value that was saved under wider limits is brought within the present ones, and so is whatever else a peer or
+/// a disk has given, even if it is no number.
+fn used_by(
+    section: &Section,
+    catalog: &Catalog,
+    writes: &Writes,
+) -> impl Iterator<Item = (u32, Setting)> {
+    writes.settings.iter().filter_map(|&(point, setting)| {
+        let index = section.index_of(point)?;
+        Some((index, Setting { value: catalog.as_used(point, setting.value), ..setting }))
+    })
 }

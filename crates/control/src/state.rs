@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::marker::PhantomData;
 
-use baton_model::{Rank, Serial};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
@@ -67,8 +66,6 @@ words! {
     bool: |word| word != 0, u64::from;
     f32: |word| f32::from_bits(word as u32), |number: f32| number.to_bits().into();
     f64: f64::from_bits, f64::to_bits;
-    Rank: Rank, |Rank(word)| word;
-    Serial: Serial, |Serial(word)| word;
     Fixed: |word| Fixed(word as i64 as f64 * Fixed::STEP),
         |Fixed(number)| (number / Fixed::STEP).round() as i64 as u64;
     Option<f32>: |word| Some(f32::from_bits(word as u32 ^ NO_VALUE)).filter(|v| v.is_finite()),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Epoch, Loops, Stamp};
+use baton_model::{LogPosition, Loops, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Offer, State};
@@ -143,10 +143,12 @@ pub struct Step {
     pub remote: Vec<Option<Aged>>,
     /// Settings to take in place of those in the state.
     pub offers: Vec<Offer>,
+    /// How far those cover the log. It is `None` if the step leaves entries for later.
+    pub through: Option<LogPosition>,
     /// Whether a majority has lately confirmed that there are no others.
     pub is_confirmed: bool,
-    /// Who computes it. That orders the step's replies, and moves no output.
-    pub epoch: Epoch,
+    /// The `.CMD` of each motor that reads blocks which may not yet show all that earlier writes do.
+    pub unsettled: Vec<PointId>,
 }
 
 /// The outcome of a step.

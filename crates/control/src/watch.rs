@@ -136,6 +136,10 @@ pub enum Verdict {
 }
 
 impl Guards {
+    pub fn is_empty(&self) -> bool {
+        self.watches.is_empty()
+    }
+
     pub fn interlocks(layout: &mut Layout<'_>, conditions: &[Condition]) -> Self {
         let watches = conditions.iter().map(|condition| Watch::new(layout, condition));
         Self { watches: watches.collect(), adverse: true }

@@ -19,4 +19,4 @@ pub use gateway::{
     Gateway, GatewayEffect, HolderHistory, Inputs, LoggedAction, LoggedActions, RecentActions,
     Record, Tenure,
 };
-pub use message::{Command, Computed, Message, Scan, StateId};
+pub use message::{Command, Computed, HaltAnswer, Message, Scan, StateId};

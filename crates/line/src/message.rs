@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Proof, Report};
 use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Loops, Outcome, Stamp};
-use baton_points::Refill;
+use baton_points::{Halt, Refill};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,19 @@ pub enum Message {
     /// From the copy that claims this epoch to a last holder that may not hear the restarted gateways:
     /// the life of each gateway that has obeyed nobody.
     WantStates(Epoch, Vec<(GatewayId, BootId)>),
+    /// From a copy that cannot save a halt, and whose client still waits, to every copy. It echoes the holder's stamp.
+    Halt(Halt, Option<Stamp>),
+    /// The holder's answer for the halt of this id.
+    Halted(Stamp, HaltAnswer),
+}
+
+/// How far the holder has got with a halt that could not be saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HaltAnswer {
+    /// It acts, or goes on acting, if this comes back.
+    Echo(Stamp),
+    /// Every gateway that it concerns has obeyed a command that has it.
+    Done,
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

@@ -7,9 +7,9 @@ use baton_model::{ActionId, CopyId, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{InSync, Place, UsedIds, Version, View};
+use crate::{InSync, Reply, Terms, UsedIds, Version, View};
 
-/// Something that has a value: a written point, a stream's era, or the time of an order. A register is
+/// Something that has a value: a written point, or a stream's era. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Register(pub u32);
@@ -72,8 +72,17 @@ pub enum Operation {
     Report(ActionId, Outcome),
     /// Records ids that a gateway remembers, and a reseed may have given up.
     Refill(UsedIds),
-    /// Writes each of control's replies, unless its register has a value with a later place.
-    Reply(Vec<(Register, f64, Place)>),
+    /// Saves what control has written, wherever no client has written since.
+    Reply(Reply),
+    /// A [`Self::Write`] that gives orders, or makes some void.
+    Order {
+        /// As there.
+        values: Vec<(Register, f64)>,
+        /// As there.
+        conditions: Vec<(Register, Version)>,
+        /// What its copy has added.
+        terms: Box<Terms>,
+    },
 }
 
 /// One write that a survivor took without a majority.
@@ -81,8 +90,6 @@ pub enum Operation {
 pub struct Merge {
     /// The number of the survivor's token, and the write's place among those under it.
     pub serial: (u32, u64),
-    /// Where the survivor's control has had it.
-    pub place: Place,
     /// Each value, with the saved version that it replaced. It goes by name, since a reseed may give up the entry
     /// that declared its register.
     pub values: Vec<(String, f64, Version)>,
@@ -168,6 +175,12 @@ pub(crate) fn checksum_after(earlier: u32, value: &impl Serialize) -> u32 {
 }
 
 impl Operation {
+    /// Its values, if it is a client's write.
+    pub fn written(&self) -> Option<&[(Register, f64)]> {
+        let (Self::Write { values, .. } | Self::Order { values, .. }) = self else { return None };
+        Some(values)
+    }
+
     /// The registers that it names by number.
     pub fn registers(&self) -> Box<dyn Iterator<Item = Register> + '_> {
         match self {
@@ -176,7 +189,21 @@ impl Operation {
             }
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
 
-            Self::Reply(values) => Box::new(values.iter().map(|it| it.0)),
+            Self::Order { values, conditions, terms } => {
+                let named =
+                    terms.orders.iter().chain(terms.dates.keys()).chain(&terms.voids).copied();
+                Box::new(
+                    named
+                        .chain(values.iter().map(|it| it.0))
+                        .chain(conditions.iter().map(|it| it.0)),
+                )
+            }
+            Self::Reply(reply) => Box::new(
+                reply
+                    .values
+                    .iter()
+                    .flat_map(|it| it.voids.iter().map(|it| it.0).chain([it.register])),
+            ),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
             Self::Merge(_) | Self::Declare(_) | Self::Report(..) | Self::Refill(_) => {

@@ -14,7 +14,7 @@ use crate::quorum::{Standing, Voter};
 use crate::saver::Saver;
 use crate::store::Label;
 use crate::timer::Timer;
-use crate::writes::Large;
+use crate::writes::{Large, Moment};
 use crate::{Effect, Event, InSync, Loss, Mark, State, Trust, View};
 
 /// A control cycle. Copies that no quorum waits for get their entries this often.
@@ -52,6 +52,8 @@ pub(crate) struct Node {
     pub elections: u32,
     /// The copy that drives, and so needs every commit at once.
     pub holder: Option<CopyId>,
+    /// The last word of any leader, even one that is lost.
+    pub last_moment: Option<Moment>,
     pub large: Large,
     pub saver: Saver,
     pub peers: Peers,

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{CopyId, LocalTime};
+use baton_model::{Copies, CopyId, LocalTime};
 
 use crate::Effect;
 use crate::message::{Body, News, Question};
@@ -51,6 +51,18 @@ impl Surveys {
     /// Whether an answer has shown commits that we lack.
     pub fn is_behind(&self, node: &Node) -> bool {
         self.open.iter().flat_map(|it| it.answers.iter().flatten()).any(|news| !covers(node, news))
+    }
+
+    pub fn covered_since(&self, node: &Node, time: LocalTime) -> Copies {
+        let survey = self.open.iter().find(|it| it.begun >= time);
+        let is_covered = |copy: &CopyId| {
+            survey.and_then(|it| it.answers[copy.index()]).is_some_and(|it| covers(node, &it))
+        };
+        node.peers
+            .others()
+            .filter(is_covered)
+            .chain(node.is_serving().then_some(node.me.copy))
+            .collect()
     }
 
     pub fn advance(&mut self, node: &mut Node) {

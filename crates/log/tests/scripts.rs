@@ -167,7 +167,7 @@ impl Line {
             values.collect::<Vec<_>>().repeat(keys.get("times").map_or(Ok(1), |it| it.parse())?);
         let conditions = keys.get("if_unwritten").map(|name| (register(name), Version::INITIAL));
         let ticket = if let Some(token) = keys.get("token") {
-            replica.write_alone(now, token.parse()?, &values, Default::default())
+            replica.write_alone(now, token.parse()?, &values)
         } else {
             let operation =
                 Operation::Write { values, conditions: conditions.into_iter().collect() };

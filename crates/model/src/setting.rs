@@ -1,121 +1,114 @@
 //! Written points as control sees them, and what control writes back.
 //!
-//! Control sometimes changes a point that operators write too: it records a trip, or takes back an order
-//! to run. Such a change is a *reply* to the last write that control has seen of that point, and is
-//! ordered just after that write. So however late it is saved, it never lands over a later write.
+//! Control takes writes in the order of the line's log. It also changes points that clients write too, as when it
+//! records a trip. Such a *reply* acts at once, and is saved only where no client has written since.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Alarm, Command, Epoch, GatewayId, Line, PointId, Stamp};
 
-const AUTHOR_BITS: u32 = 3;
-
-/// A write's place in its point's order: its counter, and then the copy that took it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank(pub u64);
-
-impl Rank {
-    /// The author of replies, which comes after every copy.
-    pub const CONTROL: u8 = (1 << AUTHOR_BITS) - 1;
-
-    /// That of a write with this counter and author. The file's initial value has the default.
-    pub fn new(counter: u64, author: u8) -> Self {
-        Self(counter.saturating_mul(1 << AUTHOR_BITS) | u64::from(author.min(Self::CONTROL)))
-    }
-
-    /// The counter of the write, or of the write that a reply answers.
-    pub fn counter(self) -> u64 {
-        self.0 >> AUTHOR_BITS
-    }
-
-    /// The copy that took the write, or [`Self::CONTROL`].
-    pub fn author(self) -> u8 {
-        self.0 as u8 & Self::CONTROL
-    }
-
-    /// That of control's replies to this write.
-    pub fn reply(self) -> Self {
-        Self(self.0 | u64::from(Self::CONTROL))
-    }
-
-    /// Whether control wrote it.
-    pub fn is_reply(self) -> bool {
-        self == self.reply()
-    }
+/// An entry's place in the line's log. Committed entries sort as they were applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogPosition {
+    /// The view that appended it.
+    pub view: u64,
+    /// How many entries there are up to it.
+    pub index: u64,
 }
 
-/// Orders the replies to one write, by epoch and then by when they were made. No two replies share one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Serial(pub u64);
-
-impl Serial {
-    /// From the low bits up: who made it, a count, and the epoch's round and owner. Its generation has the rest.
-    const WRITER_BITS: u32 = 8;
-    const COUNT_BITS: u32 = 18;
-    const ROUND_BITS: u32 = 29;
-
-    /// The next after this one, for a gateway's blocks or, with `None`, for the alarm journal.
-    /// The count may overflow into the epoch's bits, which keeps the order.
-    pub fn next(self, epoch: Epoch, writer: Option<GatewayId>) -> Self {
-        let within = |number: u64, bits: u32| number.min((1 << bits) - 1);
-        let generation_bits = u64::BITS - Self::WRITER_BITS - Self::COUNT_BITS - Self::ROUND_BITS;
-        let generation = within(epoch.generation().into(), generation_bits - 1);
-        let first = generation << Self::ROUND_BITS
-            | within(epoch.0 - Epoch::of_generation(epoch.generation()).0, Self::ROUND_BITS);
-        let count = ((self.0 >> Self::WRITER_BITS) + 1).max(first << Self::COUNT_BITS);
-        Self(count << Self::WRITER_BITS | u64::from(writer.map_or(u8::MAX, |gateway| gateway.0)))
-    }
+/// Orders the writes that survivors take, which have no place in the log. All other writes have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Serial {
+    /// The number of the survivor's token.
+    pub token: u32,
+    /// The write's place among those under that token.
+    pub count: u64,
 }
 
-/// One version of a written point.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+/// Who wrote a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writer {
+    /// A client. An order counts only if it has a date.
+    Client(Option<Issued>),
+    /// Control.
+    Control,
+}
+
+/// One write of a point.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setting {
-    /// Its place in the point's order.
-    pub rank: Rank,
-    /// And its place among the replies of that rank. Other writes have the default.
-    pub serial: Serial,
     /// Its value.
     pub value: f64,
+    /// Its entry, if it has one.
+    pub position: LogPosition,
+    /// Its place among survivors' writes, if one took it.
+    pub serial: Serial,
+    /// Who wrote it.
+    pub writer: Writer,
+}
+
+/// What some whole entries have written.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Writes {
+    /// With those before them, these cover the log up to here.
+    pub through: LogPosition,
+    /// Oldest first. A write may be left out if a later one is of the same point.
+    pub settings: Vec<(PointId, Setting)>,
+}
+
+/// Values in use that control wants saved, as one batch.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Reply {
+    /// Control had taken every write up to here. No later write of a client's is replaced.
+    pub seen: LogPosition,
+    /// Orders the replies of one point: the holder's epoch, and a number that rises within it.
+    pub number: (Epoch, u64),
+    /// For each point whose orders one of those makes void, as a trip does: the date from which they count again.
+    pub cutoffs: BTreeMap<PointId, Issued>,
+    /// The points and their values, each with its serial if it is a survivor's.
+    pub values: Vec<(PointId, f64, Serial)>,
+}
+
+impl LogPosition {
+    /// That of a survivor's write which has no entry yet. It is later than any that has.
+    pub const UNSAVED: Self = Self { view: u64::MAX, index: u64::MAX };
 }
 
 impl Setting {
-    /// Its whole place in the point's order.
-    pub fn place(&self) -> (Rank, Serial) {
-        (self.rank, self.serial)
+    /// A write in the log that no survivor took.
+    pub fn new(value: f64, position: LogPosition, writer: Writer) -> Self {
+        Self { value, position, serial: Serial::default(), writer }
+    }
+
+    /// When it was given, if it is an order.
+    pub fn issued(&self) -> Option<Issued> {
+        if let Writer::Client(issued) = self.writer { issued } else { None }
     }
 }
 
-/// News of a written point, for control.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Update {
-    /// It has a later version.
-    Value(PointId, Setting),
-    /// Its write of this rank was an order, and was issued then.
-    Issued(PointId, Rank, Issued),
-}
-
-/// Values that control wants saved, as one batch.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Reply {
-    /// The write that it answers.
-    pub rank: Rank,
-    /// Its place among the replies.
-    pub serial: Serial,
-    /// The points and their values.
-    pub values: Vec<(PointId, f64)>,
+impl Writes {
+    /// One entry, whose values all have one writer.
+    pub fn of_entry(
+        position: LogPosition,
+        writer: Writer,
+        values: impl IntoIterator<Item = (PointId, f64)>,
+    ) -> Self {
+        let setting = |(point, value)| (point, Setting::new(value, position, writer));
+        Self { through: position, settings: values.into_iter().map(setting).collect() }
+    }
 }
 
 /// When an order was issued, on the clock of the gateway that is to carry it out. It is a [`Stamp`]
-/// cut down to fit where a point's value does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// cut down to one word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Issued(u64);
 
 impl Issued {
     /// Eight years of milliseconds.
     const TIME_BITS: u32 = 38;
-    /// The two highest bits stay clear, so that as a value it is finite.
     const BOOT_BITS: u32 = 24;
 
     /// The latest time that the gateway's clock is known to have reached when the order was given.
@@ -131,31 +124,23 @@ impl Issued {
             .then(|| Duration::from_millis(then.saturating_sub(self.0)))
     }
 
-    /// As it is saved.
-    pub fn to_value(self) -> f64 {
-        f64::from_bits(self.0)
-    }
-
-    /// From how it was saved.
-    pub fn of_value(value: f64) -> Self {
-        Self(value.to_bits())
+    /// Whether it is earlier than another date, and of the same life of the gateway.
+    pub fn precedes(self, other: Self) -> bool {
+        self.0 >> Self::TIME_BITS == other.0 >> Self::TIME_BITS && self.0 < other.0
     }
 }
 
 impl Line {
-    /// The points whose writes are dated, by id, each with the gateway that acts on it: those that can be
-    /// orders, and the [marks](Self::marks) that motors' orders are judged against.
+    /// The points whose writes can be orders, and so are dated, by id, each with the gateway that acts on it.
     pub fn orders(&self) -> Vec<(PointId, GatewayId)> {
         let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
         let loops = self.loops.iter().map(|b| ([b.points.mode, b.points.manual], b.gateway));
-        let motors = self.motors.iter().flat_map(|b| {
-            [[b.command, b.held], [b.trip, b.locked]].map(|points| (points, behind(b.actuator)))
-        });
+        let motors = self.motors.iter().map(|b| ([b.command, b.trip], behind(b.actuator)));
         let alarms = self.alarms.iter().map(|b| ([b.acknowledged, b.shelve], b.gateway));
-        let programs = self.programs.iter().map(|b| ([b.fault, b.locked], b.gateway));
-        let blocks = loops.chain(motors).chain(alarms).chain(programs);
-        let mut orders: Vec<_> =
-            blocks.flat_map(|(points, gateway)| points.map(|point| (point, gateway))).collect();
+        let pairs = loops.chain(motors).chain(alarms);
+        let pairs = pairs.flat_map(|(points, gateway)| points.map(|point| (point, gateway)));
+        let mut orders =
+            Vec::from_iter(pairs.chain(self.programs.iter().map(|b| (b.fault, b.gateway))));
         orders.sort_unstable();
         orders
     }
@@ -199,30 +184,12 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BootId, CopyId, LocalTime};
-
-    #[test]
-    fn a_reply_comes_after_the_write_that_it_answers_and_before_the_next() {
-        let (write, next) = (Rank::new(7, 4), Rank::new(8, 0));
-        assert!(write < write.reply() && write.reply() < next);
-        assert!(write.reply().is_reply() && !write.is_reply());
-    }
-
-    #[test]
-    fn a_successor_that_knows_nothing_still_outranks_a_thousand_replies() {
-        let first = Epoch::NONE.next_for(CopyId(2));
-        let token = Epoch::of_token(1, CopyId(0));
-        for (old, new) in [(first, first.next_for(CopyId(0))), (first.rounds_later(9_000), token)] {
-            let last = (0..1_000).fold(Serial::default(), |serial, _| serial.next(old, None));
-            assert!(last < Serial::default().next(new, Some(GatewayId(0))));
-        }
-    }
+    use crate::{BootId, LocalTime};
 
     #[test]
     fn an_order_has_an_age_only_in_the_life_of_the_gateway_that_it_was_issued_in() {
         let at = |boot, s| Stamp::new(BootId(boot), LocalTime::default() + Duration::from_secs(s));
-        let issued = Issued::of_value(Issued::after(at(u64::MAX, 2)).to_value());
-        assert!(issued.to_value().is_finite());
+        let issued = Issued::after(at(u64::MAX, 2));
         assert_eq!(issued.age_at(at(u64::MAX, 5)), Some(Duration::from_secs(3)));
         assert_eq!(issued.age_at(at(u64::MAX, 1)), Some(Duration::ZERO));
         assert_eq!(issued.age_at(at(7, 5)), None);

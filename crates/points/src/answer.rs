@@ -154,11 +154,18 @@ pub enum Error {
     /// Too few copies synced it in time.
     #[error("no majority saved this in time; it may or may not take effect")]
     NoMajority,
-    /// One more write would outrank the next that a majority saves.
+    /// The batch has an order for this point, and was given before the halt that it would undo.
     #[error(
-        "this survivor has taken all the writes that it can; nothing was changed, bring a majority back"
+        "the block has been stopped, tripped or reset since this order was given, or just before; nothing was \
+         changed. Look at it, and give the order again if you still want it"
     )]
-    SurvivorIsFull,
+    Halted(PointId),
+    /// The write has failed, and the holder has carried out its halts all the same.
+    #[error(
+        "every stop in this write has been carried out, but is not saved yet; anything else in it may or may not \
+         take effect"
+    )]
+    HaltedUnsaved,
     /// It was sent to no leader before its deadline.
     #[error("no leader could take this in time; nothing was changed")]
     TooLate,

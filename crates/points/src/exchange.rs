@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_model::{
-    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Update,
+    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Stamp, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,15 @@ pub enum Standing {
     Serving,
 }
 
+/// A client's write that can only stop something, and that has not been saved in time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Halt {
+    /// A stamp of the copy that took it, which no other halt has.
+    pub id: Stamp,
+    /// Its values.
+    pub values: Vec<(PointId, f64)>,
+}
+
 /// From the point plane to the side of the copy that drives.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Notice {
@@ -34,16 +43,18 @@ pub enum Notice {
     HeldUp,
     /// The point plane is running and level with a majority, so settings are current. It says so at every tick.
     InTouch,
-    /// Newer values of written points, to take effect together.
-    Settings(Vec<Update>),
-    /// All that a survivor's control has run on, and that this copy may otherwise lack. It counts only under a token.
-    Inherited(Vec<(PointId, Setting)>),
-    /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings, as far as control uses it.
+    /// The next committed entries, whole and in order.
+    Settings(Writes),
+    /// What a survivor runs on beyond those: the rest of its log, and the writes that it has taken alone.
+    Alone(Writes),
+    /// The token has ended, and with it all that came as [`Self::Alone`].
+    Rejoined,
+    /// These are now all the halts whose clients wait. Have the holder carry them out.
+    Halts(Vec<Halt>),
+    /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.
     Sources(Epoch, Copies),
-    /// The same as a refresh, for the [`Request::Look`] of this number.
-    Looked(u64),
     /// An action is saved and has not ended yet: pursue it.
     Action(Action),
     /// An action's outcome is known: pursue it no more.
@@ -55,15 +66,9 @@ pub enum Notice {
 /// From the side of the copy that drives to the point plane.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
-    /// Control uses these written points, and no others. It says so once, as it starts.
-    Uses(Vec<PointId>),
     /// We have won this epoch: merge a majority's saved writes, without waiting for any disk.
     /// Under a token's epoch there is no majority, and what this copy has must do.
     Refresh(Epoch),
-    /// Control waits for that refresh, and part of it may do. So send [`Notice::Sources`] as it goes on.
-    ListSources(Epoch),
-    /// An order waits: bring every setting that has been saved by now. This replaces any earlier look.
-    Look(u64),
     /// What one cycle computed for one gateway's actuators.
     Computed {
         /// The holder's epoch.
@@ -76,11 +81,11 @@ pub enum Request {
         values: Vec<(PointId, f32)>,
     },
     /// Control wants these saved. It asks again until it sees them among the settings.
-    Save(Vec<Reply>),
-    /// A survivor's control runs on these, which came with its state and are later than what it was told.
+    Save(Reply),
+    /// A survivor's control runs on these. They came with a gateway's state, and bear its position.
     InUse(Vec<(PointId, Setting)>),
-    /// A survivor is still fetching the states that use these. Writes of them wait, so as to outrank what is in use.
-    AwaitsStates(Vec<PointId>),
+    /// The [`Halt`] of this id has been carried out.
+    Halted(Stamp),
     /// The leases are in a queue, and take this long to be answered. It is said again while that lasts.
     MakeRoom(Duration),
     /// The network loses nothing, and commands are so long on their way that it may be narrow. It is said again

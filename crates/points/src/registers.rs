@@ -5,11 +5,6 @@
 use baton_log::{Cell, Register, State};
 use baton_model::{ActuatorId, GatewayId, Line, PointId, PointKind};
 
-/// The register that says when a point's last order was issued.
-pub fn issued(point: &str) -> String {
-    format!("issued {point}")
-}
-
 /// The register with the era of a gateway's sensors. An era is kept as the bits of the value.
 pub fn incarnation(gateway: &str) -> String {
     format!("incarnation {gateway}")
@@ -36,7 +31,6 @@ pub fn first_state(line: &Line, cell: impl Fn(&str) -> Cell) -> State {
 pub(crate) enum Purpose {
     Point(PointId),
     Era(u8),
-    Issued(PointId),
     Actuator(ActuatorId),
 }
 
@@ -47,12 +41,10 @@ fn named(line: &Line) -> impl Iterator<Item = (Purpose, String)> {
     let points = points.map(move |id| (Purpose::Point(id), name(id).to_owned()));
     let gateways = || line.gateways.iter().map(|it| &*it.name);
     let eras = gateways().map(incarnation).chain(gateways().map(epoch));
-    let orders =
-        line.orders().into_iter().map(move |(id, _)| (Purpose::Issued(id), issued(name(id))));
     let actuators = line.actuators.iter().zip(0..).filter(|(it, _)| it.actions);
     let actuators =
         actuators.map(|(it, id)| (Purpose::Actuator(ActuatorId(id)), actuator(&it.name)));
-    points.chain((0..).map(Purpose::Era).zip(eras)).chain(orders).chain(actuators)
+    points.chain((0..).map(Purpose::Era).zip(eras)).chain(actuators)
 }
 
 /// The line's registers, as far as the log has declared them.

@@ -11,6 +11,7 @@ use baton_model::{BootId, Epoch, GatewayId, Line, Now, PointId};
 use baton_points::Version;
 
 use super::calls::Exchange;
+use super::prefix::Prefix;
 use super::reference::Reference;
 use super::{Asked, CallId, Judge};
 use crate::field::Devices;
@@ -60,6 +61,7 @@ impl AddAssign for Compared {
 pub(super) struct Control {
     compared: Compared,
     references: Vec<Reference>,
+    pub prefix: Prefix,
     stations: Vec<PointId>,
     setpoints: Vec<PointId>,
     accepted: Vec<Option<Accepted>>,
@@ -80,6 +82,7 @@ impl Control {
         Self {
             compared: Compared::default(),
             references: line.roster().gateway_ids().map(|id| Reference::new(line, id)).collect(),
+            prefix: Prefix::new(line),
             stations: tanks.iter().map(|tank| tank.station).collect(),
             setpoints: tanks.iter().map(|tank| tank.setpoint).collect(),
             accepted: vec![None; tanks.len()],
@@ -136,6 +139,14 @@ impl Judge {
             Err(what) => return self.accuse(t, what),
         }
         self.check_remote_ages(t, gateway, id);
+        // Once writes may have been given up, the copies have applied more than one log.
+        let has_one_log = !self.may_be_gone(CallId(0), t);
+        let Control { references, prefix, .. } = &mut self.control;
+        if has_one_log
+            && let Err(what) = references[gateway.index()].check_prefix(&self.line, id, prefix)
+        {
+            self.accuse(t, format!("out of order: {id:?} {what}"));
+        }
     }
 
     /// `devices` are as they stand before the record takes effect.
@@ -375,8 +386,9 @@ mod tests {
                 downtime: Duration::ZERO,
                 remote: Vec::new(),
                 offers: Vec::new(),
+                through: Some(Default::default()),
                 is_confirmed: true,
-                epoch,
+                unsettled: Vec::new(),
             };
             let id = StateId { epoch, cycle };
             let parent = cycle.checked_sub(1).map(|cycle| StateId { epoch, cycle });

@@ -6,6 +6,7 @@ mod control;
 mod devices;
 mod logs;
 mod machinery;
+mod prefix;
 mod reference;
 mod scrutiny;
 

@@ -9,6 +9,8 @@ use baton_control::{Sample, Section, State};
 use baton_line::{StateId, Trace};
 use baton_model::{GatewayId, Line, PointId, PointKind};
 
+use super::prefix::Prefix;
+
 /// Longer than any value may be used, on any clock that the guarantee allows.
 const SCANS_KEPT_FOR: Duration = Duration::from_secs(3);
 
@@ -62,6 +64,12 @@ impl Reference {
             Some(_) => Err(format!("G9: two states are named {id:?}")),
             None => Ok(&self.steps[&id].1),
         }
+    }
+
+    pub fn check_prefix(&self, line: &Line, id: StateId, prefix: &mut Prefix) -> Finding {
+        let ((trace, next), blank) = (&self.steps[&id], self.section.blank());
+        let parent = trace.parent.map_or(&blank, |id| &self.steps[&id].1);
+        prefix.check(line, &self.section, &trace.step, [parent, next])
     }
 
     /// The scans behind the steps that a command would commit, its own first.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use baton_audit::Time;
-use baton_model::{Action, ActionId, CopyId, Epoch, PointId, PointKind, Rank, Serial, Update};
+use baton_model::{Action, ActionId, CopyId, Epoch, LogPosition, PointId, PointKind};
 use baton_points::{Notice, Reading, Request, Version};
 
 use super::{Answer, Asked, CallId, Judge};
@@ -43,7 +43,7 @@ struct Seen {
     saved_at_start: Versions,
     saved_at_refresh: BTreeMap<Epoch, Versions>,
     /// The versions that control has been given in this life.
-    settings: BTreeMap<PointId, (Rank, Serial)>,
+    settings: BTreeMap<PointId, LogPosition>,
 }
 
 impl Scrutiny {
@@ -86,11 +86,10 @@ impl Scrutiny {
     fn is_told(&mut self, copy: CopyId, notice: &Notice) -> Finding {
         let seen = self.copies.entry(copy).or_default();
         match notice {
-            Notice::Settings(values) => values.iter().try_for_each(|&update| {
-                let Update::Value(point, setting) = update else { return Ok(()) };
-                let before = seen.settings.insert(point, setting.place());
+            Notice::Settings(writes) => writes.settings.iter().try_for_each(|&(point, setting)| {
+                let before = seen.settings.insert(point, setting.position);
                 let is_given_up = self.given_up.is_some();
-                check(before <= Some(setting.place()) || is_given_up, || {
+                check(before <= Some(setting.position) || is_given_up, || {
                     format!("{point:?} was set back")
                 })
             }),
@@ -98,7 +97,7 @@ impl Scrutiny {
                 let owed = seen.saved_at_refresh.get(epoch).ok_or("a refresh came unasked")?;
                 owed.iter().try_for_each(|(point, saved)| {
                     let has_it = seen.settings.get(point)
-                        >= saved.position().map(|it| (it.rank(), Serial::default())).as_ref();
+                        >= saved.position().map(LogPosition::from).as_ref();
                     check(has_it, || format!("a refresh missed a write of {point:?}"))
                 })
             }
@@ -147,6 +146,7 @@ impl Judge {
     }
 
     pub fn scrutinise_notice(&mut self, t: Time, copy: CopyId, notice: &Notice) {
+        self.control.prefix.told(notice);
         let finding = self.scrutiny.as_mut().map_or(Ok(()), |s| s.is_told(copy, notice));
         self.note(t, finding.map_err(|what| format!("at {copy:?}, {what}")));
     }

@@ -239,9 +239,7 @@ impl Host {
             }
             Input::Relax(trust) => it.replica.relax(it.now, trust),
             Input::OldDisk => it.replica.handle_old_disk(it.now),
-            Input::WriteAlone(token, values) => {
-                _ = it.replica.write_alone(it.now, token, &values, Default::default())
-            }
+            Input::WriteAlone(token, values) => _ = it.replica.write_alone(it.now, token, &values),
         }
         for (ticket, _) in it.calls.extract_if(.., |_, call| it.hung_up.contains(call)) {
             it.replica.handle_hang_up(ticket);

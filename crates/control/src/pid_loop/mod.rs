@@ -56,7 +56,7 @@ pub struct LoopBlock {
     paused: Timer,
     /// When it was last put in manual by its latch, until an operator takes it out.
     latched_at: Cell<Millis>,
-    /// When it last latched, or was put in manual. A move from before that was not meant for now.
+    /// When it last latched, or a program put it in manual. A move from before that was not meant for now.
     manual_since: Cutoff,
     /// When something else last moved its actuators, if it has a master or a selector.
     moved_at: Option<Cell<Millis>>,
@@ -104,8 +104,8 @@ impl LoopBlock {
             output: layout.source(config.points.output),
             bad_input: Timer::new(layout),
             paused: Timer::new(layout),
-            latched_at: layout.cell(),
-            manual_since: Cutoff::new(layout),
+            latched_at: layout.cutoff(config.points.mode),
+            manual_since: Cutoff::new(layout, config.points.manual),
             moved_at: is_fed.then(|| layout.cell()),
             is_parked: layout.cell(),
             is_placed: layout.cell(),
@@ -162,15 +162,19 @@ impl LoopBlock {
         self.inner().into_iter().for_each(|inner| inner.show(state, shown));
     }
 
-    /// A loop that was not in manual obeys `.MAN` only from the write that puts it there.
+    /// A loop that was not in manual obeys `.MAN` only from the write that puts it there, even if that has gone ahead.
     fn take_manual_mode(&self, scan: &mut Scan<'_>) {
-        if !scan.is_start && self.mode(scan.before) == Mode::Manual {
+        // The log cannot refuse the orders from before a halt that it lacks.
+        if scan.is_halted_unsaved(self.target_mode) {
+            scan.disregard(self.target_mode);
+            self.latch(scan);
+        }
+        if !scan.is_start && !scan.was_ahead && self.mode(scan.before) == Mode::Manual {
             return;
         }
-        if self.target(scan) != Mode::Manual {
+        let since = scan.write(self.target_mode).map(|it| it.since);
+        if self.target(scan) != Mode::Manual || scan.write(self.manual).map(|it| it.turn) < since {
             scan.disregard(self.manual);
-        } else if scan.is_written(self.target_mode) {
-            self.manual_since.move_to_change(scan, self.target_mode);
         }
     }
 
@@ -286,7 +290,7 @@ impl LoopBlock {
     /// A write to `.MAN` is an order to move, and not a standing position: otherwise a change to
     /// manual would jump to whatever was written last week.
     fn manual_move(&self, scan: &mut Scan<'_>) -> Option<f64> {
-        let is_ordered = self.manual_since.judge(scan, self.manual) == Order::Timely;
+        let is_ordered = self.manual_since.judge(scan, self.manual, None) == Order::Timely;
         let asked = scan.asked(self.manual).filter(|_| !scan.get(self.is_faulted));
         is_ordered
             .then(|| scan.setting(self.manual))

@@ -237,8 +237,9 @@ fn so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carri
         (1.0, "R01-PAH204.SHELVE", 1.0, 0.5),
     ];
     for (shelf_h, point, old, new) in orders {
-        let cases = [false, true].map(|is_lost| [(0.0, old, is_lost), (0.1, new, is_lost)]);
-        for (seen_for_s, kept, is_log_lost) in cases.concat() {
+        // Without its gateway's log nothing shows that a saved order was not carried out.
+        let cases = [(0.0, old, false), (0.1, new, false), (0.0, new, true), (0.1, new, true)];
+        for (seen_for_s, kept, is_log_lost) in cases {
             let mut rig = Rig::new();
             rig.set("R01-PAH204.SHELVE", shelf_h);
             after(&mut rig, 2.0, 510.0);
@@ -291,13 +292,12 @@ fn an_acknowledgement_stands_though_its_gateways_log_has_lost_its_end_too() {
     let mut rig = after_an_unsaved_reply("R01-PAH204.ACKED", 1.0);
     rig.lose_logs();
     let acknowledged = after_a_restart(rig, "R01-PAH204.ACKED");
-    baton_known::still_fails("an-acknowledgement-can-be-taken-back", "it was taken back", || {
-        assert!(acknowledged == 1.0, "it was taken back");
-    });
+    assert!(acknowledged == 1.0, "it was taken back");
 }
 
+// Limit: an-unsaved-alarm-is-forgotten
 #[test]
-fn yet_it_leaves_the_same_points_as_an_alarm_that_was_raised_again_and_must_ask() {
+fn an_alarm_whose_second_raising_left_no_trace_stays_acknowledged() {
     let [acknowledged, mut raised_again] =
         [(); 2].map(|()| after_an_unsaved_reply("R01-PAH204.ACKED", 1.0));
     after(&mut raised_again, 10.0, 300.0);
@@ -307,7 +307,7 @@ fn yet_it_leaves_the_same_points_as_an_alarm_that_was_raised_again_and_must_ask(
         assert_eq!(acknowledged.get(&point), raised_again.get(&point), "{point}");
     }
     raised_again.lose_logs();
-    assert_eq!(after_a_restart(raised_again, "R01-PAH204.ACKED"), 0.0);
+    assert_eq!(after_a_restart(raised_again, "R01-PAH204.ACKED"), 1.0);
 }
 
 #[test]

@@ -143,64 +143,6 @@ fn an_order_from_before_a_stop_or_a_lock_out_does_not_undo_it() {
 }
 
 #[test]
-fn a_halt_that_arrives_after_the_next_order_is_judged_by_when_each_was_given() {
-    for (point, value, trip) in [(CMD, 0.0, 0.0), (TRIP, 1.0, 1.0)] {
-        let (runs, is_halted) = ((100.0, 1.0, 0.0), (0.0, 0.0, trip));
-        // The order's age when it arrives, how much later the halt does, and the halt's age then.
-        let timings =
-            [(0.0, 0.4, 0.5, runs), (0.6, 0.4, 0.5, is_halted), (0.0, 6.0, 6.1, is_halted)];
-        for (order_s, later_s, halt_s, outcome) in timings {
-            let mut rig = Rig::unit(MIXER);
-            rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], order_s);
-            rig.run(later_s);
-            rig.set_overtaken(point, value, halt_s);
-            assert_eq!(soon(&mut rig), outcome, "{point} {order_s} {later_s}");
-        }
-    }
-}
-
-/// The motor's output in each of the next cycles, after a stop arrives that is older than its start.
-/// Its permissive cannot be read in the first of them.
-fn after_an_overtaken_stop(was_off: bool) -> [f32; 2] {
-    let mut rig = Rig::unit(MIXER);
-    rig.set(CMD, if was_off { 0.0 } else { 1.0 });
-    rig.run(1.0);
-    // The first of these only makes room for the stop's version.
-    (0..2).for_each(|_| rig.set(CMD, 1.0));
-    rig.run(0.4);
-    rig.set_overtaken(CMD, 0.0, 0.5);
-    [f32::NAN, 50.0].map(|reading| {
-        read_for(&mut rig, "T-S2", reading, 0.1);
-        rig.output("T-M")
-    })
-}
-
-#[test]
-fn an_order_does_not_start_its_motor_again_when_an_older_stop_arrives() {
-    assert_eq!(after_an_overtaken_stop(true), [100.0, 100.0]);
-}
-
-#[test]
-fn but_one_that_found_it_running_has_yet_to_pass_its_permissives() {
-    assert_eq!(after_an_overtaken_stop(false), [0.0, 100.0]);
-}
-
-#[test]
-fn an_older_stop_does_not_hide_that_a_motor_has_stopped_by_itself() {
-    for (point, value) in [(CMD, 0.0), (TRIP, 1.0)] {
-        let mut rig = Rig::unit(MIXER);
-        rig.set(CMD, 0.0);
-        rig.run(1.0);
-        (0..2).for_each(|_| rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], 0.0));
-        rig.run(0.4);
-        rig.find("T-M", 0.0);
-        rig.set_overtaken(point, value, 0.5);
-        assert_eq!(soon(&mut rig), (0.0, 0.0, 3.0), "{point}");
-    }
-}
-
-/// The halt has the lower rank, as after a reseed, but was given later or bears no date.
-#[test]
 fn a_later_halt_stops_a_motor_that_its_order_switched_on() {
     for come_back in RETURNS.into_iter().chain([(|_| ()) as fn(&mut Rig)]) {
         for (point, value, trip) in [(CMD, 0.0, 0.0), (TRIP, 1.0, 1.0)] {
@@ -210,7 +152,7 @@ fn a_later_halt_stops_a_motor_that_its_order_switched_on() {
                 rig.run(7.0);
                 (0..2).for_each(|_| rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], 0.0));
                 assert_eq!(soon(&mut rig), (100.0, 1.0, 0.0));
-                rig.set_overtaken(point, value, halt_s);
+                rig.set_together(&[(point, value)], halt_s);
                 come_back(&mut rig);
                 assert_eq!(soon(&mut rig), (0.0, 0.0, trip), "{point} {halt_s}");
             }

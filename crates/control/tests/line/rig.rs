@@ -8,8 +8,8 @@ use baton_control::{
     Aged, Journal, Latches, Readback, Sample, Section, Settings, State, Step, Stepped,
 };
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Io, Issued, Line, LocalTime, Mode, PointId, PointKind, Rank,
-    Reply, Serial, Setting, Stamp, Update,
+    BootId, CopyId, Epoch, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition, Mode,
+    PointId, PointKind, Setting, Stamp, Writer, Writes,
 };
 use baton_plant::{Options, Simulator, generate};
 
@@ -36,8 +36,11 @@ pub struct Rig {
     gateways: Vec<Gateway>,
     settings: Vec<Settings>,
     journal: Option<Journal>,
-    /// Each point's saved version, with when it was issued.
-    saved: BTreeMap<PointId, (Setting, Option<Issued>)>,
+    /// Each point's last write in the log.
+    saved: BTreeMap<PointId, Setting>,
+    halts: Halts,
+    /// The cycle in which each point's orders were last made void by a client's write.
+    halted: BTreeMap<PointId, u64>,
     computed: BTreeMap<PointId, f32>,
     readings: Vec<f32>,
     /// Sensors that read a given value whatever the process does.
@@ -137,6 +140,8 @@ impl Rig {
             settings: Vec::new(),
             journal: None,
             saved: BTreeMap::new(),
+            halts: Halts::new(&line),
+            halted: BTreeMap::new(),
             computed: BTreeMap::new(),
             readings: vec![f32::NAN; line.catalog.len()],
             forced: BTreeMap::new(),
@@ -153,7 +158,7 @@ impl Rig {
     pub fn value(&self, id: PointId) -> f64 {
         match self.line.catalog.kind(id) {
             PointKind::Written => {
-                self.saved.get(&id).map_or(self.line.catalog.initial(id), |it| it.0.value)
+                self.saved.get(&id).map_or(self.line.catalog.initial(id), |it| it.value)
             }
             PointKind::Computed => self.computed.get(&id).map_or(f64::NAN, |&it| it.into()),
             PointKind::Measured(_) => {
@@ -197,24 +202,18 @@ impl Rig {
         self.write_batch(batch.collect(), ago_s);
     }
 
-    /// Saves a write whose version is just before that of the last.
-    pub fn set_overtaken(&mut self, name: &str, value: f64, ago_s: f64) {
-        self.save_batch([(self.id(name), value)].into(), Rank::new(self.counter - 1, 1), ago_s);
-    }
-
-    fn write_batch(&mut self, batch: BTreeMap<PointId, f64>, ago_s: f64) {
-        self.counter += 1;
-        self.save_batch(batch, Rank::new(self.counter, 0), ago_s);
-    }
-
-    fn save_batch(&mut self, mut batch: BTreeMap<PointId, f64>, rank: Rank, ago_s: f64) {
+    /// Like the log, it refuses a batch with an order that was given over two cycles before a halt.
+    fn write_batch(&mut self, mut batch: BTreeMap<PointId, f64>, ago_s: f64) {
+        let given = self.cycles - u64::from(cycles(ago_s));
+        let mut orders = batch.iter().filter(|&(&id, &value)| !self.halts.is_never_late(id, value));
+        if orders.any(|(id, _)| self.halted.get(id).is_some_and(|&at| at > given + 2)) {
+            return;
+        }
+        let voided = batch.iter().flat_map(|(&id, &value)| self.halts.voids(id, value));
+        self.halted.extend(voided.map(|id| (id, self.cycles)));
         batch.extend(self.line.marks(|id| batch.get(&id).copied()));
         // The rig's gateways share one clock, and restart together.
-        let stamp = self.stamp(GatewayId(0), self.cycles - u64::from(cycles(ago_s)));
-        for (id, value) in batch {
-            let setting = Setting { rank, value, ..Setting::default() };
-            self.save(id, setting, Some(Issued::after(stamp)));
-        }
+        self.save(Writer::Client(Some(Issued::after(self.stamp(GatewayId(0), given)))), batch);
     }
 
     pub fn set(&mut self, name: &str, value: f64) {
@@ -285,7 +284,10 @@ impl Rig {
         self.epoch = self.epoch.next_for(CopyId(0));
         self.settings = self.sections.iter().map(Settings::new).collect();
         self.journal = Journal::of(&self.line);
-        self.saved.clone().into_iter().for_each(|(id, (it, issued))| self.tell(id, it, issued));
+        self.tell(&Writes {
+            through: self.position(),
+            settings: self.saved.clone().into_iter().collect(),
+        });
         if let Some(journal) = &mut self.journal {
             journal.begin(self.line.alarms.iter().map(|alarm| {
                 let at = alarm.gateway.index();
@@ -305,9 +307,12 @@ impl Rig {
 
     /// The same, with the saved values of another line in place of its own. They are kept by name.
     pub fn start_on_the_disks_of(&mut self, other: &Self, is_kept: impl Fn(&str) -> bool) {
-        let renamed = other.saved.iter().filter_map(|(&id, &(setting, _))| {
+        let renamed = other.saved.iter().filter_map(|(&id, &setting)| {
             let name = Some(other.line.catalog.point(id).name).filter(|name| is_kept(name))?;
-            Some((self.line.catalog.find(name)?, (setting, None)))
+            Some((
+                self.line.catalog.find(name)?,
+                Setting { writer: Writer::Client(None), ..setting },
+            ))
         });
         (self.saved, self.counter, self.epoch) = (renamed.collect(), other.counter, other.epoch);
         self.restart();
@@ -335,20 +340,21 @@ impl Rig {
         Stamp::new(BootId(self.gateways[gateway.index()].life), time)
     }
 
-    fn save(&mut self, id: PointId, setting: Setting, issued: Option<Issued>) {
-        if self.saved.get(&id).is_none_or(|(saved, _)| saved.place() < setting.place()) {
-            self.saved.insert(id, (setting, issued));
-            self.tell(id, setting, issued);
-        }
+    fn position(&self) -> LogPosition {
+        LogPosition { view: 1, index: self.counter }
     }
 
-    fn tell(&mut self, id: PointId, setting: Setting, issued: Option<Issued>) {
-        let issued = issued.map(|issued| Update::Issued(id, setting.rank, issued));
-        for update in [Update::Value(id, setting)].into_iter().chain(issued) {
-            self.journal.iter_mut().for_each(|journal| journal.update(update));
-            for (settings, section) in self.settings.iter_mut().zip(&self.sections) {
-                settings.update(section, &self.line.catalog, update);
-            }
+    fn save(&mut self, writer: Writer, values: impl IntoIterator<Item = (PointId, f64)>) {
+        self.counter += 1;
+        let entry = Writes::of_entry(self.position(), writer, values);
+        self.saved.extend(entry.settings.iter().copied());
+        self.tell(&entry);
+    }
+
+    fn tell(&mut self, writes: &Writes) {
+        self.journal.iter_mut().for_each(|journal| journal.update(writes));
+        for (settings, section) in self.settings.iter_mut().zip(&self.sections) {
+            settings.update(section, &self.line.catalog, writes);
         }
     }
 
@@ -366,19 +372,15 @@ impl Rig {
         self.computed.extend(shown.map(|it| (it.point, it.value.unwrap_or(f32::NAN))));
 
         let time = Duration::from_secs(1_800_000_000) + self.line.timing.cycle * self.cycles as u32;
-        let mut replies = self.settings[at].unsaved(section, &next.state, Serial::default());
+        let mut replies = self.settings[at].unsaved(section, &next.state, &self.halts);
         if let Some(journal) = &mut self.journal {
             journal.note(section, &next.state, Some(time));
-            replies.extend(journal.enter(self.epoch));
+            replies.extend(journal.enter(self.epoch).values);
         }
         self.last[at] = next;
         self.batches += usize::from(!replies.is_empty());
         replies.retain(|_| !self.loses_saves);
-        for Reply { rank, serial, values } in replies {
-            values
-                .into_iter()
-                .for_each(|(id, value)| self.save(id, Setting { rank, serial, value }, None));
-        }
+        self.save(Writer::Control, replies.into_iter().map(|(id, value, _)| (id, value)));
     }
 
     /// What the next step of a gateway's section is given.
@@ -409,9 +411,10 @@ impl Rig {
             sample_age: Duration::ZERO,
             downtime: self.downtime,
             remote: section.remote_points().map(remote).collect(),
-            offers: self.settings[at].offers(section, &self.last[at].state, false),
+            offers: self.settings[at].offers(section, &self.last[at].state),
+            through: self.settings[at].through(section, &self.last[at].state),
             is_confirmed: true,
-            epoch: self.epoch,
+            unsettled: Vec::new(),
         }
     }
 

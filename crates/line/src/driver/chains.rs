@@ -1,5 +1,6 @@
 //! One step carries a write along a *chain* of [links](super::links), but for those that lag: between gateways, and
-//! round a circle. So a start or an action that has such a link in its chain waits until its chain is *at rest*: each block in it has taken the earlier writes, and what its links show.
+//! round a circle. So a start or a dose that has such a link in its chain waits until that has *settled*: each block
+//! in it has taken the earlier writes, and what its links show. No write is held back meanwhile.
 //!
 //! That is read off the committed states, so a chain in which nothing is happening holds nothing up.
 
@@ -8,16 +9,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{GRACE_S, MotorState, State};
+use baton_control::{GRACE_S, State};
 use baton_model::{
-    ActuatorId, Command, GatewayId, Line, Link, LocalTime, PointId, Schedule, as_shown,
+    ActuatorId, Command, GatewayId, Line, Link, LocalTime, PointId, Writer, Writes, as_shown,
 };
 
 use super::lineage::Named;
 use super::links::{Block, Blocks, Links};
 use super::task::Task;
 
-/// Counts the writes that control has been given. Unlike a time, it tells whether a step came after one.
+/// Counts the entries that control has been given. Unlike their positions, it counts a survivor's writes too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Moment(u64);
 
@@ -27,6 +28,8 @@ pub(super) struct Chains {
     pub moment: Moment,
     /// By block.
     written: Vec<Moment>,
+    /// By block: the starts that no committed step has yet carried out or refused.
+    starts: BTreeMap<usize, Wait>,
     /// By gateway.
     progress: Vec<Progress>,
     /// The blocks that have yet to take what a link shows. It stands until the next commit.
@@ -48,48 +51,31 @@ struct Restless {
 struct Progress {
     /// The last two states, the older first.
     states: [Option<Arc<State>>; 2],
-    /// The moments of the last two steps that took all settings.
-    moments: [Option<Moment>; 2],
+    /// That of the last step which took every entry.
+    moment: Option<Moment>,
     /// When the last step was made, or else when we began to hold the line.
     stepped_at: LocalTime,
 }
 
-/// The blocks that some orders are for, and those together with all that they read.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Reach {
-    pub own: Blocks,
-    pub all: Blocks,
-}
-
-/// What some orders wait for. Later writes add nothing to it, or a stream of them would starve the orders.
-#[derive(Clone, Debug, Default)]
+/// A start or a dose that waits. Later writes add nothing to that, or a stream of them would starve it.
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Wait {
-    blocks: Blocks,
-    /// For each gateway of those: the last write that it must take, and whether an order is for it.
-    gateways: BTreeMap<GatewayId, (Moment, bool)>,
-    /// The motors among them that may put a start off to the step after its write.
-    motors: Vec<(usize, Moment)>,
-    /// After so many more rounds, in which each of those gateways commits a step, the writes have passed every lag.
-    rounds: usize,
-    round_began: Option<LocalTime>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Chain {
-    AtRest,
-    Moving,
-    /// It cannot come to rest, since the order's own gateway is gone.
-    Stuck,
+    block: usize,
+    moment: Moment,
+    /// How many times each gateway of its chain has committed a step since all had the writes, and when that last was.
+    rounds: Option<(usize, LocalTime)>,
+    has_settled: bool,
 }
 
 /// What happens to the blocks.
 impl Chains {
-    pub fn new(line: &Line, schedule: &Schedule) -> Self {
-        let (links, timing) = (Links::new(line, schedule), line.timing);
+    pub fn new(line: &Line) -> Self {
+        let (links, timing) = (Links::new(line), line.timing);
         let doubted_for = timing.max_input_age + Duration::from_secs_f64(GRACE_S) + timing.cycle;
         Self {
             moment: Moment::default(),
             written: vec![Moment::default(); links.blocks.len()],
+            starts: BTreeMap::new(),
             progress: vec![Progress::default(); line.gateways.len()],
             restless: OnceCell::new(),
             gone_after: timing.on_another_clock(doubted_for),
@@ -97,30 +83,38 @@ impl Chains {
         }
     }
 
-    /// Control is being given a client's write. `standing` is its value, unless that acts each time it is written.
-    ///
-    /// One that only repeats what is in use sets nothing moving. Clients may repeat their commands, and a copy
-    /// that catches up all the old ones, faster than a circle of motors could come to rest after each.
-    pub fn note_write(&mut self, tasks: &[Task], point: PointId, standing: Option<f64>) {
-        self.moment.0 += 1;
-        for at in self.links.takers(point) {
-            let gateway = self.links.blocks[at].gateway.index();
-            let Progress { states: [_, last], moments, .. } = &self.progress[gateway];
-            let current = last.as_ref().filter(|_| moments[1] >= Some(self.written[at]));
-            let used = current.and_then(|state| tasks[gateway].section.read(state, point));
-            if used.is_none() || used != standing {
-                self.written[at] = self.moment;
+    pub fn note_writes(&mut self, writes: &Writes) {
+        let turn = |it: &(_, baton_model::Setting)| (it.1.position, it.1.serial);
+        for entry in writes.settings.chunk_by(|a, b| turn(a) == turn(b)) {
+            self.moment.0 += 1;
+            for &(point, setting) in entry.iter().filter(|it| it.1.writer != Writer::Control) {
+                self.links.takers(point).for_each(|at| self.written[at] = self.moment);
+                if let Some(&at) = self.links.motors.get(&point) {
+                    self.note_command(at, Command::of(setting.value));
+                }
             }
         }
     }
 
-    pub fn note_commit(&mut self, gateway: GatewayId, committed: &Named) {
-        let Progress { states, moments, stepped_at } = &mut self.progress[gateway.index()];
-        *states = [states[1].take(), Some(committed.state.clone())];
-        if committed.has_all_settings {
-            *moments = [moments[1], Some(committed.moment)];
+    /// A client may repeat a start faster than its chain can settle.
+    fn note_command(&mut self, at: usize, command: Command) {
+        let waiting = self.starts.remove(&at).filter(|it| !it.has_settled);
+        if command != Command::Stop {
+            self.starts.insert(at, waiting.unwrap_or(self.wait_from_now(at)));
         }
+    }
+
+    pub fn note_commit(&mut self, task: &Task, gateway: GatewayId, committed: &Named) {
+        let Progress { states, moment, stepped_at } = &mut self.progress[gateway.index()];
+        *states = [states[1].take(), Some(committed.state.clone())];
+        *moment = committed.moment.or(*moment);
         *stepped_at = committed.made_at.unwrap_or_default().max(*stepped_at);
+        let Links { blocks, motors, .. } = &self.links;
+        self.starts.retain(|&at, wait| {
+            let waits =
+                || task.section.waiting(&committed.state).any(|it| motors.get(&it) == Some(&at));
+            blocks[at].gateway != gateway || committed.moment < Some(wait.moment) || waits()
+        });
         self.restless.take();
     }
 
@@ -131,121 +125,86 @@ impl Chains {
     }
 }
 
-/// What orders wait for.
+/// What starts and doses wait for.
 impl Chains {
-    pub fn reach_of_writes(&self, points: impl Iterator<Item = PointId>) -> Reach {
-        self.reach(
-            points.flat_map(|point| self.links.takers(point).chain(self.links.starters(point))),
-        )
-    }
-
-    pub fn reach_of_action(&self, actuator: ActuatorId) -> Reach {
-        self.reach(self.links.dosers.get(&actuator).copied().into_iter())
-    }
-
-    /// Whether a write of this point waits for some chain.
-    pub fn starts(&self, point: PointId) -> bool {
-        self.links.starters(point).next().is_some()
-    }
-
-    pub fn wait_of_writes(&self, points: impl Iterator<Item = PointId>) -> Wait {
-        self.wait(points.flat_map(|point| self.links.starters(point)), |it| &it.distant)
-    }
-
-    /// A dose is no part of a step, so all that it reads must have taken their writes.
-    pub fn wait_of_action(&self, actuator: ActuatorId) -> Wait {
-        let doser = self.links.dosers.get(&actuator).copied();
-        self.wait(doser.into_iter().filter(|&at| !self.links.blocks[at].links.is_empty()), |it| {
-            &it.upstream
-        })
-    }
-
-    pub fn judge(&self, now: LocalTime, tasks: &[Task], wait: &mut Wait) -> Chain {
-        let mut is_taken = true;
-        for (&gateway, &(written, is_own)) in &wait.gateways {
-            match self.is_gone(now, gateway) {
-                true if is_own => return Chain::Stuck,
-                true => {}
-                false => is_taken &= self.progress[gateway.index()].moments[1] >= Some(written),
+    /// The `.CMD` of each motor that must not start in this gateway's next step.
+    pub fn unsettled(
+        &mut self,
+        now: LocalTime,
+        tasks: &[Task],
+        gateway: GatewayId,
+    ) -> Vec<PointId> {
+        let ours =
+            self.links.motors.iter().filter(|it| self.links.blocks[*it.1].gateway == gateway);
+        let mut motors = Vec::from_iter(ours.map(|(&command, &at)| (command, at)));
+        let waiting = OnceCell::new();
+        motors.retain(|&(command, at)| {
+            let known = self.starts.get(&at).copied();
+            let mut wait = known.unwrap_or(self.wait_from_now(at));
+            self.judge(now, tasks, &mut wait, &self.links.blocks[at].distant);
+            if known.is_some()
+                || waiting.get_or_init(|| tasks[gateway.index()].waiting()).contains(&command)
+            {
+                self.starts.insert(at, wait);
             }
-        }
-        if is_taken {
-            self.count_round(now, wait);
-        }
-        let restless = || self.restless.get_or_init(|| self.find_restless(now, tasks));
-        let is_at_rest = wait.gateways.is_empty()
-            || is_taken
-                && !wait.motors.iter().any(|&it| self.may_yet_start(now, tasks, it))
-                && !wait.blocks.meets(&restless().undecided)
-                && (wait.rounds == 0 || !wait.blocks.meets(&restless().behind));
-        if is_at_rest { Chain::AtRest } else { Chain::Moving }
+            !wait.has_settled
+        });
+        motors.into_iter().map(|(command, _)| command).collect()
     }
 
-    fn count_round(&self, now: LocalTime, wait: &mut Wait) {
-        let began = *wait.round_began.get_or_insert(now);
-        let has_stepped =
-            |&it: &GatewayId| self.progress[it.index()].stepped_at > began || self.is_gone(now, it);
-        if wait.gateways.keys().all(has_stepped) {
-            (wait.rounds, wait.round_began) = (wait.rounds.saturating_sub(1), Some(now));
+    /// A dose has come, after all the writes that precede it.
+    pub fn begin_dose(&mut self, actuator: ActuatorId) -> Option<Wait> {
+        self.moment.0 += 1;
+        Some(self.wait_from_now(*self.links.dosers.get(&actuator)?))
+    }
+
+    /// A dose is no part of a step, so its own block, and all that this reads, must have committed what they make of those.
+    pub fn frees_dose(&self, now: LocalTime, tasks: &[Task], wait: &mut Wait) -> bool {
+        let mut awaited = self.links.blocks[wait.block].upstream.clone();
+        awaited.insert(wait.block);
+        self.judge(now, tasks, wait, &awaited);
+        let gateway = self.links.blocks[wait.block].gateway;
+        wait.has_settled &= self.progress[gateway.index()].moment >= Some(wait.moment);
+        wait.has_settled
+    }
+
+    fn wait_from_now(&self, block: usize) -> Wait {
+        Wait { block, moment: self.moment, rounds: None, has_settled: false }
+    }
+
+    /// The `awaited` blocks must have committed the earlier writes. The next step takes care of the others.
+    fn judge(&self, now: LocalTime, tasks: &[Task], wait: &mut Wait, awaited: &Blocks) {
+        if wait.has_settled {
+            return;
         }
+        let blocks = &self.links.blocks;
+        let present = || awaited.iter().filter(|&at| !self.is_gone(now, blocks[at].gateway));
+        if !present().all(|at| self.has_taken_writes(at, wait)) {
+            (wait.rounds, wait.has_settled) = (None, false);
+            return;
+        }
+        let (rounds, since) = wait.rounds.get_or_insert((0, now));
+        if present().all(|at| self.progress[blocks[at].gateway.index()].stepped_at > *since) {
+            (*rounds, *since) = (*rounds + 1, now);
+        }
+        let lagging = present().filter(|&at| blocks[at].links.iter().any(|it| it.lags));
+        let restless = self.restless.get_or_init(|| self.find_restless(now, tasks));
+        wait.has_settled = !awaited.meets(&restless.undecided)
+            && (!awaited.meets(&restless.behind) || *rounds >= lagging.count());
+    }
+
+    fn has_taken_writes(&self, at: usize, wait: &Wait) -> bool {
+        let Block { gateway, upstream, .. } = &self.links.blocks[at];
+        // Of one batch's starts, those that are read go first. In a circle, those that run first do.
+        let is_first = at < wait.block || !upstream.contains(wait.block);
+        let is_earlier =
+            |it: &Wait| it.moment < wait.moment || it.moment == wait.moment && is_first;
+        self.progress[gateway.index()].moment >= Some(self.written[at].min(wait.moment))
+            && !self.starts.get(&at).is_some_and(is_earlier)
     }
 
     fn is_gone(&self, now: LocalTime, gateway: GatewayId) -> bool {
         now - self.progress[gateway.index()].stepped_at > self.gone_after
-    }
-
-    fn may_yet_start(
-        &self,
-        now: LocalTime,
-        tasks: &[Task],
-        (at, written): (usize, Moment),
-    ) -> bool {
-        let Block { gateway, hesitant: Some((command, state)), .. } = self.links.blocks[at] else {
-            return false;
-        };
-        let Progress { states: [_, last], moments, .. } = &self.progress[gateway.index()];
-        let read = |point| tasks[gateway.index()].section.read(last.as_ref()?, point);
-        let state = read(state).and_then(MotorState::of);
-        moments[0] < Some(written)
-            && !self.is_gone(now, gateway)
-            && read(command).map(Command::of) != Some(Command::Stop)
-            && !matches!(state, Some(MotorState::Running | MotorState::Starting))
-    }
-
-    fn reach(&self, blocks: impl Iterator<Item = usize>) -> Reach {
-        let mut reach = Reach::default();
-        for at in blocks {
-            reach.own.insert(at);
-            reach.all.insert(at);
-            reach.all.join(&self.links.blocks[at].upstream);
-        }
-        reach
-    }
-
-    fn wait(
-        &self,
-        ordered: impl Iterator<Item = usize>,
-        awaited_by: fn(&Block) -> &Blocks,
-    ) -> Wait {
-        let (mut wait, mut awaited) = (Wait::default(), Blocks::default());
-        for at in ordered {
-            awaited.join(awaited_by(&self.links.blocks[at]));
-            wait.blocks.insert(at);
-            wait.blocks.join(&self.links.blocks[at].upstream);
-            wait.gateways.insert(self.links.blocks[at].gateway, (Moment::default(), true));
-        }
-        for at in awaited.iter() {
-            let Block { gateway, hesitant, .. } = &self.links.blocks[at];
-            let (written, _) = wait.gateways.entry(*gateway).or_default();
-            *written = self.written[at].max(*written);
-            let has_had_two = self.progress[gateway.index()].moments[0] >= Some(self.written[at]);
-            if hesitant.is_some() && !has_had_two {
-                wait.motors.push((at, self.written[at]));
-            }
-        }
-        let lags = |&at: &usize| self.links.blocks[at].links.iter().any(|it| it.lags);
-        wait.rounds = wait.blocks.iter().filter(lags).count();
-        wait
     }
 
     fn find_restless(&self, now: LocalTime, tasks: &[Task]) -> Restless {

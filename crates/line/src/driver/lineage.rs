@@ -24,10 +24,8 @@ pub(super) struct Named {
     pub state: Arc<State>,
     /// When we computed it, if we did. The gateway can have obeyed it no sooner.
     pub made_at: Option<LocalTime>,
-    /// Whether we computed it from every setting that we had, and none was known to be missing.
-    pub has_all_settings: bool,
-    /// The last write that we had been given by then.
-    pub moment: Moment,
+    /// The last entry that we had been given by then, if it took them all and none was known to be missing.
+    pub moment: Option<Moment>,
     /// How old it already was at `made_at`, if it is a bequest.
     pub age_before: Duration,
 }
@@ -36,14 +34,7 @@ impl Named {
     /// One that we did not compute.
     pub fn given(id: Option<StateId>, state: State) -> Self {
         let (state, age_before) = (state.into(), Duration::ZERO);
-        Self {
-            id,
-            state,
-            made_at: None,
-            has_all_settings: false,
-            moment: Moment::default(),
-            age_before,
-        }
+        Self { id, state, made_at: None, moment: None, age_before }
     }
 
     pub fn age(&self, now: LocalTime) -> Option<Duration> {

@@ -8,14 +8,14 @@ use baton_model::{ActuatorId, BlockId, GatewayId, Line, Link, PointId, PointKind
 #[derive(Clone, Debug, Default)]
 pub(super) struct Blocks(Vec<u64>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Links {
     /// In the order of the line's [`Schedule`].
     pub blocks: Vec<Block>,
     /// The blocks that take a write of each point.
     takers: BTreeMap<PointId, Vec<usize>>,
-    /// The blocks that a write of each point may start, of those that one step need not bring all the news.
-    starters: BTreeMap<PointId, Vec<usize>>,
+    /// By their `.CMD`, the motors that one step need not bring all the news.
+    pub motors: BTreeMap<PointId, usize>,
     pub dosers: BTreeMap<ActuatorId, usize>,
 }
 
@@ -27,48 +27,33 @@ pub(super) struct Block {
     pub upstream: Blocks,
     /// Those of them whose writes it may not see in the step that takes them.
     pub distant: Blocks,
-    /// Its `.CMD` and `.STATE`, if it is a motor that may put a start off to the step after its write.
-    pub hesitant: Option<(PointId, PointId)>,
 }
 
 impl Links {
-    pub fn new(line: &Line, schedule: &Schedule) -> Self {
-        let (mut blocks, mut dosers) = (Vec::new(), BTreeMap::new());
-        let mut takers = BTreeMap::<_, Vec<_>>::new();
-        for (at, (block, follows_a_circle)) in
-            schedule.blocks.iter().zip(schedule.after_circles()).enumerate()
-        {
-            for point in block.points.iter().copied().chain(settings_read(line, schedule, at)) {
-                takers.entry(point).or_default().push(at);
+    pub fn new(line: &Line) -> Self {
+        let schedule = line.schedule();
+        let mut all = Self::default();
+        for (at, (block, lags)) in schedule.blocks.iter().zip(schedule.after_lags()).enumerate() {
+            for point in block.points.iter().copied().chain(settings_read(line, &schedule, at)) {
+                all.takers.entry(point).or_default().push(at);
             }
-            let mut hesitant = None;
             match block.id {
-                BlockId::Station(id) => _ = dosers.insert(id, at),
-                BlockId::Motor(it) if follows_a_circle => {
-                    hesitant = Some((line.motors[it].command, line.motors[it].state))
-                }
+                BlockId::Station(id) => _ = all.dosers.insert(id, at),
+                BlockId::Motor(it) if lags => _ = all.motors.insert(line.motors[it].command, at),
                 _ => {}
             }
-            let links = schedule.links[at].clone();
-            blocks.push(Block {
-                gateway: block.gateway,
-                links,
-                upstream: Blocks::default(),
-                distant: Blocks::default(),
-                hesitant,
-            });
+            let (links, (upstream, distant)) = (schedule.links[at].clone(), Default::default());
+            all.blocks.push(Block { gateway: block.gateway, links, upstream, distant });
         }
-        (0..blocks.len()).for_each(|at| blocks[at].upstream = upstream(&blocks, at));
-        (0..blocks.len()).for_each(|at| blocks[at].distant = distant(&blocks, at));
-        Self { starters: starters(line, schedule, &blocks), blocks, takers, dosers }
+        let blocks = &mut all.blocks;
+        (0..blocks.len()).for_each(|at| blocks[at].upstream = upstream(blocks, at));
+        let hesitant = schedule.after_circles();
+        (0..blocks.len()).for_each(|at| blocks[at].distant = distant(blocks, &hesitant, at));
+        all
     }
 
     pub fn takers(&self, point: PointId) -> impl Iterator<Item = usize> {
         self.takers.get(&point).into_iter().flatten().copied()
-    }
-
-    pub fn starters(&self, point: PointId) -> impl Iterator<Item = usize> {
-        self.starters.get(&point).into_iter().flatten().copied()
     }
 }
 
@@ -111,10 +96,11 @@ fn upstream(blocks: &[Block], of: usize) -> Blocks {
 }
 
 /// The blocks before `of` have theirs already, and every link that does not lag is from one of those.
-fn distant(blocks: &[Block], of: usize) -> Blocks {
+/// A motor that is `hesitant` may put a start off to the step after its write.
+fn distant(blocks: &[Block], hesitant: &[bool], of: usize) -> Blocks {
     let mut found = Blocks::default();
     for &Link { source, lags, .. } in &blocks[of].links {
-        if lags || blocks[source].hesitant.is_some() {
+        if lags || hesitant[source] {
             found.insert(source);
             found.join(&blocks[source].upstream);
         } else {
@@ -130,35 +116,4 @@ fn settings_read(line: &Line, schedule: &Schedule, at: usize) -> impl Iterator<I
         line.catalog.kind(point) == PointKind::Written
             && schedule.links[at].iter().all(|link| link.reading.point != point)
     })
-}
-
-/// A command starts a motor. Any setting that reaches it may start one in automatic, or have a program start something.
-///
-/// Nearly every program is in a circle with the motors that it runs, and goes by their last states as its author
-/// expects. So its settings wait only for other gateways.
-fn starters(line: &Line, schedule: &Schedule, blocks: &[Block]) -> BTreeMap<PointId, Vec<usize>> {
-    let mut starters = BTreeMap::<_, Vec<_>>::new();
-    let is_program = |at: usize| matches!(schedule.blocks[at].id, BlockId::Program(_));
-    for (at, _) in schedule.after_lags().into_iter().enumerate().filter(|it| it.1) {
-        let Block { gateway, links, upstream, .. } = &blocks[at];
-        let is_remote = upstream.iter().any(|it| blocks[it].gateway != *gateway);
-        let starts_by_itself = match schedule.blocks[at].id {
-            BlockId::Motor(motor) => {
-                let motor = &line.motors[motor];
-                starters.entry(motor.command).or_default().push(at);
-                let commands =
-                    |it: &Link| is_program(it.source) && it.reading.point == motor.command;
-                motor.auto.is_some() || is_remote && links.iter().any(commands)
-            }
-            _ => is_program(at) && is_remote,
-        };
-        if starts_by_itself {
-            for point in
-                upstream.iter().chain([at]).flat_map(|it| settings_read(line, schedule, it))
-            {
-                starters.entry(point).or_default().push(at);
-            }
-        }
-    }
-    starters
 }

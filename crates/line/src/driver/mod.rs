@@ -3,12 +3,12 @@
 mod bequest;
 mod chains;
 mod claim;
-mod kinds;
+mod currency;
+mod halts;
 mod lineage;
 mod links;
 mod pending_actions;
 mod queue_alarm;
-mod releases;
 mod reporter;
 mod staging;
 mod task;
@@ -20,24 +20,23 @@ use std::time::Duration;
 use baton_control::{Journal, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
-    Action, BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointId,
-    PointKind, Reply, Stamp, Timing,
+    Action, BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, PointId,
+    PointKind, Reply, Stamp, Timing, Writes,
 };
-use baton_points::{Notice, Request, Standing};
+use baton_points::{Halt, Notice, Request, Standing};
 use baton_wire::Packet;
 
 use self::bequest::{Awaiting, Bequest, Giving};
+use self::chains::Chains;
 use self::claim::Claim;
+use self::currency::Currency;
+use self::halts::{Asking, Taking};
 use self::lineage::Named;
 use self::pending_actions::PendingActions;
 use self::queue_alarm::QueueAlarm;
-use self::releases::Releases;
 use self::task::{Context, Followed, Task};
 use crate::transfer::{self, Transfers};
-use crate::{HolderHistory, Message, Scan, StateId};
-
-/// The point plane says at every tick that it is in touch. After this long without, it is not.
-const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
+use crate::{HaltAnswer, HolderHistory, Message, Scan, StateId};
 
 /// Something that a driver needs done.
 #[derive(Clone, Debug, PartialEq)]
@@ -85,6 +84,7 @@ pub struct Trace {
 /// commands, so after a pause it answers the newest scan and not the backlog.
 pub struct Driver {
     line: Arc<Line>,
+    me: CopyId,
     boot: BootId,
     elector: Elector,
     tasks: Vec<Task>,
@@ -102,21 +102,14 @@ pub struct Driver {
     awaiting: Awaiting,
     /// When we last did what was due. Whatever has yet to be sent leaves after that.
     now: LocalTime,
-    /// The newest epoch for which the point plane has delivered every saved setting, and when it did.
-    refreshed: (Epoch, LocalTime),
-    /// The newest epoch for which we have asked whose saved settings it has delivered so far, and the answer.
-    sources: (Epoch, Copies),
-    /// The survivor whose state made us ask.
-    predecessor: Option<CopyId>,
-    in_touch_at: Option<LocalTime>,
-    /// Our token's epoch, when that began, and the gateways whose states its clients' writes wait for.
-    surviving: Option<(Epoch, LocalTime, Vec<GatewayId>)>,
+    currency: Currency,
     /// Why we were last elected.
     cause: Option<Cause>,
     pending_actions: PendingActions,
-    releases: Releases,
-    /// The epoch that we last won, and the look that its refresh stands for.
-    refresh_look: (Epoch, u64),
+    chains: Chains,
+    halts: Halts,
+    asking: Asking,
+    taking: Taking,
     queue_alarm: QueueAlarm,
     /// Whether work has come, other than for the elector, since the last step.
     has_work: bool,
@@ -136,15 +129,15 @@ impl Driver {
         let tasks: Vec<_> = line.roster().gateway_ids().map(|id| Task::new(&line, id)).collect();
         let remote = tasks.iter().flat_map(|task| task.section.remote_points());
         let sensors = remote.filter(|(point, of)| line.gateways[of.index()].inputs.contains(point));
-        let journal = line.journal.iter().flat_map(|ring| ring.slots()).flatten();
-        let used = tasks.iter().flat_map(|task| task.section.written_points()).chain(journal);
-        let effects = [DriverEffect::Points(Request::Uses(used.collect()))].into();
         Self {
+            me,
             boot,
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
             read_remotely: sensors.map(|(_, of)| of).collect(),
-            releases: Releases::new(&line),
-            refresh_look: (Epoch::NONE, 0),
+            chains: Chains::new(&line),
+            halts: Halts::new(&line),
+            asking: Asking::default(),
+            taking: Taking::default(),
             tasks,
             is_asked: vec![false; line.gateways.len()],
             transfers: Transfers::new(boot),
@@ -156,16 +149,12 @@ impl Driver {
             giving: Giving::default(),
             awaiting: Awaiting::default(),
             now: now.local,
-            refreshed: (Epoch::NONE, now.local),
-            sources: (Epoch::NONE, Copies::default()),
-            predecessor: None,
-            in_touch_at: None,
-            surviving: None,
+            currency: Currency::default(),
             cause: None,
             pending_actions: PendingActions::default(),
             queue_alarm: QueueAlarm::default(),
             has_work: false,
-            effects,
+            effects: VecDeque::new(),
             line,
         }
     }
@@ -236,10 +225,16 @@ impl Driver {
             (NodeId::Copy(copy), Message::Packet(life, packet)) => {
                 self.handle_bequests(now.local, (copy, life), packet);
             }
+            (NodeId::Copy(copy), Message::Halt(halt, echo)) => {
+                self.handle_halt(now, copy, halt, echo)
+            }
+            (NodeId::Copy(_), Message::Halted(id, answer)) => match answer {
+                HaltAnswer::Echo(stamp) => self.asking.echo(now.local, id, stamp),
+                HaltAnswer::Done => self.request(Request::Halted(id)),
+            },
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
                 if self.pending_actions.hear(&id, outcome) =>
             {
-                self.releases.forget_action(&id);
                 self.request(Request::Outcome(id, outcome));
             }
             (NodeId::Gateway(gateway), Message::Refill(refill)) => {
@@ -265,53 +260,44 @@ impl Driver {
             }
             Notice::HeldUp => self.elector.handle_points_held_up(now),
             Notice::InTouch => {
-                self.in_touch_at = Some(now.local);
-                self.releases.note_in_touch(now.local);
+                self.currency.note_in_touch(now.local);
                 self.elector.handle_points_in_touch(now);
             }
-            Notice::Settings(updates) => self.releases.take_settings(now.local, updates),
-            Notice::Looked(number) => {
-                self.releases.end_look(number);
-                self.has_work |= self.tasks.iter().any(|task| task.last_survivor().is_some());
-            }
-            Notice::Refreshed(epoch) if epoch > self.refreshed.0 => {
-                self.journal.iter_mut().for_each(Journal::resume);
-                self.refreshed = (epoch, now.local);
-                self.has_work |= epoch == self.sources.0;
-                if epoch == self.refresh_look.0 {
-                    self.releases.end_look(self.refresh_look.1);
-                }
-            }
-            Notice::Sources(epoch, sources) if epoch == self.sources.0 => {
-                (self.sources.1, self.has_work) = (sources, true);
-                let mut survivors =
-                    self.tasks.iter().filter_map(Task::last_survivor).chain(self.predecessor);
-                if survivors.any(|survivor| self.has_sources_enough(epoch, survivor)) {
-                    self.releases.give_settings();
-                }
-            }
-            Notice::Refreshed(_) | Notice::Sources(..) => {}
-            Notice::Inherited(inherited) => {
+            Notice::Settings(writes) => {
                 for Task { section, settings, .. } in &mut self.tasks {
-                    settings.inherit(section, &self.line.catalog, &inherited);
+                    settings.update(section, &self.line.catalog, &writes);
                 }
+                self.note_writes(&writes);
+            }
+            Notice::Alone(writes) => {
+                for Task { section, settings, .. } in &mut self.tasks {
+                    settings.update_alone(section, &self.line.catalog, &writes);
+                }
+                self.note_writes(&writes);
+            }
+            Notice::Rejoined => self.tasks.iter_mut().for_each(|task| task.settings.rejoin()),
+            Notice::Halts(halts) => self.asking.replace(now.local, halts),
+            Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
+                self.journal.iter_mut().for_each(Journal::resume);
+                self.currency.note_refreshed(now.local, epoch);
+                self.has_work |= self.follows_a_survivor();
+            }
+            Notice::Refreshed(_) => {}
+            Notice::Sources(epoch, sources) => {
+                self.currency.sources = (epoch, sources);
+                self.has_work |= self.follows_a_survivor();
             }
             Notice::Action(action) => {
-                let waits = self.awaits_settings(&action).then(|| action.clone());
-                if self.pending_actions.begin(now.local, action) {
-                    waits.into_iter().for_each(|it| self.releases.hold_action(now.local, it));
-                }
+                let wait =
+                    self.awaits_settings(&action).then(|| self.chains.begin_dose(action.actuator));
+                self.pending_actions.begin(action, wait.flatten());
                 self.has_work = true;
             }
-            Notice::Settled(id) => {
-                self.pending_actions.end(&id);
-                self.releases.forget_action(&id);
-            }
+            Notice::Settled(id) => _ = self.pending_actions.end(&id),
             Notice::Refill(gateway, refill) => {
                 self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Refill(refill)));
             }
         }
-        self.pass_on_releases(now.local);
     }
 
     /// The ceiling of a [`DriverEffect::SaveCeiling`] is on disk.
@@ -327,18 +313,16 @@ impl Driver {
         self.elector.set_in_flight_for(self.in_flight_for(now.local) / share);
         self.elector.handle_timeout(now);
         self.drain_elector();
+        self.ask_for_halts(now);
         let epoch = self.elector.leased_epoch(now.local);
         if let Some(epoch) = epoch {
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
-            self.pass_on_releases(now.local);
-            self.prepare_to_start_afresh(now.local, epoch);
             self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
             self.ask_for_inputs(now.local);
         } else {
-            self.releases.chains.stand_by(now.local);
+            self.chains.stand_by(now.local);
         }
-        self.await_states(now.local);
         self.ask_for_states(now.local);
         if let Some(heir) = self.elector.heir(now.local) {
             self.bequeath(now.local, heir, false);
@@ -347,9 +331,11 @@ impl Driver {
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         self.look_for_a_queue(now.local);
         let (least, timing) = (self.least_repeat(now.local), &self.line.timing);
-        for (action, since) in self.pending_actions.due(now.local, epoch.is_some(), least, timing) {
+        let is_free = |wait: &mut _| self.chains.frees_dose(now.local, &self.tasks, wait);
+        let due = self.pending_actions.due(now.local, epoch.is_some(), least, timing, is_free);
+        for (action, may_start) in due {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
-            let epoch = epoch.filter(|_| self.may_start(&action, since));
+            let epoch = epoch.filter(|_| may_start);
             let message = Message::Pursue(action, epoch, Stamp::new(self.boot, now.local));
             self.effects.push_back(DriverEffect::Send(gateway.into(), message));
         }
@@ -366,77 +352,54 @@ impl Driver {
         let work = self.has_work.then(LocalTime::default).into_iter();
         work.chain(self.transfers.deadline())
             .chain(self.awaiting.deadline())
+            .chain(self.asking.deadline())
             .fold(self.elector.deadline(), LocalTime::min)
     }
 
     /// An interlock that was written just before an action was asked for must reach the gateway first.
-    fn may_start(&self, action: &Action, since: LocalTime) -> bool {
-        let gateway = self.line.actuators[action.actuator.index()].gateway;
-        !self.awaits_settings(action)
-            || !self.releases.holds_action(&action.id)
-                && self.tasks[gateway.index()].has_settings_from(since)
-    }
-
     fn awaits_settings(&self, action: &Action) -> bool {
         let interlocks = &self.line.actuators[action.actuator.index()].interlocks;
         interlocks.iter().flat_map(|it| it.points()).any(|&it| !is_measured(&self.line, it))
     }
 
-    /// Gives control the settings that wait no longer, and has a holder look for what the rest may follow.
-    fn pass_on_releases(&mut self, now: LocalTime) {
-        let epoch = self.elector.leased_epoch(now);
-        let Self { line, tasks, releases, .. } = self;
-        match epoch {
-            None => releases.chains.stand_by(now),
-            Some(epoch) if epoch.is_token() => releases.do_without_look(),
-            Some(_) => {}
-        }
-        for update in releases.poll_settings(now, tasks) {
-            tasks.iter_mut().for_each(|task| task.update(line, update));
-            self.journal.iter_mut().for_each(|journal| journal.update(update));
-        }
-        for (id, since) in releases.poll_actions(now, tasks) {
-            self.pending_actions.count_from(since, &id);
-        }
-        if epoch.is_some() && releases.wants_look() {
-            let number = releases.begin_look();
-            self.request(Request::Look(number));
+    fn note_writes(&mut self, writes: &Writes) {
+        self.journal.iter_mut().for_each(|journal| journal.update(writes));
+        self.chains.note_writes(writes);
+        self.taking.note_writes(writes);
+    }
+
+    fn ask_for_halts(&mut self, now: Now) {
+        self.taking.expire(now.local);
+        for (halt, echo) in self.asking.poll(now.local) {
+            for copy in self.line.roster().copy_ids() {
+                self.tell_copy(now, copy, Message::Halt(halt.clone(), echo));
+            }
         }
     }
 
-    /// A step from the blank state takes the saved settings for a record of how things stood, so it needs
-    /// all that the refresh has brought.
-    fn prepare_to_start_afresh(&mut self, now: LocalTime, epoch: Epoch) {
-        let (timing, (refreshed, refreshed_at)) = (self.line.timing, self.refreshed);
-        for at in 0..self.tasks.len() {
-            let task = &self.tasks[at];
-            if refreshed >= epoch && task.is_approximate() && task.is_due(now, epoch, &timing) {
-                self.releases.give_as_records(refreshed_at, task, &timing);
-                self.pass_on_releases(now);
-            }
+    fn handle_halt(&mut self, now: Now, from: CopyId, halt: Halt, echo: Option<Stamp>) {
+        let catalog = &self.line.catalog;
+        let fits = |&(point, value): &(PointId, f64)| {
+            point.index() < catalog.len() && catalog.as_used(point, value) == value
+        };
+        if self.elector.leased_epoch(now.local).is_some() && halt.values.iter().all(fits) {
+            let (id, time) = (halt.id, (now.local, Stamp::new(self.boot, now.local)));
+            let answer = self.taking.answer(time, (&self.line, &self.tasks), (from, halt), echo);
+            self.tell_copy(now, from, Message::Halted(id, answer));
+        }
+    }
+
+    /// That may be this one.
+    fn tell_copy(&mut self, now: Now, to: CopyId, message: Message) {
+        match to == self.me {
+            true => self.handle_message(now, to.into(), message),
+            false => self.effects.push_back(DriverEffect::Send(to.into(), message)),
         }
     }
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
         self.tasks[gateway.index()].handle_report(&report, self.elector.newest_rival());
-    }
-
-    /// A gateway's state may have settings that a survivor has missed, and that its first writes must outrank.
-    fn await_states(&mut self, now: LocalTime) {
-        let Self { surviving: Some((epoch, since, awaited)), tasks, line, .. } = self else {
-            return;
-        };
-        let is_new = now - *since < line.timing.max_input_age;
-        let awaits =
-            |id: &GatewayId| tasks[id.index()].awaits_state(now, *epoch, is_new, &line.timing);
-        let gateways: Vec<_> = line.roster().gateway_ids().filter(awaits).collect();
-        if gateways != *awaited {
-            let used = gateways.iter().flat_map(|id| tasks[id.index()].section.written_points());
-            let request = Request::AwaitsStates(used.collect());
-            *awaited = gateways;
-            self.request(request);
-        }
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
@@ -447,8 +410,12 @@ impl Driver {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {
                     self.elector.handle_obeyed(gateway, epoch, made_at);
                 }
-                states.iter().for_each(|state| self.releases.chains.note_commit(gateway, state));
-                states.iter().for_each(|state| self.note_alarms(now, epoch, gateway, state));
+                for state in &states {
+                    let task = &self.tasks[gateway.index()];
+                    self.chains.note_commit(task, gateway, state);
+                    self.taking.note_commit(gateway, &task.section, state);
+                    self.note_alarms(now, epoch, gateway, state);
+                }
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }
             Some(Followed::Lacks(id, stamp)) => {
@@ -469,15 +436,12 @@ impl Driver {
         if self.tasks.iter().any(has_given_up) {
             return;
         }
-        let survivor = self.tasks[gateway.index()].last_survivor().filter(|_| !epoch.is_token());
-        if survivor.is_some() && self.sources.0.max(self.refreshed.0) < epoch {
-            (self.sources, self.predecessor) = ((epoch, Copies::default()), survivor);
-            self.effects.push_back(DriverEffect::Points(Request::ListSources(epoch)));
-        }
         if self.tasks[gateway.index()].is_due(now, epoch, timing) {
-            let context = self.context(now, epoch, gateway);
+            let unsettled = self.chains.unsettled(now, &self.tasks, gateway);
+            let context = self.context(now, epoch, gateway, unsettled);
             let task = &mut self.tasks[gateway.index()];
-            let trace = task.answer(now, timing, context, &self.releases, &mut self.transfers);
+            task.settings.is_complete = self.currency.is_complete(now, epoch, timing);
+            let trace = task.answer(now, timing, context, &self.halts, &mut self.transfers);
             let trace = trace.filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
@@ -500,30 +464,16 @@ impl Driver {
         let awaits_a_state =
             self.awaiting.waits(now, self.claim, last_driver, self.elector.network_is_quiet(now))
                 && task.could_inherit_from(last_driver);
-        self.refreshed.0 < epoch && task.is_approximate()
+        let may_follow =
+            |survivor| self.currency.may_follow(now, epoch, survivor, self.line.roster());
+        self.currency.refreshed < epoch && task.is_approximate()
             || awaits_a_state && task.is_approximate()
-            || self.lacks_writes_after_a_token(now, epoch, task)
+            || !task.last_survivor().is_none_or(may_follow)
     }
 
-    /// A survivor's steps count as confirmed, though it may lack saved writes. So its state is of use only
-    /// once a majority has confirmed our own settings, or it and our sources meet every majority.
-    /// The settings that a refresh has brought must have had their look too.
-    fn lacks_writes_after_a_token(&self, now: LocalTime, epoch: Epoch, task: &Task) -> bool {
-        let Some(survivor) = task.last_survivor() else { return false };
-        if self.refreshed.0 >= epoch {
-            return !epoch.is_token() && self.releases.withholds_settings(self.refreshed.1);
-        }
-        !self.is_confirmed(now, epoch) && !self.has_sources_enough(epoch, survivor)
-    }
-
-    fn has_sources_enough(&self, epoch: Epoch, survivor: CopyId) -> bool {
-        let mut sources = if self.sources.0 == epoch { self.sources.1 } else { Copies::default() };
-        sources.insert(survivor);
-        sources.len() >= self.line.roster().witnesses()
-    }
-
-    fn is_confirmed(&self, now: LocalTime, epoch: Epoch) -> bool {
-        epoch.is_token() || self.in_touch_at.is_some_and(|at| now - at < IN_TOUCH_FOR)
+    /// Such a holder may be waiting for the point plane.
+    fn follows_a_survivor(&self) -> bool {
+        self.tasks.iter().any(|task| task.last_survivor().is_some())
     }
 
     /// The last holder also says so if it has nothing, since its heir may be waiting.
@@ -612,69 +562,71 @@ impl Driver {
         self.effects.extend(alarm.map(DriverEffect::Points));
     }
 
-    fn context(&self, now: LocalTime, epoch: Epoch, gateway: GatewayId) -> Context {
+    fn context(
+        &self,
+        now: LocalTime,
+        epoch: Epoch,
+        gateway: GatewayId,
+        unsettled: Vec<PointId>,
+    ) -> Context {
         let remote = self.tasks[gateway.index()].section.remote_points();
         let tell =
             |(point, of): (_, GatewayId)| self.tasks[of.index()].tell(now, &self.line, point);
-        let (is_refreshed, since) = (self.refreshed.0 >= epoch, now - self.refreshed.1);
-        let is_confirmed = self.is_confirmed(now, epoch);
-        // By then a returning survivor has saved its writes, and no order can be carried out again.
-        let has_waited =
-            since >= self.line.timing.on_another_clock(self.line.timing.action_deadline);
+        let task = &self.tasks[gateway.index()];
         Context {
             epoch,
-            moment: self.releases.chains.moment,
+            moment: self.chains.moment,
             remote: remote.map(tell).collect(),
-            lacks_settings: self.lacks_settings(now, epoch, &self.tasks[gateway.index()]),
-            is_refreshed,
-            is_complete: is_refreshed
-                && is_confirmed
-                && has_waited
-                && !epoch.is_token()
-                && self.releases.is_empty(),
-            is_confirmed,
+            unsettled,
+            unsaved_halts: self.taking.offers(gateway, &task.section),
+            lacks_settings: self.lacks_settings(now, epoch, task),
+            is_refreshed: self.currency.refreshed >= epoch,
+            is_confirmed: self.currency.is_confirmed(now, epoch),
         }
     }
 
     /// Tells the point plane what a committed state shows, and what it has replied.
     fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
         let Task { section, settings, reporter, .. } = &mut self.tasks[gateway.index()];
-        let replies = reporter.replies(now, section, settings, &committed.state);
+        let Named { id: Some(id), state, .. } = committed else { return };
+        let values = reporter.replies(now, settings.unsaved(section, state, &self.halts));
+        let voided = values.iter().flat_map(|&(point, value, _)| self.halts.voids(point, value));
+        let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
+        let seen = section.position(state).unwrap_or_default();
+        let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, values };
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
-        let missed = is_inherited.then(|| settings.ahead(section, &committed.state).collect());
+        let missed = is_inherited.then(|| settings.missed(section, state));
         // The last commit before a gateway was cut off becomes known only when it is back.
         let Timing { max_input_age, cycle, .. } = self.line.timing;
         let is_current = committed.made_at.is_some_and(|at| now - at <= max_input_age + cycle * 2);
-        if let Some(StateId { cycle, .. }) =
-            committed.id.filter(|id| id.epoch == epoch && is_current)
-        {
-            let values = reporter.changes(section, &committed.state);
+        if id.epoch == epoch && is_current {
+            let (cycle, values) = (id.cycle, reporter.changes(section, state));
             self.request(Request::Computed { epoch, gateway, cycle, values });
         }
         if let Some(missed) = missed {
             self.request(Request::InUse(missed));
         }
-        self.save(replies);
+        self.save(reply);
     }
 
     /// The journal's next entry is not known until the point plane has brought the last.
     fn note_alarms(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
         let Some(journal) = &mut self.journal else { return };
         journal.note(&self.tasks[gateway.index()].section, &committed.state, self.time_of_day);
-        if self.refreshed.0 < epoch {
+        if self.currency.refreshed < epoch {
             return;
         }
         let mut entries = journal.enter(epoch);
         if now >= self.journal_repeats_at {
             self.journal_repeats_at = now + reporter::REPEAT_AFTER;
-            entries = journal.unsaved().collect();
+            entries = journal.unsaved(epoch);
         }
         self.save(entries);
     }
 
-    fn save(&mut self, replies: Vec<Reply>) {
-        if !replies.is_empty() {
-            self.request(Request::Save(replies));
+    fn save(&mut self, reply: Reply) {
+        if !reply.values.is_empty() {
+            self.request(Request::Save(reply));
         }
     }
 
@@ -713,13 +665,10 @@ impl Driver {
             }
             Event::Surviving { epoch, number, reseed, counter } => {
                 self.request(Request::CountOnFrom(counter));
-                self.surviving = Some((epoch, self.now, Vec::new()));
-                self.await_states(self.now);
                 self.request(Request::Survive { number, reseed });
                 self.refresh(epoch);
             }
             Event::Lost(epoch, _) if epoch.is_token() => {
-                self.surviving = None;
                 self.request(Request::StopSurviving);
             }
             _ => {}
@@ -727,14 +676,11 @@ impl Driver {
     }
 
     fn refresh(&mut self, epoch: Epoch) {
-        if let Some(journal) = self.journal.as_mut().filter(|_| epoch > self.refreshed.0) {
+        if let Some(journal) = self.journal.as_mut().filter(|_| epoch > self.currency.refreshed) {
             journal.begin(self.line.alarms.iter().map(|alarm| {
                 let Task { section, settings, .. } = &self.tasks[alarm.gateway.index()];
                 settings.alarm_state(section, alarm)
             }));
-        }
-        if epoch > self.refresh_look.0.max(self.refreshed.0) {
-            self.refresh_look = (epoch, self.releases.begin_look());
         }
         self.request(Request::Refresh(epoch));
     }

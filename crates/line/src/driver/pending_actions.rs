@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use baton_model::{Action, ActionId, LocalTime, Outcome, Timing};
 
+use super::chains::Wait;
+
 #[derive(Debug, Default)]
 pub(super) struct PendingActions {
     open: BTreeMap<ActionId, PendingAction>,
@@ -16,27 +18,18 @@ pub(super) struct PendingActions {
 #[derive(Debug)]
 struct PendingAction {
     action: Action,
-    came_at: LocalTime,
+    /// If it has an interlock that a write can set.
+    wait: Option<Wait>,
     asked_at: Option<LocalTime>,
     /// Its gateway tells of its end unasked, so asking only makes up for a loss or a restart.
     is_running: bool,
 }
 
 impl PendingActions {
-    /// Returns whether it is new.
-    pub fn begin(&mut self, now: LocalTime, action: Action) -> bool {
-        let is_new = self.open.get(&action.id).is_none_or(|pending| pending.action != action);
-        if is_new {
-            let pending = PendingAction { action, came_at: now, asked_at: None, is_running: false };
+    pub fn begin(&mut self, action: Action, wait: Option<Wait>) {
+        if self.open.get(&action.id).is_none_or(|pending| pending.action != action) {
+            let pending = PendingAction { action, wait, asked_at: None, is_running: false };
             self.open.insert(pending.action.id.clone(), pending);
-        }
-        is_new
-    }
-
-    /// Control had been given all that was saved before this action only by then.
-    pub fn count_from(&mut self, then: LocalTime, id: &ActionId) {
-        if let Some(pending) = self.open.get_mut(id) {
-            pending.came_at = then;
         }
     }
 
@@ -53,7 +46,7 @@ impl PendingActions {
         self.open.remove(id).is_some()
     }
 
-    /// The actions to ask after now, each with when control had all that was saved before it, and none
+    /// The actions to ask after now, each with whether it may start, and none
     /// twice within `least`. Scans wake a copy often enough that this needs no timer.
     pub fn due(
         &mut self,
@@ -61,7 +54,8 @@ impl PendingActions {
         is_holder: bool,
         least: Duration,
         timing: &Timing,
-    ) -> Vec<(Action, LocalTime)> {
+        is_free: impl Fn(&mut Wait) -> bool,
+    ) -> Vec<(Action, bool)> {
         let is_due = |pending: &&mut PendingAction| {
             let interval =
                 if is_holder && !pending.is_running { timing.retry } else { timing.renew };
@@ -69,7 +63,7 @@ impl PendingActions {
         };
         let ask = |pending: &mut PendingAction| {
             pending.asked_at = Some(now);
-            (pending.action.clone(), pending.came_at)
+            (pending.action.clone(), is_holder && pending.wait.as_mut().is_none_or(&is_free))
         };
         self.open.values_mut().filter(is_due).map(ask).collect()
     }

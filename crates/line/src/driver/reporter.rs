@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use baton_control::{Section, Settings, State};
-use baton_model::{LocalTime, PointId, Reply, Serial};
+use baton_control::{Section, State};
+use baton_model::{LocalTime, PointId, Serial};
 
 /// How long a reply may go unsaved before it is made again.
 pub(super) const REPEAT_AFTER: Duration = Duration::from_secs(2);
@@ -13,7 +13,8 @@ pub(super) const REPEAT_AFTER: Duration = Duration::from_secs(2);
 pub(super) struct Reporter {
     /// The computed points as last shown, in the section's order.
     shown: Vec<Option<f32>>,
-    replied: Serial,
+    /// What was unsaved in the last committed state.
+    replied: Vec<(PointId, f64, Serial)>,
     repeats_at: LocalTime,
 }
 
@@ -35,19 +36,21 @@ impl Reporter {
         changes.collect()
     }
 
-    /// The replies that are new, and now and then all that are unsaved.
+    /// Those of the `unsaved` values that are new, and now and then all.
     pub fn replies(
         &mut self,
         now: LocalTime,
-        section: &Section,
-        settings: &Settings,
-        state: &State,
-    ) -> Vec<Reply> {
-        let after = std::mem::replace(&mut self.replied, section.last_serial(state));
-        if now >= self.repeats_at {
+        mut unsaved: Vec<(PointId, f64, Serial)>,
+    ) -> Vec<(PointId, f64, Serial)> {
+        unsaved.sort_unstable_by_key(|it| it.0);
+        let replied = std::mem::replace(&mut self.replied, unsaved.clone());
+        if replied.is_empty() || now >= self.repeats_at {
             self.repeats_at = now + REPEAT_AFTER;
-            return settings.unsaved(section, state, Serial::default());
+        } else {
+            unsaved.retain(|it| {
+                !replied.binary_search_by_key(&it.0, |it| it.0).is_ok_and(|at| replied[at] == *it)
+            });
         }
-        if after == self.replied { Vec::new() } else { settings.unsaved(section, state, after) }
+        unsaved
     }
 }

@@ -4,13 +4,13 @@
 //! The state that they would give goes ahead as a snapshot, while commands go on without them. The
 //! gateway keeps it and does not act on it. The step that does take them is then a small patch to it.
 //!
-//! A few halts do not wait for that. Nor do commands go on for ever if the link will not carry it.
+//! Halts do not wait long for that. Nor do commands go on for ever if the link will not carry it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Offer, Section, State, Step};
-use baton_model::Line;
+use baton_control::{Offer, Route, Section, State, Step};
+use baton_model::{Halts, Line, Setting, Writer};
 
 use crate::StateId;
 
@@ -28,6 +28,8 @@ const _: () = assert!(Line::MOST_CYCLE_BYTES + SURGE_BYTES <= LARGEST_BYTES);
 
 /// So many halts and marks fit in a short command.
 const MOST_HALTS: usize = 16;
+/// Until a section has been behind for so long, even a halt waits its turn, so that batches stay whole.
+const HALTS_GO_AHEAD_AFTER: Duration = Duration::from_millis(500);
 /// Commands that have gone on for so long without some settings show that the gateway is in reach.
 const LONG_BEHIND: Duration = Duration::from_secs(2);
 
@@ -46,14 +48,20 @@ impl Arrears {
     }
 }
 
-/// Keeps the offers that may go ahead of a snapshot: the halts of the newest batches, whole.
-pub(super) fn keep_halts(offers: &mut Vec<Offer>, is_halt: impl Fn(&Offer) -> bool) {
-    offers.retain(is_halt);
-    let mut ranks: Vec<_> = offers.iter().map(|offer| offer.setting.rank).collect();
-    ranks.sort();
-    if let Some(&too_many) = ranks.iter().rev().nth(MOST_HALTS) {
-        offers.retain(|offer| offer.setting.rank > too_many);
-    }
+/// Keeps the offers that may go ahead of a snapshot: a few halts that `state` has yet to take, once it is well behind.
+pub(super) fn keep_halts(offers: &mut Vec<Offer>, halts: &Halts, section: &Section, state: &State) {
+    let mut room = if section.behind(state) >= HALTS_GO_AHEAD_AFTER { MOST_HALTS } else { 0 };
+    offers.retain_mut(|offer| {
+        let (point, Setting { value, writer, .. }) = (section.point_of(offer), offer.setting);
+        let used =
+            section.read(state, point).filter(|&used| used != value && writer != Writer::Control);
+        let goes = room > 0 && used.is_some_and(|used| halts.halts(point, used, value));
+        room -= usize::from(goes);
+        if offer.route == Route::Log {
+            offer.route = Route::Ahead;
+        }
+        goes || offer.route == Route::Unsaved
+    });
 }
 
 #[derive(Debug, Default)]

@@ -3,16 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Aged, Section, Settings, Step, Stepped};
+use baton_control::{Aged, Offer, Section, Settings, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Issued, Line, LocalTime, PointId, Stamp, Timing, Update,
+    BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, PointId, Stamp, Timing,
 };
 
 use super::bequest::{Bequest, Giving};
 use super::chains::Moment;
 use super::lineage::{Lineage, Named};
-use super::releases::Releases;
 use super::reporter::Reporter;
 use super::staging::{self, Arrears, Staging};
 use crate::clock_bound::ClockBound;
@@ -73,8 +72,6 @@ pub(super) struct Task {
     stepped_in: Epoch,
     staging: Staging,
     arrears: Arrears,
-    /// The gateway has committed every setting that we were given before this.
-    settings_committed_to: LocalTime,
     pub reporter: Reporter,
     /// The last name that we gave to a command or a snapshot.
     last_id: StateId,
@@ -96,12 +93,12 @@ pub(super) struct Context {
     pub epoch: Epoch,
     pub moment: Moment,
     pub remote: Vec<Option<Aged>>,
+    pub unsettled: Vec<PointId>,
+    pub unsaved_halts: Vec<Offer>,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
     /// Whether the point plane has brought every setting that was saved before this epoch,
     pub is_refreshed: bool,
-    /// whether it has since had time to bring any other that was in use,
-    pub is_complete: bool,
     /// and whether it is level with a majority now.
     pub is_confirmed: bool,
 }
@@ -139,15 +136,10 @@ impl Task {
             stepped_in: Epoch::NONE,
             staging: Staging::Idle,
             arrears: Arrears::default(),
-            settings_committed_to: LocalTime::default(),
             reporter: Reporter::default(),
             last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
             last: None,
         }
-    }
-
-    pub fn update(&mut self, line: &Line, update: Update) {
-        self.settings.update(&self.section, &line.catalog, update);
     }
 
     pub fn handle_scan(&mut self, now: LocalTime, scan: Scan, timing: &Timing) {
@@ -292,16 +284,12 @@ impl Task {
             self.staging.settle(id);
             self.fetched = None;
         }
-        let with_all_settings = committed.iter().filter(|it| it.has_all_settings);
-        self.settings_committed_to = with_all_settings
-            .filter_map(|it| it.made_at)
-            .fold(self.settings_committed_to, Ord::max);
         Some(Followed::Committed(committed))
     }
 
-    /// Whether the gateway is known to have committed every setting that we had been given by then.
-    pub fn has_settings_from(&self, time: LocalTime) -> bool {
-        self.settings_committed_to > time
+    /// The `.CMD` of each motor that our last step left waiting to start.
+    pub fn waiting(&self) -> Vec<PointId> {
+        self.lineage.iter().flat_map(|it| self.section.waiting(&it.parent().state)).collect()
     }
 
     /// What this gateway's scans or its committed state say of a point, for another section.
@@ -322,26 +310,6 @@ impl Task {
     /// Whether the next step begins from the blank state, or rests on one that did and is not committed.
     pub fn is_approximate(&self) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.is_approximate)
-    }
-
-    /// Whether an order of this date could still be carried out.
-    pub fn is_timely(&self, issued: Issued, timing: &Timing) -> bool {
-        let age = self.scan.as_ref().and_then(|(scan, _)| issued.age_at(scan.sample.taken));
-        age.is_some_and(|age| age < timing.action_deadline)
-    }
-
-    /// Whether the gateway's state is on its way to us, or may be: an epoch that `is_new` has yet to hear.
-    pub fn awaits_state(
-        &self,
-        now: LocalTime,
-        epoch: Epoch,
-        is_new: bool,
-        timing: &Timing,
-    ) -> bool {
-        let is_fenced = self.scan.as_ref().is_some_and(|(scan, came)| {
-            scan.report.quote.fence == epoch && now - *came < timing.lease
-        });
-        (is_new || is_fenced) && self.lineage.as_ref().is_none_or(|it| it.epoch != epoch)
     }
 
     /// The survivor that computed the state from which the next step begins, if one did.
@@ -369,15 +337,13 @@ impl Task {
         now: LocalTime,
         timing: &Timing,
         context: Context,
-        releases: &Releases,
+        halts: &Halts,
         transfers: &mut Transfers,
     ) -> Option<Trace> {
         let (epoch, moment, scan) =
             (context.epoch, context.moment, self.scan.as_ref()?.0.sample.taken);
         let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
-        let Some((step, stepped, took_all)) =
-            self.take_step(now, timing, context, releases, transfers)
-        else {
+        let Some((step, stepped)) = self.take_step(now, timing, context, halts, transfers) else {
             self.hold(epoch, scan);
             return None;
         };
@@ -387,7 +353,7 @@ impl Task {
         {
             return None;
         }
-        if !took_all {
+        if step.through.is_none() {
             self.arrears.span += timing.cycle;
         }
         let id = self.next_id(epoch);
@@ -412,9 +378,11 @@ impl Task {
             faulted: stepped.faulted,
         };
         let read = scan.earlier_by(input_lag);
-        let (made, has_all_settings) =
-            (Named::given(Some(id), stepped.state), took_all && is_refreshed);
-        lineage.push(Named { made_at: Some(now), has_all_settings, moment, ..made }, read);
+        let moment = step.through.and(Some(moment)).filter(|_| is_refreshed);
+        lineage.push(
+            Named { made_at: Some(now), moment, ..Named::given(Some(id), stepped.state) },
+            read,
+        );
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
         self.is_answered = false;
         Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })
@@ -504,15 +472,14 @@ impl Task {
     }
 
     /// Runs the blocks, unless there is nothing to run them from, or no way yet to send the result.
-    /// Says too whether the step took all the new settings, or left them to a snapshot.
     fn take_step(
         &mut self,
         now: LocalTime,
         timing: &Timing,
         context: Context,
-        releases: &Releases,
+        halts: &Halts,
         transfers: &mut Transfers,
-    ) -> Option<(Step, Stepped, bool)> {
+    ) -> Option<(Step, Stepped)> {
         let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
         let lineage = self.lineage.as_ref().filter(|_| !context.lacks_settings)?;
         let (parent, base) = (lineage.parent().clone(), lineage.committed().cloned());
@@ -522,13 +489,12 @@ impl Task {
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
             downtime: parent.age(now).unwrap_or_default(),
             remote: context.remote,
-            offers: match epoch.is_token() {
-                true => self.settings.survivors_offers(&self.section, &parent.state),
-                false => self.settings.offers(&self.section, &parent.state, context.is_complete),
-            },
+            offers: self.settings.offers(&self.section, &parent.state),
+            through: self.settings.through(&self.section, &parent.state),
             is_confirmed: context.is_confirmed,
-            epoch,
+            unsettled: context.unsettled,
         };
+        step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.gateway.into(), epoch);
         let (timeout, is_lossy) = (scan.report.response_timeout, scan.in_flight_for.is_zero());
@@ -538,7 +504,7 @@ impl Task {
         let base = base.map(|base| base.state);
         if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
             self.arrears = Arrears::default();
-            return Some((step, stepped, true));
+            return Some((step, stepped));
         }
         // A snapshot may be slow, or be outrun by the next recipe. Silence would only have it begun again.
         let has_advanced = self.staging.has_advanced(|id| transfers.headway(to, id));
@@ -553,17 +519,20 @@ impl Task {
         }
         // A gateway that has no state must wait for one anyway, and its first is to have every setting.
         parent.id.and(base.as_ref())?;
-        staging::keep_halts(&mut step.offers, |offer| {
-            let point = self.section.point_of(offer);
-            releases.is_halt(point, self.section.read(&parent.state, point), offer.setting)
-        });
+        // A link that brings only the first pieces, again and again, must not keep the old settings in use.
+        if self.section.behind(&parent.state) > timing.max_settings_age {
+            self.last.iter_mut().filter(|_| has_advanced).for_each(|last| last.holds = 0);
+            return None;
+        }
+        staging::keep_halts(&mut step.offers, halts, &self.section, &parent.state);
+        step.through = None;
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
         step.is_confirmed &= has_advanced
             || !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();
         loop {
             let stepped = self.section.step(&parent.state, &step);
             if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
-                return Some((step, stepped, false));
+                return Some((step, stepped));
             }
             // One halt can set off a surge.
             if std::mem::take(&mut step.offers).is_empty() {

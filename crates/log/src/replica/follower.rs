@@ -284,10 +284,16 @@ impl Following {
         let Append { view, invitation, after, entries, moment, tell } = append;
         self.invitation = invitation.or(self.invitation);
         self.tell = self.tell.iter().chain(tell.iter()).collect();
-        if let Some((number, stamp)) = moment.filter(|it| {
+        if let Some((number, stamp, time)) = moment.filter(|it| {
             self.moment.is_none_or(|known| known.stamp.precedes(it.1) || known.number < it.0)
         }) {
-            self.moment = Some(Moment { view, number, stamp, heard_at: node.now() });
+            self.moment = Some(Moment {
+                view,
+                number,
+                stamp,
+                time: time.min(Moment::LATEST),
+                heard_at: node.now(),
+            });
         }
         let whole = entries.iter().map_while(|it| it.map(|id, sent| node.large.fill(id, sent)));
         let run = Run::new(after, whole);

@@ -54,11 +54,12 @@ impl Leader {
         node.join(view, start);
         let invitation =
             |copy: CopyId| Invitation { start: start.index(), boot: lives[copy.index()] };
+        let counted_on = node.last_moment.map_or(0, |it| it.log_time_before(node.now()).1);
         Self {
             view,
             start: start.index(),
             since: node.now(),
-            epoch: (node.history.time(), node.timer.now.patient),
+            epoch: (node.history.time().max(counted_on), node.timer.now.patient),
             followers: node
                 .peers
                 .others()
@@ -75,8 +76,18 @@ impl Leader {
     /// Our sequence number and clock, once the view is open.
     pub fn moment(&self, node: &Node) -> Option<Moment> {
         let (stamp, heard_at) = (Stamp::new(node.me.boot, node.now()), node.now());
-        let moment = Moment { view: self.view, number: self.sequencer.number(), stamp, heard_at };
+        let moment = Moment {
+            view: self.view,
+            number: self.sequencer.number(),
+            stamp,
+            time: self.time(node),
+            heard_at,
+        };
         (node.open == self.view).then_some(moment)
+    }
+
+    fn time(&self, node: &Node) -> u64 {
+        self.epoch.0 + (node.timer.now.patient - self.epoch.1).as_millis() as u64
     }
 
     fn follower(&mut self, copy: CopyId) -> Option<&mut Progress> {
@@ -160,7 +171,7 @@ impl Leader {
             node.open == self.view && node.is_in(self.view),
             "only an open view is appended to"
         );
-        let time = self.epoch.0 + (node.timer.now.patient - self.epoch.1).as_millis() as u64;
+        let time = self.time(node);
         node.history.append(Entry { view: self.view, time, content }).size
     }
 

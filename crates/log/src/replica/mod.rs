@@ -35,8 +35,8 @@ use crate::survey::Surveys;
 use crate::timer::Timer;
 use crate::writes::{Large, Moment, Requests, Unsaved};
 use crate::{
-    Effect, Error, Event, InSync, Loss, Mark, Merge, Message, Options, Place, Position, Recovered,
-    Register, Request, State, Ticket, Trust, View,
+    Effect, Error, Event, InSync, LogTime, Loss, Mark, Merge, Message, Options, Position,
+    Recovered, Register, Request, State, Ticket, Trust, Version, View,
 };
 
 /// One copy's log.
@@ -72,6 +72,8 @@ pub struct Status {
     pub promised: View,
     /// The last view that it joined.
     pub joined: View,
+    /// The last view that it knows to have opened.
+    pub open: View,
     /// The first view that this life joined.
     pub first_view: Option<View>,
     /// Its last entry.
@@ -104,6 +106,7 @@ impl Replica {
             present: Copies::default(),
             elections: 0,
             holder: None,
+            last_moment: None,
             large: Large::default(),
             saver: Saver::default(),
             peers: Peers::new(me, options.roster),
@@ -299,6 +302,11 @@ impl Replica {
         self.has_input
     }
 
+    /// While a survey that began at this time has yet to end: the copies whose every commit from before then we have.
+    pub fn covered_since(&self, time: LocalTime) -> Copies {
+        self.surveys.covered_since(&self.node, time)
+    }
+
     /// Names the copy that drives, which is then sent every commit at once.
     pub fn set_holder(&mut self, holder: Option<CopyId>) {
         self.node.holder = holder;
@@ -347,28 +355,29 @@ impl Replica {
         now: Now,
         token: u32,
         values: &[(Register, f64)],
-        place: Place,
     ) -> Result<Ticket, Error> {
         let values: BTreeMap<_, _> = values.iter().copied().collect();
-        let named = |(name, register): (&str, _)| Some((name.into(), *values.get(&register)?));
+        let named = |(name, register): (&str, _)| {
+            Some((name.into(), (*values.get(&register)?, Version::INITIAL)))
+        };
         let named: BTreeMap<_, _> = self.state().names().filter_map(named).collect();
         if named.len() < values.len() {
             return Err(Error::CatchingUp);
         }
-        self.write_alone_by_name(now, token, named, place)
+        self.write_alone_by_name(now, token, named)
     }
 
-    /// The same for names that need have no register yet, as on an empty disk.
+    /// The same for names that need have no register yet, as on an empty disk. Each value replaces at least the
+    /// version given, even if our log lacks that.
     pub fn write_alone_by_name(
         &mut self,
         now: Now,
         token: u32,
-        values: BTreeMap<String, f64>,
-        place: Place,
+        values: BTreeMap<String, (f64, Version)>,
     ) -> Result<Ticket, Error> {
         self.handle_timeout(now);
         let ticket = self.requests.ticket();
-        self.unsaved.write(&self.node, ticket, token, values, place).map(|()| ticket)
+        self.unsaved.write(&self.node, ticket, token, values).map(|()| ticket)
     }
 
     /// Takes over a survivor's writes, which came with its state, so as to merge them even if it is dead.
@@ -389,6 +398,17 @@ impl Replica {
             .history
             .uncommitted()
             .filter_map(|it| Some((it.mark.position, it.entry.request()?)))
+    }
+
+    /// The latest that the log's clock is known to have reached. It is counted on from the leader's last word, and
+    /// never back from a later one, since our own clock may stand still between the two.
+    pub fn time(&self, now: Now) -> LogTime {
+        let applied = LogTime(self.state().mark().position.view, self.state().time());
+        self.node
+            .last_moment
+            .map(|it| it.log_time_before(now.local))
+            .unwrap_or_default()
+            .max(applied)
     }
 
     /// What the committed entries add up to.
@@ -418,6 +438,7 @@ impl Replica {
             },
             promised: node.label.promised,
             joined: node.label.joined,
+            open: node.open,
             first_view: node.life,
             tip: node.history.tip().position,
             committed: node.history.committed().position,
@@ -473,6 +494,7 @@ impl Replica {
             Role::Leader(leader) => leader.moment(node),
         };
         let Some(moment) = moment else { return };
+        node.last_moment = Some(moment);
         if node.is_in(moment.view) {
             node.trust = Trust::Strict;
         }

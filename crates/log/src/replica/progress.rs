@@ -209,7 +209,7 @@ impl Progress {
             invitation: self.member.is_none().then_some(self.invitation),
             after,
             entries: entries.filter_map(hollow).collect(),
-            moment: moment.map(|it| (it.number, it.stamp)),
+            moment: moment.map(|it| (it.number, it.stamp, it.time)),
             tell,
         };
         if !self.is_barred && (!append.entries.is_empty() || is_question || self.synced.is_none()) {

@@ -87,7 +87,7 @@ impl Sequencer {
         let taken =
             registers.clone().filter_map(|it| self.numbers.get(it.0 as usize).copied()).max();
         // A confirmed read replaces nothing, and a merge goes by versions, so those may be as late as they like.
-        let is_write = matches!(arrival.request.operation, Operation::Write { .. });
+        let is_write = arrival.request.operation.written().is_some();
         let is_overtaken = is_write && taken.max(last_rival) > Some(seen);
         if !is_overtaken && last_rival.is_none() {
             self.turns.remove(&number);
@@ -147,7 +147,9 @@ impl Turn {
 /// Those that a request gives its number.
 fn registers_of(node: &Node, request: &Request) -> Vec<Register> {
     match &request.operation {
-        Operation::Write { values, .. } => values.iter().map(|it| it.0).collect(),
+        Operation::Write { values, .. } | Operation::Order { values, .. } => {
+            values.iter().map(|it| it.0).collect()
+        }
         Operation::Confirm(registers) => registers.clone(),
         Operation::Merge(merge) => {
             merge.values.iter().filter_map(|it| node.history.state().register(&it.0)).collect()

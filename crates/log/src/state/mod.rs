@@ -3,7 +3,7 @@
 
 mod gap;
 mod keys;
-mod places;
+mod orders;
 mod recent;
 #[cfg(test)]
 mod tests;
@@ -19,7 +19,8 @@ use self::gap::Gap;
 pub use self::gap::UsedIds;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
-pub use self::places::Place;
+use self::orders::Orders;
+pub use self::orders::{LogTime, Replied, Reply, Terms};
 use self::recent::Recent;
 use self::writers::Writers;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
@@ -49,8 +50,7 @@ pub struct State {
     cells: Vec<Cell>,
     /// The last merge that was judged for each register that has had one, and the version of the last that won.
     merges: BTreeMap<Register, ((u32, u64), Option<Version>)>,
-    /// For the values whose places are not those of their entries.
-    places: BTreeMap<Register, Place>,
+    orders: Orders,
     keys: Keys,
     actions: Recent<String, (Dose, Option<Outcome>)>,
     gap: Gap,
@@ -105,6 +105,9 @@ pub enum Refusal {
     /// One of its registers has been written [since](Request::since). Its key stays free.
     #[error("the point has been written meanwhile; nothing was changed")]
     Overtaken,
+    /// It has an order for this register, and was given before a halt.
+    #[error("the block has been halted since this order was given; nothing was changed")]
+    Halted(Register),
 }
 
 /// What one entry changed.
@@ -143,7 +146,7 @@ impl State {
             names: BTreeMap::new(),
             cells: Vec::new(),
             merges: BTreeMap::new(),
-            places: BTreeMap::new(),
+            orders: Orders::default(),
             keys: Keys::default(),
             actions: Recent::default(),
             gap: Gap::default(),
@@ -232,7 +235,7 @@ impl State {
 
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> usize {
-        self.cells.len() * 40 + (self.keys.len() + self.actions.len()) * 60
+        (self.cells.len() + self.orders.len()) * 40 + (self.keys.len() + self.actions.len()) * 60
     }
 
     /// Whether it can be a state of a line of this size.
@@ -356,23 +359,18 @@ impl State {
         }
         match operation {
             Operation::Write { values, conditions } => {
-                let fails = |&&(register, seen): &&_| self[register].version != seen;
-                if let Some(&(register, _)) = conditions.iter().find(fails) {
-                    return Err(Refusal::Condition(register));
-                }
+                self.check(conditions)?;
                 values.iter().for_each(|&(register, value)| self.write(register, value, change));
+            }
+            Operation::Order { values, conditions, terms } => {
+                self.check(conditions)?;
+                self.order(values, conditions.iter().map(|it| it.1).max(), terms, change)?;
             }
             Operation::Confirm(_) => {}
             Operation::Refill(ids) => {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?
             }
-            Operation::Reply(values) => {
-                for &(register, value, place) in values {
-                    if place > self.place(register) {
-                        self.write_at(register, value, place, change);
-                    }
-                }
-            }
+            Operation::Reply(reply) => self.reply(reply, change),
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Declare(names) => {
                 names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
@@ -396,6 +394,11 @@ impl State {
         Ok(())
     }
 
+    fn check(&self, conditions: &[(Register, Version)]) -> Result<(), Refusal> {
+        let failed = conditions.iter().find(|&&(register, seen)| self[register].version != seen);
+        failed.map_or(Ok(()), |&(register, _)| Err(Refusal::Condition(register)))
+    }
+
     fn declare(&mut self, name: &str, cell: Cell) -> Register {
         self.register(name).unwrap_or_else(|| {
             let register = Register(self.cells.len() as u32);
@@ -407,7 +410,7 @@ impl State {
 
     fn write(&mut self, register: Register, value: f64, change: &mut Change) {
         self.cells[register.0 as usize] = Cell { version: Version::of(change.position), value };
-        self.places.remove(&register);
+        self.orders.note_written(register);
         change.values.push((register, value));
     }
 
@@ -422,7 +425,7 @@ impl State {
             let mut merged = self.merges.get(&register).and_then(|&(_, merged)| merged);
             let present = self[register].version;
             if present <= replaced || merged == Some(present) {
-                self.write_at(register, value, merge.place, change);
+                self.write(register, value, change);
                 merged = Some(Version::of(change.position));
             } else {
                 change.lost.push((register, value));

@@ -37,11 +37,7 @@ impl Log {
     }
 
     fn merge(&mut self, serial: (u32, u64), value: f64, replaced: Version) -> f64 {
-        self.apply(Operation::Merge(Merge {
-            serial,
-            place: Default::default(),
-            values: vec![("x".into(), value, replaced)],
-        }));
+        self.apply(Operation::Merge(Merge { serial, values: vec![("x".into(), value, replaced)] }));
         self.state()[X].value
     }
 }

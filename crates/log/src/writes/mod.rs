@@ -15,7 +15,7 @@ use crate::entry::{RequestId, size_of};
 use crate::message::{Body, LARGE, Proposal, ROOM};
 use crate::node::Node;
 use crate::timer::Repeat;
-use crate::{Effect, Error, Operation, Request, Ticket, Verdict, View};
+use crate::{Effect, Error, LogTime, Operation, Request, Ticket, Verdict, View};
 
 /// Every request is answered within this, which leaves its client 2 s even on a slow clock.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(1_750);
@@ -32,7 +32,10 @@ const MOST_REQUESTS: usize = 1_024;
 const SMALL: usize = 160;
 
 /// What a proposal adds to its request, at most.
-const PROPOSAL_BYTES: usize = 56;
+const PROPOSAL_BYTES: usize = 56 + RECOUNT_BYTES;
+
+/// What [`Terms::recounted`](crate::Terms::recounted) adds to a request, at most.
+const RECOUNT_BYTES: usize = 20;
 
 /// The latest word of the leader of an open view.
 #[derive(Clone, Copy, Debug)]
@@ -41,10 +44,27 @@ pub(crate) struct Moment {
     /// Its sequence number.
     pub number: u64,
     pub stamp: Stamp,
+    /// The log's time then.
+    pub time: u64,
     pub heard_at: LocalTime,
 }
 
 impl Moment {
+    /// Thousands of years, and far below what an entry may have.
+    pub const LATEST: u64 = 1 << 48;
+
+    /// The same as [`Self::stamp_before`], on the log's clock.
+    pub fn log_time_before(self, time: LocalTime) -> LogTime {
+        let passed = self.stamp_before(time).since(self.stamp).unwrap_or_default();
+        LogTime(self.view, self.time.saturating_add(passed.as_millis() as u64))
+    }
+
+    /// The same for a time before we heard it. That is too late if our clock has stood still since.
+    fn log_time_back_at(self, time: LocalTime) -> Option<LogTime> {
+        let passed = ((self.heard_at - time) * 5 / 4).as_millis() as u64;
+        Some(LogTime(self.view, self.time.checked_sub(passed)?))
+    }
+
     /// A reading of the leader's clock that comes no later than this time of ours, if both run within 10%.
     fn stamp_before(self, time: LocalTime) -> Stamp {
         self.stamp.later_by((time - self.heard_at) * 4 / 5)
@@ -63,6 +83,7 @@ struct Open {
     id: RequestId,
     request: Arc<Request>,
     size: usize,
+    begun: LocalTime,
     deadline: LocalTime,
     /// The branch on which it began. A later one may give up its entry.
     branch: u64,
@@ -126,6 +147,7 @@ impl Requests {
             id: RequestId { copy: node.me.copy, life, serial: ticket.0 },
             request: Arc::new(request),
             size,
+            begun: node.now(),
             deadline: if known.is_some() { longest } else { deadline.min(longest) },
             branch: node.open.branch(),
             was_forwarded: known.is_some(),
@@ -302,7 +324,10 @@ impl Open {
         let leader = moment.view.leader();
         if attempt.view != moment.view {
             *attempt = Attempt { view: moment.view, ..Attempt::default() };
-            self.repeat = Repeat::default();
+            // A new leader's first word may have stood in a queue, and would date an order too early.
+            let is_undated = matches!(&self.request.operation,
+                Operation::Order { terms, .. } if terms.given.0 < moment.view && !terms.orders.is_empty());
+            self.repeat = if is_undated { Repeat::begun(&node.timer) } else { Repeat::default() };
         }
         let timeout = if leader == node.me.copy {
             node.peers.least_timeout()
@@ -318,6 +343,13 @@ impl Open {
             return None;
         }
         (self.was_forwarded, attempt.is_forwarded) = (true, true);
+        // Others may hold a large request already, and every copy of it must be the same.
+        if self.size + RECOUNT_BYTES <= LARGE
+            && let Operation::Order { terms, .. } = &mut Arc::make_mut(&mut self.request).operation
+            && terms.given.0 < moment.view
+        {
+            terms.recounted = terms.recounted.max(moment.log_time_back_at(self.begun));
+        }
         let proposal = Proposal {
             id: self.id,
             request: (!is_large && !attempt.is_in_our_log).then(|| self.request.clone()),

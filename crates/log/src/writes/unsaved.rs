@@ -7,7 +7,7 @@ use baton_model::LocalTime;
 use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests};
 use crate::entry::size_of;
 use crate::node::Node;
-use crate::{Effect, Error, Merge, Operation, Place, Request, Ticket, Version};
+use crate::{Effect, Error, Merge, Operation, Request, Ticket, Version};
 
 /// A survivor refuses a write once it holds so many values. Those that it has since replaced do not count.
 const MOST_VALUES: usize = 100_000;
@@ -42,15 +42,12 @@ impl Unsaved {
         node: &Node,
         ticket: Ticket,
         token: u32,
-        values: BTreeMap<String, f64>,
-        place: Place,
+        values: BTreeMap<String, (f64, Version)>,
     ) -> Result<(), Error> {
         // The survivor runs on its uncommitted writes too, so it replaces those.
         let mut pending = BTreeMap::new();
         for chained in node.history.uncommitted() {
-            if let Some(Operation::Write { values, .. }) =
-                chained.entry.request().map(|it| &it.operation)
-            {
+            if let Some(values) = chained.entry.request().and_then(|it| it.operation.written()) {
                 pending.extend(values.iter().map(|it| (it.0, Version::of(chained.mark.position))));
             }
         }
@@ -59,11 +56,11 @@ impl Unsaved {
             let version = |it| pending.get(&it).copied().unwrap_or(state[it].version);
             state.register(name).map_or(Version::INITIAL, version)
         };
-        let values = values.into_iter().map(|(name, value)| {
-            let version = replaced(&name);
+        let values = values.into_iter().map(|(name, (value, least))| {
+            let version = replaced(&name).max(least);
             (name, value, version)
         });
-        let merge = Merge { serial: (token, self.last.1 + 1), place, values: values.collect() };
+        let merge = Merge { serial: (token, self.last.1 + 1), values: values.collect() };
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);
         }

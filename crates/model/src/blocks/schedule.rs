@@ -42,6 +42,11 @@ impl Schedule {
         self.downstream_of(|link, is_local| link.lags && is_local)
     }
 
+    /// The same, if only what comes from behind another gateway counts.
+    pub fn after_gateways(&self) -> Vec<bool> {
+        self.downstream_of(|_, is_local| !is_local)
+    }
+
     fn downstream_of(&self, counts: impl Fn(&Link, bool) -> bool) -> Vec<bool> {
         let mut found: Vec<bool> = Vec::new();
         for (block, links) in self.blocks.iter().zip(&self.links) {

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
 use baton_line::{Driver, DriverEffect, HolderHistory};
-use baton_model::{GatewayId, Now, Update};
+use baton_model::{GatewayId, Now, Writes};
 use baton_os::clock::{SystemClock, time_of_day};
 use baton_os::systemd::Heartbeat;
 use baton_os::threads::Waker;
@@ -60,14 +60,12 @@ impl Merge for ToDrive {
     }
 }
 
-/// Newer news of a point replaces older news of the same kind.
-impl Merge for Vec<Update> {
+/// A point's later write replaces its earlier.
+impl Merge for Writes {
     fn merge(&mut self, next: Self) -> Option<Self> {
-        let key = |update: &Update| match *update {
-            Update::Value(point, _) => (point, false),
-            Update::Issued(point, ..) => (point, true),
-        };
-        queue::merge_by_key(self, next, key);
+        self.through = next.through;
+        queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);
+        self.settings.sort_by_key(|it| it.1.position);
         None
     }
 }

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_log::{Cell, Options};
-use baton_model::{BootId, CopyId, Line, LocalTime, Now, PointId, PointKind, Roster, Setting};
+use baton_model::{
+    BootId, CopyId, Halts, Line, LocalTime, LogPosition, Now, PointId, PointKind, Roster, Setting,
+    Writer,
+};
 
 use super::chores::Chores;
 use super::effects::Effects;
@@ -16,6 +19,7 @@ use crate::{Recovered, Standing, Ticket, Version};
 #[derive(Clone, Debug)]
 pub(super) struct Context {
     pub line: Arc<Line>,
+    pub halts: Arc<Halts>,
     pub me: CopyId,
     pub boot: BootId,
     /// The time of the input being handled.
@@ -58,6 +62,7 @@ impl Context {
             chores: Chores::default(),
             effects: Effects::default(),
             tickets: 0,
+            halts: Halts::new(&line).into(),
             line,
         }
     }
@@ -102,11 +107,11 @@ impl Context {
         cell.filter(|it| it.version != Version::INITIAL).unwrap_or_else(initial)
     }
 
-    /// A register's committed value as control takes it, if it has ever been written.
-    pub fn setting(&self, purpose: Purpose) -> Option<Setting> {
-        let (register, state) = (self.registers.of(purpose)?, self.log.state());
-        let cell = state.cell(register).filter(|it| it.version != Version::INITIAL)?;
-        let (rank, serial) = state.place(register);
-        Some(Setting { rank, serial, value: cell.value })
+    /// A written point's committed value as control takes it.
+    pub fn setting(&self, point: PointId) -> Setting {
+        let written =
+            self.registers.of(Purpose::Point(point)).and_then(|it| self.log.state().setting(it));
+        let initial = self.line.catalog.initial(point);
+        written.unwrap_or(Setting::new(initial, LogPosition::default(), Writer::Client(None)))
     }
 }

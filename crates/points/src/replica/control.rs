@@ -1,55 +1,78 @@
-//! Feeds control: the settings, when they are complete, and the saving of its replies.
+//! Feeds control the committed entries, says when those are all that are saved, and saves its replies.
 
-use baton_log::{LONGEST_WAIT, Operation, Place};
-use baton_model::{Epoch, Issued, LocalTime, PointId, Reply, Setting, Update};
+use baton_log::{Effect, LONGEST_WAIT, Operation, Replied};
+use baton_model::{
+    Copies, Epoch, LocalTime, LogPosition, PointId, Reply, Serial, Setting, Writer, Writes,
+};
 
 use super::context::Context;
 use super::survivor::Survivor;
 use super::writes;
 use crate::registers::Purpose;
-use crate::{Event, Notice};
+use crate::{Event, MAX_BATCH, Notice, Position, Version};
 
 #[derive(Clone, Debug)]
 pub(super) struct Control {
     /// By point, the last that it was told.
-    told: Vec<Place>,
+    told: Vec<Version>,
+    through: LogPosition,
     /// What it is told once a survey has ended that began no sooner than this.
     refresh: Option<(Epoch, LocalTime)>,
-    look: Option<(u64, LocalTime)>,
+    /// Whose answers it has been told of meanwhile.
+    sources: Copies,
 }
 
 impl Control {
-    pub fn new(cx: &Context) -> Self {
-        Self { told: vec![Place::default(); cx.written_points().len()], refresh: None, look: None }
+    pub fn new(cx: &mut Context) -> Self {
+        let told = vec![Version::INITIAL; cx.written_points().len()];
+        let mut control = Self {
+            told,
+            through: LogPosition::default(),
+            refresh: None,
+            sources: Copies::default(),
+        };
+        control.follow(cx, &[Effect::Replaced]);
+        control
     }
 
-    /// Tells it a point's setting, if that has changed.
-    pub fn tell(&mut self, cx: &mut Context, survivor: &Survivor, point: PointId) {
-        let latest =
-            |it| cx.setting(it).into_iter().chain(survivor.get(it)).max_by_key(Setting::place);
-        let initial = || Setting { value: cx.line.catalog.initial(point), ..Setting::default() };
-        let setting = latest(Purpose::Point(point)).unwrap_or_else(initial);
-        if std::mem::replace(&mut self.told[point.index()], setting.place()) == setting.place() {
-            return;
+    /// Tells it, in one notice, of all the entries that the log has just applied.
+    pub fn follow(&mut self, cx: &mut Context, effects: &[Effect]) {
+        let is_replaced = effects.iter().any(|it| matches!(it, Effect::Replaced));
+        let settings = if is_replaced { self.changed(cx) } else { applied(cx, effects) };
+        settings.iter().for_each(|&(point, _)| self.told[point.index()] = cx.cell(point).version);
+        // Entries of earlier views that an open one lacks have been given up. A section may have taken some.
+        let log = cx.log.status();
+        let has_all = log.joined == log.open && log.tip == log.committed;
+        let view = if has_all { log.open.max(log.committed.view) } else { log.committed.view };
+        let through = LogPosition::from(Position { view, ..log.committed });
+        if !settings.is_empty() || through != self.through {
+            self.through = through;
+            cx.effects.notify(Notice::Settings(Writes { through, settings }));
         }
-        let date = latest(Purpose::Issued(point)).filter(|it| it.rank == setting.rank);
-        cx.effects.tell_control(Update::Value(point, setting));
-        if let Some(date) = date {
-            cx.effects.tell_control(Update::Issued(point, date.rank, Issued::of_value(date.value)));
-        }
+    }
+
+    fn changed(&self, cx: &Context) -> Vec<(PointId, Setting)> {
+        let changed =
+            cx.written_points().filter(|it| self.told[it.index()] != cx.cell(*it).version);
+        let mut settings = Vec::from_iter(changed.map(|point| (point, cx.setting(point))));
+        settings.sort_by_key(|it| it.1.position);
+        settings
     }
 
     pub fn refresh(&mut self, cx: &mut Context, epoch: Epoch) {
         if epoch.is_token() {
             return cx.effects.notify(Notice::Refreshed(epoch));
         }
-        self.refresh = Some((epoch, cx.now.local));
+        (self.refresh, self.sources) = (Some((epoch, cx.now.local)), Copies::default());
         cx.log.survey(cx.now);
     }
 
-    pub fn look(&mut self, cx: &mut Context, number: u64) {
-        self.look = Some((number, cx.now.local));
-        cx.log.survey(cx.now);
+    pub fn list_sources(&mut self, cx: &mut Context) {
+        let Some((epoch, since)) = self.refresh else { return };
+        let sources = cx.log.covered_since(since);
+        if std::mem::replace(&mut self.sources, sources) != sources {
+            cx.effects.notify(Notice::Sources(epoch, sources));
+        }
     }
 
     /// It has been told of every write that was saved before this time.
@@ -57,28 +80,47 @@ impl Control {
         if let Some((epoch, _)) = self.refresh.take_if(|it| it.1 <= at) {
             cx.effects.notify(Notice::Refreshed(epoch));
         }
-        if let Some((number, _)) = self.look.take_if(|it| it.1 <= at) {
-            cx.effects.notify(Notice::Looked(number));
-        }
     }
 }
 
-/// Control asks again until it sees its replies among the settings, so none is followed up.
-pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, replies: Vec<Reply>) {
-    let mut all = Vec::new();
-    for reply in replies {
-        if let Err(error) = writes::check(&cx.line, &reply.values) {
-            cx.effects.report(Event::SaveRefused(error));
-        } else if cx.is_surviving() {
-            survivor.reply(cx, reply);
-        } else {
-            let place = (reply.rank, reply.serial);
-            let placed =
-                |(point, value)| Some((cx.registers.of(Purpose::Point(point))?, value, place));
-            all.extend(reply.values.into_iter().filter_map(placed));
-        }
+/// The log keeps the writer only of a point's last write. An earlier one matters only if that repeats it.
+fn applied(cx: &Context, effects: &[Effect]) -> Vec<(PointId, Setting)> {
+    let mut settings = Vec::new();
+    for effect in effects {
+        let Effect::Applied(change) = effect else { continue };
+        settings.extend(change.values.iter().filter_map(|&(register, value)| {
+            let (point, position) = (cx.registers.point(register)?, change.position.into());
+            let last = Some(cx.setting(point)).filter(|last| last.value == value);
+            let other = Setting::new(value, position, Writer::Client(None));
+            Some((point, last.map_or(other, |last| Setting { position, ..last })))
+        }));
     }
-    if !all.is_empty() {
-        _ = cx.log.submit(cx.now, Operation::Reply(all).into(), cx.now.local + LONGEST_WAIT);
+    settings
+}
+
+/// Control asks again until it sees its replies among the settings, so none is followed up.
+pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, reply: Reply) {
+    let Reply { seen, number, cutoffs, mut values } = reply;
+    values.retain(|&(point, value, _)| {
+        let checked = writes::check(&cx.line, &[(point, value)]);
+        checked.map_err(|error| cx.effects.report(Event::SaveRefused(error))).is_ok()
+    });
+    for values in values.chunks(MAX_BATCH) {
+        if cx.is_surviving() {
+            survivor.reply(cx, values);
+            continue;
+        }
+        let register = |point| cx.registers.of(Purpose::Point(point));
+        let values = values.iter().filter_map(|&(point, value, serial)| {
+            let serial = (serial != Serial::default()).then_some((serial.token, serial.count));
+            let voids = cx
+                .halts
+                .voids(point, value)
+                .filter_map(|it| Some((register(it)?, *cutoffs.get(&it)?)))
+                .collect();
+            Some(Replied { register: register(point)?, value, serial, voids })
+        });
+        let reply = baton_log::Reply { seen: seen.into(), number, values: values.collect() };
+        _ = cx.log.submit(cx.now, Operation::Reply(reply).into(), cx.now.local + LONGEST_WAIT);
     }
 }

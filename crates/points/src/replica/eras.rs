@@ -47,7 +47,11 @@ impl Eras {
         let (mut risen, mut raises) = (Vec::new(), Vec::new());
         for stream in 0..self.each.len() {
             let purpose = Purpose::Era(stream as u8);
-            let committed = cx.setting(purpose).map_or(0, |it| it.value.to_bits());
+            let committed = cx
+                .registers
+                .of(purpose)
+                .and_then(|it| cx.log.state().cell(it))
+                .map_or(0, |it| it.value.to_bits());
             self.limit.extend_to(self.height(stream, committed));
             let (known, before) = self.each[stream];
             self.each[stream] = (known.max(committed), committed);

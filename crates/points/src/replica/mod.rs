@@ -4,6 +4,7 @@
 //! | Role | Owns |
 //! |---|---|
 //! | [`writes`], [`dated`], [`actions`] | the clients that wait for the log |
+//! | [`halts`] | their stops, which get through even if the log fails them |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`] | what control has been told |
@@ -22,6 +23,7 @@ mod disk;
 mod effects;
 mod eras;
 mod freshness;
+mod halts;
 mod link;
 mod opening;
 mod peers;
@@ -50,6 +52,7 @@ use self::disk::OwnDisk;
 pub use self::disk::SaveNumber;
 use self::eras::Eras;
 use self::freshness::Freshness;
+use self::halts::Halts;
 use self::opening::Opening;
 use self::reports::Reports;
 use self::reseeds::Reseed;
@@ -71,6 +74,7 @@ const TICK: Duration = Duration::from_millis(100);
 pub struct Replica {
     cx: Context,
     writes: Writes,
+    halts: Halts,
     actions: Actions,
     shown: Shown,
     freshness: Freshness,
@@ -102,10 +106,11 @@ impl Replica {
         loss.into_iter().for_each(|loss| disk::announce_loss(&mut cx, loss));
         let mut replica = Self {
             writes: Writes::default(),
+            halts: Halts::default(),
             actions: Actions::default(),
             shown: Shown::new(&cx),
             freshness: Freshness::new(now.local),
-            control: Control::new(&cx),
+            control: Control::new(&mut cx),
             eras: Eras::new(&cx, streams.len()),
             streams,
             start: Start::new(cx.log.status().joined),
@@ -139,8 +144,15 @@ impl Replica {
         heard: &[Option<Stamp>],
     ) -> Result<Ticket, Error> {
         self.take_input(now);
-        self.opening.check_answering(&self.cx)?;
-        self.writes.begin(&mut self.cx, &mut self.survivor, write.into(), heard)
+        let Self { cx, writes, survivor, .. } = self;
+        let write = write.into();
+        writes::check(&cx.line, &write.values)?;
+        let (halts, deadline) = (halts::among(cx, &write), write.deadline);
+        let begun = self
+            .opening
+            .check_answering(cx)
+            .and_then(|()| writes.begin(cx, survivor, write, heard));
+        self.halts.follow(cx, halts, deadline, begun)
     }
 
     /// Whether this write's key has been used, so that it will change nothing.
@@ -161,7 +173,7 @@ impl Replica {
     pub fn handle_hang_up(&mut self, now: Now, ticket: Ticket) {
         self.take_input(now);
         self.writes.abandon(&mut self.cx, ticket);
-        self.survivor.abandon(&mut self.cx, ticket);
+        self.halts.abandon(&mut self.cx, ticket);
     }
 
     /// Saves an action under its id, or finds the one that is saved. `heard` is from the
@@ -249,9 +261,9 @@ impl Replica {
         self.freshness.is_level_since(time)
     }
 
-    /// The counter of the newest write that this copy has held as a survivor.
+    /// How many entries its log has.
     pub fn newest_counter(&self) -> u64 {
-        self.survivor.newest()
+        self.cx.log.status().tip.index
     }
 
     /// Whether a majority that has caught up hears us, so that a survey can end.

@@ -8,11 +8,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_log::{Cell, Operation};
+use baton_log::Cell;
 use baton_model::{LocalTime, Now, PointId};
 
 use super::Replica;
-use crate::registers::Purpose;
 use crate::stream::Sample;
 use crate::{Error, Quality, Reading, Standing};
 
@@ -68,22 +67,21 @@ impl Replica {
     }
 
     fn uncommitted(&self) -> BTreeMap<PointId, f64> {
-        let values = self.cx.log.uncommitted().flat_map(|(_, request)| match &request.operation {
-            Operation::Write { values, .. } => &values[..],
-            _ => &[],
-        });
+        let values = self
+            .cx
+            .log
+            .uncommitted()
+            .flat_map(|(_, request)| request.operation.written().unwrap_or_default());
         values
             .filter_map(|&(register, value)| Some((self.cx.registers.point(register)?, value)))
             .collect()
     }
 
     fn unsaved(&self, point: PointId) -> Option<f64> {
-        let unsaved = self.survivor.get(Purpose::Point(point))?;
-        let saved = self
-            .cx
-            .setting(Purpose::Point(point))
-            .filter(|_| self.shown.withheld_since(point).is_none());
-        saved.is_none_or(|it| it.place() < unsaved.place()).then_some(unsaved.value)
+        let (unsaved, saved) = (self.survivor.get(point)?, self.cx.setting(point));
+        let is_merged = saved.position >= unsaved.position
+            || saved.serial.token > 0 && saved.serial >= unsaved.serial;
+        (!is_merged || self.shown.withheld_since(point).is_some()).then_some(unsaved.value)
     }
 
     fn best_at(&self, age: Duration) -> Quality {
@@ -114,6 +112,16 @@ impl Replica {
                 self.best_at(age)
             };
             Reading { value: Some(value), version: Some(version), quality, ..Reading::NONE }
+        } else if unsaved.is_some()
+            && self.survivor.get(point).is_some_and(|it| it.serial.token == 0)
+        {
+            // No survivor has written it: it is the last that the line is known to have had.
+            return Reading {
+                last_known: unsaved,
+                quality: Quality::Stale,
+                age: Some(age),
+                ..Reading::NONE
+            };
         } else {
             Reading { last_known: Some(value), quality: Quality::Stale, ..Reading::NONE }
         };

@@ -106,38 +106,34 @@ impl Replica {
     }
 
     pub(super) fn take_request(&mut self, request: Request) {
-        let Self { cx, survivor, control, .. } = self;
+        let Self { cx, survivor, .. } = self;
         match request {
             Request::Refresh(epoch) => {
-                self.refresh_overlay();
+                self.survivor.refresh(&mut self.cx);
                 self.control.refresh(&mut self.cx, epoch);
             }
-            Request::Look(number) => control.look(cx, number),
+            Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
-            Request::Save(replies) => control::save(cx, survivor, replies),
+            Request::Save(reply) => control::save(cx, survivor, reply),
             Request::InUse(settings) => {
                 survivor.inherit_from_state(settings);
-                self.refresh_overlay();
+                self.survivor.refresh(&mut self.cx);
             }
-            Request::AwaitsStates(used) => survivor.await_states(cx, &used),
             Request::MakeRoom(round_trip) => cx.link.note_leases_queue(round_trip),
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
             Request::Refill(from, refill) => refills::take(cx, from, refill),
             Request::Survive { number, reseed } => {
                 survivor.begin(cx, number);
                 self.reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
-                self.refresh_overlay();
+                self.survivor.refresh(&mut self.cx);
             }
             Request::StopSurviving => {
                 survivor.stop(cx);
                 self.reseed.stop(cx);
             }
-            Request::Uses(_)
-            | Request::ListSources(_)
-            | Request::Narrow(_)
-            | Request::CountOnFrom(_) => {}
+            Request::Narrow(_) | Request::CountOnFrom(_) => {}
         }
     }
 
@@ -153,9 +149,6 @@ impl Replica {
             self.start.relax(cx);
         }
         self.reseed.tick(cx, reports);
-        if cx.is_surviving() && cx.log.status().leader.is_none() {
-            self.survivor.inherit_uncommitted(cx);
-        }
         reports.tick(cx, (&self.eras, &self.disk));
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
@@ -163,7 +156,7 @@ impl Replica {
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || !cx.is_caught_up() {
             cx.others().for_each(|peer| self.send_heartbeat(peer, !self.cx.link.has_met(peer)));
         }
-        self.refresh_overlay();
+        self.survivor.refresh(&mut self.cx);
         self.tick_streams();
     }
 
@@ -195,6 +188,10 @@ impl Replica {
             cx.log.set_holder(self.eras.holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));
             let log = cx.log.status();
+            if !cx.registers.undeclared.is_empty() && !cx.registers.are_all_of(cx.log.state()) {
+                self.renumber();
+            }
+            self.control.follow(&mut self.cx, &effects);
             effects.into_iter().for_each(|effect| self.perform(effect, &log));
             self.disk.advance(&self.cx, &log);
             self.freshness.advance(&self.cx, &log);
@@ -204,6 +201,8 @@ impl Replica {
             }
         }
         self.actions.answer(&mut self.cx);
+        self.control.list_sources(&mut self.cx);
+        self.halts.advance(&mut self.cx);
     }
 
     fn perform(&mut self, effect: baton_log::Effect, log: &baton_log::Status) {
@@ -227,10 +226,11 @@ impl Replica {
             }
             Kept(ticket) => {
                 self.survivor.take_answer(cx, ticket, Ok(()));
-                self.refresh_overlay();
+                self.survivor.refresh(&mut self.cx);
             }
             Level(at) => {
                 self.freshness.note_level(cx.now.local, at);
+                self.survivor.note_level(cx);
                 self.control.note_level(cx, at);
             }
             Event(event) => self.take_event(event),
@@ -253,11 +253,6 @@ impl Replica {
     }
 
     fn apply(&mut self, Change { position, through, values, is_merge, lost, action, .. }: Change) {
-        if !self.cx.registers.undeclared.is_empty()
-            && !self.cx.registers.are_all_of(self.cx.log.state())
-        {
-            self.renumber();
-        }
         let wait = (self.disk.save_with(position), self.freshness.current_at(&self.cx));
         for &(register, value) in &values {
             match self.cx.registers.purpose(register) {
@@ -268,7 +263,6 @@ impl Replica {
                         point,
                         Cell { version: Version::of(position), value },
                     );
-                    self.control.tell(&mut self.cx, &self.survivor, point);
                     if is_merge || through != Some(self.cx.me) {
                         self.writes.note_rival(&self.cx, point);
                     }
@@ -300,7 +294,6 @@ impl Replica {
         let wait = (disk.next_save(), self.freshness.current_at(cx));
         for point in cx.written_points() {
             self.shown.show(disk, wait, point, cx.cell(point));
-            self.control.tell(cx, &self.survivor, point);
             self.writes.note_rival(cx, point);
         }
         self.actions.follow_all(cx);
@@ -319,12 +312,6 @@ impl Replica {
             cx.chores.add(Operation::Declare(names.into()));
         }
         self.follow_eras();
-    }
-
-    fn refresh_overlay(&mut self) {
-        for point in self.survivor.refresh(&self.cx) {
-            self.control.tell(&mut self.cx, &self.survivor, point);
-        }
     }
 }
 

@@ -1,104 +1,82 @@
 //! Writes under the arbiter's token: used and shown without a majority, and merged when one returns.
 //!
-//! The log keeps and merges them. This gives each a rank for control, in the gap above the newest write that we or
-//! control have held, and lays them over the committed values.
+//! The log keeps and merges them. This lays them over the committed values, for readers and for control.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use baton_log::{Operation, Place, Register};
-use baton_model::{PointId, Rank, Reply, Serial, Setting};
+use baton_model::{Issued, LogPosition, PointId, Serial, Setting, Writer, Writes};
 
 use super::context::Context;
-use crate::registers::Purpose;
-use crate::{Effect, Error, Position, Ticket, Version, Written};
+use crate::{Effect, Error, Notice, Ticket, Version, Written};
 
-type Values = Vec<(Register, f64)>;
+/// In a survivor's version, the token's number lies above so many bits of count.
+const COUNT_BITS: u32 = 40;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Survivor {
     /// What counts in place of the committed values.
-    overlay: BTreeMap<Purpose, Setting>,
-    /// What control has from a gateway's state, and what the log holds uncommitted. It lasts as long as the token.
-    inherited: BTreeMap<Purpose, Setting>,
-    /// The last entry that is among those.
-    inherited_to: Position,
-    /// The highest counter of a rank that control may have had.
-    newest: u64,
+    overlay: BTreeMap<PointId, Setting>,
     /// Writes on their way to our own disk. They count only then, so that a restart does not take them back.
-    syncing: BTreeMap<baton_log::Ticket, (Ticket, Place)>,
-    /// What the states use that control is still fetching, and the writes that wait for their ranks until it has.
-    awaited: BTreeSet<Register>,
-    early: BTreeMap<Ticket, Values>,
+    syncing: BTreeMap<baton_log::Ticket, (Ticket, Serial)>,
+    /// What control has had from a gateway's state, and our log lacks. It counts only under a token.
+    inherited: BTreeMap<PointId, Setting>,
+    term: Term,
+}
+
+/// What lasts as long as the token.
+#[derive(Clone, Debug, Default)]
+struct Term {
+    /// Each point's last write by a client, with its date.
+    clients: BTreeMap<PointId, (Serial, Option<Issued>)>,
+    /// And by control.
+    replies: BTreeMap<PointId, Serial>,
+    /// What control has been told.
+    told: Option<(LogPosition, BTreeMap<PointId, Setting>)>,
 }
 
 impl Survivor {
     pub fn begin(&mut self, cx: &mut Context, token: u32) {
         cx.token = Some(token);
-        self.inherit_uncommitted(cx);
     }
 
     pub fn stop(&mut self, cx: &mut Context) {
-        cx.token = None;
-        self.awaited.clear();
-        self.inherited.clear();
-        self.inherited_to = Position::default();
-        for ticket in std::mem::take(&mut self.early).into_keys() {
-            cx.effects.push(Effect::Written(ticket, Err(Error::TooLate)));
-        }
+        (cx.token, self.term) = (None, Term::default());
+        cx.effects.notify(Notice::Rejoined);
     }
 
-    pub fn get(&self, purpose: Purpose) -> Option<Setting> {
-        self.overlay.get(&purpose).copied()
+    pub fn get(&self, point: PointId) -> Option<Setting> {
+        self.overlay.get(&point).copied()
     }
 
     pub fn points(&self) -> usize {
-        self.overlay.keys().filter(|it| matches!(it, Purpose::Point(_))).count()
-    }
-
-    pub fn newest(&self) -> u64 {
-        self.newest
+        self.overlay.len()
     }
 
     /// Takes a client's write.
-    pub fn write(&mut self, cx: &mut Context, ticket: Ticket, values: Values) -> Result<(), Error> {
-        if values.iter().any(|it| self.awaited.contains(&it.0)) {
-            self.early.insert(ticket, values);
-            return Ok(());
-        }
-        let place = (self.next_rank(cx).ok_or(Error::SurvivorIsFull)?, Serial::default());
-        let token = cx.token.expect("only a survivor writes alone");
-        self.syncing.insert(cx.log.write_alone(cx.now, token, &values, place)?, (ticket, place));
-        Ok(())
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        values: &BTreeMap<PointId, f64>,
+        dates: &BTreeMap<PointId, Issued>,
+    ) -> Result<Ticket, Error> {
+        let ((theirs, serial), ticket) = (write_alone(cx, values, &self.inherited)?, cx.ticket());
+        self.term
+            .clients
+            .extend(values.keys().map(|point| (*point, (serial, dates.get(point).copied()))));
+        self.syncing.insert(theirs, (ticket, serial));
+        Ok(ticket)
     }
 
-    pub fn reply(&mut self, cx: &mut Context, Reply { rank, serial, values }: Reply) {
-        let named = |(point, value)| Some((cx.registers.of(Purpose::Point(point))?, value));
-        let values = Vec::from_iter(values.into_iter().filter_map(named));
-        let is_kept = cx.log.unsaved().iter().any(|it| it.place == (rank, serial));
-        if let Some(token) = cx.token.filter(|_| !is_kept) {
-            // Control asks again.
-            _ = cx.log.write_alone(cx.now, token, &values, (rank, serial));
-        }
-    }
-
-    fn next_rank(&mut self, cx: &Context) -> Option<Rank> {
-        let next = self.newest.max(cx.log.status().committed.rank().counter()) + 1;
-        self.newest = Some(next).filter(|it| it % Position::GAP > 0)?;
-        Some(Rank::new(next, 0))
-    }
-
-    pub fn await_states(&mut self, cx: &mut Context, used: &[PointId]) {
-        self.awaited = used.iter().filter_map(|&it| cx.registers.of(Purpose::Point(it))).collect();
-        for (ticket, values) in std::mem::take(&mut self.early) {
-            if let Err(error) = self.write(cx, ticket, values) {
-                cx.effects.push(Effect::Written(ticket, Err(error)));
-            }
-        }
-    }
-
-    pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
-        if self.early.remove(&ticket).is_some() {
-            cx.effects.push(Effect::Written(ticket, Err(Error::TooLate)));
+    /// Keeps control's replies, but for those of points whose last write by a client it had yet to take.
+    pub fn reply(&mut self, cx: &mut Context, values: &[(PointId, f64, Serial)]) {
+        let is_current =
+            |it: &&(_, _, Serial)| self.term.clients.get(&it.0).is_none_or(|last| last.0 <= it.2);
+        let values = BTreeMap::from_iter(values.iter().filter(is_current).map(|it| (it.0, it.1)));
+        // Control asks again.
+        if !values.is_empty()
+            && let Ok((_, serial)) = write_alone(cx, &values, &self.inherited)
+        {
+            self.term.replies.extend(values.into_keys().map(|point| (point, serial)));
         }
     }
 
@@ -109,69 +87,128 @@ impl Survivor {
         of: baton_log::Ticket,
         result: Result<(), Error>,
     ) {
-        if let Some((ticket, (rank, _))) = self.syncing.remove(&of) {
-            let version = Version(Version::of(cx.log.status().committed).0, 1, rank.0);
-            cx.effects.push(Effect::Written(
-                ticket,
-                result.map(|()| Written { version, saved: false, is_repeat: false }),
-            ));
+        if let Some((ticket, Serial { token, count })) = self.syncing.remove(&of) {
+            let Version(view, ..) = Version::of(cx.log.status().committed);
+            let version = Version(view, 1, u64::from(token) << COUNT_BITS | count);
+            let written = Written { version, saved: false, is_repeat: false };
+            cx.effects.push(Effect::Written(ticket, result.map(|()| written)));
         }
     }
 
-    /// Keeps the clients' settings that came with a gateway's state. Control saves its replies itself.
+    /// Keeps the settings that came with a gateway's state.
     pub fn inherit_from_state(&mut self, settings: Vec<(PointId, Setting)>) {
         for (point, used) in settings {
-            self.newest = self.newest.max(used.rank.counter());
-            if !used.rank.is_reply() {
-                self.inherited.insert(Purpose::Point(point), used);
+            let is_later = |it: &Setting| (it.position, it.serial) < (used.position, used.serial);
+            if self.overlay.get(&point).is_none_or(is_later) {
+                self.inherited.insert(point, used);
             }
         }
     }
 
-    /// Nobody can tell us whether these were saved, so they are the best that we have. They are undated, and so start nothing.
-    pub fn inherit_uncommitted(&mut self, cx: &Context) {
-        for (position, request) in cx.log.uncommitted() {
-            if let Operation::Write { values, .. } = &request.operation
-                && position > self.inherited_to
-                && let Some(rank) = self.next_rank(cx)
-            {
-                self.inherited_to = position;
-                let setting = |&(register, value): &(Register, f64)| {
-                    let point = cx.registers.point(register)?;
-                    Some((
-                        Purpose::Point(point),
-                        Setting { rank, serial: Serial::default(), value },
-                    ))
-                };
-                self.inherited.extend(values.iter().filter_map(setting));
-            }
+    /// A majority has been asked, so the log now has whatever of those was saved.
+    pub fn note_level(&mut self, cx: &Context) {
+        if !cx.is_surviving() {
+            self.inherited.clear();
         }
     }
 
-    /// Brings the overlay up to date, and returns the points for which it has changed.
-    pub fn refresh(&mut self, cx: &Context) -> Vec<PointId> {
-        let is_kept = |place| !self.syncing.values().any(|it| it.1 == place);
-        let unsaved = cx.log.unsaved().iter().filter(|it| is_kept(it.place)).flat_map(|merge| {
-            let (rank, serial) = merge.place;
-            merge.values.iter().filter_map(move |&(ref name, value, _)| {
-                let purpose = cx.registers.purpose(cx.log.state().register(name)?)?;
-                Some((purpose, Setting { rank, serial, value }))
+    /// Brings the overlay up to date, and tells control what has changed.
+    pub fn refresh(&mut self, cx: &mut Context) {
+        // Nobody can tell us whether these were saved, so they are the best that we have. They have no dates, and so start nothing.
+        let uncommitted =
+            cx.log.uncommitted().filter(|_| cx.is_surviving()).flat_map(|(position, request)| {
+                let values = request.operation.written().unwrap_or_default().iter();
+                values.map(move |&(register, value)| {
+                    (register, Setting::new(value, position.into(), Writer::Client(None)))
+                })
+            });
+        let uncommitted = BTreeMap::from_iter(
+            uncommitted.filter_map(|(register, it)| Some((cx.registers.point(register)?, it))),
+        );
+        // A write gives way to an entry that has come since, as its merge would.
+        let stands = |(point, setting, replaced): (_, _, Version)| {
+            let is_overtaken = uncommitted
+                .get(&point)
+                .is_some_and(|it| Version::of(it.position.into()) > replaced);
+            (!is_overtaken).then_some((point, setting))
+        };
+        let inherited = self
+            .inherited
+            .iter()
+            .filter(|it| cx.is_surviving() && it.1.position > cx.setting(*it.0).position);
+        let (ours, earlier): (Vec<_>, _) =
+            self.unsaved(cx).filter_map(stands).partition(|it| Some(it.1.serial.token) == cx.token);
+        self.overlay = uncommitted
+            .into_iter()
+            .chain(earlier)
+            .chain(inherited.map(|it| (*it.0, *it.1)))
+            .chain(ours)
+            .collect();
+
+        let through = cx.log.status().tip.into();
+        let is_told =
+            self.term.told.as_ref().is_some_and(|it| (it.0, &it.1) == (through, &self.overlay));
+        if cx.is_surviving() && !is_told {
+            let (_, told) =
+                self.term.told.replace((through, self.overlay.clone())).unwrap_or_default();
+            let lifted = told
+                .keys()
+                .filter(|it| !self.overlay.contains_key(it))
+                .map(|&it| (it, cx.setting(it)));
+            let laid = self
+                .overlay
+                .iter()
+                .filter(|it| told.get(it.0) != Some(it.1))
+                .map(|it| (*it.0, *it.1));
+            let mut settings = Vec::from_iter(lifted.chain(laid));
+            settings.sort_by_key(|it| (it.1.position, it.1.serial));
+            cx.effects.notify(Notice::Alone(Writes { through, settings }));
+        }
+    }
+
+    /// The writes under any token that our disk has, and that have yet to be merged, oldest first, each with
+    /// the version that it replaced.
+    fn unsaved(&self, cx: &Context) -> impl Iterator<Item = (PointId, Setting, Version)> {
+        let merges = cx
+            .log
+            .unsaved()
+            .iter()
+            .map(|it| (Serial { token: it.serial.0, count: it.serial.1 }, it));
+        let kept = merges.filter(|(serial, _)| !self.syncing.values().any(|it| it.1 == *serial));
+        kept.flat_map(move |(serial, merge)| {
+            merge.values.iter().filter_map(move |&(ref name, value, replaced)| {
+                let point = cx
+                    .line
+                    .catalog
+                    .find(name)
+                    .filter(|it| it.index() < cx.written_points().len())?;
+                let date =
+                    self.term.clients.get(&point).filter(|it| it.0 == serial).and_then(|it| it.1);
+                let is_reply = self.term.replies.get(&point) == Some(&serial);
+                let writer = if is_reply { Writer::Control } else { Writer::Client(date) };
+                Some((
+                    point,
+                    Setting { value, position: LogPosition::UNSAVED, serial, writer },
+                    replaced,
+                ))
             })
-        });
-        let before = std::mem::take(&mut self.overlay);
-        for (purpose, setting) in unsaved.chain(self.inherited.clone()) {
-            self.newest = self.newest.max(setting.rank.counter());
-            let present = self.overlay.get(&purpose).copied().or_else(|| cx.setting(purpose));
-            if present.is_none_or(|it| it.place() < setting.place()) {
-                self.overlay.insert(purpose, setting);
-            }
-        }
-        let changed = before
-            .keys()
-            .chain(self.overlay.keys())
-            .filter(|it| before.get(it) != self.overlay.get(it));
-        changed
-            .filter_map(|it| if let &Purpose::Point(point) = it { Some(point) } else { None })
-            .collect()
+        })
     }
+}
+
+fn write_alone(
+    cx: &mut Context,
+    values: &BTreeMap<PointId, f64>,
+    inherited: &BTreeMap<PointId, Setting>,
+) -> Result<(baton_log::Ticket, Serial), Error> {
+    let named = values.iter().map(|(point, &value)| {
+        let replaced = inherited.get(point).filter(|it| it.position != LogPosition::UNSAVED);
+        let replaced = replaced.map_or(Version::INITIAL, |it| Version::of(it.position.into()));
+        (cx.line.catalog.point(*point).name.into(), (value, replaced))
+    });
+    let token = cx.token.expect("only a survivor writes alone");
+    let ticket = cx.log.write_alone_by_name(cx.now, token, named.collect())?;
+    let ours =
+        cx.log.unsaved().iter().rfind(|it| it.serial.0 == token).expect("it has just been kept");
+    Ok((ticket, Serial { token, count: ours.serial.1 }))
 }

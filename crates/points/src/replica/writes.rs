@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_log::{LONGEST_WAIT, Operation, Refusal, Register, Request, Verdict};
+use baton_log::{LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict};
 use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
@@ -10,6 +10,9 @@ use super::dated::Dated;
 use super::survivor::Survivor;
 use crate::registers::Purpose;
 use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
+
+/// An order and a halt that are given within so many cycles count in the order of the log.
+const OVERLAP_CYCLES: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Writes {
@@ -71,20 +74,19 @@ impl Writes {
         heard: &[Option<Stamp>],
     ) -> Result<Ticket, Error> {
         let Write { values, key, conditions, deadline, sent } = write;
-        check(&cx.line, &values)?;
-        let values = with_marks_and_dates(cx, values, heard)?;
+        let mut values = BTreeMap::from_iter(values);
+        values.extend(cx.line.marks(|point| values.get(&point).copied()));
+        let dates = dates(cx, &values, heard);
         if cx.is_surviving() {
             if !conditions.is_empty() {
                 return Err(Error::ConditionAtSurvivor);
             }
-            let ticket = cx.ticket();
-            return survivor.write(cx, ticket, values).map(|()| ticket);
+            return survivor.write(cx, &values, &dates);
         }
         cx.link.check_for_queue()?;
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
-        let operation =
-            Operation::Write { values, conditions: conditions.collect::<Result<_, Error>>()? };
+        let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, dates)?;
         let since = sent.map(|_| cx.log.state().mark().index());
         self.submit(cx, Request { key, since, operation }, deadline)
     }
@@ -146,6 +148,9 @@ pub(super) fn accepted(
         Some(Refusal::Condition(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Condition)
         }
+        Some(Refusal::Halted(register)) => {
+            cx.registers.point(register).map_or(Error::CatchingUp, Error::Halted)
+        }
         Some(Refusal::Undeclared(_)) => Error::CatchingUp,
         Some(Refusal::KeyReused) => Error::KeyReused,
         Some(Refusal::Overtaken) => Error::Overtaken,
@@ -176,19 +181,40 @@ fn register_of(cx: &Context, point: PointId) -> Result<Register, Error> {
     cx.registers.of(Purpose::Point(point)).ok_or(Error::CatchingUp)
 }
 
-/// Adds a batch's [marks](Line::marks), and when each of its orders was given. An order gets no date if its
-/// gateway has not been `heard`, and is then too late from the start.
-fn with_marks_and_dates(
+/// When each of a batch's orders was given. One gets no date if its gateway has not been `heard`, and is then too late
+/// from the start.
+fn dates(
     cx: &Context,
-    values: Vec<(PointId, f64)>,
+    values: &BTreeMap<PointId, f64>,
     heard: &[Option<Stamp>],
-) -> Result<Vec<(Register, f64)>, Error> {
-    let mut values = BTreeMap::from_iter(values);
-    values.extend(cx.line.marks(|point| values.get(&point).copied()));
-    let dates = values.keys().filter_map(|&point| {
-        let stamp = (*heard.get(cx.registers.dated_by(point)?.index())?)?;
-        Some((Purpose::Issued(point), Issued::after(stamp).to_value()))
-    });
-    let all = values.iter().map(|(&point, &value)| (Purpose::Point(point), value)).chain(dates);
-    all.map(|(it, value)| Ok((cx.registers.of(it).ok_or(Error::CatchingUp)?, value))).collect()
+) -> BTreeMap<PointId, Issued> {
+    let stamp = |point| *heard.get(cx.registers.dated_by(point)?.index())?;
+    values.keys().filter_map(|&point| Some((point, Issued::after(stamp(point)?)))).collect()
+}
+
+fn operation(
+    cx: &Context,
+    batch: &BTreeMap<PointId, f64>,
+    conditions: Vec<(Register, Version)>,
+    dates: BTreeMap<PointId, Issued>,
+) -> Result<Operation, Error> {
+    let values = batch.iter().map(|(&point, &value)| Ok((register_of(cx, point)?, value)));
+    let values = values.collect::<Result<_, Error>>()?;
+    let dated = batch.iter().filter(|it| cx.registers.dated_by(*it.0).is_some());
+    if dated.clone().next().is_none() {
+        return Ok(Operation::Write { values, conditions });
+    }
+    let register = |point| cx.registers.of(Purpose::Point(point));
+    let orders = dated.clone().filter(|&(&point, &value)| !cx.halts.is_never_late(point, value));
+    let voids =
+        dated.flat_map(|(&point, &value)| cx.halts.voids(point, value)).filter_map(register);
+    let terms = Terms {
+        given: cx.log.time(cx.now),
+        recounted: None,
+        overlap_ms: (cx.line.timing.cycle * OVERLAP_CYCLES).as_millis() as u32,
+        orders: orders.filter_map(|it| register(*it.0)).collect(),
+        dates: dates.iter().filter_map(|(&point, &date)| Some((register(point)?, date))).collect(),
+        voids: voids.collect(),
+    };
+    Ok(Operation::Order { values, conditions, terms: terms.into() })
 }

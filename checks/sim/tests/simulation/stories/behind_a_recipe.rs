@@ -164,9 +164,7 @@ fn a_link_that_carries_long_datagrams_only_for_moments_does_not_keep_the_old_set
     story.wait(5_000);
     let is_driven = story.commands(G1).next().is_some();
     let has_arrived = story.value_at(B, "U0001-XA.ACTIVE") == Some(1.0);
-    baton_known::still_fails("a-recipe-can-stay-on-its-way", "on the old settings", || {
-        assert!(has_arrived || !is_driven, "it is still driven on the old settings");
-    });
+    assert!(has_arrived || !is_driven, "it is still driven on the old settings");
 }
 
 /// The state that the holder has kept is short enough for a command, and with the recipe it is not.

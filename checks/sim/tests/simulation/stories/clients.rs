@@ -1,6 +1,5 @@
 //! What stories about points do to a copy, and ask of it.
 
-use baton_model::Update;
 use baton_model::{Outcome, PointId};
 use baton_points::{Error, Event, Notice, Quality, Reading, Standing, Status, Waiting, Written};
 use baton_sim::{Answer, CallId};
@@ -147,10 +146,9 @@ impl Story {
     /// The last value of the first point that a copy's control was given.
     pub(super) fn setting(&self, node: NodeId) -> Option<f64> {
         self.notices(node).iter().rev().find_map(|notice| match notice {
-            Notice::Settings(values) => values.iter().rev().find_map(|update| match update {
-                Update::Value(point, setting) if *point == self.recipe(0) => Some(setting.value),
-                _ => None,
-            }),
+            Notice::Settings(writes) | Notice::Alone(writes) => {
+                writes.settings.iter().rfind(|it| it.0 == self.recipe(0)).map(|it| it.1.value)
+            }
             _ => None,
         })
     }

@@ -259,8 +259,7 @@ fn a_holder_that_dies_between_two_gateways_commands_loses_no_cycle() {
     story.end();
 }
 
-/// A line of five on which no copy's points hear another's. It takes five for one copy alone to be
-/// in touch with a majority.
+/// A line of five on which no copy's points hear another's.
 fn out_of_touch() -> Story {
     let mut story = Story::of(5, Fence);
     story.plane = Some(Plane::Points);
@@ -280,8 +279,10 @@ fn a_holder_whose_points_are_out_of_touch_gives_way_only_to_a_copy_that_is_in_to
     story.wait(10_000);
     assert_eq!(story.epoch(), Epoch::NONE.next_for(copy(A)));
     put_in_touch(&mut story, C);
+    // It passes messages on, so whoever hears it is in touch too.
+    story.part(&[A, B], &[C]);
     story.wait(2_000);
-    assert_eq!(story.holder(), Some(C));
+    assert!([C, D, E].map(Some).contains(&story.holder()), "{:?}", story.holder());
     assert!(story.gap() <= ms(110), "{:?}", story.gap());
     story.end();
 }

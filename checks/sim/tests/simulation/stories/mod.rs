@@ -69,6 +69,7 @@ mod two_bad_disks;
 mod two_networks;
 mod undelivered_orders;
 mod unsaved;
+mod unsaved_halts;
 mod unused_parts;
 mod watchdogs;
 mod withdrawals;

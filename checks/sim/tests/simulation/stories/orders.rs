@@ -1,6 +1,7 @@
 //! Orders beside the stops and trips that they would undo: which came first, and that none is hidden.
 
-use baton_sim::{MOTOR, VALVE};
+use baton_points::Error;
+use baton_sim::{Answer, MOTOR, VALVE};
 
 use super::*;
 
@@ -89,6 +90,10 @@ fn running(copies: u8, seed: u64) -> Story {
 fn save(story: &mut Story, at: NodeId, values: &[(&str, f64)]) {
     let write = story.order(at, values);
     assert!(story.await_answer(write).saved().is_some());
+}
+
+fn is_refused(answer: Answer) -> bool {
+    matches!(answer, Answer::Failed(Error::Halted(_)))
 }
 
 fn links(from: &[NodeId], to: &[NodeId]) -> Links {
@@ -195,7 +200,7 @@ fn an_order_that_was_held_up_undoes_no_later_halt_whoever_has_heard_the_gateway(
             save(&mut story, B, &[[STOP, LOCK_OUT][seed as usize % 2]]);
             story.heal(id);
             hold_ups.into_iter().for_each(|it| story.heal(it));
-            assert!(story.await_answer(order).saved().is_some());
+            assert!(is_refused(story.await_answer(order)));
             assert!(!runs_in_the_end(story), "seed {seed}, {fault:?}");
         });
     }
@@ -251,7 +256,7 @@ fn a_held_up_order_undoes_no_later_trip_though_its_copy_or_the_gateway_is_frozen
             story.world.set_sensor("T1-TE", 50.0);
             story.wait(100);
             faults.into_iter().for_each(|it| story.heal(it));
-            assert!(story.await_answer(order.unwrap()).saved().is_some());
+            assert!(is_refused(story.await_answer(order.unwrap())));
             assert!(!runs_in_the_end(story), "seed {seed}, {frozen:?}");
         });
     }
@@ -274,7 +279,7 @@ fn nor_though_that_copy_had_missed_seconds_of_scans_before_it_was_frozen() {
         story.world.set_sensor("T1-TE", 50.0);
         story.wait(300);
         faults.into_iter().for_each(|it| story.heal(it));
-        assert!(story.await_answer(order).saved().is_some());
+        assert!(is_refused(story.await_answer(order)));
         assert!(!runs_in_the_end(story), "seed {seed}");
     });
 }
@@ -289,7 +294,7 @@ fn overtake(story: &mut Story, held: (&str, f64), later: (&str, f64)) {
     story.wait(400);
     save(story, B, &[later]);
     faults.into_iter().for_each(|it| story.heal(it));
-    assert!(story.await_answer(order).saved().is_some());
+    assert!(is_refused(story.await_answer(order)));
 }
 
 #[test]
@@ -313,33 +318,32 @@ fn nor_a_held_up_move_for_later_than_the_change_to_manual() {
     });
 }
 
-/// C gives a start 50 ms after B has saved a stop, or `earlier` by so many ms.
-fn runs_after_a_start_over_slow_links(slow: Links, earlier: u64) -> bool {
+/// C gives a start 50 ms after B has saved a stop, or `earlier` by so many ms. Says whether that fails, and
+/// whether the motor runs.
+fn after_a_start_over_slow_links(slow: Links, earlier: u64) -> (bool, bool) {
     let mut story = running(3, 0);
     story.inject(Fault::Delay(slow, ms(600)));
     story.wait(1_000);
     let (stop_at, start_at) = (1_000, 1_050 - earlier);
+    let mut start = None;
     for now in 0..=1_050 {
         _ = (now == stop_at).then(|| story.order(B, &[STOP]));
-        _ = (now == start_at).then(|| story.order(C, &[START]));
+        start = start.or_else(|| (now == start_at).then(|| story.order(C, &[START])));
         story.wait(1);
     }
     story.wait(2_000);
-    runs_in_the_end(story)
+    (story.await_answer(start.unwrap()).saved().is_none(), runs_in_the_end(story))
 }
 
 #[test]
-fn a_start_just_after_a_stop_stands_though_all_that_its_copy_hears_is_late() {
-    baton_known::still_fails("a-quick-restart-is-taken-back", "it was taken back", || {
-        let slow = links(&[A, B, G1, G2], &[C]);
-        assert!(runs_after_a_start_over_slow_links(slow, 0), "it was taken back");
-    });
+fn a_start_just_after_a_stop_fails_visibly_if_all_that_its_copy_hears_is_late() {
+    assert_eq!(after_a_start_over_slow_links(links(&[A, B, G1, G2], &[C]), 0), (true, false));
 }
 
 /// Each node gets the same messages as there, at the same times, but for the zero of C's clock.
 #[test]
 fn yet_it_looks_just_like_an_earlier_start_from_a_copy_whose_every_word_is_late() {
-    assert!(!runs_after_a_start_over_slow_links(links(&[C], &[A, B, G1, G2]), 600));
+    assert_eq!(after_a_start_over_slow_links(links(&[C], &[A, B, G1, G2]), 600), (true, false));
 }
 
 /// C hears of the stop only as a queue drains, and the start is given so many ms after it, or before.

@@ -212,7 +212,7 @@ fn a_stream_of_moves_does_not_keep_them_all_waiting() {
 }
 
 #[test]
-fn a_stop_and_a_hand_station_do_not_wait_with_a_start_for_which_nobody_can_be_asked() {
+fn a_holder_that_nobody_hears_takes_each_batch_whole_and_at_once() {
     let mut story = line(3, PERMITTED, 0);
     story.save_at(A, &[("T1-M.CMD", 1.0)]);
     story.wait(500);
@@ -222,7 +222,7 @@ fn a_stop_and_a_hand_station_do_not_wait_with_a_start_for_which_nobody_can_be_as
     story.world.write(copy(B), &[story.world.point("T1-HS")]);
     let before = story.outputs(G1);
     story.wait(110);
-    assert_eq!([G1, G2].map(|gateway| story.outputs(gateway)[MOTOR]), [0.0; 2]);
+    assert_eq!([G1, G2].map(|gateway| story.outputs(gateway)[MOTOR]), [0.0, 100.0]);
     assert!(story.outputs(G1)[STATION] > before[STATION]);
     story.reconnect();
     story.within(400, |story| {

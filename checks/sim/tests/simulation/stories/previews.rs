@@ -1,57 +1,7 @@
-//! A new holder whose control has been told a saved setting that its copy has yet to show.
-
-use baton_points::{Quality, Request};
+//! A survivor whose control has a setting from a gateway's state that its own log lacks.
 
 use super::clients::*;
 use super::*;
-
-/// B has missed some recipes and then a few writes of G1's hand station. It refreshes as a new holder does,
-/// and the other copies die as soon as its control has the last of those, which is returned. Then it
-/// is given a token.
-fn survivor_with_only_a_preview(copies: u8) -> (Story, f64) {
-    let mut story = Story::serving(Setup { copies, ..with_points(20_000) });
-    let others: Vec<_> = story.copies().into_iter().filter(|&node| node != B).collect();
-    let cut = story.part(&[B], &others);
-    for recipe in story.world.writable_points().chunks(5_000) {
-        assert!(story.write(A, recipe).1.is_ok());
-    }
-    let saved = [(); 3].map(|()| story.save(A))[2];
-    story.inject(Fault::Network(Conditions::deep_queue(150_000.0)));
-    story.wait(4_000);
-    story.heal(cut);
-    story.wait(500);
-    story.world.slip_in_request(copy(B), Request::Refresh(story.epoch().next_for(copy(B))));
-    story.within(2_000, |story| story.setting(B) == Some(saved));
-    story.kill(&others);
-    story.make_survivor(B);
-    assert_eq!(story.shown(B).0, 0.0, "a snapshot has come");
-    (story, saved)
-}
-
-#[test]
-fn a_survivors_write_replaces_a_setting_that_came_in_a_preview() {
-    for copies in 3..=5 {
-        let (mut story, _) = survivor_with_only_a_preview(copies);
-        let (unsaved, answer) = story.write(B, &[story.recipe(0)]);
-        assert!(answer.is_ok());
-        story.wait(500);
-        assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, unsaved);
-        story.inject(Fault::Network(FAST));
-        story.start_all();
-        story.wait(10_000);
-        story.assert_that_all_show(unsaved);
-        story.end();
-    }
-}
-
-#[test]
-fn a_survivor_says_that_it_drives_on_a_setting_that_came_in_a_preview() {
-    let (mut story, saved) = survivor_with_only_a_preview(3);
-    assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
-    let reading = story.read(B, story.recipe(0)).unwrap();
-    assert_eq!((reading.unsaved, reading.quality), (Some(saved), Quality::Unsaved));
-    story.end();
-}
 
 /// B is cut off while a setting is saved, and has it only from the state that G1 hands to it as a survivor.
 fn survivor_with_only_a_gateways_word() -> (Story, f64) {
@@ -66,25 +16,23 @@ fn survivor_with_only_a_gateways_word() -> (Story, f64) {
 
 #[test]
 fn a_survivor_does_not_go_below_a_setting_that_only_its_control_had_before_a_blackout() {
-    let stories = [survivor_with_only_a_preview(3), survivor_with_only_a_gateways_word()];
-    for (mut story, saved) in stories {
-        story.wait(1_000);
-        assert_eq!(story.read(B, story.recipe(0)).unwrap().unsaved, Some(saved));
-        story.blackout();
-        story.start(&[B, G1, G2]);
-        story.wait(3_000);
-        story.make_survivor(B);
-        story.wait(2_000);
-        let station = story.world.last_accepted(gateway(G1)).unwrap().station;
-        assert_eq!(station, saved, "the valve went back");
-        assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(saved));
-        story.reconnect();
-        story.inject(Fault::Network(FAST));
-        story.start_all();
-        story.wait(10_000);
-        story.assert_that_all_show(saved);
-        story.end();
-    }
+    let (mut story, saved) = survivor_with_only_a_gateways_word();
+    story.wait(1_000);
+    assert_eq!(story.read(B, story.recipe(0)).unwrap().unsaved, Some(saved));
+    story.blackout();
+    story.start(&[B, G1, G2]);
+    story.wait(3_000);
+    story.make_survivor(B);
+    story.wait(2_000);
+    let station = story.world.last_accepted(gateway(G1)).unwrap().station;
+    assert_eq!(station, saved, "the valve went back");
+    assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(saved));
+    story.reconnect();
+    story.inject(Fault::Network(FAST));
+    story.start_all();
+    story.wait(10_000);
+    story.assert_that_all_show(saved);
+    story.end();
 }
 
 #[test]

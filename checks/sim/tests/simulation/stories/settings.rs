@@ -1,6 +1,6 @@
 //! What the driving side asks of its copy's points.
 
-use baton_model::{PointId, Rank, Reply, Serial};
+use baton_model::{PointId, Reply, Serial};
 use baton_points::{Notice, Request};
 
 use super::clients::*;
@@ -9,8 +9,13 @@ use super::*;
 
 /// Control answers the initial value of these points with 9.
 fn reply(points: &[PointId]) -> Request {
-    let values = points.iter().map(|&point| (point, 9.0)).collect();
-    Request::Save(vec![Reply { rank: Rank::default().reply(), serial: Serial(1), values }])
+    let values = points.iter().map(|&point| (point, 9.0, Serial::default())).collect();
+    Request::Save(Reply {
+        seen: Default::default(),
+        number: Default::default(),
+        cutoffs: Default::default(),
+        values,
+    })
 }
 
 impl Story {
@@ -67,7 +72,10 @@ fn controls_write_outlasts_a_cut_but_does_not_undo_a_later_one() {
     answer.unwrap();
     story.wait(5_000);
     story.reconnect();
-    story.wait(3_000);
+    story.wait(2_000);
+    // As control does every two seconds, though by now it would have taken the later write.
+    story.world.slip_in_request(copy(A), reply(&[latch, reset]));
+    story.wait(1_000);
     let shown = [latch, reset].map(|point| story.read(C, point).unwrap().value);
     assert_eq!(shown, [Some(9.0), Some(later)]);
     story.end();

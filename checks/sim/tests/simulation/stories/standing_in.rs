@@ -24,7 +24,7 @@ fn a_stand_in_keeps_the_line_driven_and_neither_answers_nor_saves() {
     assert_eq!(story.holder(), Some(B));
     assert_eq!(story.world.read(copy(C)), None);
     let (_, answer) = story.write(B, &[story.recipe(0)]);
-    assert_eq!(answer, Err(Error::NoMajority));
+    assert_eq!(answer, Err(Error::TooLate));
 
     story.heal(a_is_down);
     story.expect_all(Standing::Serving);
@@ -217,19 +217,15 @@ fn a_restart_of_the_process_alone_does_not_show_that_a_stand_in_has_every_write(
 }
 
 #[test]
-fn nor_if_the_holder_has_the_write_and_never_heard_that_it_was_saved() {
+fn a_holder_that_a_stand_in_backs_has_a_write_whose_writer_died_as_it_was_saved() {
     let mut story = Story::steady(Setup::default(), 0);
     story.part(&[B, C], &[A, G1, G2]);
-    let call = story.write_at(B);
-    story.the_moment(100, |story| story.status(C).pending == 1);
-    story.cut(&[B], &[C]);
-    assert!(story.await_answer(call).saved().is_some());
-    story.kill(&[B]);
+    let saved = save_and_die(&mut story);
     story.make_survivor(A);
     story.restart(&[A]);
     story.reconnect();
     story.wait(3_000);
-    assert_eq!((story.holder_at(G1), station_at(&story, G1)), (Some(C), call.value()));
+    assert_eq!((story.holder_at(G1), station_at(&story, G1)), (Some(C), saved));
     story.end();
 }
 
@@ -419,21 +415,19 @@ fn nor_does_another_holder_on_a_line_of_five_where_it_and_the_survivor_may_both_
     end_without_superseded_output(story, saved, &[B, C, D]);
 }
 
-/// B saves a write with one helper, which never hears that it was saved, and dies.
-fn save_unbeknown_to(story: &mut Story, helper: NodeId) -> f64 {
+/// B saves a write, and dies in the instant that it says so.
+fn save_and_die(story: &mut Story) -> f64 {
     let call = story.write_at(B);
-    story.the_moment(100, |story| story.status(helper).pending == 1);
-    story.cut(&[B], &[helper]);
     assert!(story.await_answer(call).saved().is_some());
     story.kill(&[B]);
     call.value()
 }
 
 #[test]
-fn nor_one_that_holds_the_write_and_cannot_find_out_that_it_was_saved() {
+fn no_holder_follows_a_survivor_without_a_write_whose_writer_died_as_it_was_saved() {
     let mut story = Story::steady(Setup::default(), 0);
     story.part(&[B, C], &[A, G1, G2]);
-    let saved = save_unbeknown_to(&mut story, C);
+    let saved = save_and_die(&mut story);
     story.make_survivor(A);
     story.wait(61_000);
     end_without_superseded_output(story, saved, &[A]);
@@ -456,7 +450,7 @@ fn a_survivor_that_helps_to_save_writes() -> Story {
 #[test]
 fn nor_one_that_lacks_a_write_which_the_survivor_helped_to_save_under_its_token() {
     let mut story = a_survivor_that_helps_to_save_writes();
-    let saved = save_unbeknown_to(&mut story, A);
+    let saved = save_and_die(&mut story);
     story.wait(40_000);
     story.restart(&[A]);
     story.wait(3_000);
@@ -498,7 +492,6 @@ fn a_write_that_failed_before_the_token_does_not_keep_stand_ins_from_replacing_i
     story.restart(&[B]);
     story.forget();
     story.wait(3_000);
-    assert_eq!(story.status(C).pending, 1);
     story.kill(&[A]);
     story.reconnect();
     story.wait(4_000);

@@ -128,6 +128,9 @@ impl Service {
             Error::NotWritable(id) => {
                 Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
             }
+            Error::Halted(id) => {
+                Refusal::Conflict(format!("{}: {words}", self.line().catalog.point(id).name))
+            }
             Error::OutOfRange(id) => {
                 let point = self.line().catalog.point(id);
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
@@ -146,7 +149,7 @@ impl Service {
             | Error::NoMajority
             | Error::TooLate
             | Error::ConditionAtSurvivor
-            | Error::SurvivorIsFull
+            | Error::HaltedUnsaved
             | Error::GatewayUnheard
             | Error::ActionAtSurvivor
             | Error::ActionWhileCutOff

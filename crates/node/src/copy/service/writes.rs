@@ -114,7 +114,8 @@ impl Service {
     }
 
     fn begin(&self, thread: &mut PointThread, now: Now, write: Write) -> Result<Begun, Error> {
-        let state = open_state(thread, now)?;
+        // A copy that is catching up refuses the write, but passes its stops on.
+        let state = thread.state(now);
         let mut keys = self.0.survivors_keys.lock().expect("a panic ends the process");
         let key = write.key.clone();
         if let Some(key) = &key
@@ -152,7 +153,7 @@ impl Service {
             && batch.iter().all(is_late)
             && !thread.replica.knows_key_of(&write)
         {
-            return Err(Error::OrderTooLate);
+            return open_state(thread, now).and(Err(Error::OrderTooLate));
         }
         let ticket = thread.replica.handle_write(now, write, &heard)?;
         Ok(enlist(ticket, &mut thread.writes))

@@ -280,8 +280,9 @@ fn a_start_overtakes_nothing_when_a_gateway_begins_from_the_blank_state() {
         story.save_unheard_by_the_holder(&[("T1-RCP0001", 1.0)]);
         story.save_at(B, &[("T1-M.CMD", 1.0)]);
         story.heal(down);
-        let has_run = story.ever_runs(G1, 4_000);
+        let has_run = story.ever_runs(G1, 3_000);
         assert_eq!(story.holder_at(G2), Some(A));
+        let has_run = has_run || story.ever_runs(G1, 1_000);
         story.reconnect();
         has_run
     });
@@ -474,9 +475,28 @@ fn a_long_row_starts_though_each_motor_is_behind_another_gateway_than_the_last()
         _ => format!("interlocks = ['T{}-K{}.STATE != 1']", tank_of(at - 1), at - 1),
     });
     assert_eq!(running_of_a_row(line, tank_of, 350), 30);
-    baton_known::still_fails("a-long-row-across-gateways-expires", "some stay off", || {
-        assert_eq!(running_of_a_row(line, tank_of, 0), 30, "some stay off");
+    assert_eq!(running_of_a_row(line, tank_of, 0), 30, "some stay off");
+}
+
+// Limit: a-long-row-across-gateways-expires
+#[test]
+fn the_end_of_a_row_that_crosses_gateways_sixty_times_is_visibly_taken_back() {
+    let name = |at: u32| format!("T{}-K{at}", 1 + at % 2);
+    let motors = with_motors(60, "interlocks = []", |at| match at {
+        1 => "interlocks = []".into(),
+        _ => format!("permissives = ['{}.STATE = 1']", name(at - 1)),
     });
+    let mut story = line(3, motors, 0);
+    story.start_each((1..=60).map(name));
+    story.wait(10_000);
+    assert!(story.runs(&name(30)) && !story.runs(&name(60)));
+    for name in (1..=60).map(name) {
+        assert_eq!(
+            story.value_at(B, &format!("{name}.CMD")),
+            Some(story.runs(&name).into()),
+            "{name}"
+        );
+    }
 }
 
 /// A program starts Q for `GO`, unless a written point forbids that. Q needs P, which a stop of N trips.

@@ -224,13 +224,7 @@ fn a_hand_station_does_not_overtake_another() {
         story.wait(110);
         has_moved(story, G1)
     });
-    baton_known::still_fails(
-        "hand-stations-move-in-either-order",
-        "the second moved alone",
-        || {
-            assert_eq!(was_first, [true; 12], "the second moved alone");
-        },
-    );
+    assert_eq!(was_first, [true; 12], "the second moved alone");
 }
 
 #[test]
@@ -309,9 +303,7 @@ fn a_setpoint_overtakes_nothing_at_an_approximate_start() {
     // That is where the gateway finds the valve.
     assert_eq!(valves_if(false), [30.0; 4]);
     let valves = valves_if(true);
-    baton_known::still_fails("a-new-holder-lets-a-setpoint-overtake", "the valve moved", || {
-        assert_eq!(valves, [30.0; 4], "the valve moved");
-    });
+    assert_eq!(valves, [30.0; 4], "the valve moved");
 }
 
 /// Both writes are saved before B follows A, and nobody hears B's points.
@@ -342,7 +334,5 @@ fn nor_does_one_that_waits_at_a_copy_when_it_follows_a_survivor() {
     };
     assert_eq!(valves_if(false), [0.0; 4]);
     let valves = valves_if(true);
-    baton_known::still_fails("a-new-holder-lets-a-setpoint-overtake", "the valve moved", || {
-        assert_eq!(valves, [0.0; 4], "the valve moved");
-    });
+    assert_eq!(valves, [0.0; 4], "the valve moved");
 }

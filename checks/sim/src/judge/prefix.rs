@@ -1,0 +1,76 @@
+//! Every step's settings are those of a prefix of the log, and that prefix never shrinks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_control::{Route, Section, State, Step};
+use baton_model::{Line, LogPosition, PointId};
+use baton_points::Notice;
+
+/// No halt goes ahead in a section that is less far behind.
+const LEAST_BEHIND: Duration = Duration::from_millis(500);
+
+pub(super) struct Prefix {
+    /// Those that control may change by itself.
+    kept: BTreeSet<PointId>,
+    /// Every write that any copy has applied.
+    log: BTreeMap<(PointId, LogPosition), f64>,
+    /// The values that may be in use out of their turn: survivors' writes, and halts.
+    excused: BTreeSet<(PointId, u64)>,
+}
+
+impl Prefix {
+    pub fn new(line: &Line) -> Self {
+        Self {
+            kept: line.keepers().map(|it| it.0).collect(),
+            log: BTreeMap::new(),
+            excused: BTreeSet::new(),
+        }
+    }
+
+    pub fn told(&mut self, notice: &Notice) {
+        match notice {
+            Notice::Settings(writes) => {
+                self.log.extend(
+                    writes.settings.iter().map(|&(point, it)| ((point, it.position), it.value)),
+                );
+            }
+            Notice::Alone(writes) => {
+                self.excused
+                    .extend(writes.settings.iter().map(|&(point, it)| (point, it.value.to_bits())));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn check(
+        &mut self,
+        line: &Line,
+        section: &Section,
+        step: &Step,
+        [parent, next]: [&State; 2],
+    ) -> Result<(), String> {
+        for offer in
+            step.offers.iter().filter(|it| matches!(it.route, Route::Ahead | Route::Unsaved))
+        {
+            self.excused.insert((section.point_of(offer), offer.setting.value.to_bits()));
+            if offer.route == Route::Ahead && section.behind(parent) < LEAST_BEHIND {
+                return Err("let a halt go ahead too soon".into());
+            }
+        }
+        let position = section.position(next).filter(|&it| Some(it) >= section.position(parent));
+        let position = position.ok_or("went back in the log")?;
+        for point in section.written_points().filter(|it| !self.kept.contains(it)) {
+            let last =
+                self.log.range((point, LogPosition::default())..=(point, position)).next_back();
+            let owed =
+                last.map_or(line.catalog.initial(point), |it| line.catalog.as_used(point, *it.1));
+            let used = section.read(next, point).unwrap_or(f64::NAN);
+            if used != owed && !self.excused.contains(&(point, used.to_bits())) {
+                let name = line.catalog.point(point).name;
+                return Err(format!("has {used} for {name}, and the log {owed} at {position:?}"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! While a line drives, a halt gets through even if it cannot be saved.
+
+use baton_points::Error;
+use baton_sim::{Answer, MOTOR};
+
+use super::*;
+
+const STOP: (&str, f64) = ("T1-M.CMD", 0.0);
+const START: (&str, f64) = ("T1-M.CMD", 1.0);
+const INTERLOCK: (&str, f64) = ("T1-RCP0001", 1.0);
+
+fn running() -> Story {
+    let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']")];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    story.order(A, &[START]);
+    story.wait(1_000);
+    assert!(runs(&mut story));
+    story
+}
+
+fn runs(story: &mut Story) -> bool {
+    story.outputs(G1)[MOTOR] == 100.0
+}
+
+fn answer_to(story: &mut Story, at: NodeId, values: &[(&str, f64)]) -> Answer {
+    let write = story.order(at, values);
+    story.await_answer(write)
+}
+
+#[test]
+fn a_halt_is_carried_out_while_every_disk_is_full_and_is_saved_later() {
+    for halt in [STOP, ("T1-M.TRIP", 1.0), INTERLOCK] {
+        for at in [A, C] {
+            let mut story = running();
+            let full = story.inject_at(&[A, B, C], Fault::DiskFull);
+            assert_eq!(answer_to(&mut story, at, &[halt]), Answer::Failed(Error::HaltedUnsaved));
+            assert!(!runs(&mut story), "{halt:?}");
+            story.heal(full);
+            story.wait(5_000);
+            assert_eq!((runs(&mut story), story.value_at(B, halt.0)), (false, Some(halt.1)));
+            story.end();
+        }
+    }
+}
+
+#[test]
+fn a_stop_that_never_reached_the_log_outlasts_its_holder_and_yields_to_the_next_start() {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    let cut = story.cut(&[A, B, C], &[A, B, C]);
+    story.wait(1_500);
+    assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
+    story.kill(&[A]);
+    story.heal(cut);
+    story.wait(5_000);
+    assert_eq!((runs(&mut story), story.value_at(B, STOP.0)), (false, Some(0.0)));
+    assert!(answer_to(&mut story, B, &[START]).saved().is_some());
+    story.within(300, runs);
+    story.end();
+}
+
+#[test]
+fn a_copy_that_cannot_catch_up_passes_a_stop_on() {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    story.part(&[C], &[A, B]);
+    story.restart(&[C]);
+    story.wait(3_000);
+    assert_eq!(answer_to(&mut story, C, &[START]), Answer::Failed(Error::CatchingUp));
+    assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
+    assert!(!runs(&mut story));
+    story.end();
+}
+
+#[test]
+fn a_setting_that_halts_does_not_leave_the_rest_of_its_unsaved_batch_behind() {
+    let mut story = running();
+    story.inject_at(&[A, B, C], Fault::DiskFull);
+    let answer = answer_to(&mut story, B, &[INTERLOCK, ("T1-FIC.SP", 70.0)]);
+    assert_eq!((answer, runs(&mut story)), (Answer::Failed(Error::NoMajority), true));
+    story.end();
+}
+
+#[test]
+fn an_unsaved_stop_that_the_network_held_up_does_not_undo_a_later_start() {
+    let mut story = running();
+    let queue = story.clog(&[C], &[A, B]);
+    assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::NoMajority));
+    assert!(answer_to(&mut story, B, &[START]).saved().is_some());
+    story.heal(queue);
+    story.wait(2_000);
+    assert!(runs(&mut story));
+    story.end();
+}

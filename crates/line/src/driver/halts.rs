@@ -1,0 +1,135 @@
+//! A halt that cannot be saved goes straight to the holder, whose control takes it as it would a trip.
+//!
+//! One that the network has held up must not undo what its client has written since. So the holder first answers with
+//! a stamp, and the client's copy echoes that only while its client still waits. The stamp lapses when a client's
+//! write of those points reaches the holder.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_control::{Offer, Section};
+use baton_model::{CopyId, GatewayId, Line, LocalTime, PointId, Stamp, Writer, Writes};
+use baton_points::Halt;
+
+use super::lineage::Named;
+use super::task::Task;
+use crate::HaltAnswer;
+
+/// A halt is asked for again after so long.
+const REPEAT_AFTER: Duration = Duration::from_millis(50);
+
+/// The holder forgets a halt this long after its last news. Its client has had an answer by then.
+const KEPT_FOR: Duration = Duration::from_secs(2);
+
+/// The side of the copy whose clients wait.
+#[derive(Debug, Default)]
+pub(super) struct Asking {
+    /// Each with the holder's last stamp.
+    open: Vec<(Halt, Option<Stamp>)>,
+    due: LocalTime,
+}
+
+impl Asking {
+    /// These are now all whose clients wait.
+    pub fn replace(&mut self, now: LocalTime, halts: Vec<Halt>) {
+        let stamp_of = |id| self.open.iter().find(|it| it.0.id == id)?.1;
+        let stamps = Vec::from_iter(halts.iter().map(|halt| stamp_of(halt.id)));
+        *self = Self { open: halts.into_iter().zip(stamps).collect(), due: now };
+    }
+
+    pub fn echo(&mut self, now: LocalTime, id: Stamp, stamp: Stamp) {
+        if let Some((_, known)) = self.open.iter_mut().find(|it| it.0.id == id)
+            && known.replace(stamp) != Some(stamp)
+        {
+            self.due = now;
+        }
+    }
+
+    /// What to ask of every copy now. Only the holder answers.
+    pub fn poll(&mut self, now: LocalTime) -> Vec<(Halt, Option<Stamp>)> {
+        if now < self.due {
+            return Vec::new();
+        }
+        self.due = now + REPEAT_AFTER;
+        self.open.clone()
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        (!self.open.is_empty()).then_some(self.due)
+    }
+}
+
+/// The holder's side.
+#[derive(Debug, Default)]
+pub(super) struct Taking {
+    open: Vec<Asked>,
+}
+
+#[derive(Debug)]
+struct Asked {
+    id: (CopyId, Stamp),
+    /// With their marks.
+    values: BTreeMap<PointId, f64>,
+    stamp: Stamp,
+    /// When we drew the stamp, and then when it came back.
+    heard_at: LocalTime,
+    /// Once the stamp has come back: the gateways that have yet to commit the values.
+    awaited: Option<Vec<GatewayId>>,
+}
+
+impl Taking {
+    pub fn answer(
+        &mut self,
+        (now, stamp): (LocalTime, Stamp),
+        (line, tasks): (&Line, &[Task]),
+        (from, halt): (CopyId, Halt),
+        echo: Option<Stamp>,
+    ) -> HaltAnswer {
+        let id = (from, halt.id);
+        let Some(asked) = self.open.iter_mut().find(|it| it.id == id) else {
+            let mut values = BTreeMap::from_iter(halt.values);
+            values.extend(line.marks(|point| values.get(&point).copied()));
+            self.open.push(Asked { id, values, stamp, heard_at: now, awaited: None });
+            return HaltAnswer::Echo(stamp);
+        };
+        if echo == Some(asked.stamp) && asked.awaited.is_none() {
+            let uses =
+                |id: &GatewayId| asked.values.keys().any(|&it| tasks[id.index()].section.uses(it));
+            (asked.awaited, asked.heard_at) =
+                (Some(line.roster().gateway_ids().filter(uses).collect()), now);
+        }
+        let is_done = asked.awaited.as_ref().is_some_and(Vec::is_empty);
+        if is_done { HaltAnswer::Done } else { HaltAnswer::Echo(asked.stamp) }
+    }
+
+    pub fn note_writes(&mut self, writes: &Writes) {
+        let theirs = || writes.settings.iter().filter(|it| it.1.writer != Writer::Control);
+        self.open.retain(|asked| !theirs().any(|it| asked.values.contains_key(&it.0)));
+    }
+
+    pub fn expire(&mut self, now: LocalTime) {
+        self.open.retain(|asked| now - asked.heard_at < KEPT_FOR);
+    }
+
+    /// What a gateway's next step is to take.
+    pub fn offers(&self, gateway: GatewayId, section: &Section) -> Vec<Offer> {
+        let due = self
+            .open
+            .iter()
+            .filter(|it| it.awaited.as_ref().is_some_and(|it| it.contains(&gateway)));
+        due.flat_map(|it| &it.values)
+            .filter_map(|(&point, &value)| Offer::unsaved(section, point, value))
+            .collect()
+    }
+
+    pub fn note_commit(&mut self, gateway: GatewayId, section: &Section, committed: &Named) {
+        for Asked { values, heard_at, awaited, .. } in &mut self.open {
+            let mut ours = values.iter().filter(|it| section.uses(*it.0));
+            if committed.made_at > Some(*heard_at)
+                && ours.all(|(&point, &value)| section.read(&committed.state, point) == Some(value))
+            {
+                awaited.iter_mut().for_each(|awaited| awaited.retain(|&it| it != gateway));
+            }
+        }
+    }
+}

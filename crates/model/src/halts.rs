@@ -1,0 +1,137 @@
+//! Which writes can only stop something, and which orders from before them they make void.
+
+use std::collections::BTreeMap;
+
+use crate::{BlockId, Command, Line, Mode, PointId, PointKind, Purpose, Reading, Test};
+
+/// What a write of each of a line's points means to the blocks that use it.
+#[derive(Clone, Debug)]
+pub struct Halts {
+    roles: BTreeMap<PointId, Role>,
+    uses: BTreeMap<PointId, Vec<Use>>,
+}
+
+/// What a point is to its own block.
+#[derive(Clone, Copy, Debug)]
+enum Role {
+    Command,
+    Trip { command: PointId },
+    Fault,
+    Mark,
+    Mode { manual: PointId },
+    Acknowledged,
+    Shelve,
+}
+
+/// What another block makes of a written point.
+#[derive(Clone, Copy, Debug)]
+enum Use {
+    Condition(Test),
+    /// An actuator follows it, and is in its safe state at this value.
+    SafeAt(f32),
+    /// An expression or a program may make anything of it.
+    Opaque,
+}
+
+impl Halts {
+    /// Those of a line.
+    pub fn new(line: &Line) -> Self {
+        let motors = line.motors.iter().flat_map(|it| {
+            let marks = [it.held, it.locked].map(|mark| (mark, Role::Mark));
+            let trip = Role::Trip { command: it.command };
+            [(it.command, Role::Command), (it.trip, trip)].into_iter().chain(marks)
+        });
+        let loops =
+            line.loops.iter().map(|it| (it.points.mode, Role::Mode { manual: it.points.manual }));
+        let programs =
+            line.programs.iter().flat_map(|it| [(it.fault, Role::Fault), (it.locked, Role::Mark)]);
+        let alarms = (line.alarms.iter())
+            .flat_map(|it| [(it.acknowledged, Role::Acknowledged), (it.shelve, Role::Shelve)]);
+        Self {
+            roles: motors.chain(loops).chain(programs).chain(alarms).collect(),
+            uses: uses(line),
+        }
+    }
+
+    /// Whether this stops or locks out a motor or a program, or puts a loop in manual.
+    pub fn stops(&self, point: PointId, value: f64) -> bool {
+        match self.roles.get(&point) {
+            Some(Role::Command) => Command::of(value) == Command::Stop,
+            Some(Role::Trip { .. } | Role::Fault | Role::Mark) => value != 0.0,
+            Some(Role::Mode { .. }) => Mode::of(value) == Mode::Manual,
+            Some(Role::Acknowledged | Role::Shelve) | None => false,
+        }
+    }
+
+    /// Whether this change is such a stop, sets an interlock or withdraws a permissive, or sends an actuator to its
+    /// safe state.
+    pub fn halts(&self, point: PointId, from: f64, to: f64) -> bool {
+        let Some(uses) = self.uses.get(&point).filter(|_| !self.roles.contains_key(&point)) else {
+            return self.stops(point, to);
+        };
+        let is_interlock =
+            |it: &&Use| matches!(it, Use::Condition(it) if it.purpose == Purpose::Interlock);
+        let mut interlocks = uses.iter().filter(is_interlock).peekable();
+        let sets_all = interlocks.peek().is_some() && interlocks.all(|it| it.bars(to)[0]);
+        let lifts = |it: &Use| match it {
+            Use::Condition(_) => it.bars(from)[1] && !it.bars(to)[1],
+            Use::SafeAt(_) | Use::Opaque => !it.bars(to)[0],
+        };
+        sets_all || uses.iter().any(|it| it.bars(to)[0]) && !uses.iter().any(lifts)
+    }
+
+    /// Whether a write of one of [`Line::orders`] counts however late it is.
+    pub fn is_never_late(&self, point: PointId, value: f64) -> bool {
+        self.voids(point, value).any(|voided| voided == point)
+    }
+
+    /// The points whose orders from before this write must not count after it.
+    pub fn voids(&self, point: PointId, value: f64) -> impl Iterator<Item = PointId> + use<> {
+        let own = self.stops(point, value).then_some(point);
+        let voided = match self.roles.get(&point) {
+            // After a reset, too, a motor needs a new command.
+            Some(&Role::Trip { command }) => [own, Some(command)],
+            Some(&Role::Mode { manual }) => [own, own.and(Some(manual))],
+            Some(Role::Command | Role::Fault) => [own, None],
+            Some(Role::Acknowledged) => [(value < 0.5).then_some(point), None],
+            Some(Role::Shelve) => [(value == 0.0).then_some(point), None],
+            Some(Role::Mark) | None => [None; 2],
+        };
+        voided.into_iter().flatten()
+    }
+}
+
+impl Use {
+    /// Whether a value stands in the block's way: as it is, and eased by the deadband.
+    fn bars(&self, value: f64) -> [bool; 2] {
+        match *self {
+            Self::Condition(test) => test
+                .verdict(value, |_| None)
+                .map(|holds| holds != (test.purpose == Purpose::Permissive)),
+            Self::SafeAt(safe) => [value as f32 == safe; 2],
+            Self::Opaque => [false; 2],
+        }
+    }
+}
+
+/// An alarm that a block reads is taken to stand in that block's way while it is raised.
+fn uses(line: &Line) -> BTreeMap<PointId, Vec<Use>> {
+    let mut uses = BTreeMap::<_, Vec<_>>::new();
+    for block in line.schedule().blocks {
+        let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
+        for &Reading { point, test } in block.readings.iter().filter(is_written) {
+            let station = if let BlockId::Station(id) = block.id { Some(id) } else { None };
+            let follower =
+                station.map(|id| &line.actuators[id.index()]).filter(|it| it.follows.is_some());
+            let (min, max) = line.catalog.span(point);
+            let value_at = |percent: f32| min + (max - min) * f64::from(percent) / 100.0;
+            uses.entry(point).or_default().push(match (test, follower.and_then(|it| it.safe)) {
+                (Some(Test { purpose: Purpose::Feedback, .. }), _) => continue,
+                (Some(test), _) => Use::Condition(test),
+                (None, Some(safe)) => Use::SafeAt(value_at(safe) as f32),
+                (None, None) => Use::Opaque,
+            });
+        }
+    }
+    uses
+}

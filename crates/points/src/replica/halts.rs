@@ -1,0 +1,116 @@
+//! Clients' halts that are not saved in time. The driving side takes those straight to the holder.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{LocalTime, PointId, Stamp};
+
+use super::context::Context;
+use super::writes;
+use crate::{Effect, Error, Halt, Notice, Ticket, Write};
+
+/// Sooner, it might race a halt that is only slow, and make void an order that follows that.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+
+/// One that this copy cannot even try to save waits so long for the holder.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Each is sent again and again on the leases' sockets, so only so many go at a time, the oldest first.
+const MOST_AT_ONCE: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Halts {
+    open: BTreeMap<Ticket, Open>,
+    last_id: Option<Stamp>,
+    /// Those that the driving side has.
+    told: Vec<Stamp>,
+}
+
+#[derive(Clone, Debug)]
+struct Open {
+    halt: Halt,
+    due: LocalTime,
+    /// Why the log has not taken the write, if it has not.
+    refusal: Option<Error>,
+    is_done: bool,
+}
+
+/// The part of a write that must get through. A setting goes only if that leaves no half of a batch behind.
+pub(super) fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
+    let is_plain = write.conditions.is_empty() && writes::first_verdict(cx, write).is_none();
+    let mut values = BTreeMap::from_iter(write.values.iter().copied().filter(|_| is_plain));
+    if !values.iter().all(|(&point, &value)| cx.halts.halts(point, cx.cell(point).value, value)) {
+        values.retain(|&point, value| cx.halts.stops(point, *value));
+    }
+    values.into_iter().collect()
+}
+
+impl Halts {
+    /// Follows a write that has these halts, and that has `begun` or been refused.
+    pub fn follow(
+        &mut self,
+        cx: &mut Context,
+        values: Vec<(PointId, f64)>,
+        deadline: Option<LocalTime>,
+        begun: Result<Ticket, Error>,
+    ) -> Result<Ticket, Error> {
+        let (now, left) = (cx.now.local, deadline.map_or(Duration::MAX, |it| it - cx.now.local));
+        let (ticket, due) = match begun {
+            _ if values.is_empty() || left.is_zero() => return begun,
+            Ok(ticket) => (ticket, now + OVERDUE_AFTER.min(left / 2)),
+            Err(Error::CatchingUp | Error::Busy | Error::Swamped)
+                if self.open.len() < MOST_AT_ONCE =>
+            {
+                (cx.ticket(), now)
+            }
+            Err(_) => return begun,
+        };
+        let stamp = Stamp::new(cx.boot, now);
+        let id = *self
+            .last_id
+            .insert(self.last_id.filter(|it| !it.precedes(stamp)).map_or(stamp, Stamp::next));
+        self.open.insert(
+            ticket,
+            Open { halt: Halt { id, values }, due, refusal: begun.err(), is_done: false },
+        );
+        Ok(ticket)
+    }
+
+    pub fn note_done(&mut self, id: Stamp) {
+        self.open.values_mut().filter(|it| it.halt.id == id).for_each(|it| it.is_done = true);
+    }
+
+    pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
+        if self.open.remove(&ticket).is_some_and(|it| it.refusal.is_some()) {
+            cx.effects.push(Effect::Written(ticket, Err(Error::NoMajority)));
+        }
+    }
+
+    /// Puts right the answers that are about to be given, and tells the driving side whose clients still wait.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let now = cx.now.local;
+        for (&ticket, open) in &self.open {
+            let refusal = open.refusal.filter(|_| open.is_done || now - open.due >= PATIENCE);
+            refusal
+                .into_iter()
+                .for_each(|error| cx.effects.push(Effect::Written(ticket, Err(error))));
+        }
+        for (ticket, result) in cx.effects.answers() {
+            match (self.open.remove(&ticket), result) {
+                (Some(open), Err(error)) if open.is_done => *error = Error::HaltedUnsaved,
+                // It can no longer be said that nothing has changed.
+                (Some(open), Err(error)) if self.told.contains(&open.halt.id) => {
+                    *error = Error::NoMajority
+                }
+                _ => {}
+            }
+        }
+        let overdue =
+            self.open.values().filter(|it| it.due <= now && !it.is_done).take(MOST_AT_ONCE);
+        let ids = Vec::from_iter(overdue.clone().map(|it| it.halt.id));
+        if ids != self.told {
+            self.told = ids;
+            cx.effects.notify(Notice::Halts(overdue.map(|it| it.halt.clone()).collect()));
+        }
+    }
+}
