@@ -1,6 +1,8 @@
 //! Catching up. Any copy hands out its log, and whoever asked may take the committed part of it from anyone.
 //! The rest counts only from a leader, or from the voter whose log an election has chosen.
 
+use std::time::Duration;
+
 use baton_model::{CopyId, LocalTime};
 
 use crate::history::Run;
@@ -12,40 +14,76 @@ use crate::{Mark, View};
 /// What a role needs beyond the committed entries: that copy's whole log, for this view.
 pub(crate) type Need = (CopyId, View);
 
+/// A source that has sent nothing for so long is given up for another. Its link may carry only short datagrams.
+const STALLED_AFTER: Duration = Duration::from_millis(1_000);
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Fetcher {
     /// Since when we have known of later commits, with ours at this mark.
     stuck: Option<(Mark, LocalTime)>,
-    asking: Option<(CopyId, Option<View>, Repeat)>,
+    asking: Option<Asking>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Asking {
+    source: CopyId,
+    for_view: Option<View>,
+    /// Our tip when we began.
+    tip: Mark,
+    /// When we began, or last had a piece from it.
+    advanced_at: LocalTime,
+    repeat: Repeat,
 }
 
 impl Fetcher {
+    pub fn note_piece(&mut self, now: LocalTime, from: CopyId) {
+        self.asking.iter_mut().filter(|it| it.source == from).for_each(|it| it.advanced_at = now);
+    }
+
     /// Unless it `is_urgent`, the leader first gets the time to bring what we lack.
     pub fn advance(&mut self, node: &mut Node, need: Option<Need>, is_urgent: bool) {
+        // What is committed need not take a detour, or a link that does not carry it.
+        let best = self.source(node, need.map(|it| it.0), is_urgent || need.is_some());
         let wanted = match need {
-            Some((source, view)) => Some((source, Some(view))),
-            None => self.source(node, is_urgent).map(|source| (source, None)),
+            Some((source, view)) if best.is_none_or(|it| it == source) => {
+                Some((source, Some(view)))
+            }
+            _ => best.map(|source| (source, None)),
         };
-        self.asking.take_if(|&mut (source, view, _)| wanted != Some((source, view)));
+        let (tip, advanced_at) = (node.history.tip(), node.now());
+        self.asking.take_if(|it| wanted != Some((it.source, it.for_view)));
         let Some((source, for_view)) = wanted else { return };
-        let (.., repeat) = self.asking.get_or_insert((source, for_view, Repeat::default()));
-        if repeat.poll(&node.timer, node.peers.timeout(source)).is_some() {
-            node.peers.ask(source, Body::Fetch { tip: node.history.tip(), for_view });
+        let asking = self.asking.get_or_insert(Asking {
+            source,
+            for_view,
+            tip,
+            advanced_at,
+            repeat: Repeat::default(),
+        });
+        if std::mem::replace(&mut asking.tip, tip) != tip {
+            asking.advanced_at = advanced_at;
+        }
+        if asking.repeat.poll(&node.timer, node.peers.timeout(source)).is_some() {
+            node.peers.ask(source, Body::Fetch { tip, for_view });
         }
     }
 
-    fn source(&mut self, node: &Node, is_urgent: bool) -> Option<CopyId> {
+    fn source(&mut self, node: &Node, needed: Option<CopyId>, is_urgent: bool) -> Option<CopyId> {
         let ours = node.history.committed();
         let is_ahead = |&copy: &CopyId| {
             let News { committed, open } = node.peers.news(copy);
             open.branch() == node.branch() && committed.index() > ours.index()
+                || needed == Some(copy)
         };
-        let ahead = node.peers.others().filter(is_ahead);
-        let present = self.asking.map(|(source, ..)| source);
         // A change of source would waste a snapshot that is half here.
-        let source = ahead.max_by_key(|&copy| {
+        let source = node.peers.others().filter(is_ahead).max_by_key(|&copy| {
+            let present = self.asking.filter(|it| it.source == copy);
+            let is_stalled =
+                present.is_some_and(|it| node.timer.has_come(it.advanced_at + STALLED_AFTER));
             let is_heard = !node.peers.is_lost(&node.timer, copy);
-            (is_heard, present == Some(copy), node.peers.news(copy).committed.index())
+            let is_direct = !node.peers.is_suspect(node.now(), copy);
+            let index = node.peers.news(copy).committed.index();
+            (is_heard, !is_stalled, present.is_some(), is_direct, needed == Some(copy), index)
         });
         self.stuck.take_if(|&mut (mark, _)| mark != ours || source.is_none());
         let patience = node.peers.timeout(source?) * 2 + CYCLE;

@@ -83,7 +83,7 @@ pub(crate) enum Body {
     Entries(Entries),
 
     /// Requests for the leader of this view.
-    Forward { view: View, oldest_open: u64, proposals: Vec<Proposal> },
+    Forward { view: View, serials: Serials, proposals: Vec<Proposal> },
     /// These requests may have been overtaken. If their clients still wait, forward each with its number.
     Retry { view: View, numbers: Vec<(RequestId, u64)> },
     /// A large request, ahead of its entry. Without one, it only asks whether that has come.
@@ -95,6 +95,15 @@ pub(crate) enum Body {
     Ask(Question),
     /// I am serving, and my [`News`] is later than your question.
     Tell(Question),
+}
+
+/// How a copy's requests stood when it last saw its clients waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Serials {
+    /// It had answered every request before this one.
+    pub oldest_open: u64,
+    /// It had taken every request up to this one.
+    pub newest: u64,
 }
 
 /// One question of one life. A restarted copy may ask the same again, and must not take the old answer.
@@ -190,7 +199,34 @@ pub(crate) struct Proposal {
 
 /// What a message that needs more than one datagram is about. One on each subject is enough for each peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Subject(pub(crate) Route, pub(crate) Option<u64>);
+pub struct Subject(pub(crate) Route, pub(crate) Topic);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Topic {
+    /// The large request of this serial.
+    Request(u64),
+    /// The answer to a copy whose log reaches this mark, and the view that it was for.
+    Entries(Mark, Option<View>),
+}
+
+impl Subject {
+    /// Whether a message on the other subject is no longer wanted, once there is one on this for the same peer.
+    pub fn replaces(self, other: Self) -> bool {
+        self.marks(other).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// Whether one on the other subject has mostly the same bytes, so that this one should not go meanwhile.
+    pub fn repeats(self, other: Self) -> bool {
+        self.marks(other).is_some_and(|(ours, theirs)| ours == theirs)
+    }
+
+    fn marks(self, other: Self) -> Option<(Mark, Mark)> {
+        let (Topic::Entries(ours, _), Topic::Entries(theirs, _)) = (self.1, other.1) else {
+            return None;
+        };
+        (self.0 == other.0).then_some((ours, theirs))
+    }
+}
 
 /// One line, for traces. It leaves out the timing of the link.
 impl fmt::Display for Message {

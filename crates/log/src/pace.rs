@@ -20,8 +20,11 @@ const SAMPLES: usize = 8;
 /// A link that could be filled would delay some of those answers by more than this.
 const QUICK: Duration = Duration::from_millis(3);
 
+/// Any other bears so many datagrams at once, as does its peer's socket.
+const QUICK_WINDOW: usize = 32;
+
 /// No window has more datagrams.
-const MOST: usize = 512;
+const MOST: usize = 60;
 
 /// All peers together get so many turns in a round trip.
 const TURNS: u32 = 4;
@@ -63,7 +66,7 @@ impl Pace {
     }
 
     /// Whether a burst could fill some link.
-    pub fn may_be_narrow(&self) -> bool {
+    fn may_be_narrow(&self) -> bool {
         self.round_trips.iter().any(|&it| it > QUICK)
     }
 
@@ -72,10 +75,11 @@ impl Pace {
         self.round_trips.iter().min().copied().filter(|&it| it > QUICK).unwrap_or_default()
     }
 
-    /// Whether that copy may be sent requests or entries now.
-    pub fn has_turn(&self, timer: &Timer, to: CopyId) -> bool {
+    /// Whether that copy may now be sent requests or entries, of which so many bytes wait. To wait for
+    /// more than fill a datagram would save nothing.
+    pub fn has_turn(&self, timer: &Timer, to: CopyId, waiting: usize) -> bool {
         let spacing = (self.round_trip() * (self.lanes.len() as u32 - 1) / TURNS).min(CYCLE);
-        timer.has_come(self.lanes[to.index()].turn + spacing)
+        waiting >= ROOM || timer.has_come(self.lanes[to.index()].turn + spacing)
     }
 
     pub fn take_turn(&mut self, now: LocalTime, to: CopyId) {
@@ -85,12 +89,19 @@ impl Pace {
     /// Whether more may join so many bytes that are on their way to that copy.
     pub fn has_room(&mut self, now: LocalTime, to: CopyId, in_flight: usize) -> bool {
         let (may_be_narrow, lane) = (self.may_be_narrow(), &mut self.lanes[to.index()]);
-        let is_idle = lane.filled_at.take_if(|&mut at| now - at > CYCLE * 10).is_some();
-        lane.pacer.handle_timeout(now, is_idle);
+        lane.filled_at.take_if(|&mut at| now - at > CYCLE * 10);
+        lane.pacer.handle_timeout(now, lane.filled_at.is_none());
         let window = if now < self.yields_until { 1 } else { lane.pacer.window() };
-        let has_room = !may_be_narrow || in_flight < window * ROOM;
+        let has_room =
+            in_flight < ROOM * if may_be_narrow { window } else { window.max(QUICK_WINDOW) };
         lane.filled_at = lane.filled_at.max((!has_room).then_some(now));
         has_room
+    }
+
+    /// Whether that copy's window, or our own, has lately held something back on a link that may be narrow.
+    pub fn is_limiting(&self, to: CopyId) -> bool {
+        self.may_be_narrow()
+            && [to, self.me].iter().any(|it| self.lanes[it.index()].filled_at.is_some())
     }
 
     /// So many bytes have arrived. A window that is not being used shows nothing, and does not grow.

@@ -11,7 +11,8 @@ use baton_model::{BootId, Copies, CopyId, LocalTime, Roster, Stamp};
 use baton_wire::{HEARTBEAT, Health, LinkTable};
 
 use crate::entry::size_of;
-use crate::message::{Body, Message, News, ROOM, Route};
+use crate::message::{Body, Message, News, ROOM, Route, Topic};
+use crate::node::{CYCLE, TERM_OF_GRACE};
 use crate::pace::Pace;
 use crate::timer::{Repeat, Timer};
 use crate::{Effect, Subject};
@@ -46,8 +47,8 @@ struct Peer {
     echo: Option<Stamp>,
     /// The copies through which a question of its own came that is still to be answered.
     asked_through: Copies,
-    /// The last copy that passed on anything of its own.
-    heard_through: Option<CopyId>,
+    /// The last copy that passed on anything of its own, and when.
+    heard_through: Option<(CopyId, LocalTime)>,
 }
 
 #[derive(Clone, Debug)]
@@ -116,8 +117,17 @@ impl Peers {
         self.peers[copy.index()].heard_at
     }
 
+    /// It doubles while nothing is answered. The silence may be a queue, which each repeat and its answer would lengthen.
     pub fn timeout(&self, copy: CopyId) -> Duration {
-        self.links.link(copy).prompt_timeout().min(LONGEST_TIMEOUT)
+        let (link, peer) = (self.links.link(copy), &self.peers[copy.index()]);
+        let unanswered_since =
+            link.late_since().max(link.late_since().and(peer.heard_through.map(|it| it.1)));
+        let silence = link
+            .asked_at()
+            .zip(unanswered_since)
+            .map(|(last, first)| (last - first).min(HEARTBEAT));
+        let usual = link.prompt_timeout().max(link.latest_round_trip() * 9 / 8);
+        usual.max(silence.unwrap_or_default()).min(LONGEST_TIMEOUT)
     }
 
     pub fn least_timeout(&self) -> Duration {
@@ -134,7 +144,7 @@ impl Peers {
         (self.timeout(copy) * 2).min(HEARTBEAT)
     }
 
-    fn is_suspect(&self, now: LocalTime, copy: CopyId) -> bool {
+    pub fn is_suspect(&self, now: LocalTime, copy: CopyId) -> bool {
         self.links.health(now, copy) >= Health::Suspect
     }
 
@@ -196,7 +206,7 @@ impl Peers {
             }
             Route::From(copy, boot) => {
                 self.hear(now, Life { copy, boot });
-                self.peers[copy.index()].heard_through = Some(from);
+                self.peers[copy.index()].heard_through = Some((from, now));
                 if message.is_question {
                     self.peers[copy.index()].asked_through.insert(from);
                 }
@@ -222,7 +232,7 @@ impl Peers {
         let now = timer.now.local;
         for copy in self.others() {
             self.probe(timer, copy);
-            let is_due = timer.has_come(self.links.link(copy).next_heartbeat());
+            let is_due = timer.has_come(self.next_heartbeat(copy));
             let is_owed = !self.peers[copy.index()].asked_through.is_empty();
             match self.letters.iter_mut().find(|it| it.to == copy && subject(&it.body).is_none()) {
                 Some(letter) => letter.is_question |= is_due,
@@ -242,12 +252,20 @@ impl Peers {
         };
         for letter in std::mem::take(&mut self.letters) {
             let detours = self.detours(timer, &letter);
+            let is_needless = match letter.is_probe {
+                true => {
+                    self.links.link(letter.to).asked_at() > Some(now - self.timeout(letter.to) / 2)
+                }
+                false => !detours.is_empty() && subject(&letter.body).is_some(),
+            };
             let message = direct(letter.is_question, letter.body);
             for through in detours.iter() {
                 let message = Message { route: Route::For(letter.to), ..message.clone() };
                 self.emit(now, through, message, effects);
             }
-            self.emit(now, letter.to, message, effects);
+            if !is_needless {
+                self.emit(now, letter.to, message, effects);
+            }
         }
         for (to, message) in std::mem::take(&mut self.relayed) {
             self.emit(now, to, Message { sent, ..message }, effects);
@@ -258,13 +276,18 @@ impl Peers {
                 self.emit(now, copy, direct(false, Body::Ping), effects);
             }
             let link = self.links.link(copy);
-            timer.has_come(link.next_heartbeat());
+            timer.has_come(self.next_heartbeat(copy));
             if link.late_since().is_some() {
                 let timeout = self.probe_timeout(timer, copy);
                 let probe = self.peers[copy.index()].probe.get_or_insert(Repeat::begun(timer));
                 probe.poll(timer, timeout);
             }
         }
+    }
+
+    /// A copy's surveys come about as often, and need no heartbeat just before each.
+    fn next_heartbeat(&self, copy: CopyId) -> LocalTime {
+        self.links.link(copy).asked_at().map(|at| at + HEARTBEAT + CYCLE / 4).unwrap_or_default()
     }
 
     /// Otherwise a lost heartbeat would count as a lateness of 300 ms, and make the link as patient as it can be.
@@ -278,10 +301,15 @@ impl Peers {
         }
     }
 
-    /// One that is lost will show itself when it is back.
+    /// Once its link is suspect, a probe is answered by a detour or not at all. There is no hurry when we know which.
     fn probe_timeout(&self, timer: &Timer, copy: CopyId) -> Duration {
         let timeout = self.timeout(copy);
-        if self.is_lost(timer, copy) { (timeout * 4).min(HEARTBEAT).max(timeout) } else { timeout }
+        if !self.is_suspect(timer.now.local, copy) {
+            return timeout;
+        }
+        let is_in_doubt =
+            self.peers[copy.index()].silent_since.is_some() && !self.is_lost(timer, copy);
+        if is_in_doubt { timeout * 2 } else { (timeout * 4).clamp(CYCLE, HEARTBEAT).max(timeout) }
     }
 
     /// Each hop is a question that may itself be lost. Through all at once, they would breed on a lossy network.
@@ -291,14 +319,19 @@ impl Peers {
             return peer.asked_through;
         }
         let link = self.links.link(letter.to);
-        let is_cut = self.is_suspect(now, letter.to) && !self.is_lost(timer, letter.to);
+        // A large message would begin again, so it outwaits a spell of loss.
+        let is_cut = self.is_suspect(now, letter.to)
+            && !self.is_lost(timer, letter.to)
+            && (subject(&letter.body).is_none() || self.links.lateness(letter.to) >= TERM_OF_GRACE);
         let is_unusually_late =
             link.late_since().is_some_and(|it| now - it >= link.patience(now) / 3);
         if !(is_cut || letter.is_probe && is_unusually_late) {
             return Copies::default();
         }
         let usable = self.others().filter(|&it| it != letter.to && !self.is_suspect(now, it));
-        let proven = usable.clone().find(|&it| !letter.is_probe && peer.heard_through == Some(it));
+        let proven = usable
+            .clone()
+            .find(|&it| !letter.is_probe && peer.heard_through.is_some_and(|by| by.0 == it));
         proven
             .or_else(|| usable.clone().nth(peer.probes % usable.count().max(1)))
             .into_iter()
@@ -313,9 +346,9 @@ impl Peers {
         effects: &mut VecDeque<Effect>,
     ) {
         // A large message takes a time of its own, which says nothing of the link.
-        if let Some(serial) = subject(&message.body) {
+        if let Some(topic) = subject(&message.body) {
             let message = Message { is_question: false, echo: None, ..message };
-            return effects.push_back(Effect::Carry(to, Subject(message.route, serial), message));
+            return effects.push_back(Effect::Carry(to, Subject(message.route, topic), message));
         }
         let peer = &mut self.peers[to.index()];
         if message.is_question {
@@ -326,16 +359,18 @@ impl Peers {
     }
 }
 
-/// If a body needs more than one datagram: the serial of its request, or none for entries.
-fn subject(body: &Body) -> Option<Option<u64>> {
+/// What a body is about, if it needs more than one datagram.
+fn subject(body: &Body) -> Option<Topic> {
     match body {
-        Body::Large(id, Some(_)) => Some(Some(id.serial)),
+        Body::Large(id, Some(_)) => Some(Topic::Request(id.serial)),
         Body::Entries(it) => {
             let mut sizes = it.entries.iter().scan(0, |sum, entry| {
                 *sum += size_of(entry);
                 Some(*sum)
             });
-            (it.snapshot.is_some() || sizes.any(|sum| sum > ROOM)).then_some(None)
+            let theirs = it.snapshot.as_ref().map_or(it.after, |it| it.0);
+            (it.snapshot.is_some() || sizes.any(|sum| sum > ROOM))
+                .then_some(Topic::Entries(theirs, it.for_view))
         }
         _ => None,
     }

@@ -61,8 +61,17 @@ impl Repeat {
 
     /// Says whether to send it now, and takes it that we do.
     pub fn poll(&mut self, timer: &Timer, timeout: Duration) -> Option<Sending> {
+        self.poll_slowing_by(Self::SLOWING, timer, timeout)
+    }
+
+    /// The same for something that more likely waits for a disk, or has met a cut, than was lost by chance.
+    pub fn poll_patiently(&mut self, timer: &Timer, timeout: Duration) -> Option<Sending> {
+        self.poll_slowing_by(2, timer, timeout)
+    }
+
+    fn poll_slowing_by(&mut self, part: u32, timer: &Timer, timeout: Duration) -> Option<Sending> {
         let next = |(first, last): (LocalTime, LocalTime)| {
-            last + ((last - first) / Self::SLOWING).min(HEARTBEAT).max(timeout)
+            last + ((last - first) / part).min(HEARTBEAT).max(timeout)
         };
         let (first, sending) = match self.sent {
             None => (timer.now.local, Sending::First),

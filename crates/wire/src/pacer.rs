@@ -42,6 +42,8 @@ pub struct Pacer {
 #[derive(Clone, Debug, Default)]
 struct Path {
     watch: QueueWatch,
+    /// The shortest round trip since the last before the sender began.
+    unloaded: Option<Duration>,
     samples: VecDeque<(LocalTime, Duration)>,
 }
 
@@ -95,13 +97,17 @@ impl Pacer {
 
     fn note_sample(&mut self, now: LocalTime, from: NodeId, sample: Duration) {
         self.note_passage(now - sample, sample);
-        let Path { watch, samples } = self.paths.entry(from).or_default();
+        let Path { watch, samples, unloaded } = self.paths.entry(from).or_default();
         samples.push_front((now, sample));
         samples.truncate(SAMPLES.0);
         let recent = samples.iter().filter(|&&(at, _)| now - at < SAMPLES.1);
         let round_trip = recent.map(|&(_, took)| took).fold(sample, Duration::min);
         watch.note(now, round_trip);
-        self.growth = (1.0 - sample.div_duration_f64(watch.limit())).max(LEAST_GROWTH);
+        let unloaded = *unloaded.insert(unloaded.map_or(sample, |it| it.min(sample)));
+        let used = round_trip
+            .saturating_sub(unloaded)
+            .div_duration_f64(watch.limit().saturating_sub(unloaded));
+        self.growth = (1.0 - used).max(LEAST_GROWTH);
         if watch.has_queue() {
             self.growth = 0.0;
             let rest = round_trip.saturating_sub(watch.limit()) * RESTS_PER_DELAY;
@@ -125,6 +131,7 @@ impl Pacer {
         self.rests_until.take_if(|until| now >= *until);
         if is_idle && self.rests_until.is_none() {
             self.window = FIRST_WINDOW;
+            self.paths.values_mut().for_each(|it| it.unloaded = it.samples.front().map(|it| it.1));
         }
     }
 

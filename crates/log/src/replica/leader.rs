@@ -8,7 +8,7 @@ use super::candidate::Mandate;
 use super::progress::{Progress, Urgency};
 use super::sequencer::{Admission, Arrival, Sequencer};
 use crate::entry::{Content, Entry};
-use crate::message::{Ack, Body, Ending, Invitation, LARGE, Membership, Proposal};
+use crate::message::{Ack, Body, Ending, Invitation, LARGE, Membership, Proposal, Serials};
 use crate::node::{Node, TERM_OF_GRACE};
 use crate::peers::Life;
 use crate::writes::Moment;
@@ -90,6 +90,11 @@ impl Leader {
         self.epoch.0 + (node.timer.now.patient - self.epoch.1).as_millis() as u64
     }
 
+    /// The most entries that any follower is known to have.
+    pub fn held(&self) -> u64 {
+        self.followers.iter().map(Progress::held).max().unwrap_or_default()
+    }
+
     fn follower(&mut self, copy: CopyId) -> Option<&mut Progress> {
         self.followers.iter_mut().find(|it| it.copy == copy)
     }
@@ -117,7 +122,7 @@ impl Leader {
         &mut self,
         node: &mut Node,
         from: CopyId,
-        oldest_open: u64,
+        serials: Serials,
         proposals: Vec<Proposal>,
     ) {
         if node.open != self.view {
@@ -140,7 +145,7 @@ impl Leader {
             };
             // Our own clients were seen waiting after every number that has been drawn.
             let seen = if from == node.me.copy { self.sequencer.number() } else { seen };
-            match self.sequencer.admit(node, Arrival { id, oldest_open, request, seen, deadline }) {
+            match self.sequencer.admit(node, Arrival { id, serials, request, seen, deadline }) {
                 Admission::Append(arrival) => self.append_request(node, arrival),
                 Admission::Retry(number) => numbers.push((id, number)),
                 Admission::Held => {}
@@ -151,12 +156,9 @@ impl Leader {
         }
     }
 
-    fn append_request(
-        &mut self,
-        node: &mut Node,
-        Arrival { id, oldest_open, request, .. }: Arrival,
-    ) {
-        let size = self.append(node, Content::Request { id, oldest_open, request });
+    fn append_request(&mut self, node: &mut Node, Arrival { id, serials, request, .. }: Arrival) {
+        let size =
+            self.append(node, Content::Request { id, oldest_open: serials.oldest_open, request });
         if let Some(origin) = self.follower(id.copy) {
             origin.awaits = node.history.tip().index();
         }

@@ -203,10 +203,8 @@ impl Replica {
             (Body::Fetch { tip, for_view }, _) => self.serve(from, (tip, news.committed), for_view),
             (Body::Entries(entries), _) => self.take_entries(from.copy, news, entries),
 
-            (Body::Forward { view, oldest_open, proposals }, Role::Leader(it))
-                if view == it.view =>
-            {
-                it.propose(node, from.copy, oldest_open, proposals);
+            (Body::Forward { view, serials, proposals }, Role::Leader(it)) if view == it.view => {
+                it.propose(node, from.copy, serials, proposals);
             }
             (Body::Forward { .. }, Role::Leader(it)) => it.remind(from.copy),
             (Body::Retry { view, numbers }, _) => self.requests.retry(view, &numbers),
@@ -264,6 +262,11 @@ impl Replica {
             Role::Candidate(candidate) => candidate.need(),
             Role::Leader(_) => None,
         }
+    }
+
+    /// A piece of a large message has come from that copy, so the rest is probably on its way.
+    pub fn note_piece(&mut self, now: Now, from: CopyId) {
+        self.fetcher.note_piece(now.local, from);
     }
 
     /// Takes the result of the last [`Effect::Save`].
@@ -498,9 +501,10 @@ impl Replica {
         if node.is_in(moment.view) {
             node.trust = Trust::Strict;
         }
-        let (oldest_open, own) = requests.forward(node, moment);
+        let held = if let Role::Leader(leader) = role { leader.held() } else { u64::MAX };
+        let (serials, own) = requests.forward(node, moment, held);
         if let (Role::Leader(leader), false) = (role, own.is_empty()) {
-            leader.propose(node, node.me.copy, oldest_open, own);
+            leader.propose(node, node.me.copy, serials, own);
         }
     }
 

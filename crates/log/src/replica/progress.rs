@@ -10,9 +10,6 @@ use crate::node::{CYCLE, Node};
 use crate::timer::Repeat;
 use crate::writes::Moment;
 
-/// No more bytes of entries are on their way to one follower, however quick its link.
-const WINDOW: usize = 16 * ROOM;
-
 /// What an entry takes in a message, if its request has gone ahead.
 const HOLLOW: usize = 40;
 
@@ -129,8 +126,10 @@ impl Progress {
         urgency: Urgency,
     ) {
         let timeout = node.peers.timeout(self.copy) + node.saver.allowance();
-        let is_late =
-            self.repeat.as_mut().is_some_and(|it| it.poll(&node.timer, timeout).is_some());
+        let is_late = self
+            .repeat
+            .as_mut()
+            .is_some_and(|it| it.poll_patiently(&node.timer, timeout).is_some());
         let is_idle = node.timer.has_come(self.sent_at.min(self.heard_at) + HEARTBEAT)
             && (self.repeat.is_none() && !self.is_barred
                 || node.timer.has_come(self.sent_at + HEARTBEAT));
@@ -141,15 +140,26 @@ impl Progress {
             self.sent = self.held;
             self.send(node, view, moment, urgency, true);
         } else if self.needs_reminder
-            || has_news && is_due() && node.peers.pace.has_turn(&node.timer, self.copy)
+            || has_news
+                && is_due()
+                && node.peers.pace.has_turn(&node.timer, self.copy, self.unsent(node))
         {
             self.send(node, view, moment, urgency, false);
             while self.member.is_some() && self.has_more(node) {
                 self.send(node, view, moment, urgency, false);
             }
         }
-        self.repeat.as_mut().map(|it| it.poll(&node.timer, timeout));
+        self.repeat.as_mut().map(|it| it.poll_patiently(&node.timer, timeout));
         node.timer.has_come(self.sent_at + HEARTBEAT);
+    }
+
+    /// The bytes of the next entries that it has yet to be sent.
+    fn unsent(&self, node: &Node) -> usize {
+        node.history.after(self.sent).take(ROOM / HOLLOW * 2).map(size_as_sent).sum()
+    }
+
+    pub fn held(&self) -> u64 {
+        self.held
     }
 
     fn takes_entries(&self, node: &Node) -> bool {
@@ -163,7 +173,6 @@ impl Progress {
         self.takes_entries(node)
             && self.sent < node.history.tip().index()
             && node.history.mark_at(self.held).is_some()
-            && in_flight < WINDOW
             && node.peers.pace.has_room(node.timer.now.local, self.copy, in_flight)
     }
 
@@ -201,6 +210,9 @@ impl Progress {
             |it: &Chained| it.entry.map(|_, request| Some((!it.is_large).then(|| request.clone())));
         let mut tell =
             if urgency == Urgency::AtOnce { self.waiting(node) } else { Copies::default() };
+        // A window that is in use must not wait for a disk, and its link must be timed.
+        let is_question =
+            is_question || end > after.index() && node.peers.pace.is_limiting(self.copy);
         if is_question {
             tell.insert(node.me.copy);
         }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use baton_model::{LocalTime, Stamp};
 
 use crate::entry::RequestId;
+use crate::message::Serials;
 use crate::node::Node;
 use crate::{Operation, Register, Request};
 
@@ -24,7 +25,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug)]
 pub(super) struct Arrival {
     pub id: RequestId,
-    pub oldest_open: u64,
+    pub serials: Serials,
     pub request: Arc<Request>,
     pub seen: u64,
     pub deadline: Stamp,
@@ -34,12 +35,42 @@ pub(super) struct Arrival {
 pub(super) struct Sequencer {
     number: u64,
     /// By register.
-    numbers: Vec<u64>,
+    numbers: Vec<Taken>,
     /// The requests that are appended and not yet applied, and their order.
     appended: BTreeSet<RequestId>,
     order: VecDeque<RequestId>,
     /// By number.
     turns: BTreeMap<u64, Turn>,
+}
+
+/// A register's numbers.
+#[derive(Clone, Copy, Debug, Default)]
+struct Taken {
+    highest: u64,
+    /// The newest of the last requests that all came from one life, and the highest number before those.
+    run: Option<(RequestId, u64)>,
+}
+
+impl Arrival {
+    /// Whether its own copy had taken that request when it saw this one's client waiting. That one then needs
+    /// no number, so a burst from one copy is not sent back.
+    fn knows_of(&self, other: RequestId) -> bool {
+        (self.id.copy, self.id.life) == (other.copy, other.life)
+            && other.serial <= self.serials.newest
+    }
+}
+
+impl Taken {
+    /// The number that this request must have seen.
+    fn against(self, arrival: &Arrival) -> u64 {
+        self.run.filter(|it| arrival.knows_of(it.0)).map_or(self.highest, |it| it.1)
+    }
+
+    fn take(&mut self, number: u64, id: RequestId) {
+        let run = self.run.filter(|(last, _)| (last.copy, last.life) == (id.copy, id.life));
+        self.run = Some(run.map_or((id, self.highest), |(last, before)| (last.max(id), before)));
+        self.highest = self.highest.max(number);
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -75,7 +106,7 @@ impl Sequencer {
     }
 
     pub fn admit(&mut self, node: &Node, arrival: Arrival) -> Admission {
-        self.numbers.resize(node.history.state().registers(), 0);
+        self.numbers.resize(node.history.state().registers(), Taken::default());
         let (id, seen, registers) =
             (arrival.id, arrival.seen, registers_of(node, &arrival.request));
         let registers = registers.iter().copied();
@@ -83,13 +114,14 @@ impl Sequencer {
         let number = turn.unwrap_or(self.number + 1);
         self.number = self.number.max(number);
         let rivals = self.turns.range(..number).filter(|it| it.1.is_for_any(registers.clone()));
-        let last_rival = rivals.map(|it| *it.0).next_back();
-        let taken =
-            registers.clone().filter_map(|it| self.numbers.get(it.0 as usize).copied()).max();
+        let has_rival = rivals.clone().next().is_some();
+        let last_rival = rivals.filter(|it| !arrival.knows_of(it.1.id)).map(|it| *it.0).next_back();
+        let taken = registers.clone().filter_map(|it| self.numbers.get(it.0 as usize));
+        let taken = taken.map(|it| it.against(&arrival)).max();
         // A confirmed read replaces nothing, and a merge goes by versions, so those may be as late as they like.
         let is_write = arrival.request.operation.written().is_some();
         let is_overtaken = is_write && taken.max(last_rival) > Some(seen);
-        if !is_overtaken && last_rival.is_none() {
+        if !is_overtaken && !has_rival {
             self.turns.remove(&number);
             return Admission::Append(self.land(node, number, arrival));
         }
@@ -129,7 +161,7 @@ impl Sequencer {
     fn land(&mut self, node: &Node, number: u64, arrival: Arrival) -> Arrival {
         for register in registers_of(node, &arrival.request) {
             if let Some(taken) = self.numbers.get_mut(register.0 as usize) {
-                *taken = number.max(*taken);
+                taken.take(number, arrival.id);
             }
         }
         self.appended.insert(arrival.id);

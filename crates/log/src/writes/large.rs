@@ -51,7 +51,9 @@ pub(super) fn spread(
     holders.insert(node.me.copy);
     let (in_sync, mut chosen) = (node.in_sync(), holders);
     chosen.insert(leader);
-    for copy in node.peers.others().filter(|&it| in_sync.contains(it)) {
+    for copy in
+        node.holder.into_iter().chain(node.peers.others()).filter(|&it| in_sync.contains(it))
+    {
         if !in_sync.is_quorum(node.roster(), chosen) && !node.peers.is_lost(&node.timer, copy) {
             chosen.insert(copy);
         }

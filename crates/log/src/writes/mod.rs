@@ -12,7 +12,7 @@ use baton_model::{Copies, CopyId, LocalTime, Stamp};
 pub(crate) use self::large::Large;
 pub(crate) use self::unsaved::Unsaved;
 use crate::entry::{RequestId, size_of};
-use crate::message::{Body, LARGE, Proposal, ROOM};
+use crate::message::{Body, LARGE, Proposal, ROOM, Serials};
 use crate::node::Node;
 use crate::timer::Repeat;
 use crate::{Effect, Error, LogTime, Operation, Request, Ticket, Verdict, View};
@@ -107,8 +107,17 @@ struct Attempt {
     holders: Copies,
     /// The number that the leader drew for this request.
     own: Option<u64>,
-    is_forwarded: bool,
+    flight: Flight,
     is_in_our_log: bool,
+}
+
+/// A request counts against the window until the leader has appended it, and a follower has that entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Flight {
+    #[default]
+    Waiting,
+    OnItsWay,
+    Arrived,
 }
 
 impl Requests {
@@ -206,20 +215,23 @@ impl Requests {
         doubters.iter().for_each(|copy| node.peers.ask(copy, Body::Ping));
     }
 
-    /// Sends the leader what is due. If that is ourselves, returns it instead, after our oldest open serial.
-    pub fn forward(&mut self, node: &mut Node, moment: Moment) -> (u64, Vec<Proposal>) {
+    /// Sends the leader what is due. If that is ourselves, returns it instead.
+    /// Some follower has so many entries of the view's log as are `held`.
+    pub fn forward(
+        &mut self,
+        node: &mut Node,
+        moment: Moment,
+        held: u64,
+    ) -> (Serials, Vec<Proposal>) {
         let (leader, view) = (moment.view.leader(), moment.view);
         let Some(&oldest_open) = self.open.keys().next() else { return Default::default() };
-        for id in
-            node.history.uncommitted().filter_map(|it| it.entry.id()).filter(|_| node.is_in(view))
-        {
-            if let Some((attempt, repeat)) = self.attempt(id).filter(|it| !it.0.is_in_our_log) {
-                (attempt.is_in_our_log, *repeat) = (true, Repeat::begun(&node.timer));
-            }
+        let serials = Serials { oldest_open, newest: self.serial };
+        if node.is_in(view) {
+            self.find_in_log(node, leader, held);
         }
         let due = self.take_due(node, moment);
         if leader == node.me.copy {
-            return (oldest_open, due.into_iter().map(|it| it.0).collect());
+            return (serials, due.into_iter().map(|it| it.0).collect());
         }
         let mut due = due.into_iter().peekable();
         while due.peek().is_some() {
@@ -228,32 +240,51 @@ impl Requests {
                 proposals.push(proposal);
                 bytes += size;
             }
-            node.peers.ask(leader, Body::Forward { view, oldest_open, proposals });
+            node.peers.ask(leader, Body::Forward { view, serials, proposals });
         }
         Default::default()
     }
 
+    fn find_in_log(&mut self, node: &mut Node, leader: CopyId, held: u64) {
+        for chained in node.history.uncommitted() {
+            let Some((attempt, repeat)) = chained.entry.id().and_then(|id| self.attempt(id)) else {
+                continue;
+            };
+            if !std::mem::replace(&mut attempt.is_in_our_log, true) {
+                *repeat = Repeat::begun(&node.timer);
+            }
+            if chained.mark.index() <= held && attempt.flight == Flight::OnItsWay {
+                attempt.flight = Flight::Arrived;
+                node.peers.pace.note_arrival(
+                    leader,
+                    PROPOSAL_BYTES + if chained.is_large { 0 } else { chained.size },
+                );
+            }
+        }
+    }
+
     /// The proposals that are due, with their sizes, as far as the pace allows.
     fn take_due(&mut self, node: &mut Node, moment: Moment) -> Vec<(Proposal, usize)> {
-        let (leader, mut due) = (moment.view.leader(), Vec::new());
-        if leader != node.me.copy && !node.peers.pace.has_turn(&node.timer, leader) {
+        let (view, leader, mut due) = (moment.view, moment.view.leader(), Vec::new());
+        let [waiting, mut in_flight] = [Flight::Waiting, Flight::OnItsWay].map(|flight| {
+            self.open
+                .values()
+                .filter(|it| it.flight(view) == flight)
+                .fold(Bytes::default(), Bytes::with)
+        });
+        if leader != node.me.copy && !node.peers.pace.has_turn(&node.timer, leader, waiting.all) {
             return due;
         }
-        let mut in_flight = InFlight::default();
-        self.open
-            .values()
-            .filter(|it| it.is_in_flight(moment.view))
-            .for_each(|it| in_flight.add(it));
-        for open in self.open.values_mut().filter(|it| matches!(it.stage, Stage::Proposing(_))) {
-            let is_new = !open.is_in_flight(moment.view);
+        for open in self.open.values_mut() {
+            let is_new = open.flight(view) == Flight::Waiting;
             if is_new
                 && !node.peers.pace.has_room(node.timer.now.local, leader, in_flight.ahead_of(open))
             {
                 continue;
             }
             due.extend(open.propose(node, moment));
-            if is_new && open.is_in_flight(moment.view) {
-                in_flight.add(open);
+            if is_new && open.flight(view) == Flight::OnItsWay {
+                in_flight = in_flight.with(open);
             }
         }
         if !due.is_empty() {
@@ -263,17 +294,17 @@ impl Requests {
     }
 }
 
-/// The bytes of the requests that have been forwarded and are not committed.
+/// The bytes of some requests.
 #[derive(Default)]
-struct InFlight {
+struct Bytes {
     small: usize,
     all: usize,
 }
 
-impl InFlight {
-    fn add(&mut self, open: &Open) {
-        self.all += open.size_as_sent();
-        self.small += if open.size <= SMALL { open.size_as_sent() } else { 0 };
+impl Bytes {
+    fn with(self, open: &Open) -> Self {
+        let size = open.size_as_sent();
+        Self { all: self.all + size, small: self.small + if open.size <= SMALL { size } else { 0 } }
     }
 
     fn ahead_of(&self, open: &Open) -> usize {
@@ -282,8 +313,12 @@ impl InFlight {
 }
 
 impl Open {
-    fn is_in_flight(&self, view: View) -> bool {
-        matches!(&self.stage, Stage::Proposing(it) if it.view == view && it.is_forwarded)
+    fn flight(&self, view: View) -> Flight {
+        match &self.stage {
+            Stage::Proposing(attempt) if attempt.view == view => attempt.flight,
+            Stage::Proposing(_) => Flight::Waiting,
+            Stage::Committed(_) => Flight::Arrived,
+        }
     }
 
     fn size_as_sent(&self) -> usize {
@@ -295,7 +330,9 @@ impl Open {
         if let (Stage::Proposing(attempt), Some(verdict)) =
             (&self.stage, node.history.state().verdict(self.id))
         {
-            node.peers.pace.note_arrival(attempt.view.leader(), self.size_as_sent());
+            if attempt.flight == Flight::OnItsWay {
+                node.peers.pace.note_arrival(attempt.view.leader(), self.size_as_sent());
+            }
             (self.stage, self.repeat) = (Stage::Committed(verdict), Repeat::begun(&node.timer));
         }
         let is_ours = |copy| node.peers.news(copy).open.branch() == self.branch;
@@ -334,15 +371,22 @@ impl Open {
         } else {
             node.peers.timeout(leader)
         };
-        let wait = if attempt.is_in_our_log { timeout + node.saver.allowance() } else { timeout };
-        let sending = self.repeat.poll(&node.timer, wait)?;
         let is_large = self.size > LARGE;
+        let sending = match attempt.is_in_our_log {
+            true => self.repeat.poll_patiently(&node.timer, timeout + node.saver.allowance())?,
+            // Its entry may be waiting for the leader's window.
+            false if node.peers.pace.is_limiting(leader) => {
+                self.repeat.poll(&node.timer, timeout * 2)?
+            }
+            false => self.repeat.poll(&node.timer, timeout)?,
+        };
         if is_large
+            && !attempt.is_in_our_log
             && !large::spread(node, (self.id, &self.request), leader, attempt.holders, sending)
         {
             return None;
         }
-        (self.was_forwarded, attempt.is_forwarded) = (true, true);
+        (self.was_forwarded, attempt.flight) = (true, attempt.flight.max(Flight::OnItsWay));
         // Others may hold a large request already, and every copy of it must be the same.
         if self.size + RECOUNT_BYTES <= LARGE
             && let Operation::Order { terms, .. } = &mut Arc::make_mut(&mut self.request).operation

@@ -68,8 +68,11 @@ impl Link {
         subject: Subject,
         message: &baton_log::Message,
     ) {
-        if self.outbox.has_met(to) {
+        if self.outbox.has_met(to)
+            && !self.reliable.subjects(to.into()).any(|&it| subject.repeats(it))
+        {
             let encode = || postcard::to_stdvec(message).expect("our types encode");
+            self.reliable.cancel(to.into(), |&it| subject.replaces(it));
             self.reliable.send(now, to.into(), subject, encode);
         }
     }

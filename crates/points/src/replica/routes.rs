@@ -6,7 +6,7 @@ use baton_log::{Cell, Change, Operation};
 use baton_model::{CopyId, GatewayId};
 
 use super::reseeds::Reseed;
-use super::{Replica, control, refills, writes};
+use super::{Replica, TICK, control, refills, writes};
 use crate::message::{Condition, Message, Part};
 use crate::registers::{Purpose, Registers};
 use crate::stream::{Delivery, Mark};
@@ -45,6 +45,9 @@ impl Replica {
 
     fn take_from_copy(&mut self, from: CopyId, part: Part) {
         let cx = &mut self.cx;
+        if matches!(&part, Part::Packet(it) if it.is_piece()) {
+            cx.log.note_piece(cx.now, from);
+        }
         match part {
             Part::Log(_) | Part::Packet(_) if !self.start.has_begun() => {}
             Part::Log(message) => self.take_log_message(from, *message),
@@ -121,7 +124,10 @@ impl Replica {
                 survivor.inherit_from_state(settings);
                 self.survivor.refresh(&mut self.cx);
             }
-            Request::MakeRoom(round_trip) => cx.link.note_leases_queue(round_trip),
+            Request::MakeRoom(round_trip) => {
+                cx.link.note_leases_queue(round_trip);
+                cx.log.make_room(cx.now, TICK * 3);
+            }
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
             Request::Refill(from, refill) => refills::take(cx, from, refill),
             Request::Survive { number, reseed } => {

@@ -194,6 +194,16 @@ impl PeerLink {
         self.heard_at
     }
 
+    /// When it was last asked anything.
+    pub fn asked_at(&self) -> Option<LocalTime> {
+        self.asked_at
+    }
+
+    /// The shorter of the last two round trips, or zero.
+    pub fn latest_round_trip(&self) -> Duration {
+        self.latest.map(|(_, [last, before])| last.min(before)).unwrap_or_default()
+    }
+
     /// When the newest sending that it has answered was sent. It heard us at least as lately as that.
     pub fn answered(&self) -> Option<LocalTime> {
         self.answered
@@ -206,8 +216,7 @@ impl PeerLink {
 
     /// The mean round trip, once there has been one. If the last two were both longer, the link has changed.
     pub fn round_trip(&self) -> Option<Duration> {
-        let ((mean, _), (_, [last, before])) = self.estimate.zip(self.latest)?;
-        Some(mean.max(last.min(before)))
+        self.estimate.map(|(mean, _)| mean.max(self.latest_round_trip()))
     }
 
     /// How long to wait for an answer before asking again.
@@ -217,7 +226,7 @@ impl PeerLink {
 
     /// The same for a link that is seldom timed, whose means would remember a stall for seconds.
     pub fn prompt_timeout(&self) -> Duration {
-        let lately = self.latest.map(|(_, [last, before])| last.min(before) * MOST_JITTER);
+        let lately = self.latest.map(|_| self.latest_round_trip() * MOST_JITTER);
         self.timeout().min(lately.unwrap_or(Duration::MAX)).max(LEAST_TIMEOUT)
     }
 

@@ -175,7 +175,12 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// Whether a message on this subject is on its way to a peer.
     pub fn is_sending(&self, to: NodeId, subject: &Subject) -> bool {
-        self.outgoing.get(&to).is_some_and(|outgoing| outgoing.is_sending(subject))
+        self.subjects(to).any(|it| it == subject)
+    }
+
+    /// Those of the messages that are on their way to a peer.
+    pub fn subjects(&self, to: NodeId) -> impl Iterator<Item = &Subject> {
+        self.outgoing.get(&to).into_iter().flat_map(Outgoing::subjects)
     }
 
     /// While it is on its way, how many of its first pieces have arrived. Those are all of full length.

@@ -103,8 +103,8 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.messages.insert(number, message);
     }
 
-    pub fn is_sending(&self, subject: &Subject) -> bool {
-        self.messages.values().any(|message| message.subject == *subject)
+    pub fn subjects(&self) -> impl Iterator<Item = &Subject> {
+        self.messages.values().map(|message| &message.subject)
     }
 
     pub fn first_missing(&self, subject: &Subject) -> Option<u32> {

@@ -229,9 +229,7 @@ fn so_they_are_if_they_come_to_two_copies_at_once() {
     let recipe = story.world.writable_points();
     (0..400).for_each(|_| _ = story.world.write(copy(A), &recipe[100..180]));
     let saved = saved_of(&mut story, 400, 80);
-    baton_known::still_fails("a-burst-outlasts-its-turns", "have failed", || {
-        assert_eq!(saved, 400, "some writes have failed");
-    });
+    assert_eq!(saved, 400, "some writes have failed");
 }
 
 /// No write replaces another here, so each must reach every copy.
