@@ -99,7 +99,7 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     for _ in 0..2 {
         while let Some(effect) = replica.poll_effect() {
             match effect {
-                Effect::Save(save) => replica.handle_saved(now, store.save(&save)),
+                Effect::Save { save, .. } => replica.handle_saved(now, store.save(&save)),
                 Effect::Written(_, written) => is_written = written.is_ok(),
                 _ => {}
             }

@@ -37,6 +37,7 @@ pub(crate) struct DataDir {
     pub epoch_is_condemned: bool,
     pub epoch_in_flight: Option<Epoch>,
     pub points_in_flight: Option<Save>,
+    pub then_send: Option<(NodeId, baton_points::Message)>,
 }
 
 /// One process's open point log.
@@ -59,6 +60,7 @@ impl DataDir {
             epoch_is_condemned: false,
             epoch_in_flight: None,
             points_in_flight: None,
+            then_send: None,
         };
         if let NodeId::Copy(copy) = node {
             Store::init(dir.handle(), line, copy).expect("a new disk works");

@@ -103,6 +103,12 @@ impl Thread {
         self.machine.act(t, now, field, &mut self.outbox);
     }
 
+    /// Whether a save that has succeeded is worth waking it.
+    pub fn awaits_save(&mut self) -> bool {
+        let Machine::Replica { replica, .. } = &mut self.machine else { return true };
+        replica.awaits_save()
+    }
+
     /// How long it may sleep after its last step, on its own clock.
     pub fn sleep(&self) -> Option<Duration> {
         let deadline = match &self.machine {

@@ -28,9 +28,16 @@ pub struct Message {
     pub(crate) route: Route,
     pub(crate) news: News,
     pub(crate) body: Body,
+    #[serde(skip)]
+    pub(crate) is_quiet: bool,
 }
 
 impl Message {
+    /// Whether it may lie unread until its recipient next wakes, or is read from.
+    pub fn is_quiet(&self) -> bool {
+        self.is_quiet
+    }
+
     /// Whether it may replace its recipient's state, and so the numbers of its registers.
     pub fn has_snapshot(&self) -> bool {
         matches!(&self.body, Body::Entries(it) if it.snapshot.is_some())
@@ -149,6 +156,8 @@ pub(crate) struct Append {
     pub moment: Option<(u64, Stamp, u64)>,
     /// Who wants an [`Ack`] at once: the leader, or copies whose clients wait to hear of this commit.
     pub tell: Copies,
+    /// Whether its entries are all committed, and nobody waits for their [`Ack`].
+    pub is_lazy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

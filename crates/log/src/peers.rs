@@ -57,6 +57,7 @@ struct Letter {
     body: Body,
     is_question: bool,
     is_probe: bool,
+    is_quiet: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -159,12 +160,43 @@ impl Peers {
 
     /// Sends something that needs no answer at once.
     pub fn send(&mut self, to: CopyId, body: Body) {
-        self.letters.push(Letter { to, body, is_question: false, is_probe: false });
+        self.letters.push(Letter {
+            to,
+            body,
+            is_question: false,
+            is_probe: false,
+            is_quiet: false,
+        });
+    }
+
+    /// Sends something that is not worth waking its recipient.
+    pub fn post(&mut self, to: CopyId, body: Body) {
+        self.letters.push(Letter { to, body, is_question: false, is_probe: false, is_quiet: true });
+    }
+
+    /// Whether its link is so quick and sound that a datagram costs less than a wake-up, and needs no detour.
+    pub fn is_near(&self, now: LocalTime, copy: CopyId) -> bool {
+        self.pace.round_trip().is_zero()
+            && !self.links.link(copy).is_lossy(now)
+            && !self.is_suspect(now, copy)
+    }
+
+    /// A message that goes straight to its recipient, and neither asks nor answers.
+    pub fn message(&self, now: LocalTime, news: News, body: Body) -> Message {
+        Message {
+            sent: Stamp::new(self.me.boot, now),
+            is_question: false,
+            echo: None,
+            route: Route::Direct,
+            news,
+            body,
+            is_quiet: false,
+        }
     }
 
     /// Sends something that is answered at once, if only by a [`Body::Ping`].
     pub fn ask(&mut self, to: CopyId, body: Body) {
-        self.letters.push(Letter { to, body, is_question: true, is_probe: false });
+        self.letters.push(Letter { to, body, is_question: true, is_probe: false, is_quiet: false });
     }
 
     /// Takes a message. Returns it with its author, unless it is for another copy or makes no sense.
@@ -242,15 +274,8 @@ impl Peers {
             }
         }
         let sent = Stamp::new(self.me.boot, now);
-        let direct = |is_question, body| Message {
-            sent,
-            is_question,
-            echo: None,
-            route: Route::Direct,
-            news,
-            body,
-        };
         for letter in std::mem::take(&mut self.letters) {
+            let Letter { is_question, is_quiet, .. } = letter;
             let detours = self.detours(timer, &letter);
             let is_needless = match letter.is_probe {
                 true => {
@@ -258,7 +283,7 @@ impl Peers {
                 }
                 false => !detours.is_empty() && subject(&letter.body).is_some(),
             };
-            let message = direct(letter.is_question, letter.body);
+            let message = Message { is_question, is_quiet, ..self.message(now, news, letter.body) };
             for through in detours.iter() {
                 let message = Message { route: Route::For(letter.to), ..message.clone() };
                 self.emit(now, through, message, effects);
@@ -273,7 +298,7 @@ impl Peers {
         for copy in self.others() {
             self.peers[copy.index()].asked_through = Copies::default();
             if self.peers[copy.index()].echo.is_some() {
-                self.emit(now, copy, direct(false, Body::Ping), effects);
+                self.emit(now, copy, self.message(now, news, Body::Ping), effects);
             }
             let link = self.links.link(copy);
             timer.has_come(self.next_heartbeat(copy));
@@ -297,7 +322,13 @@ impl Peers {
         probe.take_if(|_| link.late_since().is_none());
         if probe.as_mut().and_then(|it| it.poll(timer, timeout)).is_some() {
             self.peers[to.index()].probes += 1;
-            self.letters.push(Letter { to, body: Body::Ping, is_question: true, is_probe: true });
+            self.letters.push(Letter {
+                to,
+                body: Body::Ping,
+                is_question: true,
+                is_probe: true,
+                is_quiet: false,
+            });
         }
     }
 
@@ -355,7 +386,10 @@ impl Peers {
             peer.silent_since.get_or_insert(now);
             self.links.link_mut(to).note_question(now);
         }
-        effects.push_back(Effect::Send(to, Message { echo: peer.echo.take(), ..message }));
+        // Questions and answers time the link, so neither may lie unread.
+        let is_quiet = message.is_quiet && !message.is_question && peer.echo.is_none();
+        effects
+            .push_back(Effect::Send(to, Message { echo: peer.echo.take(), is_quiet, ..message }));
     }
 }
 

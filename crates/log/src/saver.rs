@@ -37,6 +37,8 @@ pub(crate) struct Saver {
     failed_at: Option<LocalTime>,
     usual_sync: Duration,
     pub wants_probe: bool,
+    /// Whether the result of the save in flight may come late, and so says nothing of the disk.
+    pub is_unawaited: bool,
     /// Whether the file is to be kept when it is next replaced, and whether the save in flight does that.
     sets_aside: (bool, bool),
 }
@@ -53,6 +55,18 @@ impl Saver {
     /// How much of this view's log is on the disk, once our joining is.
     pub fn synced_in(&self, view: View) -> Option<Mark> {
         self.synced.filter(|it| it.label.joined == view).map(|it| it.tip)
+    }
+
+    /// The tip of the save in flight, if that has nothing new but entries.
+    pub fn only_appends(&self) -> Option<Mark> {
+        let (synced, (next, _)) =
+            self.synced.zip(self.in_flight).filter(|_| self.failed_at.is_none())?;
+        (next != synced && next == Contents { tip: next.tip, ..synced }).then_some(next.tip)
+    }
+
+    /// Whether the save in flight will leave nothing to be saved.
+    pub fn is_saving(&self, all: Contents) -> bool {
+        self.in_flight.is_some_and(|it| it.0 == all)
     }
 
     /// How much longer than a round trip an answer may take that waits for a disk like ours.
@@ -107,7 +121,8 @@ impl Saver {
         match result {
             Ok(()) => {
                 self.synced = Some(contents);
-                self.usual_sync = (self.usual_sync * 7 + (now - begun).min(LONGEST_USUAL_SYNC)) / 8;
+                let most = if self.is_unawaited { self.usual_sync } else { LONGEST_USUAL_SYNC };
+                self.usual_sync = (self.usual_sync * 7 + (now - begun).min(most)) / 8;
                 self.failed_at.take().map(|_| Event::DiskRecovered)
             }
             Err(error) => {

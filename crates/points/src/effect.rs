@@ -16,7 +16,12 @@ pub enum Effect {
     },
     /// Pass this to [`Store::save`](crate::Store::save), and its result to
     /// [`Replica::handle_saved`](crate::Replica::handle_saved). No other comes until then.
-    Save(Save),
+    Save {
+        /// What to write.
+        save: Save,
+        /// To be sent if and when that has succeeded, by whoever has synced it.
+        then_send: Option<(NodeId, Message)>,
+    },
     /// Pass this to the side of the copy that drives.
     Notice(Notice),
     /// Answer a write.

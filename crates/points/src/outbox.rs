@@ -107,6 +107,16 @@ impl Outbox {
         *is_urgent = true;
     }
 
+    /// A message of one part, for another thread to send.
+    pub fn address(&self, node: NodeId, part: Part) -> Message {
+        Message {
+            from: self.boot,
+            to: self.mailboxes[self.index(node)].boot,
+            parts: vec![part],
+            is_quiet: false,
+        }
+    }
+
     pub fn poll(&mut self) -> Option<(NodeId, Message)> {
         let mailbox = self.mailboxes.iter_mut().find(|mailbox| !mailbox.parts.is_empty())?;
         let parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);

@@ -17,8 +17,10 @@ impl Path {
             | Output::Gateway(GatewayEffect::SaveFence(_)) => Self::EpochSaveBegun,
             Output::Gateway(GatewayEffect::Ready(_)) => Self::GatewayReady,
             Output::Gateway(GatewayEffect::Log(record)) => return Self::of_record(record),
-            Output::Points(Effect::Save(save)) if save.is_label_only() => Self::LabelSaveBegun,
-            Output::Points(Effect::Save(_)) => Self::PointSaveBegun,
+            Output::Points(Effect::Save { save, .. }) if save.is_label_only() => {
+                Self::LabelSaveBegun
+            }
+            Output::Points(Effect::Save { .. }) => Self::PointSaveBegun,
             Output::Points(Effect::Event(event)) => return Self::of_point_event(event),
             Output::Answer(_, answer) => return Self::of_answer(*answer),
             Output::TokenRefused(why) => Self::of_refusal(*why),

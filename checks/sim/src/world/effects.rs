@@ -115,7 +115,11 @@ impl World {
         };
         match &done {
             Some(Input::PointsSaved(Ok(()))) => {
+                let then_send = host.disk.then_send.take();
                 self.reach(Path::PointsSynced, node);
+                if let Some((to, message)) = then_send {
+                    self.send(at, to, Plane::Points, message, Input::Points);
+                }
             }
             Some(Input::EpochSaved(_)) if matches!(node, NodeId::Gateway(_)) => {
                 self.judge.disk_mended(node);
@@ -261,7 +265,8 @@ impl World {
             Effect::Send { to, message } => {
                 self.send(at, to, Plane::Points, message, Input::Points)
             }
-            Effect::Save(save) => {
+            Effect::Save { save, then_send } => {
+                self.hosts[at].disk.then_send = then_send;
                 let earlier = self.hosts[at].disk.points_in_flight.replace(save);
                 assert!(earlier.is_none(), "a replica began a save before the last had ended");
                 self.begin_sync(at, Plane::Points);

@@ -227,6 +227,9 @@ impl World {
         if matches!(&input, Input::Points(_, message) if message.is_quiet()) {
             return thread.unread.extend((thread.unread.len() < SOCKET_BUFFER).then_some(input));
         }
+        if matches!(input, Input::PointsSaved(Ok(()))) && !thread.awaits_save() {
+            return thread.unread.push(input);
+        }
         thread.inbox.push_back(input);
         if lag.is_zero() {
             self.run_thread(at, plane);

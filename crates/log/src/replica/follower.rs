@@ -56,6 +56,10 @@ struct Following {
     /// The last entry that it has sent without a request that we lack.
     hollow: u64,
     acknowledged: Option<Mark>,
+    /// What the thread that syncs has been given an acknowledgement of.
+    delegated: Option<Mark>,
+    /// Whether nobody waits for our acknowledgement.
+    is_lazy: bool,
     /// Our request for another view.
     petition: Repeat,
     /// Who waits for our word.
@@ -109,6 +113,25 @@ impl Follower {
         let is_theirs = |it: &&mut Chief| (it.life, it.view) == (to, view);
         let chief = self.chief.as_mut().filter(is_theirs);
         chief.map(|chief| chief.trusted_until = node.grace_from_now()).is_some()
+    }
+
+    /// The acknowledgement of the save in flight, if our leader is near and waits for it. We then send none ourselves.
+    pub fn delegate_ack(&mut self, node: &Node) -> Option<(CopyId, Body)> {
+        let Some(Chief { view, office: Office::Leader(following), .. }) = &mut self.chief else {
+            return None;
+        };
+        let is_awaited = !following.is_lazy
+            && node.is_in(*view)
+            && node.peers.is_near(node.now(), view.leader());
+        let tip = node.saver.only_appends().filter(|_| is_awaited)?;
+        following.delegated = Some(tip);
+        let membership = Membership::Joined { held: tip.index(), synced: Some(tip) };
+        Some((view.leader(), Body::Ack(Ack { view: *view, membership })))
+    }
+
+    /// Whether our leader waits to hear from us that we have synced so far.
+    pub fn owes_ack(&self, tip: Mark) -> bool {
+        self.following().is_none_or(|(_, it)| !it.is_lazy && it.delegated != Some(tip))
     }
 
     /// Drops a chief that has restarted, or been superseded.
@@ -281,7 +304,7 @@ impl Following {
     }
 
     fn take_append(&mut self, node: &mut Node, news: News, append: Append) {
-        let Append { view, invitation, after, entries, moment, tell } = append;
+        let Append { view, invitation, after, entries, moment, tell, is_lazy } = append;
         self.invitation = invitation.or(self.invitation);
         self.tell = self.tell.iter().chain(tell.iter()).collect();
         if let Some((number, stamp, time)) = moment.filter(|it| {
@@ -302,6 +325,7 @@ impl Following {
         }
         self.take_run(node, view, run);
         node.learn(news);
+        self.is_lazy = is_lazy && node.history.tip() == node.history.committed();
         self.has_the_bulk |= node.history.contains(news.committed);
         if !node.is_in(view) {
             self.tell.insert(view.leader());
@@ -331,11 +355,11 @@ impl Following {
     }
 
     fn advance(&mut self, node: &mut Node, view: View) {
+        let mut has_news = false;
         let membership = if node.is_in(view) {
             let synced = node.saver.synced_in(view);
-            if std::mem::replace(&mut self.acknowledged, synced) != synced {
-                self.tell.insert(view.leader());
-            }
+            has_news = std::mem::replace(&mut self.acknowledged, synced) != synced
+                && self.delegated != synced;
             Membership::Joined { held: node.history.tip().index(), synced }
         } else if self.start(node).is_some() {
             Membership::Joining
@@ -347,6 +371,11 @@ impl Following {
             }
             Membership::Barred { promised: view, wants_view }
         };
+        if has_news && self.is_lazy && !self.tell.contains(view.leader()) {
+            node.peers.post(view.leader(), Body::Ack(Ack { view, membership }));
+        } else if has_news {
+            self.tell.insert(view.leader());
+        }
         let tell = std::mem::take(&mut self.tell);
         for copy in node.peers.others().filter(|&copy| tell.contains(copy)) {
             let is_leader = copy == view.leader();

@@ -177,6 +177,14 @@ impl Leader {
         node.history.append(Entry { view: self.view, time, content }).size
     }
 
+    /// Whether only our own disk is lacking for the next commit.
+    pub fn awaits_own_disk(&self, node: &Node) -> bool {
+        let ahead =
+            self.followers.iter().filter(|it| it.synced() > Some(node.history.committed().index()));
+        node.in_sync()
+            .is_quorum(node.roster(), ahead.map(|it| it.copy).chain([node.me.copy]).collect())
+    }
+
     /// Commits what a quorum has synced, and opens the view with the first such quorum.
     pub fn count(&mut self, node: &mut Node) {
         let ours = (node.me.copy, node.saver.synced_in(self.view).map(|it| it.index()));
@@ -227,8 +235,11 @@ impl Leader {
         }
         let (eager, moment) = (self.eager(node), self.moment(node));
         for follower in &mut self.followers {
-            let urgency =
-                if eager.contains(follower.copy) { Urgency::AtOnce } else { Urgency::EachCycle };
+            let urgency = match eager.contains(follower.copy) {
+                true => Urgency::AtOnce,
+                false if follower.may_be_lazy(node) => Urgency::OnceCommitted,
+                false => Urgency::EachCycle,
+            };
             follower.advance(node, self.view, moment, urgency);
         }
         None
@@ -250,14 +261,20 @@ impl Leader {
         if node.now() < self.spreads_until {
             return heard.map(|it| it.copy).collect();
         }
-        let is_waiting = |it: &&Progress| it.is_waiting() || node.holder == Some(it.copy);
+        let is_waiting = |it: &&Progress| {
+            it.is_waiting() || node.holder == Some(it.copy) && !it.may_be_lazy(node)
+        };
         let mut eager: Copies = heard.clone().filter(is_waiting).map(|it| it.copy).collect();
         eager.insert(node.me.copy);
         let in_sync = node.in_sync();
         while !in_sync.is_quorum(node.roster(), eager) {
             let rest =
                 heard.clone().filter(|it| !eager.contains(it.copy) && in_sync.contains(it.copy));
-            let Some(best) = rest.min_by_key(|it| Reverse(it.rank())) else { break };
+            let Some(best) =
+                rest.min_by_key(|it| Reverse((it.rank(), node.holder == Some(it.copy))))
+            else {
+                break;
+            };
             eager.insert(best.copy);
         }
         eager

@@ -30,7 +30,7 @@ use crate::fetch::{self, Fetcher, Need};
 use crate::message::{Body, Entries, News, Question};
 use crate::node::Node;
 use crate::peers::{Life, Peers};
-use crate::saver::Saver;
+use crate::saver::{Contents, Saver};
 use crate::survey::Surveys;
 use crate::timer::Timer;
 use crate::writes::{Large, Moment, Requests, Unsaved};
@@ -267,6 +267,34 @@ impl Replica {
     /// A piece of a large message has come from that copy, so the rest is probably on its way.
     pub fn note_piece(&mut self, now: Now, from: CopyId) {
         self.fetcher.note_piece(now.local, from);
+    }
+
+    /// A message to send if and when the last [`Effect::Save`] has succeeded. Whoever has synced it is awake, and
+    /// this replica need not be. If nobody asks for it, it is sent in the usual way.
+    pub fn take_acknowledgement(&mut self) -> Option<(CopyId, Message)> {
+        let (node, Role::Follower(follower)) = (&self.node, &mut self.role) else { return None };
+        follower
+            .delegate_ack(node)
+            .map(|(to, ack)| (to, node.peers.message(node.now(), node.news(), ack)))
+    }
+
+    /// Whether anything waits for the result of the save in flight. If not, a success may be handed in with the next input.
+    pub fn awaits_save(&mut self) -> bool {
+        let node = &self.node;
+        let all = Contents {
+            label: node.label,
+            tip: node.history.tip(),
+            unsaved: self.unsaved.contents().0,
+        };
+        let is_routine = node.saver.only_appends().is_some() && node.saver.is_saving(all);
+        let awaits = !is_routine
+            || match &self.role {
+                Role::Follower(follower) => follower.owes_ack(all.tip),
+                Role::Candidate(_) => true,
+                Role::Leader(leader) => leader.awaits_own_disk(node),
+            };
+        self.node.saver.is_unawaited = !awaits && all.tip == node.history.committed();
+        awaits
     }
 
     /// Takes the result of the last [`Effect::Save`].

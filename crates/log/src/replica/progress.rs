@@ -15,8 +15,19 @@ const HOLLOW: usize = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Urgency {
+    /// A quorum or a client waits for it.
     AtOnce,
+    /// It gets entries once they are committed. Only the holder is woken for them: any other reads them when it is asked for a value.
+    OnceCommitted,
+    /// On a poor link, fewer datagrams matter more.
     EachCycle,
+}
+
+impl Urgency {
+    fn last_due(self, node: &Node) -> u64 {
+        if self == Self::OnceCommitted { node.history.committed() } else { node.history.tip() }
+            .index()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -68,6 +79,10 @@ impl Progress {
 
     pub fn heard_at(&self) -> LocalTime {
         self.heard_at
+    }
+
+    pub fn may_be_lazy(&self, node: &Node) -> bool {
+        self.member.is_some() && self.synced.is_some() && node.peers.is_near(node.now(), self.copy)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -134,8 +149,8 @@ impl Progress {
             && (self.repeat.is_none() && !self.is_barred
                 || node.timer.has_come(self.sent_at + HEARTBEAT));
         let has_news = self.member.is_some()
-            && (self.told < node.history.committed().index() || self.has_more(node));
-        let is_due = || urgency == Urgency::AtOnce || node.timer.has_come(self.sent_at + CYCLE);
+            && (self.told < node.history.committed().index() || self.has_more(node, urgency));
+        let is_due = || urgency != Urgency::EachCycle || node.timer.has_come(self.sent_at + CYCLE);
         if is_late || is_idle {
             self.sent = self.held;
             self.send(node, view, moment, urgency, true);
@@ -145,7 +160,7 @@ impl Progress {
                 && node.peers.pace.has_turn(&node.timer, self.copy, self.unsent(node))
         {
             self.send(node, view, moment, urgency, false);
-            while self.member.is_some() && self.has_more(node) {
+            while self.member.is_some() && self.has_more(node, urgency) {
                 self.send(node, view, moment, urgency, false);
             }
         }
@@ -167,11 +182,11 @@ impl Progress {
     }
 
     /// Whether there are entries to send, and room for them.
-    fn has_more(&self, node: &mut Node) -> bool {
+    fn has_more(&self, node: &mut Node, urgency: Urgency) -> bool {
         let in_flight = node.history.after(self.held).take((self.sent - self.held) as usize);
         let in_flight = in_flight.map(size_as_sent).sum();
         self.takes_entries(node)
-            && self.sent < node.history.tip().index()
+            && self.sent < urgency.last_due(node)
             && node.history.mark_at(self.held).is_some()
             && node.peers.pace.has_room(node.timer.now.local, self.copy, in_flight)
     }
@@ -199,10 +214,12 @@ impl Progress {
             });
             from + sums.take_while(|&sum| sum <= ROOM).count() as u64
         };
-        let from = if reach(self.held) == history.tip().index() { self.held } else { self.sent };
+        let is_lazy = urgency == Urgency::OnceCommitted && !is_question && !self.needs_reminder;
+        let last = if is_lazy { urgency.last_due(node) } else { history.tip().index() };
+        let from = if !is_lazy && reach(self.held) == last { self.held } else { self.sent };
         // One that is further behind than we keep entries, or that cannot join, fetches what it needs.
         let (after, end) = match history.mark_at(from).filter(|_| self.takes_entries(node)) {
-            Some(after) => (after, reach(from)),
+            Some(after) => (after, reach(from).min(last).max(from)),
             None => (history.tip(), history.tip().index()),
         };
         let entries = history.after(after.index()).take((end - after.index()) as usize);
@@ -223,8 +240,14 @@ impl Progress {
             entries: entries.filter_map(hollow).collect(),
             moment: moment.map(|it| (it.number, it.stamp, it.time)),
             tell,
+            is_lazy,
         };
-        if !self.is_barred && (!append.entries.is_empty() || is_question || self.synced.is_none()) {
+        // One that sleeps through a burst would fill its window.
+        let is_quiet = is_lazy && node.holder != Some(self.copy) && reach(self.held) >= end;
+        if !self.is_barred
+            && !is_lazy
+            && (!append.entries.is_empty() || is_question || self.synced.is_none())
+        {
             self.repeat.get_or_insert(Repeat::begun(&node.timer));
         }
         if !append.entries.is_empty() {
@@ -235,6 +258,7 @@ impl Progress {
         node.peers.pace.take_turn(self.sent_at, self.copy);
         match is_question {
             true => node.peers.ask(self.copy, Body::Append(append)),
+            false if is_quiet => node.peers.post(self.copy, Body::Append(append)),
             false => node.peers.send(self.copy, Body::Append(append)),
         }
     }

@@ -1,43 +1,67 @@
-//! The thread that syncs the log, so that a slow disk delays nothing but "saved".
+//! The thread that syncs the point log, so that a slow disk delays nothing but "saved".
+//!
+//! It sends the acknowledgements itself, and wakes the point thread only if that waits for it.
 
 use std::io;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use baton_files::disk::Forgotten;
 use baton_os::threads::{self, Waker};
 use baton_points::{FileDisk, Save, Store};
 
+use crate::transport::Prepared;
+
 /// The point thread's end. One save is in flight at a time.
 pub struct PointLog {
     jobs: SyncSender<Job>,
-    results: Receiver<io::Result<()>>,
+    progress: Arc<Mutex<Progress>>,
     disk_is_old: bool,
 }
 
 struct Job {
     save: Save,
+    acknowledgements: Prepared,
     disk_is_old: bool,
 }
 
+#[derive(Default)]
+struct Progress {
+    result: Option<io::Result<()>>,
+    is_awaited: bool,
+}
+
 impl PointLog {
-    /// Starts the thread, which wakes `waker` after each save.
+    /// Starts the thread, which wakes `waker` after a save that has failed or is awaited.
     pub fn start(
         mut store: Store<FileDisk>,
         old_ceiling: Forgotten,
         waker: Waker,
     ) -> io::Result<Self> {
         let (jobs, to_do) = sync_channel(1);
-        let (done, results) = sync_channel(1);
+        let progress = Arc::<Mutex<Progress>>::default();
+        let theirs = progress.clone();
         threads::spawn("point-log", move || {
-            for Job { save, disk_is_old } in to_do {
+            for Job { save, acknowledgements, disk_is_old } in to_do {
                 if disk_is_old {
                     old_ceiling.wait();
                 }
-                _ = done.send(store.save(&save));
-                waker.wake();
+                let result = store.save(&save);
+                let has_failed = result.is_err();
+                if !has_failed {
+                    acknowledgements.send();
+                }
+                let is_awaited = {
+                    let mut progress = lock(&theirs);
+                    progress.result = Some(result);
+                    progress.is_awaited
+                };
+                if has_failed || is_awaited {
+                    waker.wake();
+                }
             }
         })?;
-        Ok(Self { jobs, results, disk_is_old: false })
+        Ok(Self { jobs, progress, disk_is_old: false })
     }
 
     /// Holds later saves until the old ceiling is gone. One of them will say that the disk is sound
@@ -46,12 +70,24 @@ impl PointLog {
         self.disk_is_old = true;
     }
 
-    pub fn save(&self, save: Save) {
-        let sent = self.jobs.try_send(Job { save, disk_is_old: self.disk_is_old });
+    pub fn save(&self, save: Save, acknowledgements: Prepared) {
+        let sent =
+            self.jobs.try_send(Job { save, acknowledgements, disk_is_old: self.disk_is_old });
         assert!(sent.is_ok(), "the replica waits for each save's result");
     }
 
     pub fn take_result(&self) -> Option<io::Result<()>> {
-        self.results.try_recv().ok()
+        lock(&self.progress).result.take()
     }
+
+    /// Says whether to wake us for the save in flight, and learns whether it is too late for that.
+    pub fn set_awaited(&self, is_awaited: bool) -> bool {
+        let mut progress = lock(&self.progress);
+        progress.is_awaited = is_awaited;
+        is_awaited && progress.result.is_some()
+    }
+}
+
+fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {
+    progress.lock().expect("a panic ends the process")
 }

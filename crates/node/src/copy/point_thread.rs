@@ -98,6 +98,9 @@ impl PointThread {
         self.perform_effects(now);
         self.note_impairment(now);
         self.to_drive.flush();
+        if self.log.set_awaited(self.replica.awaits_save()) {
+            return Duration::ZERO;
+        }
         self.to_drive
             .limit(self.transport.patience(self.clock.now().local, self.replica.deadline()))
     }
@@ -192,10 +195,11 @@ impl PointThread {
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send { to, message } => self.transport.send_points(now.local, to, message),
-                Effect::Save(save) => self.log.save(save),
+                Effect::Save { save, then_send } => {
+                    self.log.save(save, self.transport.prepare(now.local, then_send))
+                }
                 // It matters only to the next cycle, and that one's scan will wake the drive thread.
-                // A setting cannot wait so long: the holder may have to look for earlier writes first.
-                Effect::Notice(notice @ Notice::InTouch) => {
+                Effect::Notice(notice @ (Notice::InTouch | Notice::Settings(_))) => {
                     self.to_drive.post(ToDrive::Notice(notice));
                 }
                 Effect::Notice(notice) => {

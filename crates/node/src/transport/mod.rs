@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
-use self::outlets::Outlets;
+use self::outlets::{Outlets, Route};
 pub use self::payload::{Buckets, Payload, Port, Telemetry};
 use crate::node::{Live, Node};
 
@@ -116,6 +116,22 @@ impl Transport {
             Port::Points => self.send(now, to, payload),
             Port::Quiet => self.post(now, to, payload),
         }
+    }
+
+    /// Seals messages now, for another thread to send later.
+    pub fn prepare(
+        &mut self,
+        now: LocalTime,
+        messages: Option<(NodeId, baton_points::Message)>,
+    ) -> Prepared {
+        messages
+            .into_iter()
+            .for_each(|(to, message)| self.seal(now, to, &Payload::Points(message)));
+        let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
+        let addressed = |Datagram { to, bytes }| {
+            (self.outlets.route(to, address(&self.line, self.plane, to)), bytes)
+        };
+        Prepared { datagrams: datagrams.map(addressed).collect(), traffic: self.traffic.clone() }
     }
 
     fn seal(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
@@ -231,6 +247,18 @@ impl Transport {
 impl AsFd for Transport {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.any_readable.as_fd()
+    }
+}
+
+/// Sealed datagrams, and the means to send them.
+pub struct Prepared {
+    datagrams: Vec<(Route, Vec<u8>)>,
+    traffic: Arc<Traffic>,
+}
+
+impl Prepared {
+    pub fn send(self) {
+        self.datagrams.iter().for_each(|(route, bytes)| route.transmit(bytes, &self.traffic));
     }
 }
 

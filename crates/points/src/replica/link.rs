@@ -61,6 +61,11 @@ impl Link {
         self.outbox.greet(to, part);
     }
 
+    /// See [`Outbox::address`].
+    pub fn address(&self, to: CopyId, part: Part) -> Message {
+        self.outbox.address(to.into(), part)
+    }
+
     pub fn carry(
         &mut self,
         now: LocalTime,

@@ -218,6 +218,11 @@ impl Replica {
         self.cx.log.handle_saved(now, result);
     }
 
+    /// Whether anything waits for the result of the save in flight. If not, a success may be handed in with the next input.
+    pub fn awaits_save(&mut self) -> bool {
+        self.cx.log.awaits_save() || self.cx.standing < Standing::Serving
+    }
+
     /// Call this at the [deadline](Self::deadline). An early call does no harm.
     pub fn handle_timeout(&mut self, now: Now) {
         self.take_input(now);

@@ -215,11 +215,15 @@ impl Replica {
         use baton_log::Effect::*;
         let cx = &mut self.cx;
         match effect {
+            Send(to, message) if message.is_quiet() => cx.link.post(to, Part::Log(message.into())),
             Send(to, message) => cx.link.greet(to, Part::Log(message.into())),
             Carry(to, subject, message) => cx.link.carry(cx.now.local, to, subject, &message),
             Save(save) => {
                 self.disk.begin_save(cx.now.local, log);
-                cx.effects.push(Effect::Save(save));
+                let ack = cx.log.take_acknowledgement();
+                let then_send =
+                    ack.map(|(to, it)| (to.into(), cx.link.address(to, Part::Log(it.into()))));
+                cx.effects.push(Effect::Save { save, then_send });
             }
             Applied(change) => self.apply(change),
             Replaced => self.take_whole_state(),

@@ -4,7 +4,7 @@ use baton_model::{PointId, Reply, Serial};
 use baton_points::{Notice, Request};
 
 use super::clients::*;
-use super::writes::saved_but_shown_nowhere;
+use super::writes::saved_without_a;
 use super::*;
 
 /// Control answers the initial value of these points with 9.
@@ -34,7 +34,7 @@ impl Story {
 
 #[test]
 fn a_refresh_finds_a_pending_write_in_one_round_trip_without_a_disk() {
-    let (mut story, value) = saved_but_shown_nowhere();
+    let (mut story, value) = saved_without_a();
     story.inject_at(&[A, B], Fault::DiskStall);
     let epoch = story.refresh_a();
     story.world.run_for(HOP * 2);
@@ -45,7 +45,7 @@ fn a_refresh_finds_a_pending_write_in_one_round_trip_without_a_disk() {
 
 #[test]
 fn a_copy_that_is_catching_up_does_not_count_toward_a_refresh() {
-    let (mut story, _) = saved_but_shown_nowhere();
+    let (mut story, _) = saved_without_a();
     story.restart_with(B, Damage::Empty);
     let epoch = story.refresh_a();
     story.wait(5_000);

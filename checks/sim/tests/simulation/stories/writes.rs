@@ -135,17 +135,15 @@ fn a_copy_that_hears_its_peers_again_stays_stale_until_it_has_what_it_missed() {
     story.end();
 }
 
-/// C saves a write with B and dies before it tells anyone. Returns the value.
-pub(super) fn saved_but_shown_nowhere() -> (Story, f64) {
+/// C saves a write with B and dies before A has heard of it. Returns the value.
+pub(super) fn saved_without_a() -> (Story, f64) {
     let mut story = Story::serving(small(3));
-    story.part(&[C], &[A]);
-    let call = story.write_at(C);
-    story.the_moment(100, |story| story.status(B).pending == 1);
-    story.cut(&[C], &[B]);
-    assert!(story.await_answer(call).saved().is_some());
+    let deaf = story.cut(&[B, C], &[A]);
+    let value = story.save(C);
     story.kill(&[C]);
-    assert_eq!((story.shown(A).0, story.shown(B).0), (0.0, 0.0));
-    (story, call.value())
+    story.heal(deaf);
+    assert_eq!(story.shown(A).0, 0.0);
+    (story, value)
 }
 
 /// A line that has been saving through A, with the help of B, on disks that take this long. From
