@@ -28,6 +28,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 - [A request that was given up takes effect when its client's path heals](a-held-up-request-lands-when-its-path-heals.md)
 - [The previous release's gateway ran on a disk that this one had written](an-earlier-gateway-ran-on-a-later-disk.md)
+- [Four things that the switch to the log had lost about disks](what-the-log-had-lost-about-disks.md)
 - [A plant that is older than identities took the disk of another such plant](an-old-plant-took-another-old-plants-disk.md)
 - [A backup held half of a batch](a-backup-held-half-a-batch.md)
 - [A copy's files from a backup pass for its own disk](a-copys-backup-passes-for-its-disk.md)

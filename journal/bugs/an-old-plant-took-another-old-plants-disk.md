@@ -1,5 +1,7 @@
 # A plant that is older than identities took the disk of another such plant
 
+*Closed by [the migration](../decisions/migrating-old-plants.md#another-plants-disk), which replaced all of this but the first rule.*
+
 **Showed.** Two plants of the same names were both made before lines had [an identity](an-earlier-plants-disk-replaced-saved-values.md). A node of one ran on a disk of the other, at any time after the upgrade.
 
 **Cause.** Such a line had no identity, so its nodes went on writing disks that named none, and accepting any that did not.

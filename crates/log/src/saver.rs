@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use crate::history::{History, SPARE_BYTES};
+use crate::entry::size_of;
+use crate::history::History;
 use crate::store::Label;
 use crate::timer::Timer;
 use crate::{Event, Mark, Merge, Save, View};
 
 /// The file is rewritten when it has grown about so many times.
 const GROWTH: usize = 8;
+/// A smaller state counts as this large, so that its file is not rewritten all the time.
+const LEAST_WEIGHT: usize = 2 << 10;
 /// What a frame adds to its entries, roughly.
 const FRAME_BYTES: usize = 50;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -94,15 +97,17 @@ impl Saver {
             return None;
         }
         (self.in_flight, self.wants_probe) = (Some((contents, timer.now.local)), false);
-        let most = (history.state().weight() + SPARE_BYTES) * GROWTH;
+        let most = history.state().weight().max(LEAST_WEIGHT) * GROWTH;
         let appended = self.appended.filter(|&bytes| bytes < most);
         let unchanged = history.take_unchanged().filter(|_| appended.is_some());
         let after = unchanged.and_then(|it| history.mark_at(it)).unwrap_or(history.committed());
         let entries = history.after(after.index());
-        let bytes = FRAME_BYTES + entries.clone().map(|it| it.size).sum::<usize>();
-        self.appended = Some(unchanged.and(appended).map_or(0, |before| before + bytes));
         let has_unsaved =
             unchanged.is_some() && self.synced.is_some_and(|it| it.unsaved == changes);
+        let unsaved = (!has_unsaved).then(|| unsaved.to_vec());
+        let bytes =
+            FRAME_BYTES + size_of(&unsaved) + entries.clone().map(|it| it.size).sum::<usize>();
+        self.appended = Some(unchanged.and(appended).map_or(0, |before| before + bytes));
         self.sets_aside = (false, self.sets_aside.0);
         Some(Save {
             sets_aside: self.sets_aside.1,
@@ -112,7 +117,7 @@ impl Saver {
             entries: entries.map(|it| it.entry.clone()).collect(),
             committed: history.committed().index(),
             open,
-            unsaved: (!has_unsaved).then(|| unsaved.to_vec()),
+            unsaved,
         })
     }
 

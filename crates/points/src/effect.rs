@@ -43,7 +43,7 @@ pub enum Event {
     DiskRecovered,
     /// This copy has become Provisional or Serving, and so may vote and drive.
     CaughtUp(Basis),
-    /// The line was reseeded without this copy, which has dropped its values and is catching up.
+    /// The line was reseeded or started provisionally without this copy, which has set its log aside and is catching up.
     MissedReseed,
     /// It has the sensors too, and so answers clients.
     Opened,

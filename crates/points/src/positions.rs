@@ -1,18 +1,52 @@
 //! How far a gateway knows each copy's log to have come, so that an old image of a disk is found out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{Copies, CopyId, Epoch, LocalTime, SanityLimit};
 
-use crate::{Landmarks, Position};
+use crate::{Landmarks, Position, View};
 
 /// A busy line's positions move at every scan, so each is saved only this often. An image that was
 /// taken this soon before a blackout can pass for the disk itself.
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 
-/// Raises each of `ours` to what another node remembers.
-pub(crate) fn remember(ours: &mut [Position], theirs: &[Position]) {
-    ours.iter_mut().zip(theirs).for_each(|(ours, &theirs)| *ours = theirs.max(*ours));
+/// A copy's word must have stood for longer than any message is delayed in practice.
+const SETTLES_AFTER: Duration = Duration::from_secs(2);
+/// It repeats its word every second.
+const WORD_LASTS: Duration = Duration::from_millis(1_500);
+
+/// The view that each running copy says it has joined. Otherwise positions only rise, and a false one would make its
+/// copy's disk look old at every start.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OwnWords(BTreeMap<CopyId, Word>);
+
+#[derive(Clone, Copy, Debug)]
+struct Word {
+    view: View,
+    first: LocalTime,
+    last: LocalTime,
+}
+
+impl OwnWords {
+    /// A copy has told us the positions that it remembers, its own among them.
+    pub fn note(&mut self, now: LocalTime, from: CopyId, its: &[Position], is_caught_up: bool) {
+        let before = self.0.remove(&from).filter(|it| now - it.last < WORD_LASTS);
+        if let Some(&Position { view, .. }) = its.get(from.index()).filter(|_| is_caught_up) {
+            let first = before.filter(|it| it.view == view).map_or(now, |it| it.first);
+            self.0.insert(from, Word { view, first, last: now });
+        }
+    }
+
+    /// Raises each of `ours` to what another node remembers, but keeps none that its copy denies.
+    pub fn remember(&self, now: LocalTime, ours: &mut [Position], theirs: &[Position]) {
+        let stands = |it: &&Word| it.last - it.first >= SETTLES_AFTER && now - it.last < WORD_LASTS;
+        for ((ours, &theirs), copy) in ours.iter_mut().zip(theirs).zip(0..) {
+            let word = self.0.get(&CopyId(copy)).filter(stands);
+            let is_possible = |it: &Position| word.is_none_or(|word| it.view <= word.view);
+            *ours = [*ours, theirs].into_iter().filter(is_possible).max().unwrap_or(*ours);
+        }
+    }
 }
 
 /// What a gateway knows of the copies' logs.
@@ -34,6 +68,9 @@ pub(crate) struct Positions {
     saved: Vec<(Position, LocalTime)>,
     /// Whether something other than a position has changed, which is rare and is saved at once.
     has_news: bool,
+    pub own_words: OwnWords,
+    /// Where each was before its last provisional view. That view outranks it, though it may rest on an older disk.
+    outranked: Vec<Position>,
     landmark_limit: SanityLimit,
 }
 
@@ -45,6 +82,8 @@ impl Positions {
             known,
             saved: vec![Default::default(); copies],
             has_news: false,
+            outranked: vec![Position::default(); copies],
+            own_words: OwnWords::default(),
             landmark_limit: SanityLimit::new(Epoch::NONE, LocalTime::default()),
         }
     }
@@ -60,8 +99,20 @@ impl Positions {
         self.known.landmarks = saved.landmarks;
     }
 
-    pub fn hear(&mut self, positions: &[Position]) {
-        remember(&mut self.known.each, positions);
+    pub fn hear(&mut self, now: LocalTime, positions: &[Position]) {
+        for ((ours, theirs), outranked) in
+            self.known.each.iter().zip(positions).zip(&mut self.outranked)
+        {
+            if theirs.view.is_provisional() && theirs.view.branch() > ours.view.branch() {
+                *outranked = *ours;
+            }
+        }
+        self.own_words.remember(now, &mut self.known.each, positions);
+    }
+
+    /// What a copy must hear too, if it began provisionally without us.
+    pub fn outranked(&self, copy: CopyId) -> Option<&Vec<Position>> {
+        Some(&self.outranked).filter(|it| it[copy.index()] != Position::default())
     }
 
     pub fn hear_landmarks(&mut self, now: LocalTime, theirs: Landmarks) {
@@ -93,15 +144,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_false_position_is_forgotten_once_its_copy_has_long_said_otherwise() {
+        let mut positions = Positions::new(1);
+        let at = |s| LocalTime::default() + Duration::from_secs(s);
+        let [truth, later, lie] =
+            [8, 16, 1 << 61].map(|it| [Position { view: View(it), index: 1 }]);
+        for (s, expected) in (0..).zip([lie, lie, truth, truth]) {
+            positions.own_words.note(at(s), CopyId(0), &truth, true);
+            positions.hear(at(s), &truth);
+            positions.hear(at(s), &lie);
+            assert_eq!(positions.known().each, expected, "after {s} s");
+        }
+        positions.hear(at(5), &later);
+        assert_eq!(positions.known().each, later, "hearsay counts again once the copy is silent");
+    }
+
+    #[test]
     fn each_copys_first_move_is_saved_at_once_and_its_next_waits() {
         let (mut positions, start) = (Positions::new(2), LocalTime::default());
         assert_eq!(positions.poll_save(start), None);
         let at = |each: [u64; 2]| each.map(|index| Position { index, ..Position::default() });
         for moved in [[1, 0], [1, 1]].map(at) {
-            positions.hear(&moved);
+            positions.hear(start, &moved);
             assert_eq!(positions.poll_save(start).unwrap().each, moved);
         }
-        positions.hear(&at([2, 0]));
+        positions.hear(start, &at([2, 0]));
         assert_eq!(positions.poll_save(start + SAVE_EVERY / 2), None);
         assert_eq!(positions.poll_save(start + SAVE_EVERY).unwrap().each, at([2, 1]));
     }

@@ -129,7 +129,8 @@ impl Publisher {
         for part in message.parts {
             match part {
                 Part::Report { remembered, era, wants_answer, is_caught_up, landmarks } => {
-                    self.positions.hear(&remembered);
+                    self.positions.own_words.note(now.local, copy, &remembered, is_caught_up);
+                    self.positions.hear(now.local, &remembered);
                     self.positions.hear_landmarks(now.local, landmarks);
                     introduce |= landmarks.join(self.positions.known().landmarks) != landmarks;
                     // A report to an earlier life of ours may be older than what that life knew.
@@ -162,8 +163,10 @@ impl Publisher {
 
     fn introduce(&mut self, to: CopyId) {
         let KnownPositions { each, witnessed, landmarks } = self.positions.known();
-        let (positions, vouches) = (each.clone(), witnessed.contains(to));
-        self.outbox.greet(to, Part::Remembered { positions, vouches, landmarks: *landmarks });
+        for positions in self.positions.outranked(to).into_iter().chain([each]).cloned() {
+            let (vouches, landmarks) = (witnessed.contains(to), *landmarks);
+            self.outbox.greet(to, Part::Remembered { positions, vouches, landmarks });
+        }
         self.outbox.greet(to, Part::Newest { stream: self.stream, mark: self.newest });
     }
 }

@@ -64,9 +64,6 @@ pub enum Waiting {
     /// Every copy has answered, but these have lost data and too few have not. Only a token that
     /// allows reseeding gets the line going again.
     Reseed(Vec<CopyId>),
-    /// Its disk names no plant, and calls values saved that no other copy holds. It is another plant's or
-    /// has missed a reseed, or another copy's is old. To empty the wrong one ends the wait.
-    Disputed,
     /// Every copy has answered, and they have yet to elect a leader.
     Election,
     /// Its own disk has yet to sync what it fetched.

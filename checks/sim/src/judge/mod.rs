@@ -181,6 +181,13 @@ impl Judge {
         rests_on_old_disk && self.leave_assumptions(t)
     }
 
+    /// Such a view gives up what an unnoticed old disk lacks, even before any copy says that it is Provisional.
+    pub fn provisional_view_opened(&mut self, t: Time) {
+        if self.has_a_copy_with_an_old_disk() {
+            self.misled_since = self.misled_since.min(t);
+        }
+    }
+
     /// Whether there is one that the gateways' disks do not show to be old.
     pub fn has_a_copy_with_an_old_disk(&self) -> bool {
         let is_old = |(node, damage)| matches!((node, damage), (&NodeId::Copy(_), &Damage::Old));

@@ -280,6 +280,9 @@ impl World {
                 self.enqueue(at, Plane::Lease, Input::Notice(notice));
             }
             Effect::Event(event) => {
+                if matches!(event, baton_points::Event::Leading(view) if view.is_provisional()) {
+                    self.judge.provisional_view_opened(self.now);
+                }
                 trace!(self, Story, Some(node), "{event:?}");
                 if event == baton_points::Event::Opened {
                     self.see_points_standing(at);

@@ -162,10 +162,10 @@ fn outcome(summary: &Summary) -> String {
         return "The line has gone on without the old disks. Their copies will catch up from the others.".into();
     }
     format!(
-        "Every copy will begin with {} ({} from a survivor) and {}, and without {}.",
+        "Every copy will begin with {} ({} from a survivor) and {}. Failed writes that are left out: {}.",
         count(summary.values, "value", "values"),
         summary.unsaved_values,
         count(summary.actions, "action", "actions"),
-        count(summary.failed_writes, "failed write", "failed writes"),
+        summary.failed_writes,
     )
 }

@@ -8,6 +8,7 @@ use baton_wire::PublicKeys;
 use crate::harness::{Plant, Site, copy_tree};
 
 const LINE: &str = "plant/lines/bar";
+const TRIPPED: f64 = 5.0;
 const NODES: [&str; 4] = ["a", "b", "c", "g1"];
 
 fn written_by(release: &str) -> PathBuf {
@@ -61,7 +62,7 @@ fn a_plant_of_each_earlier_release_runs_once_it_is_migrated_and_takes_its_old_ba
         site.fails("act T-P 1 --duration-ms 200 --id before-the-reseed", "different action");
         site.ok("set T-BEFORE=12");
         assert_eq!(site.value("T-BEFORE"), 12.0);
-        site.ok(&format!("restore {} --yes", written_by(release).join("backup.json").display()));
+        site.ok(&format!("restore {}", written_by(release).join("backup.json").display()));
         assert_eq!(site.value("T-BEFORE"), 11.0);
     }
 }
@@ -72,7 +73,10 @@ fn a_lock_out_outlasts_the_migration_and_a_survivors_start_starts_nothing() {
     crate::harness::eventually(|| {
         (site.value("T-M2.CMD") == 0.0).then_some(()).ok_or("it runs".into())
     });
-    assert_eq!(["T-M1.TRIP", "T-M1", "T-M2"].map(|name| site.value(name)), [1.0, 0.0, 0.0]);
+    assert_eq!(
+        ["T-M1.TRIP", "T-M1.STATE", "T-M2.STATE"].map(|name| site.value(name)),
+        [1.0, TRIPPED, TRIPPED]
+    );
 }
 
 #[test]

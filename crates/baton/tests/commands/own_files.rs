@@ -231,9 +231,7 @@ fn two_plants_that_were_made_without_an_identity_refuse_each_others_disks() {
     let another_plants = Line::load(site.path(&format!("{LINE}/line.toml"))).unwrap();
     let data = site.path(&format!("{LINE}/c/data"));
     DataDir::mark_as_member(&data, &another_plants, CopyId(2).into()).unwrap();
-    baton_known::still_fails("old-plants-have-no-identity", "it runs", || {
-        assert_refused(&site, "c", "of another plant");
-    });
+    assert_refused(&site, "c", "of another plant");
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //! That is what makes joining a view atomic.
 
 #[cfg(test)]
+mod format_tests;
+#[cfg(test)]
 mod provenance_tests;
 #[cfg(test)]
 mod tests;

@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
-use baton_model::{LocalTime, Roster};
+use baton_model::{CopyId, LocalTime, Roster};
 
 use super::context::Context;
-use crate::positions::remember;
+use crate::positions::OwnWords;
 use crate::{Event, Loss, Notice, Position, Recovered, View};
 
 /// A save that has taken so long has left too little time for a write that waits for it.
@@ -41,6 +41,7 @@ pub(super) struct OwnDisk {
     first_view: Option<View>,
     /// By copy.
     remembered: Vec<Position>,
+    own_words: OwnWords,
 }
 
 impl Contents {
@@ -59,6 +60,7 @@ impl OwnDisk {
             error: None,
             found: recovered.loss().is_none().then(|| recovered.position()),
             first_view: None,
+            own_words: OwnWords::default(),
             remembered: vec![Position::default(); roster.copies.into()],
         }
     }
@@ -131,13 +133,24 @@ impl OwnDisk {
             // An entry that is not committed may yet be dropped.
             let index = tip.index.min(log.committed.index);
             let ours = &mut self.remembered[cx.me.index()];
-            *ours = Position { view: self.synced.joined, index }.max(*ours);
+            let present = Position { view: self.synced.joined, index };
+            *ours = if ours.view == present.view { present.max(*ours) } else { present };
         }
+    }
+
+    pub fn note_own_word(
+        &mut self,
+        now: LocalTime,
+        from: CopyId,
+        its: &[Position],
+        is_caught_up: bool,
+    ) {
+        self.own_words.note(now, from, its, is_caught_up);
     }
 
     /// Takes the positions that another node remembers. Returns whether they show our disk to have been old.
     pub fn remember(&mut self, cx: &mut Context, theirs: &[Position]) -> bool {
-        remember(&mut self.remembered, theirs);
+        self.own_words.remember(cx.now.local, &mut self.remembered, theirs);
         let first_view = cx.log.status().first_view;
         let earlier =
             theirs.get(cx.me.index()).filter(|it| first_view.is_none_or(|first| it.view < first));

@@ -11,6 +11,7 @@
 //! | [`streams`], [`eras`] | measured and computed values |
 //! | [`start`], [`opening`] | how far a start has come |
 //! | [`disk`], [`reports`] | our saves, and what the other nodes remember of them |
+//! | [`salvage`] | saved values that a provisional start gave up |
 //! | [`survivor`], [`reseeds`], [`refills`] | what a token allows, and what follows from it |
 //! | [`link`], [`peers`] | the way to the others, and what they say of themselves |
 
@@ -32,6 +33,7 @@ mod refills;
 mod reports;
 mod reseeds;
 mod routes;
+mod salvage;
 mod shown;
 mod start;
 mod streams;
@@ -56,6 +58,7 @@ use self::halts::Halts;
 use self::opening::Opening;
 use self::reports::Reports;
 use self::reseeds::Reseed;
+use self::salvage::Salvage;
 use self::shown::Shown;
 use self::start::Start;
 use self::streams::Streams;
@@ -87,6 +90,7 @@ pub struct Replica {
     reports: Reports,
     survivor: Survivor,
     reseed: Reseed,
+    salvage: Salvage,
     /// The save after which readers have all that was committed when we joined.
     catching_up_to: Option<SaveNumber>,
     /// What we last told our peers.
@@ -119,6 +123,7 @@ impl Replica {
             reports: Reports::new(cx.roster(), now.local),
             survivor: Survivor::default(),
             reseed: Reseed::default(),
+            salvage: Salvage::default(),
             catching_up_to: None,
             condition: Condition { has_lost_data: loss.is_some(), ..Condition::default() },
             ticks: 0,

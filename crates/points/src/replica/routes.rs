@@ -58,6 +58,12 @@ impl Replica {
             },
             Part::Heartbeat { condition, remembered } => {
                 cx.peers.note_condition(from, condition);
+                self.disk.note_own_word(
+                    cx.now.local,
+                    from,
+                    &remembered,
+                    condition.standing > Standing::CatchingUp,
+                );
                 self.remember(&remembered);
             }
             Part::Receipt { stream, receipt } => {
@@ -75,6 +81,9 @@ impl Replica {
     fn take_log_message(&mut self, from: CopyId, message: baton_log::Message) {
         let cx = &mut self.cx;
         let has_snapshot = message.has_snapshot();
+        if has_snapshot {
+            self.salvage.note_values(cx);
+        }
         cx.log.handle_message(cx.now, from, message);
         if has_snapshot {
             self.renumber();
@@ -102,9 +111,11 @@ impl Replica {
 
     /// Serving does not rest on our own disk, but Provisional does.
     fn remember(&mut self, positions: &[crate::Position]) {
-        if self.disk.remember(&mut self.cx, positions) && self.cx.standing == Standing::Provisional
-        {
-            self.fall();
+        if self.disk.remember(&mut self.cx, positions) {
+            self.start.note_old_disk();
+            if self.cx.standing == Standing::Provisional {
+                self.fall();
+            }
         }
     }
 
@@ -201,6 +212,7 @@ impl Replica {
             effects.into_iter().for_each(|effect| self.perform(effect, &log));
             self.disk.advance(&self.cx, &log);
             self.freshness.advance(&self.cx, &log);
+            self.salvage.advance(&mut self.cx);
             self.advance_start(&log);
             if !self.cx.log.has_input() {
                 break;
@@ -253,6 +265,7 @@ impl Replica {
             baton_log::Event::Ended(view) => Event::Resigned(view),
             baton_log::Event::Serving => return,
             baton_log::Event::Forked => {
+                self.salvage.note_fork();
                 self.fall();
                 Event::MissedReseed
             }
@@ -328,7 +341,7 @@ impl Replica {
 /// Starting.
 impl Replica {
     fn advance_start(&mut self, log: &baton_log::Status) {
-        let has_joined = log.is_serving && self.disk.has_joined();
+        let has_joined = log.is_serving && self.disk.has_joined() && self.salvage.is_done();
         if self.cx.standing < Standing::Serving && has_joined {
             let save =
                 *self.catching_up_to.get_or_insert(self.shown.last_save().unwrap_or_default());

@@ -19,6 +19,8 @@ const ELECTION_ROUND_TRIPS: u32 = 25;
 pub(super) struct Start {
     has_begun: bool,
     has_said_held_up: bool,
+    /// A provisional view may rest on our disk, so we then wait until every copy has joined.
+    was_disk_old: bool,
     pub would_guess: bool,
     /// Whether we have let our log trust the disks.
     is_relaxed: bool,
@@ -29,6 +31,10 @@ pub(super) struct Start {
 impl Start {
     pub fn new(joined: View) -> Self {
         Self { reseed: joined.reseed(), ..Self::default() }
+    }
+
+    pub fn note_old_disk(&mut self) {
+        self.was_disk_old = true;
     }
 
     /// Whether our log may speak with the others.
@@ -101,7 +107,8 @@ impl Start {
             Some(Basis::ColdStart)
         } else {
             let has_waited = cx.uptime() >= cx.line.timing.lease;
-            (has_waited && absent(cx).next().is_some()).then_some(Basis::BareMajority)
+            (has_waited && !self.was_disk_old && absent(cx).next().is_some())
+                .then_some(Basis::BareMajority)
         }
     }
 

@@ -136,23 +136,23 @@ fn by_default_an_old_disk_that_is_found_late_has_shown_nothing() {
 #[test]
 fn an_acknowledgement_stops_counting_when_its_sender_restarts() {
     let mut story = Story::serving(small(5));
-    // B acknowledges a write that reaches no other copy.
-    let call = story.write_at(A);
-    story.part(&[A], &[D, E]);
-    assert_eq!(story.until(Path::PointSaveBegun), A);
-    story.part(&[A], &[C]);
+    // B acknowledges a write of the leader's that reaches no other copy.
+    assert_eq!(story.status(E).leader, Some(copy(E)));
+    story.part(&[E], &[A, C, D]);
+    let call = story.write_at(E);
+    story.the_moment(100, |story| story.status(B).pending == 1);
     story.wait(10);
     assert_eq!((story.status(B).pending, story.status(C).pending), (1, 0));
 
-    // B loses its disk and recovers without the write, and A does not hear of it.
-    story.part(&[A], &[B]);
+    // B loses its disk and recovers without the write, and E does not hear of it.
+    story.part(&[E], &[B]);
     story.restart_with(B, Damage::Empty);
     story.expect(B, Standing::Serving);
     assert_eq!(story.status(B).pending, 0);
 
-    // C's acknowledgement would be the third, but it tells of the restart.
+    // C's acknowledgement would be the third, but the restart has ended E's view.
     story.reconnect();
-    story.part(&[A, C], &[B, D, E]);
+    story.part(&[E, C], &[A, B, D]);
     assert_eq!(story.await_answer(call), Answer::Failed(Error::NoMajority));
 
     story.end();
@@ -161,14 +161,15 @@ fn an_acknowledgement_stops_counting_when_its_sender_restarts() {
 #[test]
 fn a_snapshot_stops_counting_when_another_copy_restarts() {
     let mut story = Story::serving(Setup { restart: Restart::Strict, ..small(3) });
-    // C starts, and merges A's snapshot.
-    story.part(&[C], &[B]);
+    // C starts, and hears from A alone.
+    story.part(&[A, C], &[B]);
     story.kill(&[C]);
     story.start(&[C]);
     assert_eq!(story.expect_stuck(C), Waiting::Copies(ids(&[B])));
 
-    // B's snapshot would be the last that C needs, but neither has the write.
-    story.part(&[C], &[A]);
+    // B's word would be the last that C needs, but neither has the write.
+    story.reconnect();
+    story.part(&[C], &[A, B]);
     let value = story.save(A);
     story.reconnect();
     story.part(&[A], &[B, C]);

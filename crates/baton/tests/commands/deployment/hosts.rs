@@ -98,9 +98,12 @@ impl Hosts {
             ["systemctl", "enable", "--now", unit] | ["systemctl", "start", unit] => {
                 self.start(root, unit);
             }
-            ["systemctl", "restart", unit] => {
+            ["systemctl", "stop", unit] => {
                 let mut service = self.services.remove(unit).unwrap();
                 assert!(service.process.stop(Signal::SIGTERM).success());
+            }
+            ["systemctl", "restart", unit] => {
+                self.run_on(root, &["systemctl", "stop", unit]);
                 self.start(root, unit);
             }
             _ => panic!("the test's hosts cannot run {command:?}"),

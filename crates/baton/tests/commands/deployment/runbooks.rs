@@ -50,6 +50,14 @@ fn an_upgrade_restarts_every_node_and_never_reaches_the_safe_state() {
     assert_recovered(hosts);
 }
 
+/// `old_plants.rs` migrates gathered disks that do need it.
+#[test]
+fn a_line_that_needs_no_migration_is_unharmed_by_the_steps_of_one() {
+    let mut hosts = Hosts::deployed();
+    hosts.follow(runbook!("migrate"));
+    assert_recovered(hosts);
+}
+
 fn lose_the_majority(disks_too: bool) {
     let (opening, endings) = runbook!("lost-majority").split_once("## When the copies").unwrap();
     let (with_disks, without) = endings.split_once("## When their disks").unwrap();

@@ -4,12 +4,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use baton_admin::client::CopyClient;
-use baton_admin::manifest::Process;
+use baton_admin::manifest::{Process, ProcessId};
 use baton_admin::supervisor::Supervisor;
 use baton_audit::{LogEvent, LogRecord};
 use baton_lab::load::{Fate, Load, Workload};
 
-use super::{SMALL, Site, block_on, eventually, files_under, id, text};
+use super::{SMALL, Site, block_on, eventually, files_under, text};
 
 /// A running plant whose processes the test starts and stops. Names mean nodes of its first line.
 pub struct Plant {
@@ -52,8 +52,13 @@ impl Plant {
         Self { supervisor, site }
     }
 
+    /// A node of the first line.
+    fn id(&self, node: &str) -> ProcessId {
+        ProcessId::new(self.supervisor.manifest().lines()[0], node)
+    }
+
     pub fn process(&self, node: &str) -> &Process {
-        self.supervisor.manifest().process(&id(node)).unwrap()
+        self.supervisor.manifest().process(&self.id(node)).unwrap()
     }
 
     pub fn client(&self, copy: &str) -> CopyClient {
@@ -74,17 +79,17 @@ impl Plant {
     }
 
     pub fn kill(&self, nodes: &[&str]) {
-        nodes.iter().for_each(|node| self.supervisor.kill(&id(node)).unwrap());
+        nodes.iter().for_each(|node| self.supervisor.kill(&self.id(node)).unwrap());
     }
 
     pub fn restart(&self, nodes: &[&str]) {
-        nodes.iter().for_each(|node| self.supervisor.restart(&id(node)).unwrap());
+        nodes.iter().for_each(|node| self.supervisor.restart(&self.id(node)).unwrap());
     }
 
     /// Returns once the node has stopped. On a busy host its threads run on for a moment after the signal.
     pub fn freeze(&self, node: &str) {
-        self.supervisor.pause(&id(node)).unwrap();
-        let stat = format!("/proc/{}/stat", self.supervisor.pid(&id(node)).unwrap());
+        self.supervisor.pause(&self.id(node)).unwrap();
+        let stat = format!("/proc/{}/stat", self.supervisor.pid(&self.id(node)).unwrap());
         let is_running = |stat: String| !stat.contains(") T ") && !stat.contains(") Z ");
         while fs::read_to_string(&stat).is_ok_and(is_running) {
             thread::sleep(Duration::from_millis(1));

@@ -63,8 +63,7 @@ impl PointThread {
             keys: self.transport.editions(),
             waiting: Vec::new(),
             adapters: self.adapters.statuses(now.local),
-            lost_disk: points.loss.is_some()
-                || points.waiting == Some(baton_points::Waiting::Disputed),
+            lost_disk: points.loss.is_some(),
             peers: Vec::new(),
             networks: Vec::new(),
             gateways: Vec::new(),

@@ -34,9 +34,6 @@ pub fn all(
             "give it their line.toml and programs, and restart it; to change the logic, restart every node with the new file",
         )];
     }
-    if points.waiting == Some(Waiting::Disputed) {
-        return vec![for_disputed_disk()];
-    }
     let stuck =
         drive.is_stuck.then(|| wait("its drive thread is not running", "restart this copy"));
     let disk = for_disk(points);
@@ -250,21 +247,12 @@ fn for_points(
             ),
             reseed(status, lease),
         ),
-        Waiting::Disputed => for_disputed_disk(),
         Waiting::Election => wait(
             "the copies have yet to elect a leader for their log",
             "if this lasts, check the other copies' disks and links",
         ),
         Waiting::Disk => wait("its disk has yet to sync what it fetched", CHECK_DISK),
     }
-}
-
-fn for_disputed_disk() -> Wait {
-    wait(
-        "its disk is from before the upgrade, and calls values saved that no other copy holds: \
-         it is another plant's or has missed a reseed, or another copy's disk is old or another plant's",
-        "find out which disk is wrong, move that data directory away, and start its copy on an empty one",
-    )
 }
 
 fn for_vote(

@@ -1,0 +1,114 @@
+//! The bytes of this format. If a test here fails, a release that wrote it can no longer be read: raise [`FORMAT`], and
+//! teach the migration the old one. Until a format is released, `UPDATE_GOLDENFILES=1` writes its sample again.
+
+use std::fs;
+use std::time::Duration;
+
+use baton_model::{
+    ActionId, BootId, CopyId, Cut, Epoch, Identity, Issued, Line, LocalTime, Outcome, Stamp,
+};
+
+use super::tests::ROSTER;
+use super::*;
+use crate::disk::MemoryDisk;
+use crate::entry::{Content, RequestId};
+use crate::*;
+
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-7.bin");
+
+const X: Register = Register(0);
+const Y: Register = Register(1);
+
+/// One of each kind.
+fn operations(view: View) -> Vec<Operation> {
+    let (id, duration) = (ActionId("dose".into()), Duration::from_millis(1_250));
+    let stamp = Stamp::new(BootId(3), LocalTime::default() + duration);
+    let (date, given) = (Issued::after(stamp), LogTime(view, 9_000));
+    let (orders, dates, voids) = (vec![X], [(X, date)].into(), vec![Y]);
+    let terms = Terms { given, recounted: Some(given), overlap_ms: 4, orders, dates, voids }.into();
+    let replied = Replied { register: Y, value: 5.0, serial: Some((6, 7)), voids: vec![(Y, date)] };
+    let seen = Position { view, index: 8 };
+    vec![
+        Operation::Declare(vec!["y".into()]),
+        Operation::Write { values: vec![(X, 1.5)], conditions: vec![(X, Version(1, 2, 3))] },
+        Operation::Confirm(vec![X]),
+        Operation::Merge(merge()),
+        Operation::Raise(Y, 10.0),
+        Operation::Act(id.clone(), Dose { actuator: Y, value: 11.0, duration, stamp }),
+        Operation::Report(id, Outcome::Cut { ran: duration, why: Cut::Interlock }),
+        Operation::Refill(UsedIds {
+            reseed: 1,
+            ids: vec![ActionId("used".into())],
+            completes: Some("g".into()),
+        }),
+        Operation::Reply(Reply { seen, number: (Epoch(12), 13), values: vec![replied] }),
+        Operation::Order { values: vec![(X, 1.0)], conditions: Vec::new(), terms },
+    ]
+}
+
+fn merge() -> Merge {
+    Merge { serial: (14, 15), values: vec![("x".into(), 16.0, Version::INITIAL)] }
+}
+
+/// An image of the state after every kind of entry, with every kind once more after it.
+fn image() -> Save {
+    let view = View::of_reseed(1).next_for(CopyId(1));
+    let first = State::first(ROSTER, [("x".into(), Cell::default())]);
+    let requests = (0..).zip(operations(view)).map(|(serial, operation)| {
+        let request =
+            Request { since: Some(serial), ..Request::named(Some(serial.to_string()), operation) };
+        let id = RequestId { copy: CopyId(2), life: view, serial };
+        Content::Request { id, oldest_open: 1, request: request.into() }
+    });
+    let contents = requests.chain([Content::InSync(first.in_sync())]);
+    let entries = Vec::from_iter(contents.map(|content| Entry { view, time: 17, content }));
+    let mut history = History::new(first.into());
+    entries.iter().for_each(|entry| _ = history.append(entry.clone()));
+    let after = history.tip();
+    while history.commit_toward(after.index()).is_some() {}
+    let ending = Some(Ending { view, last: after });
+    Save {
+        label: Label {
+            promised: view.next_for(CopyId(0)),
+            joined: view,
+            loss: Some(Loss::Old),
+            ending,
+        },
+        snapshot: Some(history.state().clone()),
+        after,
+        entries,
+        committed: after.index(),
+        open: view,
+        unsaved: Some(vec![merge()]),
+        sets_aside: false,
+    }
+}
+
+#[test]
+fn format_7_is_written_and_read_as_it_always_was() {
+    let line = Line { identity: Some(Identity(18)), ..baton_model::example(3) };
+    let open = |disk| Store::open(disk, Owner::of(&line, CopyId(0)), ROSTER).unwrap();
+    let (image, (mut store, _)) = (image(), open(MemoryDisk::default()));
+    store.save(&image).unwrap();
+    store.save(&Save { snapshot: None, unsaved: None, ..image.clone() }).unwrap();
+    let written = store.disk.read().unwrap();
+    if std::env::var_os("UPDATE_GOLDENFILES").is_some() {
+        fs::write(SAMPLE, &written).unwrap();
+    }
+    assert!(
+        written == fs::read(SAMPLE).unwrap(),
+        "the format has changed; see the top of this file"
+    );
+    let (_, found) = open(MemoryDisk::holding(&written));
+    assert_eq!((found.label, Some(found.state())), (image.label, image.snapshot.as_deref()));
+    assert_eq!(found.position().index, 2 * image.committed);
+}
+
+/// One more variant changes no byte of the sample, and is still more than an earlier release can read.
+#[test]
+fn format_7_has_no_operation_that_its_sample_lacks() {
+    let decodes = |&variant: &u8| {
+        postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
+    };
+    assert_eq!((0..).take_while(decodes).count(), operations(View::default()).len());
+}
