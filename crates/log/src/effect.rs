@@ -2,7 +2,7 @@
 
 use baton_model::{CopyId, LocalTime};
 
-use crate::{Change, Message, Save, Subject, Verdict, View};
+use crate::{Change, Message, Register, Save, Subject, Verdict, View};
 
 /// Something to do, in the order given.
 #[derive(Clone, Debug)]
@@ -41,6 +41,10 @@ pub enum Event {
     /// Entries that it took for committed are not in the line's log, and it has given them up. Either the line
     /// was reseeded, or more disks were lost than it can bear. The next save replaces the file, so keep a copy of that now.
     Forked,
+    /// It had writes of a survivor from before a reseed that it has missed, and has given them up.
+    GaveUpUnsaved,
+    /// These values, which it took as a survivor, have given way to saved writes that it had not seen.
+    Beaten(Vec<(Register, f64)>),
     /// The disk has begun to refuse saves, so this copy acknowledges nothing.
     DiskFailing(String),
     /// The disk takes saves again.

@@ -1,13 +1,10 @@
 //! What one token leaves with the gateways for the next.
 //!
 //! Two survivors need never have met, and the second may have an empty disk. But every token needs the gateways.
-//! In case they all forget, the arbiter also keeps the counter that each survivor had when it asked.
+//! If they all forget, the arbiter's own count stands.
 
 use baton_model::{Epoch, LocalTime, SanityLimit};
 use serde::{Deserialize, Serialize};
-
-/// Earlier releases kept a token's generation above this many bits of a counter.
-const COUNTER_SHIFT: u32 = 44;
 
 /// The epoch that is as far along its range as a number that keeps generations above so many bits.
 pub(crate) fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
@@ -19,19 +16,18 @@ pub(crate) fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
 pub struct Landmarks {
     /// The latest reseed that any copy has heard of. The next goes above it, even if it was made up.
     pub reseed: u32,
-    /// The newest write that any survivor has held. The next survivor counts on from it.
-    pub counter: u64,
+    /// The number under which the last survivor wrote. The next goes above that too.
+    pub token: u32,
 }
 
 impl Landmarks {
     pub(crate) fn join(self, other: Self) -> Self {
-        Self { reseed: self.reseed.max(other.reseed), counter: self.counter.max(other.counter) }
+        Self { reseed: self.reseed.max(other.reseed), token: self.token.max(other.token) }
     }
 
     /// The higher of the two, on the scale of a [`SanityLimit`].
     pub(crate) fn height(self) -> Epoch {
-        let reseed = Epoch::of_generation(self.reseed.min(Epoch::LAST_GENERATION + 1));
-        reseed.max(as_epoch(self.counter, COUNTER_SHIFT))
+        Epoch::of_generation(self.reseed.max(self.token).min(Epoch::LAST_GENERATION + 1))
     }
 
     /// Takes another node's, if they leave room for the next.
@@ -51,9 +47,9 @@ mod tests {
     fn numbers_that_leave_no_room_are_not_kept() {
         let (mut ours, now) = (Landmarks::default(), LocalTime::default());
         let mut limit = SanityLimit::new(Epoch::NONE, now);
-        for (reseed, counter) in [(u32::MAX, 0), (1 << 28, 0), (0, u64::MAX), (7, 0), (1, 9)] {
-            ours.hear(now, &mut limit, Landmarks { reseed, counter });
+        for (reseed, token) in [(u32::MAX, 0), (1 << 28, 0), (0, u32::MAX), (7, 0), (1, 9)] {
+            ours.hear(now, &mut limit, Landmarks { reseed, token });
         }
-        assert_eq!(ours, Landmarks { reseed: 7, counter: 9 });
+        assert_eq!(ours, Landmarks { reseed: 7, token: 9 });
     }
 }

@@ -18,7 +18,7 @@ const HEARSAY: char = '~';
 
 /// What begins the words that hold the landmarks. A line that has had no token has none.
 const RESEED: &str = "reseed:";
-const COUNTER: &str = "counter:";
+const TOKEN: &str = "token:";
 
 /// A thread of its own does the saving, so that a disk that hangs holds up no reading.
 pub struct PositionsFile {
@@ -54,7 +54,7 @@ impl PositionsFile {
             witnessed: witnessed.map(|(copy, _)| copy).collect(),
             landmarks: Landmarks {
                 reseed: number_after(RESEED, &text),
-                counter: number_after(COUNTER, &text),
+                token: number_after(TOKEN, &text),
             },
         }
     }
@@ -68,7 +68,7 @@ impl PositionsFile {
         });
         let mut text = format!("{} {}", self.owner, entries.collect::<Vec<_>>().join(" "));
         if *landmarks != Landmarks::default() {
-            text += &format!(" {RESEED}{} {COUNTER}{}", landmarks.reseed, landmarks.counter);
+            text += &format!(" {RESEED}{} {TOKEN}{}", landmarks.reseed, landmarks.token);
         }
         self.file.save(text);
     }
@@ -178,7 +178,7 @@ mod tests {
     fn landmarks_are_found_again() {
         let (data, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
         let file = PositionsFile::start(data.path(), &line, GatewayId(0)).unwrap();
-        let landmarks = Landmarks { reseed: 7, counter: 1 << 60 };
+        let landmarks = Landmarks { reseed: 7, token: 9 };
         let known = KnownPositions { each: at(&[1, 2, 3]), landmarks, ..KnownPositions::default() };
         file.save(&known);
         let is_saved = |_| {

@@ -164,6 +164,11 @@ impl Replica {
         {
             self.follow(self.node.peers.courtesy(from.copy));
         }
+        if news.open.reseed() > self.node.label.promised.reseed()
+            && self.unsaved.give_up_before(news.open.reseed())
+        {
+            self.node.report(Event::GaveUpUnsaved);
+        }
         self.node.learn(news);
         if let Role::Follower(follower) = &mut self.role {
             follower.note_message(&self.node, from.copy);
@@ -419,7 +424,24 @@ impl Replica {
 
     /// The survivors' writes that this copy holds and that are not yet judged, oldest first.
     pub fn unsaved(&self) -> &[Merge] {
-        self.unsaved.contents().1
+        self.unsaved.split().1
+    }
+
+    /// Takes back a write of [`Self::write_alone`] that has failed, lest it count when the disk works again.
+    pub fn withdraw_alone(&mut self, now: Now, serial: (u32, u64)) {
+        self.handle_timeout(now);
+        self.unsaved.withdraw(serial);
+    }
+
+    /// Keeps on our disk the values that a survivor runs on and did not write. Their token is zero, and they are never merged.
+    pub fn set_inherited(&mut self, now: Now, inherited: Vec<Merge>) {
+        self.handle_timeout(now);
+        self.unsaved.set_inherited(inherited);
+    }
+
+    /// What was last [so kept](Self::set_inherited).
+    pub fn inherited(&self) -> &[Merge] {
+        self.unsaved.split().0
     }
 
     /// The entries that may or may not be committed, with what each asks for. A survivor runs on their writes,

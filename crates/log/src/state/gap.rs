@@ -62,9 +62,9 @@ impl State {
         self.gap.used.iter().map(|(id, ())| id.as_str())
     }
 
-    /// Returns false if there is no room for them.
+    /// Returns false if there is no room for them, and then there is none for the list's last part either.
     pub(super) fn refill(&mut self, UsedIds { reseed, ids, completes }: &UsedIds) -> bool {
-        if self.gap.used.len() + ids.len() > MOST_ACTIONS / 2 {
+        if self.gap.used.len() >= MOST_ACTIONS / 2 {
             return false;
         }
         for id in ids.iter().filter(|id| self.actions.get(&id.0).is_none()) {

@@ -216,6 +216,11 @@ impl State {
             .all(|(name, ..)| self.register(name).is_some_and(|it| self.has_judged_at(it, merge)))
     }
 
+    /// The number of the latest token whose writes have been judged, or zero.
+    pub fn last_token(&self) -> u32 {
+        self.merges.values().map(|it| it.0.0).max().unwrap_or_default()
+    }
+
     /// The copies from which quorums were drawn after the last entry.
     pub fn in_sync(&self) -> InSync {
         self.in_sync
@@ -423,8 +428,7 @@ impl State {
                 continue;
             }
             let mut merged = self.merges.get(&register).and_then(|&(_, merged)| merged);
-            let present = self[register].version;
-            if present <= replaced || merged == Some(present) {
+            if !self.beats(register, replaced) {
                 self.write(register, value, change);
                 merged = Some(Version::of(change.position));
             } else {
@@ -432,6 +436,18 @@ impl State {
             }
             self.merges.insert(register, (merge.serial, merged));
         }
+    }
+
+    /// Whether a write that no survivor took has come since this version.
+    fn beats(&self, register: Register, replaced: Version) -> bool {
+        let (present, merged) =
+            (self[register].version, self.merges.get(&register).and_then(|it| it.1));
+        present > replaced && merged != Some(present)
+    }
+
+    /// The register of one of a merge's values, if that value would now lose.
+    pub(crate) fn beaten(&self, (name, _, replaced): &(String, f64, Version)) -> Option<Register> {
+        self.register(name).filter(|&it| self.beats(it, *replaced))
     }
 
     fn has_judged_at(&self, register: Register, merge: &Merge) -> bool {

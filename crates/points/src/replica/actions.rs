@@ -189,7 +189,8 @@ fn submit(
     }
     cx.link.check_for_queue()?;
     let Heard { stamp, is_vouched_for } = heard.ok_or(Error::GatewayUnheard)?;
-    if !is_vouched_for && refills::has_gap(cx) {
+    if !is_vouched_for && refills::may_be_used(cx, cx.line.actuators[actuator.index()].gateway, id)
+    {
         return Err(Error::Untraceable);
     }
     let actuator = cx.registers.of(Purpose::Actuator(actuator)).ok_or(Error::CatchingUp)?;

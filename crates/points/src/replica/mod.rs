@@ -56,6 +56,7 @@ use self::eras::Eras;
 use self::freshness::Freshness;
 use self::halts::Halts;
 use self::opening::Opening;
+use self::refills::Refills;
 use self::reports::Reports;
 use self::reseeds::Reseed;
 use self::salvage::Salvage;
@@ -91,6 +92,7 @@ pub struct Replica {
     survivor: Survivor,
     reseed: Reseed,
     salvage: Salvage,
+    refills: Refills,
     /// The save after which readers have all that was committed when we joined.
     catching_up_to: Option<SaveNumber>,
     /// What we last told our peers.
@@ -124,6 +126,7 @@ impl Replica {
             survivor: Survivor::default(),
             reseed: Reseed::default(),
             salvage: Salvage::default(),
+            refills: Refills::default(),
             catching_up_to: None,
             condition: Condition { has_lost_data: loss.is_some(), ..Condition::default() },
             ticks: 0,

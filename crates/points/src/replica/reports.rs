@@ -73,6 +73,18 @@ impl Reports {
         }
     }
 
+    /// The number under which a token's writes are merged. It is the arbiter's, unless the line knows of that one
+    /// or a later: the arbiter may have lost its record, or a stolen key have made one up.
+    pub fn number_token(&mut self, cx: &mut Context, sources: Sources<'_>, given: u32) -> u32 {
+        let ours = cx.log.unsaved().last().map_or(0, |it| it.serial.0);
+        for token in [ours, cx.log.state().last_token()] {
+            self.landmarks.hear(cx.now.local, &mut self.limit, Landmarks { reseed: 0, token });
+        }
+        self.landmarks.token = given.max(self.landmarks.token.max(self.landmarks.reseed) + 1);
+        cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, sources, gateway));
+        self.landmarks.token
+    }
+
     pub fn tick(&mut self, cx: &mut Context, sources: Sources<'_>) {
         let position = sources.1.remembered()[cx.me.index()];
         if cx.standing < Standing::Serving

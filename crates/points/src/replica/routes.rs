@@ -6,7 +6,7 @@ use baton_log::{Cell, Change, Operation};
 use baton_model::{CopyId, GatewayId};
 
 use super::reseeds::Reseed;
-use super::{Replica, TICK, control, refills, writes};
+use super::{Replica, TICK, control, writes};
 use crate::message::{Condition, Message, Part};
 use crate::registers::{Purpose, Registers};
 use crate::stream::{Delivery, Mark};
@@ -132,7 +132,7 @@ impl Replica {
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::InUse(settings) => {
-                survivor.inherit_from_state(settings);
+                survivor.inherit_from_state(cx, settings);
                 self.survivor.refresh(&mut self.cx);
             }
             Request::MakeRoom(round_trip) => {
@@ -140,8 +140,9 @@ impl Replica {
                 cx.log.make_room(cx.now, TICK * 3);
             }
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
-            Request::Refill(from, refill) => refills::take(cx, from, refill),
+            Request::Refill(from, refill) => self.refills.take(cx, from, refill),
             Request::Survive { number, reseed } => {
+                let number = self.reports.number_token(cx, (&self.eras, &self.disk), number);
                 survivor.begin(cx, number);
                 self.reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
                 self.survivor.refresh(&mut self.cx);
@@ -166,6 +167,7 @@ impl Replica {
             self.start.relax(cx);
         }
         self.reseed.tick(cx, reports);
+        self.refills.tick(cx);
         reports.tick(cx, (&self.eras, &self.disk));
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
@@ -269,6 +271,8 @@ impl Replica {
                 self.fall();
                 Event::MissedReseed
             }
+            baton_log::Event::GaveUpUnsaved => Event::MissedReseed,
+            baton_log::Event::Beaten(lost) => return self.report_conflicts(lost),
             baton_log::Event::DiskFailing(error) => Event::DiskFailing(error),
             baton_log::Event::DiskRecovered => Event::DiskRecovered,
         };
@@ -299,6 +303,11 @@ impl Replica {
         if is_merge && !values.is_empty() {
             cx.effects.report(Event::WritingAgain(values.len()));
         }
+        self.report_conflicts(lost);
+    }
+
+    fn report_conflicts(&mut self, lost: Vec<(baton_log::Register, f64)>) {
+        let cx = &mut self.cx;
         for (register, unsaved) in lost {
             if let Some(point) =
                 cx.registers.point(register).filter(|&it| cx.cell(it).value != unsaved)

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use baton_log::Merge;
 use baton_model::{Issued, LogPosition, PointId, Serial, Setting, Writer, Writes};
 
 use super::context::Context;
@@ -18,8 +19,6 @@ pub(super) struct Survivor {
     overlay: BTreeMap<PointId, Setting>,
     /// Writes on their way to our own disk. They count only then, so that a restart does not take them back.
     syncing: BTreeMap<baton_log::Ticket, (Ticket, Serial)>,
-    /// What control has had from a gateway's state, and our log lacks. It counts only under a token.
-    inherited: BTreeMap<PointId, Setting>,
     term: Term,
 }
 
@@ -59,7 +58,7 @@ impl Survivor {
         values: &BTreeMap<PointId, f64>,
         dates: &BTreeMap<PointId, Issued>,
     ) -> Result<Ticket, Error> {
-        let ((theirs, serial), ticket) = (write_alone(cx, values, &self.inherited)?, cx.ticket());
+        let ((theirs, serial), ticket) = (write_alone(cx, values)?, cx.ticket());
         self.term
             .clients
             .extend(values.keys().map(|point| (*point, (serial, dates.get(point).copied()))));
@@ -74,7 +73,7 @@ impl Survivor {
         let values = BTreeMap::from_iter(values.iter().filter(is_current).map(|it| (it.0, it.1)));
         // Control asks again.
         if !values.is_empty()
-            && let Ok((_, serial)) = write_alone(cx, &values, &self.inherited)
+            && let Ok((_, serial)) = write_alone(cx, &values)
         {
             self.term.replies.extend(values.into_keys().map(|point| (point, serial)));
         }
@@ -87,28 +86,34 @@ impl Survivor {
         of: baton_log::Ticket,
         result: Result<(), Error>,
     ) {
-        if let Some((ticket, Serial { token, count })) = self.syncing.remove(&of) {
+        if let Some((ticket, serial)) = self.syncing.remove(&of) {
+            if result.is_err() {
+                cx.log.withdraw_alone(cx.now, (serial.token, serial.count));
+                self.term.clients.retain(|_, last| last.0 != serial);
+            }
             let Version(view, ..) = Version::of(cx.log.status().committed);
-            let version = Version(view, 1, u64::from(token) << COUNT_BITS | count);
+            let version = Version(view, 1, packed(serial));
             let written = Written { version, saved: false, is_repeat: false };
             cx.effects.push(Effect::Written(ticket, result.map(|()| written)));
         }
     }
 
-    /// Keeps the settings that came with a gateway's state.
-    pub fn inherit_from_state(&mut self, settings: Vec<(PointId, Setting)>) {
-        for (point, used) in settings {
-            let is_later = |it: &Setting| (it.position, it.serial) < (used.position, used.serial);
-            if self.overlay.get(&point).is_none_or(is_later) {
-                self.inherited.insert(point, used);
-            }
+    /// Keeps the settings that came with a gateway's state, on our disk too: the gateway may lose them.
+    pub fn inherit_from_state(&self, cx: &mut Context, settings: Vec<(PointId, Setting)>) {
+        let mut merges = BTreeMap::new();
+        for (point, it) in latest(inherited(cx).into_iter().chain(settings)) {
+            let serial = (0, packed(it.serial));
+            let name = cx.line.catalog.point(point).name.into();
+            let merge = merges.entry(serial).or_insert(Merge { serial, values: Vec::new() });
+            merge.values.push((name, it.value, Version(it.position.view, 0, it.position.index)));
         }
+        cx.log.set_inherited(cx.now, merges.into_values().collect());
     }
 
     /// A majority has been asked, so the log now has whatever of those was saved.
-    pub fn note_level(&mut self, cx: &Context) {
-        if !cx.is_surviving() {
-            self.inherited.clear();
+    pub fn note_level(&self, cx: &mut Context) {
+        if !cx.is_surviving() && !cx.log.inherited().is_empty() {
+            cx.log.set_inherited(cx.now, Vec::new());
         }
     }
 
@@ -125,25 +130,20 @@ impl Survivor {
         let uncommitted = BTreeMap::from_iter(
             uncommitted.filter_map(|(register, it)| Some((cx.registers.point(register)?, it))),
         );
+        let mut inherited = inherited(cx);
+        inherited
+            .retain(|&point, it| cx.is_surviving() && it.position > cx.setting(point).position);
         // A write gives way to an entry that has come since, as its merge would.
-        let stands = |(point, setting, replaced): (_, _, Version)| {
-            let is_overtaken = uncommitted
-                .get(&point)
-                .is_some_and(|it| Version::of(it.position.into()) > replaced);
-            (!is_overtaken).then_some((point, setting))
+        let stands = |(point, setting, replaced): (_, Setting, Version)| {
+            let is_earlier = Some(setting.serial.token) != cx.token;
+            let saved = inherited.get(&point).filter(|it| is_earlier && it.serial.token == 0);
+            let mut entries = uncommitted.get(&point).into_iter().chain(saved);
+            entries
+                .all(|it| Version::of(it.position.into()) <= replaced)
+                .then_some((point, setting))
         };
-        let inherited = self
-            .inherited
-            .iter()
-            .filter(|it| cx.is_surviving() && it.1.position > cx.setting(*it.0).position);
-        let (ours, earlier): (Vec<_>, _) =
-            self.unsaved(cx).filter_map(stands).partition(|it| Some(it.1.serial.token) == cx.token);
-        self.overlay = uncommitted
-            .into_iter()
-            .chain(earlier)
-            .chain(inherited.map(|it| (*it.0, *it.1)))
-            .chain(ours)
-            .collect();
+        let unsaved = Vec::from_iter(self.unsaved(cx).filter_map(stands));
+        self.overlay = latest(uncommitted.into_iter().chain(inherited).chain(unsaved));
 
         let through = cx.log.status().tip.into();
         let is_told =
@@ -177,11 +177,7 @@ impl Survivor {
         let kept = merges.filter(|(serial, _)| !self.syncing.values().any(|it| it.1 == *serial));
         kept.flat_map(move |(serial, merge)| {
             merge.values.iter().filter_map(move |&(ref name, value, replaced)| {
-                let point = cx
-                    .line
-                    .catalog
-                    .find(name)
-                    .filter(|it| it.index() < cx.written_points().len())?;
+                let point = written_point(cx, name)?;
                 let date =
                     self.term.clients.get(&point).filter(|it| it.0 == serial).and_then(|it| it.1);
                 let is_reply = self.term.replies.get(&point) == Some(&serial);
@@ -199,8 +195,8 @@ impl Survivor {
 fn write_alone(
     cx: &mut Context,
     values: &BTreeMap<PointId, f64>,
-    inherited: &BTreeMap<PointId, Setting>,
 ) -> Result<(baton_log::Ticket, Serial), Error> {
+    let inherited = inherited(cx);
     let named = values.iter().map(|(point, &value)| {
         let replaced = inherited.get(point).filter(|it| it.position != LogPosition::UNSAVED);
         let replaced = replaced.map_or(Version::INITIAL, |it| Version::of(it.position.into()));
@@ -211,4 +207,32 @@ fn write_alone(
     let ours =
         cx.log.unsaved().iter().rfind(|it| it.serial.0 == token).expect("it has just been kept");
     Ok((ticket, Serial { token, count: ours.serial.1 }))
+}
+
+/// What control has had from a gateway's state, and our log lacks. It counts only under a token.
+fn inherited(cx: &Context) -> BTreeMap<PointId, Setting> {
+    let settings = cx.log.inherited().iter().flat_map(|Merge { serial: (_, packed), values }| {
+        let serial =
+            Serial { token: (packed >> COUNT_BITS) as u32, count: packed % (1 << COUNT_BITS) };
+        values.iter().filter_map(move |&(ref name, value, Version(view, _, index))| {
+            let (position, writer) = (LogPosition { view, index }, Writer::Client(None));
+            Some((written_point(cx, name)?, Setting { value, position, serial, writer }))
+        })
+    });
+    settings.collect()
+}
+
+/// Each point's last setting.
+fn latest(settings: impl Iterator<Item = (PointId, Setting)>) -> BTreeMap<PointId, Setting> {
+    let mut settings = Vec::from_iter(settings);
+    settings.sort_by_key(|it| (it.1.position, it.1.serial));
+    settings.into_iter().collect()
+}
+
+fn written_point(cx: &Context, name: &str) -> Option<PointId> {
+    cx.line.catalog.find(name).filter(|it| it.index() < cx.written_points().len())
+}
+
+fn packed(Serial { token, count }: Serial) -> u64 {
+    u64::from(token) << COUNT_BITS | count
 }

@@ -1,6 +1,5 @@
 //! Where a survivor's writes, and those that a reseed gave up, stand against later ones.
 
-use baton_known::still_fails;
 use baton_model::Restart;
 use baton_points::{Event, Request, Standing, Waiting};
 
@@ -437,9 +436,7 @@ fn so_it_does_if_the_first_has_learned_of_a_saved_write_since_it_asked_for_its_t
     story.reconnect();
     story.start_all();
     story.wait(10_000);
-    still_fails("a-second-survivor-can-lose-to-the-first", "the earlier write has won", || {
-        assert_ne!(story.shown(B).0, earlier, "the earlier write has won");
-    });
+    assert_ne!(story.shown(B).0, earlier, "the earlier write has won");
 }
 
 /// C saves a write to this point after it has asked for its token, takes one as a survivor, and dies. A is cut off,

@@ -174,6 +174,7 @@ fn a_mended_copy_that_has_had_no_token_answers_when_it_is_cut_off() {
 fn only_a_token_that_says_so_lets_empty_copies_reseed() {
     let mut story = Story::serving(small(3));
     let value = story.save(A);
+    story.within(100, |story| story.shown(A).0 == value);
     story.blackout();
     [B, C].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
     story.start_all();
