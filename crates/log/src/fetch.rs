@@ -96,6 +96,7 @@ impl Fetcher {
 pub(crate) fn serve(node: &mut Node, to: CopyId, theirs: (Mark, Mark), for_view: Option<View>) {
     let (history, (tip, committed)) = (&node.history, theirs);
     let shared = [tip, committed].into_iter().find(|&mark| history.contains(mark));
+    let shared = shared.filter(|it| !history.is_far_behind(it.index()));
     let is_ahead = history.committed().index() > committed.index();
     if shared.is_none() && !is_ahead && for_view.is_none() {
         return;

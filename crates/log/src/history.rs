@@ -7,7 +7,7 @@ use crate::entry::{Content, Entry, checksum_after, size_of};
 use crate::message::LARGE;
 use crate::{Change, InSync, Mark, Position, State};
 
-/// Committed entries are kept for copies that are behind, until they outweigh the state by this many bytes.
+/// A copy that is behind gets entries, unless they outweigh the state by this many bytes.
 pub(crate) const SPARE_BYTES: usize = 64 << 10;
 
 /// An entry, with what follows from all that precedes it.
@@ -184,9 +184,15 @@ impl History {
         Some(Arc::make_mut(&mut self.state).apply(*mark, entry))
     }
 
-    /// A copy that lacks more than the state weighs is better served by a snapshot.
+    /// Whether a copy that has the log up to this index lacks so much that it is better served by a snapshot.
+    pub fn is_far_behind(&self, index: u64) -> bool {
+        let lacked = self.after(index).take_while(|it| it.mark.index() <= self.committed().index());
+        lacked.map(|it| it.size).sum::<usize>() > self.state.weight() + SPARE_BYTES
+    }
+
+    /// One lost datagram of a burst leaves a follower a few windows behind.
     fn compact(&mut self) {
-        while self.bytes > self.state.weight() + SPARE_BYTES && self.base != self.committed() {
+        while self.bytes > self.state.weight() + SPARE_BYTES * 4 && self.base != self.committed() {
             let first = self.entries.pop_front().expect("the committed entry is kept");
             (self.base, self.bytes) = (first.mark, self.bytes - first.size);
         }

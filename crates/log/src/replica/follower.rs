@@ -15,8 +15,8 @@ use crate::timer::{Repeat, Sending};
 use crate::writes::Moment;
 use crate::{Mark, Trust, View};
 
-/// So many runs of entries wait for an earlier one that they overtook.
-const MOST_EARLY: usize = 32;
+/// So many runs of entries wait for an earlier one that they overtook. That is twice the widest window.
+const MOST_EARLY: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(super) struct Follower {
@@ -346,6 +346,7 @@ impl Following {
         if self.early.len() == MOST_EARLY {
             self.early.pop_front();
         }
+        self.early.retain(|it| (it.after(), it.end()) != (run.after(), end));
         self.early.push_back(run);
         while let Some(next) =
             self.early.iter().position(|it| it.after().index() <= node.history.tip().index())

@@ -44,6 +44,8 @@ pub(super) struct Progress {
     held: u64,
     synced: Option<u64>,
     sent: u64,
+    /// How many had been sent when we last repeated only the first datagram of them.
+    in_doubt: u64,
     /// The last commit that was sent to it.
     told: u64,
     sent_at: LocalTime,
@@ -65,6 +67,7 @@ impl Progress {
             held: 0,
             synced: None,
             sent: 0,
+            in_doubt: 0,
             told: 0,
             sent_at: node.now(),
             heard_at: node.now(),
@@ -152,8 +155,12 @@ impl Progress {
             && (self.told < node.history.committed().index() || self.has_more(node, urgency));
         let is_due = || urgency != Urgency::EachCycle || node.timer.has_come(self.sent_at + CYCLE);
         if is_late || is_idle {
-            self.sent = self.held;
+            // One datagram is probably lost, and the later ones wait there. If that is not enough, all go again.
+            let sent = std::mem::replace(&mut self.sent, self.held);
             self.send(node, view, moment, urgency, true);
+            if self.held >= self.in_doubt && self.member.is_some() {
+                (self.sent, self.in_doubt) = (self.sent.max(sent), sent);
+            }
         } else if self.needs_reminder
             || has_news
                 && is_due()
