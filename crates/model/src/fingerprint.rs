@@ -85,7 +85,7 @@ pub struct Digests {
 
 /// Addresses may differ between hosts.
 fn shared_by_copy(copy: &CopyConfig) -> impl Serialize {
-    let CopyConfig { name, lease: _, points: _, quiet: _, http: _, opcua: _ } = copy;
+    let CopyConfig { name, host: _, lease: _, points: _, quiet: _, http: _, opcua: _ } = copy;
     name
 }
 
@@ -96,12 +96,14 @@ fn shared_by_gateway(gateway: &GatewayConfig) -> impl Serialize {
         sensors,
         inputs,
         actuators,
+        partner_of,
+        host: _,
         devices: _,
         lease: _,
         points: _,
         quiet: _,
     } = gateway;
-    (name, sensors, inputs, actuators)
+    (name, sensors, inputs, actuators, partner_of)
 }
 
 /// The alarms whose state is among the `used` points, to which theirs are added. Any other alarm

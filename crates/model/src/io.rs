@@ -1,8 +1,10 @@
 //! The one interface between a gateway and its devices.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Deadline, PointId};
+use crate::{Deadline, Epoch, PointId};
 
 /// Two outputs this close, in percent, are the same but for a device's rounding.
 pub const ROUNDING: f32 = 0.5;
@@ -66,6 +68,48 @@ pub trait Io {
     fn faults(&self) -> Vec<(String, DeviceFault)> {
         Vec::new()
     }
+
+    /// Says what a paired gateway is to do. It begins as a [`Duty::Spare`].
+    fn set_duty(&mut self, _duty: Duty) {}
+
+    /// Whether each device has been read, or has failed, since the gateway was last a [`Duty::Spare`].
+    /// The drive thread is woken when it becomes so, and scans at once.
+    fn is_fresh(&self) -> bool {
+        true
+    }
+
+    /// How many devices failed their last request, or have yet to answer one: now, and not as of the
+    /// last scan. A paired gateway's drive thread is woken when this changes, and when a command has settled.
+    fn unreached(&self) -> usize {
+        0
+    }
+
+    /// How much of its permit a command needs: until its last request has lately left, and a timeout.
+    fn write_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Says by when a paired gateway's retreats must have ended, timeout included. Those that have not
+    /// left by then are dropped, since the partner may have begun a dose.
+    fn limit_retreats(&mut self, _until: Deadline) {}
+
+    /// Names the epoch and the turn of the writes that follow, for a device that can refuse lower ones.
+    fn set_turn(&mut self, _epoch: Epoch, _turn: u32) {}
+}
+
+/// What a paired gateway does with its devices. Whatever it is, it writes only under a permit,
+/// heartbeats included, or to end a dose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    /// It keeps its connections open, and reads one register of each device a second. Its scans bring nothing.
+    Spare,
+    /// It reads control's inputs and the outputs at once, and then for each scan, which finds every
+    /// device in reach anew. The partner may still be writing.
+    Called,
+    /// It has been given a command. If an output has moved since it was last found, and not to where
+    /// that command wants it, that voids the command only if a watchdog or a reset may have done it.
+    Writer,
 }
 
 /// What is amiss with a device.

@@ -85,6 +85,8 @@ pub enum Restart {
 pub struct CopyConfig {
     /// Its name on the line.
     pub name: String,
+    /// Its machine.
+    pub host: String,
     /// The lease plane's address.
     pub lease: Sockets,
     /// The point plane's address.
@@ -102,6 +104,10 @@ pub struct CopyConfig {
 pub struct GatewayConfig {
     /// Its name on the line.
     pub name: String,
+    /// Its machine.
+    pub host: String,
+    /// The gateway whose devices it shares. If so, it has no sensors, actuators or devices of its own.
+    pub partner_of: Option<GatewayId>,
     /// The lease plane's address.
     pub lease: Sockets,
     /// The point plane's address.

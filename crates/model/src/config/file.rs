@@ -99,6 +99,8 @@ tables! {
         http_port: Option<NonZeroU16>,
         opcua_port: Option<NonZeroU16>,
         #[serde(default)] simulate: bool,
+        partner_of: Option<Name>,
+        host: Option<Name>,
     }
 
     Device {

@@ -17,6 +17,7 @@ mod loops;
 mod mqtt;
 mod names;
 mod nodes;
+mod pairs;
 mod programs;
 mod scope;
 mod simulation;
@@ -91,6 +92,7 @@ fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {
         mqtt: file.mqtt.as_ref().map(mqtt::resolve).transpose()?,
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
     };
+    pairs::resolve(file, &mut line)?;
     let units = scope::units(file, &line)?;
     let programs = programs::Programs::compile(file, &line.sources)?;
     declare::declare(&units, &programs, &mut line)?;

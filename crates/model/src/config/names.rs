@@ -70,3 +70,15 @@ fn check_characters(text: &str, name: &Name) -> Checked<()> {
     );
     Ok(())
 }
+
+/// A machine's name, as DNS would have it, or its address.
+pub fn host(name: &Name) -> Checked<&str> {
+    let is_allowed = |c: char| c.is_ascii_alphanumeric() || "-_.:".contains(c);
+    require!(
+        (1..=253).contains(&name.get_ref().len()) && name.get_ref().chars().all(is_allowed),
+        name,
+        "`{name}` cannot be a machine's name",
+        "use 1 to 253 letters, digits, `-`, `_` and `.`"
+    );
+    Ok(name.get_ref())
+}

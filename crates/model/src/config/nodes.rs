@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::error::{Checked, require};
 use super::file::{self, File, Node};
-use super::names;
+use super::{names, pairs};
 use crate::{ClientCertificates, CopyConfig, GatewayConfig, Network, OpcUa, Sockets};
 
 const HTTP_PORT: u16 = 7400;
@@ -24,6 +24,12 @@ const MAX_GATEWAYS: usize = 16;
 pub struct Addresses {
     first: IpAddr,
     second: Option<IpAddr>,
+}
+
+impl Addresses {
+    pub fn first(self) -> IpAddr {
+        self.first
+    }
 }
 
 impl TryFrom<toml::Value> for Addresses {
@@ -62,7 +68,8 @@ pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
     check_one_family(file)?;
     let mut taken = Taken::default();
     let copies = file.copy.iter().map(|node| taken.copy(node, file)).collect::<Checked<_>>()?;
-    let gateways = file.gateway.iter().map(|node| taken.gateway(node)).collect::<Checked<_>>()?;
+    let gateways =
+        file.gateway.iter().map(|node| taken.gateway(node, file)).collect::<Checked<_>>()?;
     Ok((copies, gateways))
 }
 
@@ -107,6 +114,7 @@ impl Taken {
         );
         Ok(CopyConfig {
             name: self.name(node)?,
+            host: pairs::host(file, node)?,
             lease: self.socket(node, node.lease_port, LEASE_PORT)?,
             points: self.socket(node, node.points_port, POINTS_PORT)?,
             quiet: self.socket(node, node.quiet_port, QUIET_PORT)?,
@@ -129,7 +137,7 @@ impl Taken {
         })
     }
 
-    fn gateway(&mut self, node: &Node) -> Checked<GatewayConfig> {
+    fn gateway(&mut self, node: &Node, file: &File) -> Checked<GatewayConfig> {
         require!(
             node.http_port.is_none() && node.opcua_port.is_none(),
             &node.name,
@@ -138,6 +146,8 @@ impl Taken {
         );
         Ok(GatewayConfig {
             name: self.name(node)?,
+            host: pairs::host(file, node)?,
+            partner_of: None,
             lease: self.socket(node, node.lease_port, LEASE_PORT)?,
             points: self.socket(node, node.points_port, POINTS_PORT)?,
             quiet: self.socket(node, node.quiet_port, QUIET_PORT)?,

@@ -30,7 +30,20 @@ pub fn units<'a>(file: &'a file::File, line: &Line) -> Checked<Vec<Unit<'a>>> {
     Ok(units)
 }
 
+/// A gateway that may have units and devices.
 pub fn gateway(line: &Line, name: &Name) -> Checked<GatewayId> {
+    let gateway = any_gateway(line, name)?;
+    let first = line.name_of(line.section_of(gateway));
+    require!(
+        line.section_of(gateway) == gateway,
+        name,
+        "{name} is the partner of {first}, and has nothing of its own",
+        "write `{first}`"
+    );
+    Ok(gateway)
+}
+
+pub fn any_gateway(line: &Line, name: &Name) -> Checked<GatewayId> {
     if let Some(NodeId::Gateway(gateway)) = line.node_named(name.get_ref()) {
         return Ok(gateway);
     }
