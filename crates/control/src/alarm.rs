@@ -5,6 +5,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::State;
+use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::scan::{Millis, Order, Scan};
 use crate::state::Cell;
@@ -69,7 +70,7 @@ pub struct Wait {
 #[derive(Debug)]
 pub struct AlarmBlock {
     /// Its position among the line's alarms.
-    number: u16,
+    pub number: u16,
     deadband: f64,
     on_delay_s: f64,
     off_delay_s: f64,
@@ -93,6 +94,7 @@ pub struct AlarmBlock {
 
 impl AlarmBlock {
     pub fn new(layout: &mut Layout<'_>, number: u16, config: &Alarm) -> Self {
+        let _named = layout.name(Scope::Alarm(config));
         let mut when = Watch::new(layout, &config.when);
         when.test.movable_limit = config.limit.map(|point| layout.slot(point));
         Self {

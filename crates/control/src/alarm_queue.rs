@@ -4,7 +4,9 @@
 //! runs alarms only while its patch has room, and the next goes on from there. An alarm that waits is
 //! still watched, in a few bits, and is raised even if its cause has gone by the time of its turn.
 
+use crate::State;
 use crate::alarm::{AlarmBlock, Wait};
+use crate::carry::Scope;
 use crate::layout::Layout;
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
@@ -33,8 +35,10 @@ struct Backlog {
 
 impl AlarmQueue {
     pub fn new(blocks: Vec<AlarmBlock>, layout: &mut Layout<'_>) -> Self {
-        let backlog =
-            |_| Backlog { timing: layout.cell(), since: layout.cell(), due: layout.cell() };
+        let backlog = |group| {
+            let _named = layout.name(Scope::Backlog(group));
+            Backlog { timing: layout.cell(), since: layout.cell(), due: layout.cell() }
+        };
         let backlogs = blocks.chunks(GROUP).map(backlog).collect();
         Self { blocks: blocks.into(), backlogs, first: layout.cell() }
     }
@@ -55,6 +59,21 @@ impl AlarmQueue {
             }
         }
         scan.set(self.first, first_to_wait.unwrap_or(0));
+    }
+
+    /// What has happened to each alarm since its last turn.
+    pub fn waits(&self, state: &State) -> Vec<Wait> {
+        (0..self.blocks.len())
+            .map(|at| self.backlogs[at / GROUP].wait(state, 1 << (at % GROUP)))
+            .collect()
+    }
+
+    /// Has an alarm wait on, in the group that a revision has put it in. None is timed from too early.
+    pub fn resume(&self, state: &mut State, at: usize, wait: Wait) {
+        let (&Backlog { timing, since, due }, bit) = (&self.backlogs[at / GROUP], at % GROUP);
+        state.set(timing, state.get(timing) | u64::from(wait.rising_since.is_some()) << bit);
+        state.set(since, state.get(since).max(wait.rising_since.unwrap_or(0)));
+        state.set(due, state.get(due) | u64::from(wait.is_due) << bit);
     }
 }
 
@@ -78,11 +97,13 @@ impl Backlog {
     }
 
     fn leave(&self, scan: &mut Scan<'_>, bit: u64) -> Wait {
-        let [is_timed, is_due] = [self.timing, self.due].map(|cell| {
-            let bits = scan.get(cell);
-            scan.set(cell, bits & !bit);
-            bits & bit != 0
-        });
-        Wait { rising_since: is_timed.then(|| scan.get(self.since)), is_due }
+        let wait = self.wait(&scan.next.state, bit);
+        [self.timing, self.due].into_iter().for_each(|cell| scan.set(cell, scan.get(cell) & !bit));
+        wait
+    }
+
+    fn wait(&self, state: &State, bit: u64) -> Wait {
+        let [is_timed, is_due] = [self.timing, self.due].map(|cell| state.get(cell) & bit != 0);
+        Wait { rising_since: is_timed.then(|| state.get(self.since)), is_due }
     }
 }

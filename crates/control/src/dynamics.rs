@@ -2,6 +2,7 @@
 
 use baton_model::Calculation;
 
+use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
@@ -51,6 +52,7 @@ impl Dynamics {
     pub fn of(layout: &mut Layout<'_>, config: &Calculation) -> Option<Self> {
         let &Calculation { delay, lag, lead, rate_per_s, ref total, .. } = config;
         (delay.is_some() || lag.is_some() || total.is_some()).then_some(())?;
+        let _named = layout.name(Scope::Filter(config));
         let dead_time = delay.map(|delay| {
             let longest_ms = (layout.line.catalog.span(delay).1 * 1_000.0).ceil() as Millis;
             let cycle = layout.line.timing.cycle.as_millis() as Millis;
@@ -63,6 +65,7 @@ impl Dynamics {
             LeadLag { lag_s, lead_s, rate_per_s, has_begun: layout.cell(), lagged: layout.cell() }
         });
         let total = total.as_ref().map(|total| {
+            let _named = layout.name(Scope::Total(config));
             let (sum, is_spoiled) = (layout.cell(), layout.cell());
             Total { per_s: total.per_s, sum, is_spoiled, reset: Test::new(layout, &total.reset) }
         });

@@ -10,6 +10,7 @@ use baton_model::{
     value_of,
 };
 
+use crate::carry::{Naming, Scope};
 use crate::program::{Memory, Variable};
 use crate::state::Cell;
 use crate::{State, scan};
@@ -113,7 +114,8 @@ pub struct Layout<'a> {
     pub gateway: GatewayId,
     /// The gateway whose blocks keep each point that control computes or replies to.
     keepers: BTreeMap<PointId, GatewayId>,
-    busy: Range<u32>,
+    /// Those that are set aside and not yet given out.
+    pub busy: Range<u32>,
     pub words: u32,
     sources: BTreeMap<PointId, Source>,
     /// The [`Signal::is_sound`] of each point that has one.
@@ -122,10 +124,11 @@ pub struct Layout<'a> {
     pub memories: BTreeMap<usize, Memory>,
     pub settings: Vec<(PointId, Slot)>,
     pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
+    pub naming: Naming,
 }
 
 impl<'a> Layout<'a> {
-    pub fn new(line: &'a Line, gateway: GatewayId) -> Self {
+    pub fn new(line: &'a Line, gateway: GatewayId, naming: Naming) -> Self {
         let outputs = line.gateways[gateway.index()].actuators.len() as u32;
         let loops = line.loops.iter().filter(|block| block.gateway == gateway);
         let busy = outputs..outputs + (loops.clone().count() * BUSY_WORDS_OF_A_LOOP) as u32;
@@ -140,21 +143,25 @@ impl<'a> Layout<'a> {
             memories: BTreeMap::new(),
             settings: Vec::new(),
             mirrors: Vec::new(),
+            naming,
         };
         for block in loops.clone() {
+            let _named = layout.name(Scope::Output(block));
             let output = match &block.target {
                 Target::Legs(legs) if matches!(legs[..], [leg] if leg.is_whole()) => {
                     Source::Output(layout.output(block.actuator))
                 }
                 _ => Source::Kept(layout.busy_cell(true)),
             };
+            let _named = layout.name(Scope::Loop(block));
             let setpoint = Source::Kept(layout.busy_cell(block.remote.is_some()));
             let points = block.points;
             layout.sources.extend([(points.output, output), (points.working_setpoint, setpoint)]);
         }
         let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
         let doings = loops.map(|block| block.points.output).chain(motors.map(|block| block.state));
-        layout.soundness = doings.map(|point| (point, layout.cell())).collect();
+        layout.soundness =
+            doings.map(|point| (point, layout.cell_of(Scope::Point(point)))).collect();
         let programs = (0..line.programs.len()).filter(|&at| line.programs[at].gateway == gateway);
         programs.for_each(|at| layout.place_program(at));
         layout
@@ -163,7 +170,7 @@ impl<'a> Layout<'a> {
     /// Other blocks may read its variables before its own is made.
     fn place_program(&mut self, number: usize) {
         let program = &self.line.programs[number];
-        let memory = Memory::new(&program.code, self.cell());
+        let memory = Memory::new(&program.code, self.cell_of(Scope::Program(program)));
         self.words += program.code.words() as u32;
         for (variable, point) in program.variables().filter(|(it, _)| it.role != Role::Input) {
             let variable = memory.variable(variable).expect("a point is a number");
@@ -171,22 +178,27 @@ impl<'a> Layout<'a> {
             self.soundness.insert(point, memory.has_run);
         }
         for &(actuator, point) in &program.positions {
-            let is_sound = self.cell();
+            let is_sound = self.cell_of(Scope::Point(point));
             self.sources.insert(point, Source::Output(self.output(actuator)));
             self.soundness.insert(point, is_sound);
         }
         self.memories.insert(number, memory);
     }
 
+    /// A revision knows the word by the place of this call, and by the [scope](Self::name) that it is made in.
+    #[track_caller]
     pub fn cell<T>(&mut self) -> Cell<T> {
+        self.naming.note(self.words);
         self.words += 1;
         Cell(self.words - 1, PhantomData)
     }
 
     /// A word of a loop that, if `is_busy`, changes in every cycle.
+    #[track_caller]
     pub fn busy_cell<T>(&mut self, is_busy: bool) -> Cell<T> {
-        let busy = is_busy.then(|| self.busy.next()).flatten();
-        busy.map_or_else(|| self.cell(), |word| Cell(word, PhantomData))
+        let Some(word) = is_busy.then(|| self.busy.next()).flatten() else { return self.cell() };
+        self.naming.note(word);
+        Cell(word, PhantomData)
     }
 
     /// How many words change in every cycle: the loops' own, their actuators', the calculations', and what is read from afar.
@@ -211,6 +223,7 @@ impl<'a> Layout<'a> {
         if let Some(&source) = self.sources.get(&point) {
             return source;
         }
+        let _named = self.name(Scope::Point(point));
         let kind = self.line.catalog.kind(point);
         let keeper = match kind {
             PointKind::Measured(gateway) => Some(gateway),

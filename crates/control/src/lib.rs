@@ -11,6 +11,7 @@ mod alarm;
 mod alarm_queue;
 mod blocks;
 mod calculation;
+mod carry;
 mod dynamics;
 mod journal;
 mod layout;
@@ -30,6 +31,7 @@ mod step;
 mod watch;
 
 pub use alarm::AlarmState;
+pub use carry::{Carry, Reset};
 pub use journal::Journal;
 pub use motor::{MotorState, Trip};
 pub use pid::{Pid, Stuck, Tuning};

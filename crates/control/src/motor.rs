@@ -5,6 +5,7 @@ use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
 
+use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::order::Halt;
 use crate::scan::{Millis, Room, Scan};
@@ -117,6 +118,7 @@ pub struct MotorBlock {
 
 impl MotorBlock {
     pub fn new(layout: &mut Layout<'_>, config: &Motor, follows_a_circle: bool) -> Self {
+        let _named = layout.name(Scope::Motor(config));
         let confirmation = config.confirmation.as_ref();
         Self {
             point: config.state,

@@ -1,14 +1,19 @@
 //! The blocks that one gateway's scans run, as one function from state to state.
 
+mod likeness;
+
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use baton_model::{BootId, GatewayId, Line, LocalTime, PointId, ROUNDING, Serial, Stamp, Timing};
+use baton_model::{
+    ActuatorId, BootId, GatewayId, Line, LocalTime, PointId, ROUNDING, Serial, Stamp, Timing,
+};
 
 use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
 use crate::blocks::Block;
+use crate::carry::{Naming, Scope};
 use crate::layout::{Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
 use crate::scan::{Millis, Scan, Upset, Written};
@@ -50,7 +55,7 @@ pub struct Section {
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
     /// These run in the order in which they stand here.
     blocks: Box<[Block]>,
-    other_alarms: AlarmQueue,
+    pub(crate) other_alarms: AlarmQueue,
     /// See [`Scan::orders`].
     orders: Box<[Cell<Millis>]>,
 }
@@ -74,7 +79,12 @@ struct Header {
 impl Section {
     /// The blocks whose actuators lie behind a gateway, and the other blocks of its units.
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
-        let layout = &mut Layout::new(line, gateway);
+        Self::laid_out(&mut Layout::new(line, gateway, Naming::default()))
+    }
+
+    pub(crate) fn laid_out(layout: &mut Layout<'_>) -> Self {
+        let (line, gateway) = (layout.line, layout.gateway);
+        let actuators = line.gateways[gateway.index()].actuators.clone().map(ActuatorId);
         let header = Header {
             clock: layout.cell(),
             number: layout.cell(),
@@ -97,7 +107,7 @@ impl Section {
             header,
             blocks,
             other_alarms: AlarmQueue::new(others, layout),
-            orders: line.actuators_of(gateway).iter().map(|_| layout.cell()).collect(),
+            orders: actuators.map(|id| layout.cell_of(Scope::Actuator(id))).collect(),
             words: layout.words as usize,
             ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
             signals: layout.signals().collect(),

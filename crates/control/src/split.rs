@@ -2,6 +2,7 @@
 
 use baton_model::{Leg, ROUNDING};
 
+use crate::carry::Scope;
 use crate::layout::Layout;
 use crate::pid::glide;
 use crate::scan::{Millis, Scan, Upset};
@@ -28,7 +29,8 @@ impl Legs {
             Some((cell, layout.line.actuators[leg.actuator.index()].safe?))
         };
         let safe = each.iter().filter_map(safe).collect();
-        Self { safe, misfits: each.iter().map(|_| layout.cell()).collect(), each }
+        let misfits = legs.iter().map(|&leg| layout.cell_of(Scope::Leg(leg))).collect();
+        Self { safe, misfits, each }
     }
 
     pub fn drive(&self, scan: &mut Scan<'_>, output: f64) {

@@ -2,6 +2,7 @@
 
 use baton_model::{ActuatorId, PointKind};
 
+use crate::carry::Scope;
 use crate::layout::{Layout, Signal};
 use crate::scan::Scan;
 use crate::state::Cell;
@@ -23,6 +24,7 @@ enum Duty {
 
 impl Station {
     pub fn new(layout: &mut Layout<'_>, id: ActuatorId) -> Self {
+        let _named = layout.name(Scope::Actuator(id));
         let line = layout.line;
         let actuator = &line.actuators[id.index()];
         let duty = match actuator.follows {

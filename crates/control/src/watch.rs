@@ -3,6 +3,7 @@
 use baton_model::{Comparison, Condition, Formula};
 
 use crate::State;
+use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
@@ -17,6 +18,7 @@ pub const GRACE_S: f64 = 2.0;
 pub struct Timer(Cell<Millis>);
 
 impl Timer {
+    #[track_caller]
     pub fn new(layout: &mut Layout<'_>) -> Self {
         Self(layout.cell())
     }
@@ -108,6 +110,7 @@ pub struct Watch {
 
 impl Watch {
     pub fn new(layout: &mut Layout<'_>, condition: &Condition) -> Self {
+        let _named = layout.name(Scope::Condition(condition));
         Self { test: Test::new(layout, condition), bad: Timer::new(layout) }
     }
 

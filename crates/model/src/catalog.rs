@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::Write;
+use std::mem::discriminant;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -196,6 +197,31 @@ impl Catalog {
         let families = self.families.iter().filter(|it| !left_out.contains(&PointId(it.ids.start)));
         let traits = families.map(|family| self.traits_of(family));
         Vec::from_iter(traits.map(|it| (&it.unit, it.span, it.initial)))
+    }
+
+    /// Our ids in runs, each with the id that `other` has for its first. Those that it lacks are left out.
+    pub(crate) fn runs_in(&self, other: &Self) -> Vec<(Range<u32>, u32)> {
+        let mut runs = Vec::<(Range<u32>, u32)>::new();
+        for family in &self.families {
+            let (first, kind) =
+                (self.first_name(family), discriminant(&self.traits_of(family).kind));
+            let count = family.ids.len();
+            let names = if count == 1 { first.into() } else { spell(first, count) };
+            for (id, at) in family.ids.clone().zip((0..).step_by(first.len())) {
+                let found = other.find(&names[at..][..first.len()]);
+                let Some(PointId(to)) = found.filter(|&it| discriminant(&other.kind(it)) == kind)
+                else {
+                    continue;
+                };
+                match runs.last_mut() {
+                    Some((ids, start)) if ids.end == id && *start + ids.len() as u32 == to => {
+                        ids.end += 1
+                    }
+                    _ => runs.push((id..id + 1, to)),
+                }
+            }
+        }
+        runs
     }
 
     /// The first point that has the name of an earlier one, if there is any.

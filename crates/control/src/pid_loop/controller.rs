@@ -8,6 +8,7 @@
 use baton_model::Loop;
 
 use crate::State;
+use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::pid::{Memory, Pid, Stuck, Tuning, glide};
 use crate::scan::{Millis, Scan};
@@ -79,6 +80,7 @@ struct Sampler {
 
 impl Controller {
     pub fn new(layout: &mut Layout<'_>, config: &Loop) -> Self {
+        let _named = layout.name(Scope::Controller(config));
         let (catalog, points) = (&layout.line.catalog, config.points);
         let (min, max) = catalog.span(config.pv);
         Self {

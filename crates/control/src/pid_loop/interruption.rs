@@ -27,6 +27,9 @@ impl LoopBlock {
 
     /// Brings the output into line with what lies downstream, unless it is to stay as it was put.
     pub(super) fn find_output(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
+        if scan.read(self.output).is_none() && !scan.is_start {
+            self.adopt_output(scan);
+        }
         let (is_parked, is_manual) = (scan.get(self.is_parked), self.target(scan) == Mode::Manual);
         let is_held = is_manual && scan.get(self.is_placed) && !upset.was_safe;
         match &self.downstream {
@@ -63,6 +66,16 @@ impl LoopBlock {
                 }
             }
         }
+    }
+
+    /// A revision has added the loop, or given it something else to move.
+    fn adopt_output(&self, scan: &mut Scan<'_>) {
+        let output = match &self.downstream {
+            Downstream::Legs(legs) => Some(legs.read_back(scan, None)),
+            Downstream::Inner(inner) => Some(inner.setpoint.percent(&scan.next.state)),
+            Downstream::Others(others) => others.standing(scan),
+        };
+        output.into_iter().for_each(|output| self.note_output(scan, output));
     }
 
     /// Loops that feed it from outside see no upset. They see that it is not listening, and follow it meanwhile.

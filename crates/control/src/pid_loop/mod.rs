@@ -13,6 +13,7 @@ use baton_model::{LoopPoints, Mode, Remote, Target};
 use self::controller::{Controller, Fault};
 use self::others::{Limits, Others};
 use self::setpoint::Setpoint;
+use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot, Source};
 use crate::order::Cutoff;
 use crate::pid::Stuck;
@@ -82,6 +83,7 @@ enum Downstream {
 impl LoopBlock {
     pub fn new(layout: &mut Layout<'_>, number: usize) -> Self {
         let config = &layout.line.loops[number];
+        let _named = layout.name(Scope::Loop(config));
         let (min, max) = layout.line.catalog.span(config.pv);
         let tracking = config.tracking.as_ref();
         let is_fed =

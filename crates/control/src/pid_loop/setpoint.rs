@@ -94,8 +94,11 @@ impl Setpoint {
     pub fn working(&self, state: &State) -> f64 {
         match (state.get(self.working), self.ramp) {
             (None, _) => self.written.value(state),
-            (Some(_), Some((_, exact))) => state.get(exact),
-            (Some(working), None) => working.into(),
+            // A ramp that a revision has only just added starts from the working setpoint.
+            (Some(working), Some((_, exact))) if state.get(exact) as f32 == working => {
+                state.get(exact)
+            }
+            (Some(working), _) => working.into(),
         }
     }
 

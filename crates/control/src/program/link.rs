@@ -3,6 +3,7 @@
 use baton_logic::{External, Scalar};
 use baton_model::{Binding, Command, value_of};
 
+use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::scan::Scan;
 use crate::state::Cell;
@@ -43,6 +44,7 @@ impl Link {
             Binding::Point(point) => point,
         };
         let (slot, span) = (layout.slot(point), line.catalog.span(point));
+        let _named = layout.name(Scope::Order(point));
         let motor = line.motors.iter().find(|it| it.command == point);
         let motor = motor.map(|it| line.actuators[it.actuator.index()].safe.is_some());
         let is_a_loops =

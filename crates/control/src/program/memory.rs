@@ -59,4 +59,8 @@ impl Variable {
     pub fn read(self, state: &State) -> f64 {
         self.scalar.number(state.get(self.word) ^ u64::from_ne_bytes(self.initial))
     }
+
+    pub fn write(self, state: &mut State, value: f64) {
+        state.set(self.word, self.scalar.word(value) ^ u64::from_ne_bytes(self.initial));
+    }
 }

@@ -10,6 +10,7 @@ use baton_model::{Binding, PointId, Program, Stop};
 use self::clock::Clock;
 use self::link::Link;
 pub use self::memory::{Memory, Variable};
+use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::order::Halt;
 use crate::scan::Scan;
@@ -42,6 +43,7 @@ pub struct ProgramBlock {
 impl ProgramBlock {
     pub fn new(layout: &mut Layout<'_>, number: usize) -> Self {
         let (config, memory) = (&layout.line.programs[number], layout.memories[&number].clone());
+        let _named = layout.name(Scope::Program(config));
         let (mut inputs, mut shown) = (Vec::new(), Vec::new());
         for (it, point) in config.variables() {
             match (it.role, it.kind.scalar()) {

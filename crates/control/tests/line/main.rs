@@ -14,5 +14,6 @@ mod orders;
 mod outages;
 mod programs;
 mod reactor;
+mod revisions;
 mod rig;
 mod strategies;

@@ -1,5 +1,7 @@
 //! A holder, its gateways and its points, reduced to what control can tell apart.
 
+mod revise;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

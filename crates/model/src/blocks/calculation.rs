@@ -79,13 +79,18 @@ impl fmt::Debug for Formula {
 impl Calculation {
     /// The points that it is worked out from.
     pub fn inputs(&self) -> Vec<PointId> {
-        let mut points: Vec<_> = match &self.input {
+        let mut points = self.input_points();
+        points.extend(self.total.iter().flat_map(|it| it.reset.points()));
+        points
+    }
+
+    /// Those of them that its [`Input`] reads.
+    pub fn input_points(&self) -> Vec<PointId> {
+        match &self.input {
             Input::Value(formula) => formula.inputs.to_vec(),
             Input::Median(all) => all.iter().flat_map(|it| &it.inputs).copied().collect(),
             Input::TwoOfThree(all) => all.iter().flat_map(Condition::points).copied().collect(),
-        };
-        points.extend(self.total.iter().flat_map(|it| it.reset.points()));
-        points
+        }
     }
 
     /// How many words of 32 bits it can change in every cycle: its value, and two for each thing that it remembers.

@@ -1,0 +1,212 @@
+//! Carries a section's state from one revision to the next.
+//!
+//! It is a pure function of the two lines and the state, so a holder and a gateway that each do it get
+//! the same bits. A setting keeps its value even if nobody wrote it. The file's new one then comes as an
+//! undated write, so a new gain moves no output, and a new `command = "run"` starts no motor.
+
+mod naming;
+mod scope;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::marker::PhantomData;
+
+use baton_model::{ActuatorId, Binding, GatewayId, Line, Renumbering, Target};
+use serde::Serialize;
+
+use self::naming::Names;
+pub(crate) use self::naming::Naming;
+pub(crate) use self::scope::Scope;
+use crate::alarm_queue::AlarmQueue;
+use crate::layout::{Layout, Slot};
+use crate::program::Memory;
+use crate::state::Cell;
+use crate::{Section, State};
+
+/// Each is an old place, and then the new one.
+type Moves<T> = Vec<(T, T)>;
+
+/// What becomes of each word of one gateway's state.
+#[derive(Debug)]
+pub struct Carry {
+    /// The new state before anything is carried into it.
+    start: State,
+    words: Moves<Cell<u64>>,
+    settings: Moves<Slot>,
+    memories: Moves<Memory>,
+    queues: (AlarmQueue, AlarmQueue),
+    queued: Moves<usize>,
+    resets: Vec<Reset>,
+}
+
+/// Memory that both revisions have, and that the new one cannot use. Each has its owner's tag.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reset {
+    /// A loop's integral and derivative.
+    Controller(String),
+    /// A calculation's dead time and lag.
+    Filter(String),
+    /// A program's variable, whose type has changed.
+    Variable(String),
+    /// All of a block's, since another gateway's scans now run it.
+    Block(String),
+}
+
+/// One revision's section, with what its layout knew.
+struct Side<'a> {
+    layout: Layout<'a>,
+    section: Section,
+    names: Names,
+}
+
+impl Carry {
+    /// For the gateway that `old` has this id for, unless `new` lacks it. This lays both sections out,
+    /// which takes milliseconds: keep it off a drive thread.
+    pub fn between(old: &Line, new: &Line, ids: &Renumbering, gateway: GatewayId) -> Option<Self> {
+        let (old, new) = (Side::of(old, gateway), Side::of(new, ids.gateway(gateway)?));
+        let (start, mut words) = outputs(&old, &new, ids);
+        for (name, places) in &new.names.words {
+            let pairs = old.names.words.get(name).into_iter().flatten().zip(places);
+            words.extend(pairs.map(|(&from, &to)| (word(from), word(to))));
+        }
+        let slot =
+            |point| Some(new.section.settings[new.section.index_of(ids.point(point)?)? as usize].1);
+        let settings =
+            old.section.settings.iter().filter_map(|&(point, from)| Some((from, slot(point)?)));
+        Some(Self {
+            start,
+            words,
+            settings: settings.collect(),
+            memories: programs(&old, &new, ids)
+                .map(|(_, from, to)| (from.clone(), to.clone()))
+                .collect(),
+            queued: queued(&old.section.other_alarms, &new.section.other_alarms, ids),
+            resets: resets(&old, &new, ids),
+            queues: (old.section.other_alarms, new.section.other_alarms),
+        })
+    }
+
+    /// The state of the new revision that goes on from this one of the old.
+    pub fn apply(&self, old: &State) -> State {
+        let mut new = self.start.clone();
+        self.words.iter().for_each(|&(from, to)| _ = new.set(to, old.get(from)));
+        self.settings.iter().for_each(|&(from, to)| to.set(&mut new, from.get(old)));
+        for (from, to) in &self.memories {
+            to.store(&mut new, &to.code.carried(&from.code, &from.load(old)));
+        }
+        let waits = self.queues.0.waits(old);
+        self.queued.iter().for_each(|&(from, to)| self.queues.1.resume(&mut new, to, waits[from]));
+        new
+    }
+}
+
+impl Reset {
+    /// All that a revision resets, behind every gateway.
+    pub fn all_between(old: &Line, new: &Line, ids: &Renumbering) -> Vec<Self> {
+        let carries = old.roster().gateway_ids().filter_map(|it| Carry::between(old, new, ids, it));
+        let mut all = BTreeSet::from_iter(carries.flat_map(|carry| carry.resets));
+        let keepers = BTreeMap::from_iter(new.keepers());
+        let assigned = BTreeSet::from_iter(old.programs.iter().flat_map(|it| it.assigned_points()));
+        for (point, keeper) in old.keepers().filter(|it| !assigned.contains(&it.0)) {
+            let next = ids.point(point).and_then(|point| keepers.get(&point));
+            if next.is_some_and(|&next| Some(next) != ids.gateway(keeper)) {
+                let name = old.catalog.point(point).name;
+                all.insert(Self::Block(name.split_once('.').map_or(name, |it| it.0).into()));
+            }
+        }
+        all.into_iter().collect()
+    }
+}
+
+impl fmt::Display for Reset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Controller(tag) => write!(f, "{tag} starts again from its output"),
+            Self::Filter(tag) => write!(f, "{tag} starts again from its input"),
+            Self::Variable(tag) => write!(f, "{tag} has another type, and takes its initial value"),
+            Self::Block(tag) => write!(f, "{tag} moves to another gateway, and starts afresh"),
+        }
+    }
+}
+
+impl<'a> Side<'a> {
+    fn of(line: &'a Line, gateway: GatewayId) -> Self {
+        let mut layout = Layout::new(line, gateway, Naming::noting());
+        let section = Section::laid_out(&mut layout);
+        Self { names: layout.naming.take(), layout, section }
+    }
+}
+
+/// An actuator stays where it is, and a new one is at rest until its gateway says otherwise. One that
+/// has lost its block goes to its safe state, since nothing would ever stop it.
+fn outputs(old: &Side, new: &Side, ids: &Renumbering) -> (State, Moves<Cell<u64>>) {
+    let (mut start, mut words) = (new.section.blank(), Vec::new());
+    let (old, new) = (&old.layout, &new.layout);
+    let all = |it: &Layout| it.line.gateways[it.gateway.index()].actuators.clone().map(ActuatorId);
+    all(new).for_each(|id| _ = start.set(new.output(id), new.line.actuators[id.index()].rest));
+    let (were_driven, are_driven) = (driven(old.line), driven(new.line));
+    for (from, to) in all(old).filter_map(|from| Some((from, ids.actuator(from)?))) {
+        let actuator = &new.line.actuators[to.index()];
+        let is_abandoned = were_driven.contains(&from) && !are_driven.contains(&to);
+        match actuator.safe.filter(|_| is_abandoned) {
+            _ if actuator.gateway != new.gateway => {}
+            Some(safe) => _ = start.set(new.output(to), safe),
+            None => words.push((word(old.output(from).0), word(new.output(to).0))),
+        }
+    }
+    (start, words)
+}
+
+fn driven(line: &Line) -> BTreeSet<ActuatorId> {
+    let stations = (0..).zip(&line.actuators).filter(|(_, it)| it.actions || it.follows.is_some());
+    let mut all = BTreeSet::from_iter(stations.map(|(id, _)| ActuatorId(id)));
+    all.extend(line.motors.iter().map(|it| it.actuator));
+    for block in &line.loops {
+        if let Target::Legs(legs) = &block.target {
+            all.extend(legs.iter().map(|leg| leg.actuator));
+        }
+    }
+    let targets = line.programs.iter().flat_map(|it| it.targets());
+    all.extend(
+        targets.filter_map(|it| if let Binding::Actuator(id) = it { Some(id) } else { None }),
+    );
+    all
+}
+
+/// The tag, and the old and new memory, of each program that both have.
+fn programs<'a>(
+    old: &'a Side,
+    new: &'a Side,
+    ids: &'a Renumbering,
+) -> impl Iterator<Item = (&'a str, &'a Memory, &'a Memory)> {
+    old.layout.memories.iter().filter_map(|(&at, from)| {
+        let to = new.layout.memories.get(&ids.program(at)?)?;
+        Some((&*old.layout.line.programs[at].name, from, to))
+    })
+}
+
+fn queued(old: &AlarmQueue, new: &AlarmQueue, ids: &Renumbering) -> Moves<usize> {
+    let places = BTreeMap::from_iter(new.blocks.iter().map(|it| usize::from(it.number)).zip(0..));
+    let numbers = old.blocks.iter().map(|it| ids.alarm(it.number.into())).enumerate();
+    numbers.filter_map(|(from, number)| Some((from, *places.get(&number?)?))).collect()
+}
+
+fn resets(old: &Side, new: &Side, ids: &Renumbering) -> Vec<Reset> {
+    let has_changed =
+        |(reset, now): &(&Reset, _)| old.names.premises.get(*reset).is_some_and(|was| was != *now);
+    let mut all =
+        Vec::from_iter(new.names.premises.iter().filter(has_changed).map(|it| it.0.clone()));
+    for (tag, from, to) in programs(old, new, ids) {
+        let fresh = to.code.matched(&from.code).into_iter().filter(|(_, was)| was.is_none());
+        let retyped = fresh.filter(|(it, _)| from.code.variable(&it.name).is_some());
+        all.extend(retyped.map(|(it, _)| Reset::Variable(format!("{tag}.{}", it.name))));
+    }
+    all
+}
+
+fn word(at: u32) -> Cell<u64> {
+    Cell(at, PhantomData)
+}

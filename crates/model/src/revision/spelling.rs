@@ -1,0 +1,28 @@
+//! A part of a line with names in place of its ids, so that two revisions' can be compared.
+
+use std::fmt::Debug;
+
+use crate::{Line, PointId};
+
+impl Line {
+    /// A value's `Debug`, which visits every field as no list by hand would, with each point's and
+    /// actuator's tag for its id.
+    pub fn spell(&self, value: &impl Debug) -> String {
+        let point = |id: usize| {
+            (id < self.catalog.len()).then(|| self.catalog.point(PointId(id as u32)).name)
+        };
+        let text = replace(&format!("{value:?}"), "PointId(", point);
+        replace(&text, "ActuatorId(", |id| Some(&*self.actuators.get(id)?.name))
+    }
+}
+
+fn replace<'a>(text: &str, opening: &str, tag: impl Fn(usize) -> Option<&'a str>) -> String {
+    let mut parts = text.split(opening);
+    let mut spelled = String::from_iter(parts.next());
+    for part in parts {
+        let named =
+            part.split_once(')').and_then(|(id, rest)| Some([tag(id.parse().ok()?)?, rest]));
+        spelled.extend(named.unwrap_or([opening, part]));
+    }
+    spelled
+}
