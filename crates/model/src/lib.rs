@@ -40,7 +40,7 @@ pub use blocks::{
     Total, Tracking, value_of,
 };
 pub use catalog::{Catalog, Point, PointKind};
-pub use config::{ConfigError, device_addresses, example};
+pub use config::{ConfigError, Entries, device_addresses, entries, example};
 pub use domain::{Domain, Misfit, Steps};
 pub use epoch::Epoch;
 pub use fingerprint::{Digests, fingerprint_of_bytes};
@@ -51,7 +51,7 @@ pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
-pub use revision::Renumbering;
+pub use revision::{Refusal, Renumbering, Revision};
 pub use sanity_limit::SanityLimit;
 pub use sets::{Copies, Gateways, Loops};
 pub use setting::{Issued, Rank, Reply, Serial, Setting, Update};

@@ -58,6 +58,18 @@ impl Line {
         theirs.find(|&theirs| ours.clashes_with(theirs)).map(|theirs| theirs.device)
     }
 
+    /// A device of our gateway's that a gateway of `other` has too, unless both only read it.
+    pub(crate) fn device_also_behind(
+        &self,
+        ours: GatewayId,
+        other: &Self,
+        theirs: GatewayId,
+    ) -> Option<&Device> {
+        let is_shared =
+            |ours: &Reached<'_>| other.reached_from(theirs).any(|it| ours.clashes_with(it));
+        self.reached_from(ours).find(is_shared).map(|it| it.device)
+    }
+
     fn reached_from(&self, gateway: GatewayId) -> impl Iterator<Item = Reached<'_>> {
         let gateway = &self.gateways[gateway.index()];
         gateway.devices.iter().map(|device| Reached { device, from: gateway.lease.first().ip() })

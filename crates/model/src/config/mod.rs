@@ -10,6 +10,7 @@ mod commands;
 mod conditions;
 mod declare;
 mod devices;
+mod entries;
 mod error;
 mod families;
 mod file;
@@ -23,6 +24,7 @@ mod scope;
 mod simulation;
 mod slips;
 mod strategies;
+mod template;
 mod timing;
 
 use std::fmt::Write;
@@ -30,6 +32,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 pub use devices::device_addresses;
+pub use entries::{Entries, entries};
 pub use error::ConfigError;
 use error::{Checked, Mistake};
 
@@ -44,7 +47,7 @@ impl Line {
     /// The same, for a file that has been read.
     pub fn parse_at(path: &Path, text: &str) -> Result<Self, ConfigError> {
         let read = |name: &str| read_text(&path.with_file_name(name));
-        parse(&path.display().to_string(), text, &read)
+        parse(&path.display().to_string(), text, |_| None, &read)
     }
 
     /// Checks the text of a line's file that has no programs. Errors speak of it as `file_name`.
@@ -54,17 +57,38 @@ impl Line {
 
     /// The same, for one whose programs are among `sources`.
     pub fn parse_with(file_name: &str, text: &str, sources: &Sources) -> Result<Self, ConfigError> {
-        parse(file_name, text, &|name| {
-            let missing =
-                || ConfigError::Unreadable { file: name.into(), error: ErrorKind::NotFound.into() };
-            sources.get(name).cloned().ok_or_else(missing)
-        })
+        parse_seated(file_name, text, sources, |_| None)
     }
 }
 
-fn parse(file_name: &str, text: &str, read: programs::Reader<'_>) -> Result<Line, ConfigError> {
+/// Numbers the nodes in the order of their seats.
+pub(crate) fn parse_seated(
+    file_name: &str,
+    text: &str,
+    sources: &Sources,
+    seat: impl Fn(&str) -> Option<u8>,
+) -> Result<Line, ConfigError> {
+    parse(file_name, text, seat, &|name| {
+        let missing =
+            || ConfigError::Unreadable { file: name.into(), error: ErrorKind::NotFound.into() };
+        sources.get(name).cloned().ok_or_else(missing)
+    })
+}
+
+fn parse(
+    file_name: &str,
+    text: &str,
+    seat: impl Fn(&str) -> Option<u8>,
+    read: programs::Reader<'_>,
+) -> Result<Line, ConfigError> {
     let file = toml::from_str(text).map_err(|error| slips::explain(text, error));
-    file.and_then(|file| resolve(&file, read)).map_err(|mistake| mistake.locate(file_name, text))
+    let line = file.and_then(|mut file: file::File| {
+        for nodes in [&mut file.copy, &mut file.gateway] {
+            nodes.sort_by_key(|node| seat(node.name.get_ref()));
+        }
+        resolve(&file, read)
+    });
+    line.map_err(|mistake| mistake.locate(file_name, text))
 }
 
 fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {

@@ -1,6 +1,70 @@
-//! Revisions of a line. A tag is the only id that outlasts one: the others are positions in one revision.
+//! Revisions of a line.
+//!
+//! The id that outlasts a revision is a tag, and for a node its [seat](Revision::seat_of). Every other id is a position in one
+//! revision, and means nothing without that revision's number. A [`Renumbering`] leads from one's to another's.
 
+mod refusal;
 mod renumbering;
+mod seats;
 mod spelling;
 
-pub use renumbering::Renumbering;
+use serde::{Deserialize, Serialize};
+
+pub use self::refusal::Refusal;
+pub use self::renumbering::Renumbering;
+use self::seats::Seats;
+use crate::{ConfigError, Line, Sources, config};
+
+/// All that configures a line, with no need of any other file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    number: u64,
+    text: String,
+    sources: Sources,
+    copies: Seats,
+    gateways: Seats,
+}
+
+impl Revision {
+    /// Revision 1, which numbers everything as its file does. `line` is what `text` was read as.
+    pub fn first(text: &str, line: &Line) -> Self {
+        Self::seated(1, text, line, [&Seats::of_copies(), &Seats::of_gateways()])
+    }
+
+    /// The revision that follows this one, unless a running line cannot change to it in one step.
+    pub fn next(&self, text: &str, line: &Line) -> Result<Self, Refusal> {
+        refusal::check(&self.line()?, line)?;
+        Ok(Self::seated(self.number + 1, text, line, [&self.copies, &self.gateways]))
+    }
+
+    /// It rises by one with each revision, a return to earlier files included.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// The line's file.
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// The line, with its nodes in the order of their seats, wherever the file lists them.
+    pub fn line(&self) -> Result<Line, ConfigError> {
+        let name = format!("revision {}", self.number);
+        config::parse_seated(&name, &self.text, &self.sources, |node| self.seat_of(node))
+    }
+
+    /// The number by which epochs, votes and keys know a node for as long as it is a member.
+    pub fn seat_of(&self, node: &str) -> Option<u8> {
+        self.copies.of(node).or_else(|| self.gateways.of(node))
+    }
+
+    fn seated(number: u64, text: &str, line: &Line, [copies, gateways]: [&Seats; 2]) -> Self {
+        Self {
+            number,
+            text: text.into(),
+            sources: line.sources.clone(),
+            copies: copies.given_to(line.copies.iter().map(|it| &it.name)),
+            gateways: gateways.given_to(line.gateways.iter().map(|it| &it.name)),
+        }
+    }
+}
