@@ -5,6 +5,7 @@
 pub mod disk;
 pub mod layout;
 pub mod load;
+pub mod log_files;
 pub mod provision;
 pub mod sign_in;
 pub mod tls;

@@ -3,24 +3,22 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
+use baton_files::log_files::{self, ROTATE_AFTER, tidy_in_background};
 use baton_line::{LoggedActions, RecentActions, Record};
 use baton_model::{ActionId, BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
-use baton_os::clock::{self, host_time};
-use baton_os::{random, threads};
+use baton_os::clock::host_time;
+use baton_os::threads;
 use baton_points::lies_at;
 use serde::{Deserialize, Serialize};
 
-use super::log_files;
 use super::logged_actions::Summary;
 use super::logged_latches::{Fields, Writer};
 
-/// How much time one file covers.
-const ROTATE_AFTER: Duration = Duration::from_secs(300);
 /// A running line cannot be given another configuration, so it is always on its first.
 const REVISION: u64 = 1;
 
@@ -150,10 +148,7 @@ impl LogFile {
     }
 
     fn append(&mut self, t: Duration, entry: Entry<'_>) -> io::Result<()> {
-        let wall = humantime::format_rfc3339_micros(clock::wall());
-        let timed = Timed { t: t.as_nanos() as u64, wall: wall.to_string(), entry };
-        let mut text = serde_json::to_vec(&timed)?;
-        text.push(b'\n');
+        let text = log_files::record(t, entry)?;
         if let Err(error) = self.file.write_all(&text) {
             // A full disk may have taken part of the line.
             return self.file.set_len(self.length).and(Err(error));
@@ -179,22 +174,6 @@ fn sync_in_background(dir: PathBuf, file: File) -> SyncSender<()> {
     syncs
 }
 
-fn tidy_in_background(dir: PathBuf) {
-    static TIDYING: Mutex<()> = Mutex::new(());
-    let tidy = move || {
-        let Ok(_alone) = TIDYING.try_lock() else { return };
-        // Gateways that started together rotate together, and must not take every core at once.
-        let before_next_rotation = random::number() % (ROTATE_AFTER.as_millis() as u64 * 4 / 5);
-        std::thread::sleep(Duration::from_millis(before_next_rotation));
-
-        if let Err(error) = log_files::tidy(&dir, log_files::KEEP_BYTES) {
-            tracing::warn!("cannot compress or delete old logs in {}: {error}", dir.display());
-        }
-    };
-    // If there is no thread to be had now, the next rotation catches up.
-    drop(threads::spawn("log-tidy", tidy));
-}
-
 /// What a file says of the one before it, so that the audit can tell if that loses its end.
 #[derive(Clone, Copy, Serialize)]
 struct Follows {
@@ -204,14 +183,6 @@ struct Follows {
     /// Its length as this life found it, if it is of an earlier one.
     #[serde(skip_serializing_if = "Option::is_none")]
     follows_bytes: Option<u64>,
-}
-
-#[derive(Serialize)]
-struct Timed<'a> {
-    t: u64,
-    wall: String,
-    #[serde(flatten)]
-    entry: Entry<'a>,
 }
 
 #[derive(Serialize)]

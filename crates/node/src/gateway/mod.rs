@@ -3,7 +3,6 @@
 mod devices;
 mod drive_thread;
 mod log;
-mod log_files;
 mod logged_actions;
 mod logged_latches;
 mod meter;
@@ -16,7 +15,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use baton_files::disk::{EpochSaver, PositionsFile};
-use baton_files::load;
+use baton_files::{load, log_files};
 use baton_model::{BootId, Epoch, GatewayId, Io, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;

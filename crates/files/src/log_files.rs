@@ -1,18 +1,20 @@
-//! The files of a gateway's log: their names, their compression and how long they are kept.
+//! The files of a gateway's or a rack's log: their names, their compression and how long they are kept.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
-use baton_files::disk::{KeptFile, sync_entry};
-use baton_os::clock;
+use baton_os::{clock, random, threads};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{KeptFile, host_boot, sync_entry};
 
 const PLAIN: &str = "jsonl";
 const COMPRESSED: &str = "gz";
@@ -23,11 +25,29 @@ const PROBE: &str = ".probe";
 /// The extended attribute of the log's directory in which the audit finds the newest file's number.
 const NEWEST: &str = "user.baton.newest";
 
+/// How much time one file covers.
+pub const ROTATE_AFTER: Duration = Duration::from_secs(300);
+
 /// A file that has not been written for this long is compressed.
 const COMPRESS_AFTER: Duration = Duration::from_secs(600);
 
 /// The oldest files are deleted once the log is larger than this.
 pub const KEEP_BYTES: u64 = 1 << 30;
+
+/// One line of a log, which tells of what happened at `t` on the host's clock.
+pub fn record(t: Duration, entry: impl Serialize) -> io::Result<Vec<u8>> {
+    #[derive(Serialize)]
+    struct Timed<E> {
+        t: u64,
+        wall: String,
+        #[serde(flatten)]
+        entry: E,
+    }
+    let wall = humantime::format_rfc3339_micros(clock::wall()).to_string();
+    let mut text = serde_json::to_vec(&Timed { t: t.as_nanos() as u64, wall, entry })?;
+    text.push(b'\n');
+    Ok(text)
+}
 
 /// Creates the log's next file.
 ///
@@ -109,6 +129,23 @@ pub fn tidy(dir: &Path, keep_bytes: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// Does [`tidy`] at some time before the next file begins.
+pub fn tidy_in_background(dir: PathBuf) {
+    static TIDYING: Mutex<()> = Mutex::new(());
+    let tidy = move || {
+        let Ok(_alone) = TIDYING.try_lock() else { return };
+        // Gateways that started together rotate together, and must not take every core at once.
+        let before_next_rotation = random::number() % (ROTATE_AFTER.as_millis() as u64 * 4 / 5);
+        std::thread::sleep(Duration::from_millis(before_next_rotation));
+
+        if let Err(error) = tidy(&dir, KEEP_BYTES) {
+            tracing::warn!("cannot compress or delete old logs in {}: {error}", dir.display());
+        }
+    };
+    // If there is no thread to be had now, the next rotation catches up.
+    drop(threads::spawn("log-tidy", tidy));
+}
+
 /// What each file holds, newest first. One that cannot be read gives as much as could be.
 pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
     list(dir).unwrap_or_default().into_iter().rev().map(|(_, path)| read(&path))
@@ -117,7 +154,7 @@ pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
 /// Tells this very file, in this life of the machine, from a copy of it and from what a power cut
 /// leaves of it. Either of those may lack its last records.
 pub fn mark_of(file: &File) -> Option<String> {
-    let host = baton_files::disk::host_boot()?;
+    let host = host_boot()?;
     let metadata = file.metadata().ok()?;
     // An inode's number is used again, but not every file system keeps a time of birth.
     let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
