@@ -8,7 +8,7 @@ use crate::modbus::{Channel, Device, Format, Table};
 impl Line {
     /// Each says what is doubtful, and what was probably meant.
     pub fn device_warnings(&self) -> Vec<String> {
-        let mut warnings = Vec::new();
+        let mut warnings = self.pair_warnings();
         for gateway in self.roster().gateway_ids() {
             let actuators = self.actuators_of(gateway);
             for device in &self.gateways[gateway.index()].devices {

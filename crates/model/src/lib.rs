@@ -19,6 +19,7 @@ mod io;
 mod line;
 mod network;
 mod owner;
+mod pair_warnings;
 mod pairs;
 mod precision;
 mod revision;
@@ -30,6 +31,7 @@ mod simulation;
 mod text;
 mod time;
 mod timing;
+pub mod words;
 
 pub use action::{Action, ActionId, Cut, Outcome};
 pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa};

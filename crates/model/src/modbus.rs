@@ -1,14 +1,14 @@
 //! Where a gateway's sensors and actuators are, on devices that speak Modbus TCP.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::PointId;
+use crate::{Line, NodeId, PointId, Sockets};
 
 /// The most that the protocol lets one request write. It can read two more.
 pub const MOST_REGISTERS: u16 = 123;
@@ -19,6 +19,8 @@ pub const OVERRANGE: f64 = 0.1;
 pub const GOOD_FOR: f32 = 0.8;
 /// A device's watchdog is fed at each scan. On a slow one, no request leaves after this many cycles without.
 pub const FEED_WITHIN_CYCLES: u32 = 2;
+/// An epoch takes four registers and a turn two, each with its high word first.
+pub const TURN_REGISTERS: u16 = 6;
 
 /// Modbus TCP gives these to the server itself, which then usually answers to any other id too.
 const ANY_UNIT: [u8; 2] = [0, 255];
@@ -30,6 +32,8 @@ pub struct Device {
     pub name: String,
     /// Where it listens.
     pub address: SocketAddr,
+    /// Its address on a second network, which the second gateway of a pair uses.
+    pub second_address: Option<IpAddr>,
     /// The unit identifier in each request.
     pub unit_id: u8,
     /// The network on which its address is unique, if the plant has several.
@@ -42,6 +46,16 @@ pub struct Device {
     pub manners: Manners,
     /// A holding register that is given a new number at every scan, for the device's watchdog.
     pub heartbeat: Option<u16>,
+    /// The time that its watchdog is set to, if the file says.
+    pub watchdog: Option<Duration>,
+    /// The first of the holding registers in which a paired gateway names its epoch and turn before it writes.
+    pub turn: Option<u16>,
+    /// How many reads it takes before it has answered the first.
+    pub reads_at_once: usize,
+    /// Whether it takes only one connection, which a pair's spare must then leave to the writer.
+    pub has_one_connection: bool,
+    /// Whether `baton device` plays it.
+    pub is_simulated: bool,
     /// Its sensors, in the order of their tables and addresses.
     pub inputs: Vec<(PointId, Channel)>,
     /// Its actuators by their positions at the gateway, in the same order.
@@ -140,12 +154,26 @@ pub enum Order {
     LowFirst,
 }
 
+impl Line {
+    /// Forgets where the sensors are that `node` never reads. Their channels take megabytes on a large line.
+    pub fn keep_only_the_inputs_of(&mut self, node: NodeId) {
+        for section in self.roster().gateway_ids() {
+            let readers = [Some(section), self.partner(section)].map(|it| it.map(NodeId::Gateway));
+            let devices = self.gateways[section.index()].devices.iter_mut();
+            devices
+                .filter(|_| !readers.contains(&Some(node)))
+                .for_each(|it| it.inputs = Vec::new());
+        }
+    }
+}
+
 impl Device {
     /// Unit 1 of a server that keeps to the standard, with no channels yet.
     pub fn new(name: &str, address: SocketAddr, timeout: Duration) -> Self {
         Self {
             name: name.into(),
             address,
+            second_address: None,
             unit_id: 1,
             network: None,
             timeout,
@@ -158,9 +186,25 @@ impl Device {
                 request_pause: Duration::ZERO,
             },
             heartbeat: None,
+            watchdog: None,
+            turn: None,
+            reads_at_once: 1,
+            has_one_connection: false,
+            is_simulated: false,
             inputs: Vec::new(),
             outputs: Vec::new(),
         }
+    }
+
+    /// Where it listens, on each network.
+    pub fn sockets(&self) -> Sockets {
+        Sockets::new(self.address, self.second_address)
+    }
+
+    /// The device as the second gateway of a pair reaches it.
+    pub fn for_a_partner(mut self) -> Self {
+        self.address.set_ip(self.second_address.take().unwrap_or(self.address.ip()));
+        self
     }
 
     /// Whether it has outputs or a heartbeat.
@@ -168,11 +212,12 @@ impl Device {
         !self.outputs.is_empty() || self.heartbeat.is_some()
     }
 
-    /// Those of its outputs and its heartbeat.
+    /// Those of its outputs, its heartbeat and its turn.
     pub fn written_addresses(&self) -> impl Iterator<Item = (Table, u16)> {
         let outputs =
             self.outputs.iter().flat_map(|(_, it)| it.addresses().map(|at| (it.table, at)));
-        outputs.chain(self.heartbeat.map(|at| (Table::Holding, at)))
+        let turn = self.turn.into_iter().flat_map(|at| at..=at + (TURN_REGISTERS - 1));
+        outputs.chain(turn.chain(self.heartbeat).map(|at| (Table::Holding, at)))
     }
 
     /// Whether the two may be one device, if they have one server.

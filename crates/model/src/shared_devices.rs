@@ -79,7 +79,7 @@ impl Line {
 impl Reached<'_> {
     fn clashes_with(self, other: Self) -> bool {
         let (ours, theirs) = (self.device, other.device);
-        ours.address == theirs.address
+        ours.sockets().all().any(|one| theirs.sockets().all().any(|other| one == other))
             && ours.may_be_unit_of(theirs)
             && (ours.is_written() || theirs.is_written())
             && !self.is_on_another_network_than(other)

@@ -40,6 +40,11 @@ impl Timing {
         self.least_on_another_clock(self.lease)
     }
 
+    /// The usual timeout of a device that a pair writes. A switch waits it out, and loses no cycle.
+    pub fn paired_timeout(&self) -> Duration {
+        self.cycle * 2 / 5
+    }
+
     /// How often the holder really renews, since it does so only when a scan comes.
     pub fn renewal_interval(&self) -> Duration {
         self.cycle * self.renew.as_millis().div_ceil(self.cycle.as_millis()) as u32

@@ -49,7 +49,8 @@ pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<(
         return Ok(());
     }
     let may_clash = |text: &str| {
-        device_addresses(text).iter().any(|&address| ours.iter().any(|it| it.address == address))
+        let theirs = device_addresses(text);
+        ours.iter().flat_map(|it| it.sockets().all()).any(|it| theirs.contains(&it))
     };
     let lines = fs::read_dir(dir.plant().lines()).into_iter().flatten().flatten();
     let paths = lines.map(|it| LineDir::new(it.path()).config());

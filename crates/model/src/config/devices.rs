@@ -1,7 +1,7 @@
 //! Modbus devices, and the channel of each sensor and actuator.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use serde::Deserialize;
 use super::error::{Checked, Mistake, require};
 use super::file::{self, File, Name};
 use super::names::{self, Pattern};
-use super::{channels, scope};
-use crate::modbus::{Channel, Device, GOOD_FOR, MOST_REGISTERS, Manners, Table};
-use crate::{GatewayId, Line, PointId, PointKind, Timing};
+use super::nodes::Addresses;
+use super::{channels, paired_devices, scope};
+use crate::modbus::{Channel, Device, GOOD_FOR, MOST_REGISTERS, Manners, TURN_REGISTERS, Table};
+use crate::{GatewayId, Line, PointId, PointKind, Sockets, Timing};
 
 const PORT: u16 = 502;
 const UNIT_ID: u8 = 1;
@@ -30,14 +31,28 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
             return Err(Mistake::at(&table.name, problem, remedy));
         }
         check_watchdog(table, &device, &line.timing)?;
+        paired_devices::check(table, &device, gateway, line)?;
         check_poll(table, &device, gateway, line)?;
         check_neighbours(table, &device, gateway, line)?;
         line.gateways[gateway.index()].devices.push(device);
     }
     for table in &file.modbus {
         taken.check_complete(&table.gateway, line)?;
+        require!(
+            !table.simulate
+                || line.behind(scope::gateway(line, &table.gateway)?).devices.len() == 1,
+            &table.name,
+            "a simulated device must be its gateway's only one",
+            "join its gateway's devices in one table, or remove `simulate`"
+        );
+        require!(
+            !table.simulate || line.node_named(table.name.get_ref()).is_none(),
+            &table.name,
+            "a simulated device is a process, and cannot have a node's name",
+            "rename it"
+        );
     }
-    Ok(())
+    paired_devices::check_that_pairs_have_devices(file, line)
 }
 
 /// Where the devices in the text of a line's file listen, at a fraction of the work of checking it.
@@ -48,16 +63,17 @@ pub fn device_addresses(text: &str) -> Vec<SocketAddr> {
     }
     #[derive(Deserialize)]
     struct Server {
-        address: IpAddr,
+        address: Addresses,
         port: Option<NonZeroU16>,
     }
     let Devices { modbus } = toml::from_str(text).unwrap_or_default();
-    modbus.into_iter().map(|Server { address, port }| socket(address, port)).collect()
+    modbus.into_iter().flat_map(|Server { address, port }| sockets(address, port).all()).collect()
 }
 
 /// An IPv4 address can be written as an IPv6 one, and is still the same device.
-fn socket(address: IpAddr, port: Option<NonZeroU16>) -> SocketAddr {
-    SocketAddr::new(address.to_canonical(), port.map_or(PORT, u16::from))
+fn sockets(addresses: Addresses, port: Option<NonZeroU16>) -> Sockets {
+    let first = SocketAddr::new(addresses.first().to_canonical(), port.map_or(PORT, u16::from));
+    Sockets::new(first, addresses.second().map(|it| it.to_canonical()))
 }
 
 /// What the devices so far have claimed.
@@ -74,24 +90,32 @@ impl Taken {
     fn device(&mut self, table: &file::Device, gateway: GatewayId, line: &Line) -> Checked<Device> {
         let (at, name) = (&table.name, names::plain(&table.name)?);
         require!(self.names.insert(name.into()), at, "two devices are `{name}`", "rename one");
-        let address = socket(table.address, table.port);
+        let sockets = sockets(table.address, table.port);
         let unit_id = table.unit_id.unwrap_or(UNIT_ID);
-        require!(
-            self.servers.insert((address, unit_id)),
-            at,
-            "two devices are unit {unit_id} at {address}",
-            "join their tables, under one gateway"
-        );
-        let (timeout, poll) = pace(table, &line.timing)?;
+        for address in sockets.all() {
+            require!(
+                self.servers.insert((address, unit_id)),
+                at,
+                "two devices are unit {unit_id} at {address}",
+                "join their tables, under one gateway"
+            );
+        }
+        let (timeout, poll) = pace(table, line.partner(gateway).is_some(), &line.timing)?;
         Ok(Device {
             name: name.into(),
-            address,
+            address: sockets.first(),
+            second_address: sockets.second_address(),
             unit_id,
             network: table.network.clone(),
             timeout,
             poll,
             manners: manners(table),
             heartbeat: table.heartbeat,
+            watchdog: table.watchdog_ms.map(millis),
+            turn: table.turn,
+            reads_at_once: table.reads_at_once.map_or(1, |it| it.get().into()),
+            has_one_connection: table.one_connection,
+            is_simulated: table.simulate,
             inputs: self.inputs(table, gateway, line)?,
             outputs: self.outputs(table, gateway, line)?,
         })
@@ -124,6 +148,15 @@ impl Taken {
         line: &Line,
     ) -> Checked<Vec<(usize, Channel)>> {
         let mut written = BTreeSet::from_iter(device.heartbeat.map(|at| (Table::Holding, at)));
+        let turn = device.turn.iter().flat_map(|at| (0..TURN_REGISTERS).map(|n| at.checked_add(n)));
+        for address in turn {
+            require!(
+                address.is_some_and(|at| written.insert((Table::Holding, at))),
+                &device.name,
+                "`turn` takes {TURN_REGISTERS} registers, and these are not all free",
+                "move it away from the heartbeat and from address 65535"
+            );
+        }
         let mut outputs = Vec::new();
         for table in &device.outputs {
             let at = &table.tag;
@@ -138,7 +171,7 @@ impl Taken {
                         written.insert((channel.table, address)),
                         at,
                         "address {address} would be written twice",
-                        "give each output, and the heartbeat, addresses of its own"
+                        "give each output, the heartbeat and any `turn` addresses of their own"
                     );
                 }
                 outputs.push((position, channel));
@@ -182,11 +215,17 @@ fn claim<T>(
 ///
 /// A write leaves only if its whole timeout fits in the window, so a healthy window must have the
 /// room. And a fence can wait for as long, which must not make the successor give up.
-fn pace(table: &file::Device, timing: &Timing) -> Checked<(Duration, Option<Duration>)> {
+fn pace(
+    table: &file::Device,
+    is_paired: bool,
+    timing: &Timing,
+) -> Checked<(Duration, Option<Duration>)> {
     let (at, longest) = (&table.name, longest_timeout(timing));
-    let timeout = table.timeout_ms.map_or(timing.cycle * 2, millis);
+    let is_written = !table.outputs.is_empty() || table.heartbeat.is_some();
+    let usual = if is_paired && is_written { timing.paired_timeout() } else { timing.cycle * 2 };
+    let timeout = table.timeout_ms.map_or(usual, millis);
     let (ms, most) = (timeout.as_millis(), longest.as_millis());
-    if table.outputs.is_empty() && table.heartbeat.is_none() {
+    if !is_written {
         return Ok((timeout, table.poll_ms.map(millis).or((timeout > longest).then_some(timeout))));
     }
     require!(

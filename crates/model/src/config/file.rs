@@ -1,8 +1,7 @@
 //! The file as it is written. `docs/configuration.md` explains each key.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
-use std::num::{NonZeroU16, NonZeroU32};
+use std::num::{NonZeroU8, NonZeroU16, NonZeroU32};
 
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
@@ -106,7 +105,7 @@ tables! {
     Device {
         name: Name,
         gateway: Name,
-        address: IpAddr,
+        address: super::nodes::Addresses,
         port: Option<NonZeroU16>,
         unit_id: Option<u8>,
         network: Option<String>,
@@ -121,6 +120,10 @@ tables! {
         #[serde(default)] connect_pause_ms: u16,
         #[serde(default)] request_pause_ms: u8,
         heartbeat: Option<u16>,
+        turn: Option<u16>,
+        reads_at_once: Option<NonZeroU8>,
+        #[serde(default)] one_connection: bool,
+        #[serde(default)] simulate: bool,
         #[serde(default)] inputs: Vec<Channel>,
         #[serde(default)] outputs: Vec<Channel>,
     }

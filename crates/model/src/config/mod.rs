@@ -18,6 +18,7 @@ mod loops;
 mod mqtt;
 mod names;
 mod nodes;
+mod paired_devices;
 mod pairs;
 mod programs;
 mod scope;

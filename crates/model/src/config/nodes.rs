@@ -30,6 +30,10 @@ impl Addresses {
     pub fn first(self) -> IpAddr {
         self.first
     }
+
+    pub fn second(self) -> Option<IpAddr> {
+        self.second
+    }
 }
 
 impl TryFrom<toml::Value> for Addresses {

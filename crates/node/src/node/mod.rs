@@ -50,12 +50,14 @@ impl Node {
             let dir = options.dir.display();
             format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
         })?;
-        let line = Arc::new(load::line(&line_dir)?);
+        let mut line = load::line(&line_dir)?;
         let Some(id) = line.node_named(&name) else {
             let names: Vec<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
             bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
         };
         load::check_node(&line_dir, &line, id)?;
+        line.keep_only_the_inputs_of(id);
+        let line = Arc::new(line);
         let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
         let (files, theirs) =
             (vec![line_dir.public_keys(), dir.key()], (line_dir.clone(), line.clone()));

@@ -1,0 +1,49 @@
+//! What a device must have if a pair of gateways is to drive it safely, and what is only for such a device.
+
+use super::error::{Checked, require};
+use super::file;
+use crate::modbus::Device;
+use crate::{GatewayId, Line};
+
+pub fn check(
+    table: &file::Device,
+    device: &Device,
+    gateway: GatewayId,
+    line: &Line,
+) -> Checked<()> {
+    let (name, behind) = (&table.name, &table.gateway);
+    let is_paired = line.partner(gateway).is_some();
+    require!(
+        !is_paired || device.outputs.is_empty() || device.heartbeat.is_some(),
+        name,
+        "{name} is behind a pair, so only its own watchdog can give it the safe state",
+        "give it a `heartbeat` register, and set its watchdog to watch that"
+    );
+    let only_for_pairs = [
+        ("a second `address`", device.second_address.is_some()),
+        ("`turn`", device.turn.is_some()),
+    ];
+    for (key, is_given) in only_for_pairs {
+        require!(
+            is_paired || !is_given,
+            name,
+            "{name} has {key}, which only a pair of gateways uses",
+            "remove it, or give {behind} a partner"
+        );
+    }
+    Ok(())
+}
+
+/// Two gateways that each simulated a process would share nothing.
+pub fn check_that_pairs_have_devices(file: &file::File, line: &Line) -> Checked<()> {
+    for [first, second] in line.pairs() {
+        let (name, partner) = (line.name_of(first), &file.gateway[second.index()].name);
+        require!(
+            !line.behind(first).devices.is_empty(),
+            partner,
+            "{partner} has `partner_of`, but {name} has no devices to share",
+            "give {name} a [[modbus]] table, with `simulate = true` if there is no hardware yet"
+        );
+    }
+    Ok(())
+}
