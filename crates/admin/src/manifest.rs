@@ -42,6 +42,12 @@ pub struct Process {
     pub kind: Kind,
     /// Its name on the line.
     pub id: String,
+    /// The machine that it is on, if its line's file names one. Processes of one machine fail together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
+    /// The gateway whose devices this one shares, if it is the second of a pair.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partner_of: Option<String>,
     /// The address that it listens on and sends from.
     pub address: IpAddr,
     /// That one and its address on the second network, if it is on that.
@@ -67,7 +73,7 @@ pub struct Process {
     /// A copy's [realm](baton_api::binding), in decimal. With an old one, a client must ask twice.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub realm: Option<String>,
-    /// The directory of a gateway's log.
+    /// The directory of a gateway's or a device's log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log: Option<PathBuf>,
 }
@@ -80,6 +86,8 @@ pub enum Kind {
     Copy,
     /// A gateway.
     Gateway,
+    /// A simulated rack, which stands in for a Modbus TCP device.
+    Device,
     /// An adapter, which speaks another protocol for one copy. Control does not need it.
     #[serde(untagged)]
     Adapter(AdapterKind),
@@ -123,7 +131,7 @@ impl Manifest {
         let mut manifest = written.clone();
         // A command line that someone has added to is theirs to keep right.
         let is_plain =
-            |process: &Process| process.argv.len() == if process.is_node() { 3 } else { 2 };
+            |process: &Process| process.argv.len() == if process.is_adapter() { 2 } else { 3 };
         let plain = manifest.processes.iter_mut().filter(|process| is_plain(process));
         plain.for_each(|process| process.locate(&plant, binary));
         if manifest != written {
@@ -169,7 +177,7 @@ impl Manifest {
 
     /// The adapters of every line.
     pub fn adapters(&self) -> impl Iterator<Item = &Process> + Clone {
-        self.processes.iter().filter(|process| !process.is_node())
+        self.processes.iter().filter(|process| process.is_adapter())
     }
 
     /// The copies of one line.
@@ -180,6 +188,19 @@ impl Manifest {
     /// The gateways of one line.
     pub fn gateways<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> + Clone {
         self.processes.iter().filter(move |p| p.line == line && p.kind == Kind::Gateway)
+    }
+
+    /// The same, with the two of each pair together.
+    pub fn sections<'a>(&'a self, line: &'a str) -> impl Iterator<Item = Vec<&'a Process>> {
+        self.gateways(line).filter(|it| it.partner_of.is_none()).map(|first| {
+            let partner = self.gateways(line).find(|it| it.partner_of.as_ref() == Some(&first.id));
+            [first].into_iter().chain(partner).collect()
+        })
+    }
+
+    /// The simulated racks of one line.
+    pub fn devices<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> + Clone {
+        self.processes.iter().filter(move |p| p.line == line && p.kind == Kind::Device)
     }
 
     /// Where every copy answers.
@@ -202,11 +223,17 @@ impl Process {
     pub(crate) fn all_of(line: &Line, plant: &PlantDir, binary: &Path) -> Vec<Self> {
         let copies = line.copies.iter().map(|c| (Kind::Copy, &c.name, c.lease, Some(c)));
         let gateways = line.gateways.iter().map(|g| (Kind::Gateway, &g.name, g.lease, None));
-        let processes = copies.chain(gateways).map(|(kind, id, socket, copy)| {
+        let racks = line.gateways.iter().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
+        let racks = racks.map(|rack| (Kind::Device, &rack.name, rack.sockets(), None));
+        let processes = copies.chain(gateways).chain(racks).map(|(kind, id, socket, copy)| {
+            let host = line.node_named(id).map(|node| line.host_of(node).to_owned());
+            let gateway = line.gateways.iter().find(|gateway| gateway.name == *id);
             let mut process = Self {
                 line: line.name.clone(),
                 kind,
                 id: id.clone(),
+                host: host.filter(|host| *host != socket.first().ip().to_string()),
+                partner_of: gateway.and_then(|it| Some(line.name_of(it.partner_of?).into())),
                 address: socket.first().ip(),
                 addresses: socket
                     .second_address()
@@ -248,6 +275,16 @@ impl Process {
         matches!(self.kind, Kind::Copy | Kind::Gateway)
     }
 
+    /// Whether it is an adapter.
+    pub fn is_adapter(&self) -> bool {
+        matches!(self.kind, Kind::Adapter(_))
+    }
+
+    /// The name of its machine, which is its address unless its line's file gives another.
+    pub fn machine(&self) -> String {
+        self.host.clone().unwrap_or_else(|| self.address.to_string())
+    }
+
     /// Points its command line and its paths into `plant`. An adapter's program lies beside `binary`.
     pub(crate) fn locate(&mut self, plant: &PlantDir, binary: &Path) {
         let (node, adapter) =
@@ -257,6 +294,7 @@ impl Process {
         (self.argv, self.data, self.log) = match self.kind {
             Kind::Copy => (run("copy"), node.data(), None),
             Kind::Gateway => (run("gateway"), node.data(), Some(node.log())),
+            Kind::Device => (run("device"), node.data(), Some(node.log())),
             Kind::Adapter(kind) => {
                 let argv = vec![text(&binary.with_file_name(kind.program())), text(&adapter)];
                 (argv, adapter.join("data"), None)

@@ -79,18 +79,29 @@ pub struct GatewaySurvey {
 pub async fn survey(manifest: &Manifest, lines: &[&str]) -> Vec<LineSurvey> {
     let pids = local_processes();
     let pid = |process: &Process| pids.get(&(process.argv.join("\0") + "\0")).copied();
-    let survey_line = async |&line| {
-        let answers = LineClient::new(manifest, line).statuses().await;
-        let copies = manifest.copies(line).zip(answers).map(|(copy, answer)| CopySurvey {
-            id: copy.id.clone(),
-            pid: pid(copy),
-            error: answer.as_ref().err().map(ToString::to_string),
-            status: answer.ok(),
-        });
-        let gateways = manifest.gateways(line).map(|gateway| (gateway.id.clone(), pid(gateway)));
-        LineSurvey::new(line, copies.collect(), gateways)
-    };
-    stream::iter(lines).map(survey_line).buffered(LINES_AT_ONCE).collect().await
+    let of_line = async |&line| survey_line(manifest, line, pid).await;
+    stream::iter(lines).map(of_line).buffered(LINES_AT_ONCE).collect().await
+}
+
+/// Asks every copy of one line, and does not look for its processes.
+pub async fn health_of(manifest: &Manifest, line: &str) -> Health {
+    survey_line(manifest, line, |_| None).await.health
+}
+
+async fn survey_line(
+    manifest: &Manifest,
+    line: &str,
+    pid: impl Fn(&Process) -> Option<u32>,
+) -> LineSurvey {
+    let answers = LineClient::new(manifest, line).statuses().await;
+    let copies = manifest.copies(line).zip(answers).map(|(copy, answer)| CopySurvey {
+        id: copy.id.clone(),
+        pid: pid(copy),
+        error: answer.as_ref().err().map(ToString::to_string),
+        status: answer.ok(),
+    });
+    let gateways = manifest.gateways(line).map(|gateway| (gateway.id.clone(), pid(gateway)));
+    LineSurvey::new(line, copies.collect(), gateways)
 }
 
 impl LineSurvey {

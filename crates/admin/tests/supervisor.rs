@@ -9,6 +9,8 @@ use baton_admin::supervisor::{Launch, Supervisor};
 
 fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
     let process = Process {
+        host: None,
+        partner_of: None,
         line: "line".into(),
         kind: Kind::Copy,
         id: "a".into(),

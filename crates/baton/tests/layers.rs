@@ -14,7 +14,7 @@ const LAYERS: &[&[&str]] = &[
     &["lease", "points", "control", "devices"],
     &["line", "api"],
     &["files", "sim", "adapter"],
-    &["node", "admin", "opcua", "sparkplug"],
+    &["node", "admin", "opcua", "sparkplug", "rack"],
     &["daemon"],
     &["lab", "fuzz"],
     &["baton"],

@@ -16,8 +16,9 @@ pub async fn keep_releasing() -> io::Result<()> {
     }
 }
 
+/// Does that once.
 #[allow(unsafe_code)]
-fn release_free_pages() {
+pub fn release_free_pages() {
     #[cfg(target_env = "gnu")]
     // SAFETY: it takes no pointer, touches nothing that is in use, and any thread may call it.
     unsafe {

@@ -6,6 +6,8 @@ use std::ops::Range;
 
 use baton_model::{Line, Restart, Takeover, Timing};
 
+use crate::racks;
+
 /// The written point of a generated line that multiplies its sensor rate, by 1 to 10.
 pub const BURST: &str = "LINE-BURST";
 
@@ -32,6 +34,12 @@ pub struct Options {
     pub copies: Vec<SocketAddr>,
     /// The same for each gateway, which leaves its first port unused. They are `g1`, `g2` and so on.
     pub gateways: Vec<SocketAddr>,
+    /// The same for each gateway's partner, if they have any. They are `g1b`, `g2b` and so on.
+    pub partners: Vec<SocketAddr>,
+    /// Where each gateway's rack listens. With none, the gateways simulate the process themselves.
+    pub racks: Vec<SocketAddr>,
+    /// The machine of each of the nodes' addresses, where that is not the address itself.
+    pub hosts: BTreeMap<IpAddr, String>,
     /// For each of the nodes' addresses whose machine is on a second network, its address there.
     pub second_addresses: BTreeMap<IpAddr, IpAddr>,
     /// How many sensor readings change each second. The loops' own come to about 1,000 regardless.
@@ -59,6 +67,9 @@ impl Default for Options {
             name: "line-01".into(),
             copies: (1..=3).map(address).collect(),
             gateways: (4..=7).map(address).collect(),
+            partners: Vec::new(),
+            racks: Vec::new(),
+            hosts: BTreeMap::new(),
             second_addresses: BTreeMap::new(),
             sensor_rate: 5_000,
             catch_up_rate: None,
@@ -76,7 +87,23 @@ impl Default for Options {
 pub fn generate(options: &Options) -> String {
     let smallest = Line::parse("resin.toml", &render(&Options::default(), 0));
     let least = smallest.expect("the template is valid").catalog.len() as u32;
-    render(options, options.points.saturating_sub(least))
+    let extra = options.points.saturating_sub(least);
+    render(options, extra) + &devices(options, extra).unwrap_or_default()
+}
+
+/// Gives nothing if the rest of the line has a mistake, which its parsing will name.
+fn devices(options: &Options, extra: u32) -> Option<String> {
+    options.racks.first()?;
+    let unpaired = Options { partners: Vec::new(), ..options.clone() };
+    let line = Line::parse("", &render(&unpaired, extra)).ok()?;
+    let table = |(gateway, rack): (_, &SocketAddr)| {
+        let address = match options.partners.is_empty() {
+            true => format!("\"{}\"", rack.ip()),
+            false => addresses_of(rack.ip(), options),
+        };
+        racks::table(&line, gateway, &address, rack.port())
+    };
+    Some(line.sections().zip(&options.racks).map(table).collect())
 }
 
 /// Spreads `extra` sensors over the trains. Those left over are the line's power meters.
@@ -88,15 +115,21 @@ fn render(options: &Options, extra: u32) -> String {
         .replace("$MONITORS", &numbers(1 + extra / (TRAINS * FAMILIES)))
         .replace("$METERS", &numbers(1 + extra % (TRAINS * FAMILIES)));
     let ports = if options.opcua { 0..5 } else { 0..4 };
-    let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies, ports, options);
-    let gateways = nodes("gateway", gateway_names(), &options.gateways, 1..4, options);
-    [heading(options), timing(&options.timing), adapters(options), copies, gateways, units].concat()
+    let named = |name: String| format!("name = \"{name}\"");
+    let copies =
+        nodes("copy", ('a'..='z').map(String::from).map(named), &options.copies, ports, options);
+    let gateways = nodes("gateway", gateway_names().map(named), &options.gateways, 1..4, options);
+    let partner = |first| format!("name = \"{first}b\"\npartner_of = \"{first}\"");
+    let partners = nodes("gateway", gateway_names().map(partner), &options.partners, 1..4, options);
+    let nodes = [copies, gateways, partners].concat();
+    [heading(options), timing(&options.timing), adapters(options), nodes, units].concat()
 }
 
 fn gateway_names() -> impl Iterator<Item = String> {
     (1..).map(|number| format!("g{number}"))
 }
 
+/// `names` gives the keys that say which node each is.
 fn nodes(
     table: &str,
     names: impl Iterator<Item = String>,
@@ -107,12 +140,16 @@ fn nodes(
     let node = |(name, address): (String, &SocketAddr)| {
         let ports = ports.clone().map(|at| (PORTS[at], usize::from(address.port()) + at));
         let ports: String = ports.map(|(plane, port)| format!("{plane}_port = {port}\n")).collect();
-        let (first, second) = (address.ip(), options.second_addresses.get(&address.ip()));
-        let address =
-            second.map_or(format!("\"{first}\""), |it| format!("[\"{first}\", \"{it}\"]"));
-        format!("[[{table}]]\nname = \"{name}\"\naddress = {address}\n{ports}\n")
+        let host = options.hosts.get(&address.ip()).map(|host| format!("host = \"{host}\"\n"));
+        let (host, address) = (host.unwrap_or_default(), addresses_of(address.ip(), options));
+        format!("[[{table}]]\n{name}\n{host}address = {address}\n{ports}\n")
     };
     names.zip(addresses).map(node).collect()
+}
+
+fn addresses_of(first: IpAddr, options: &Options) -> String {
+    let second = options.second_addresses.get(&first);
+    second.map_or(format!("\"{first}\""), |it| format!("[\"{first}\", \"{it}\"]"))
 }
 
 fn heading(options: &Options) -> String {

@@ -3,6 +3,7 @@
 mod chatter;
 mod generate;
 mod process;
+mod racks;
 mod reactor;
 mod simulator;
 

@@ -91,6 +91,8 @@ pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> 
         let of_copies =
             of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.sockets())));
         let of_gateways = line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]);
+        let racks = line.gateways.iter().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
+        let of_gateways = of_gateways.chain(racks.map(|rack| rack.sockets()));
         for socket in of_copies.chain(of_gateways).flat_map(Sockets::all) {
             if let Some(other) = sockets.insert(socket, name) {
                 bail!("{other} and {name} both use {socket}: give one another address or port");
@@ -131,6 +133,9 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
         name: place.name,
         copies: place.copies,
         gateways: place.gateways,
+        partners: place.partners,
+        racks: place.racks,
+        hosts: place.hosts,
         points: options.points,
         sensor_rate: options.sensor_rate,
         catch_up_rate: options.catch_up_rate,

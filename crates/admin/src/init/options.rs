@@ -22,6 +22,14 @@ pub struct PlantOptions {
     /// Gateways on each line
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u8).range(1..))]
     pub gateways: u8,
+    /// Give every gateway a partner, lay the nodes out on three machines, and run racks as --modbus does
+    #[arg(long)]
+    #[serde(default)]
+    pub paired: bool,
+    /// Run each gateway's simulated rack as a process of its own, which it reaches over Modbus TCP
+    #[arg(long)]
+    #[serde(default)]
+    pub modbus: bool,
     /// Networks that join the nodes. With 2, each node has an address on both, and either may fail
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..=2))]
     #[serde(default = "one")]
@@ -90,6 +98,11 @@ pub enum Copies {
 }
 
 impl PlantOptions {
+    /// Whether the simulated racks are processes.
+    pub fn has_racks(&self) -> bool {
+        self.paired || self.modbus
+    }
+
     /// The timing of every line.
     pub fn timing(&self) -> Timing {
         Timing {

@@ -15,6 +15,9 @@ const PORT_LIMIT: u16 = 16_384;
 /// On one machine, a second address is the first with this bit flipped: 127.20.0.1 has 127.148.0.1.
 const SECOND_NETWORK_BIT: u32 = 1 << 23;
 
+/// A paired plant on one machine is laid out as if on so many, which are `m1`, `m2` and so on.
+const MACHINES: usize = 3;
+
 /// The machines of a plant.
 #[derive(Debug, Default)]
 pub struct Hosts {
@@ -22,6 +25,8 @@ pub struct Hosts {
     pub copies: Vec<IpAddr>,
     /// Those for gateways alone. With none, gateways run beside the copies.
     pub gateways: Vec<IpAddr>,
+    /// Those for simulated racks alone. With none, each rack runs beside its gateway.
+    pub racks: Vec<IpAddr>,
     /// The address of each of those on a second network, in the same order.
     pub second_addresses: Vec<IpAddr>,
 }
@@ -32,6 +37,39 @@ pub struct Place {
     pub name: String,
     pub copies: Vec<SocketAddr>,
     pub gateways: Vec<SocketAddr>,
+    pub partners: Vec<SocketAddr>,
+    pub racks: Vec<SocketAddr>,
+    /// The machine that each address stands for, if the plant only plays at having several.
+    pub hosts: BTreeMap<IpAddr, String>,
+}
+
+/// A process, by its position among those of its kind on its line.
+#[derive(Clone, Copy)]
+enum Role {
+    Copy(usize),
+    Gateway(usize),
+    Partner(usize),
+    Rack(usize),
+}
+
+impl Hosts {
+    fn all(&self) -> Vec<IpAddr> {
+        [&*self.copies, &*self.gateways, &*self.racks].concat()
+    }
+
+    fn of(&self, options: &PlantOptions, line: usize, role: Role) -> IpAddr {
+        let count = self.copies.len();
+        let in_turn = |hosts: &[IpAddr], nth| {
+            hosts[(line * usize::from(options.gateways) + nth) % hosts.len()]
+        };
+        match role {
+            Role::Rack(nth) if self.racks.is_empty() => self.of(options, line, Role::Gateway(nth)),
+            Role::Rack(nth) => in_turn(&self.racks, nth),
+            Role::Gateway(nth) if !self.gateways.is_empty() => in_turn(&self.gateways, nth),
+            Role::Partner(nth) if !self.gateways.is_empty() => in_turn(&self.gateways, nth + 1),
+            _ => self.copies[machine(options, line, role, count)],
+        }
+    }
 }
 
 /// Spreads the plant over `hosts`. With none, each process gets an address of its own.
@@ -45,7 +83,7 @@ pub fn second_addresses(
     hosts: &Hosts,
     place: &Place,
 ) -> Result<BTreeMap<IpAddr, IpAddr>> {
-    let (firsts, seconds) = ([&*hosts.copies, &*hosts.gateways].concat(), &hosts.second_addresses);
+    let (firsts, seconds) = (hosts.all(), &hosts.second_addresses);
     if options.networks == 1 {
         ensure!(
             seconds.is_empty(),
@@ -67,58 +105,93 @@ pub fn second_addresses(
         }
         IpAddr::V6(_) => unreachable!("addresses are counted up from an IPv4 base"),
     };
-    Ok(place.copies.iter().chain(&place.gateways).map(both).collect())
+    let Place { copies, gateways, partners, racks, .. } = place;
+    Ok([copies, gateways, partners, racks].into_iter().flatten().map(both).collect())
 }
 
 fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
     let mut last = options.base_address.to_bits();
-    assign(options, |_, _| {
+    assign(options, |line, role| {
         last =
             last.checked_add(1).context("the addresses run out: choose a lower --base-address")?;
-        Ok(SocketAddr::new(Ipv4Addr::from_bits(last).into(), FIRST_PORT))
+        let has_host = options.paired && !matches!(role, Role::Rack(_));
+        let host = has_host.then(|| format!("m{}", machine(options, line, role, MACHINES) + 1));
+        Ok((SocketAddr::new(Ipv4Addr::from_bits(last).into(), FIRST_PORT), host))
     })
 }
 
-/// Each line starts one host further on. Its first copy takes a fresh line, so holders spread too,
-/// and its gateways come last, so that they fall on hosts without its copies while there are any.
 fn spread(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
-    let all = [&*hosts.copies, &*hosts.gateways].concat();
+    check_enough(options, hosts)?;
+    let mut next_ports = BTreeMap::new();
+    assign(options, |line, role| {
+        let host = hosts.of(options, line, role);
+        let next = next_ports.entry(host).or_insert(FIRST_PORT);
+        let port = std::mem::replace(next, *next + PORTS_PER_PROCESS + u16::from(options.opcua));
+        ensure!(*next <= PORT_LIMIT, "the hosts run out of ports: add more to --hosts");
+        Ok((SocketAddr::new(host, port), None))
+    })
+}
+
+fn check_enough(options: &PlantOptions, hosts: &Hosts) -> Result<()> {
+    let (all, count) = (hosts.all(), hosts.copies.len());
     let distinct: BTreeSet<_> = all.iter().collect();
     ensure!(distinct.len() == all.len(), "one address is named twice: name each host once");
-    let count = hosts.copies.len();
+    if options.paired {
+        ensure!(count >= MACHINES, "a paired plant needs {MACHINES} hosts: add more to --hosts");
+        ensure!(hosts.gateways.len() != 1, "partners need two hosts: add one to --gateway-hosts");
+        ensure!(
+            !hosts.racks.is_empty(),
+            "a pair's rack must not fail with either partner: name its machine with --rack-hosts"
+        );
+        return Ok(());
+    }
     let copies = (0..options.lines.into()).map(|line| options.copies.on_line(line)).max();
     let copies = copies.unwrap_or_default();
     ensure!(copies <= count, "{copies} copies need {copies} hosts: add more to --hosts");
-
-    let mut next_ports = vec![FIRST_PORT; all.len()];
-    assign(options, |line, position| {
-        let host = match position.checked_sub(options.copies.on_line(line)) {
-            Some(gateway) if !hosts.gateways.is_empty() => {
-                count + (line * usize::from(options.gateways) + gateway) % hosts.gateways.len()
-            }
-            // Only the first copy uses the line's first host, so its loss takes no gateway with it.
-            _ if position == 0 => line % count,
-            // The others shift each time round, so that a lost host's lines have many heirs.
-            _ => (line + 1 + (position - 1 + line / count) % (count - 1)) % count,
-        };
-        let port = next_ports[host];
-        next_ports[host] += PORTS_PER_PROCESS + u16::from(options.opcua);
-        ensure!(next_ports[host] <= PORT_LIMIT, "the hosts run out of ports: add more to --hosts");
-        Ok(SocketAddr::new(all[host], port))
-    })
+    Ok(())
 }
 
-/// Asks `socket` for every process, by its line's position and its own. Copies come first.
+/// Which of `count` machines has a node.
+///
+/// Each line starts one machine further on, which is its home. Its first copy is there and takes a fresh
+/// line, so holders spread too. No gateway is there, so the loss of that machine takes none with it.
+/// The gateways come last, so that they fall on machines without its copies while there are any.
+fn machine(options: &PlantOptions, line: usize, role: Role, count: usize) -> usize {
+    // The others shift each time round, so that a lost machine's lines have many heirs.
+    let away = |nth: usize| (line + 1 + (nth + line / count) % (count - 1)) % count;
+    match role {
+        Role::Copy(nth) => (nth % count).checked_sub(1).map_or(line % count, away),
+        // One machine has a gateway of every pair, so that it can drive the whole line under a token.
+        Role::Gateway(_) | Role::Rack(_) if options.paired => away(count - 3),
+        Role::Partner(_) => away(count - 2),
+        Role::Gateway(nth) | Role::Rack(nth) => away(options.copies.on_line(line) - 1 + nth),
+    }
+}
+
+/// Asks `locate` for the socket of every process, by its line's position and its role, and for the name of its machine.
 fn assign(
     options: &PlantOptions,
-    mut socket: impl FnMut(usize, usize) -> Result<SocketAddr>,
+    mut locate: impl FnMut(usize, Role) -> Result<(SocketAddr, Option<String>)>,
 ) -> Result<Vec<Place>> {
+    let gateways_if = |is_so| if is_so { options.gateways.into() } else { 0 };
     let place = |line| {
-        let copy_count = options.copies.on_line(line);
-        let positions = 0..copy_count + usize::from(options.gateways);
-        let mut copies = positions.map(|at| socket(line, at)).collect::<Result<Vec<_>>>()?;
-        let gateways = copies.split_off(copy_count);
-        Ok(Place { name: format!("line-{:02}", line + 1), copies, gateways })
+        let mut hosts = BTreeMap::new();
+        let mut socket = |role| {
+            let (socket, host) = locate(line, role)?;
+            hosts.extend(host.map(|host| (socket.ip(), host)));
+            Ok(socket)
+        };
+        let mut all = |count, role: fn(usize) -> Role| {
+            (0..count).map(role).map(&mut socket).collect::<Result<_>>()
+        };
+        Ok(Place {
+            name: format!("line-{:02}", line + 1),
+            copies: all(options.copies.on_line(line), Role::Copy)?,
+            gateways: all(gateways_if(true), Role::Gateway)?,
+            partners: all(gateways_if(options.paired), Role::Partner)?,
+            racks: all(gateways_if(options.has_racks()), Role::Rack)?,
+            hosts,
+        })
     };
     (0..options.lines.into()).map(place).collect()
 }
@@ -195,6 +268,36 @@ mod tests {
         let distinct: BTreeSet<_> = all.collect();
         assert_eq!(distinct.len(), 4 * sockets.len());
         assert!(distinct.iter().all(|&(_, port)| port < 16_384));
+    }
+
+    #[test]
+    fn a_paired_line_has_a_home_with_no_gateway_and_one_of_every_pair_on_each_other_machine() {
+        let places = place(&PlantOptions { paired: true, ..site(60) }, &hosts(0)).unwrap();
+        let mut layouts = BTreeMap::<_, usize>::new();
+        for Place { copies, gateways, partners, hosts, .. } in &places {
+            let on = |nodes: &[SocketAddr]| Vec::from_iter(nodes.iter().map(|it| &hosts[&it.ip()]));
+            let mut layout = [on(&copies[..1]), on(gateways), on(partners)].concat();
+            layout.dedup();
+            assert_eq!(layout, on(&copies[..3]));
+            let most =
+                layout.iter().map(|it| on(copies).iter().filter(|&at| at == it).count()).max();
+            assert_eq!(most, Some(copies.len().div_ceil(3)));
+            *layouts.entry(layout).or_default() += 1;
+        }
+        assert_eq!(Vec::from_iter(layouts.into_values()), [10; 6], "each order is as common");
+    }
+
+    #[test]
+    fn on_real_hosts_partners_are_apart_and_their_rack_is_with_neither() {
+        let (options, racks) =
+            (PlantOptions { paired: true, ..site(9) }, vec![[10, 0, 2, 1].into()]);
+        assert!(place(&options, &hosts(3)).unwrap_err().to_string().contains("--rack-hosts"));
+        for count in 3..=6 {
+            for it in place(&options, &Hosts { racks: racks.clone(), ..hosts(count) }).unwrap() {
+                let firsts = [it.copies, it.gateways, it.partners, it.racks].map(|all| all[0].ip());
+                assert_eq!(BTreeSet::from(firsts).len(), 4);
+            }
+        }
     }
 
     #[test]

@@ -11,11 +11,11 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use baton_files::layout::PlantDir;
+use baton_files::layout::{LineDir, PlantDir};
 use baton_model::Line;
 
 use crate::files;
-use crate::manifest::{Manifest, Process};
+use crate::manifest::{Kind, Manifest, Process};
 
 const SHARES: &str = "hosts";
 const FIRST_DISKS: &str = "first-start";
@@ -44,6 +44,8 @@ pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Resul
         let share = PlantDir::new(share_dir(&dir, process.address));
         if process.is_node() {
             move_node(&dir, &share, process)?;
+        } else if process.kind == Kind::Device {
+            copy_config(&PlantDir::new(&dir).line(&process.line), &share.line(&process.line))?;
         } else {
             let adapter = |plant: &PlantDir| plant.adapter(&process.line, &process.id);
             rename(&adapter(&PlantDir::new(&dir)), &adapter(&share))?;
@@ -65,11 +67,15 @@ fn move_node(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
     let (from, to) = (PlantDir::new(dir).line(&process.line), share.line(&process.line));
     rename(&process.data, &first_disk(&first_start_dir(dir, process.address), process))?;
     rename(from.node(&process.id).path(), to.node(&process.id).path())?;
-    fs::copy(from.config(), to.config())?;
-    files::write_sources(&to, &Line::load(from.config())?)?;
+    copy_config(&from, &to)?;
     fs::copy(from.public_keys(), to.public_keys())?;
     fs::copy(from.api_tokens(), to.api_tokens())?;
     Ok(())
+}
+
+fn copy_config(from: &LineDir, to: &LineDir) -> Result<()> {
+    files::write_public(&to.config(), &fs::read(from.config())?)?;
+    files::write_sources(to, &Line::load(from.config())?)
 }
 
 /// Moves new disks from `source` to the nodes of a share, and removes `source`.

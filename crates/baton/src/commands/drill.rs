@@ -16,7 +16,8 @@ use crate::print::{self, Format};
 const RANDOM: &str = "Faults drawn from the seed, after which no line may be stuck";
 const HELP: &str = "\
 A scenario file names nodes by role: holder, standby-1, standby-2..., standbys, minority (as many
-standbys as a line can lose), too-many (one more), copies, gateway-1..., gateways, all.
+standbys as a line can lose), too-many (one more), copies, gateway-1..., gateways, all. With pairs
+also writer-1..., writers, spare-1..., spares, and machine-of-ROLE.
 `baton drill kill --show` prints one to start from.
 
 Examples:

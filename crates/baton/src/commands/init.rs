@@ -31,7 +31,11 @@ pub struct Args {
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
     #[arg(requires = "hosts")]
     gateway_hosts: Vec<IpAddr>,
-    /// With --networks 2: the other address of each of --hosts and --gateway-hosts, in that order
+    /// Put the simulated racks on these machines [default: each beside its gateway]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
+    #[arg(requires = "hosts")]
+    rack_hosts: Vec<IpAddr>,
+    /// With --networks 2: the other address of each of --hosts, --gateway-hosts and --rack-hosts, in that order
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
     #[arg(requires = "hosts")]
     second_addresses: Vec<IpAddr>,
@@ -45,9 +49,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { dir, from, backup, hosts, gateway_hosts, second_addresses, shares, format, options } =
-        args;
-    let hosts = Hosts { copies: hosts, gateways: gateway_hosts, second_addresses };
+    let Args { dir, from, backup, second_addresses, shares, format, options, .. } = args;
+    let (gateways, racks) = (args.gateway_hosts, args.rack_hosts);
+    let hosts = Hosts { copies: args.hosts, gateways, racks, second_addresses };
     let binary = env::current_exe()?;
     let mut manifest = if from.is_empty() {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?
@@ -81,8 +85,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// "1 line (3 copies, 4 gateways)".
 pub fn summary(manifest: &Manifest) -> String {
     let of_kind = |kind| manifest.processes.iter().filter(|process| process.kind == kind).count();
+    let racks = Some(of_kind(Kind::Device)).filter(|&racks| racks > 0);
+    let racks = racks.map_or(String::new(), |racks| format!(", {}", count(racks, "rack", "racks")));
     format!(
-        "{} ({}, {})",
+        "{} ({}, {}{racks})",
         count(manifest.lines().len(), "line", "lines"),
         count(of_kind(Kind::Copy), "copy", "copies"),
         count(of_kind(Kind::Gateway), "gateway", "gateways"),

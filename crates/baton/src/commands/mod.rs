@@ -11,6 +11,7 @@ mod clock;
 mod completions;
 mod console;
 mod copy;
+mod device;
 mod drill;
 mod export;
 mod gateway;
@@ -88,6 +89,8 @@ pub enum Command {
     Copy(copy::Args),
     /// Run one gateway, in the foreground
     Gateway(gateway::Args),
+    /// Run one simulated rack as a Modbus TCP device, in the foreground
+    Device(device::Args),
     /// Run a new plant under load and faults, and check every promise
     Drill(drill::Args),
     /// Print a shell's completions for this program
@@ -123,6 +126,7 @@ impl Command {
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),
             Self::Gateway(args) => gateway::run(args),
+            Self::Device(args) => device::run(args),
             Self::Drill(args) => drill::run(args),
             Self::Completions(args) => completions::run(args),
         }

@@ -140,7 +140,7 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args, output: &Output
     let mut announcement = pin!(announce(manifest, &args.dir, output).fuse());
     let mut respawns = BTreeMap::<ProcessId, Instant>::new();
     let is_adapter =
-        |id: &ProcessId| manifest.process(id).is_some_and(|process| !process.is_node());
+        |id: &ProcessId| manifest.process(id).is_some_and(|process| process.is_adapter());
     loop {
         let next = respawns.iter().min_by_key(|&(_, at)| at).map(|(id, &at)| (id.clone(), at));
         tokio::select! {
