@@ -10,6 +10,7 @@ pub mod sockets;
 pub mod systemd;
 pub mod tcp;
 pub mod threads;
+pub mod tripwire;
 
 /// The number of the user as whom this process runs.
 pub fn user() -> u32 {

@@ -3,11 +3,14 @@
 use std::fmt;
 
 use baton_model::PointId;
-use baton_model::modbus::{Channel, Device, OVERRANGE, Order, Table};
+use baton_model::modbus::{Channel, Device, Table};
+use baton_model::words::{BITS_IN_A_REGISTER, decode, encode};
 
-const BITS_IN_A_REGISTER: u32 = 16;
+/// In registers.
+const WIDEST_VALUE: usize = 4;
 
 /// Channels that one request covers. It has no gaps, since a device may refuse an unused address.
+#[derive(Clone)]
 pub struct Block<'a, T> {
     pub table: Table,
     pub first: u16,
@@ -76,6 +79,21 @@ impl<T: Copy> Block<'_, T> {
         self.values(words).map(|(_, value)| value.unwrap_or(f32::NAN))
     }
 
+    /// The same, given the `readings` of the words `before`. Most sensors do not change in a cycle.
+    pub fn readings_after(&self, readings: &[f32], before: &[u16], words: &[u16]) -> Vec<f32> {
+        let mut readings = readings.to_vec();
+        for changed in (0..words.len()).filter(|&at| before[at] != words[at]) {
+            let offset = |at: usize| usize::from(self.channels[at].1.address - self.first);
+            let after =
+                self.channels.partition_point(|(_, it)| it.address - self.first <= changed as u16);
+            for at in (0..after).rev().take_while(|&at| changed - offset(at) < WIDEST_VALUE) {
+                readings[at] =
+                    decode(&self.channels[at].1, &words[offset(at)..]).unwrap_or(f32::NAN);
+            }
+        }
+        readings
+    }
+
     /// Where its outputs stand, if that is a position. One that is just beyond its range is at that end.
     pub fn positions(&self, words: &[u16]) -> impl Iterator<Item = (T, Option<f32>)> {
         self.values(words).map(|(key, value)| (key, value.map(|it| it.clamp(0.0, 100.0))))
@@ -97,63 +115,6 @@ impl<T> fmt::Display for Block<'_, T> {
     }
 }
 
-/// What an output reads back as, once it has been given `value`.
-pub fn rounded(channel: &Channel, value: f32) -> f32 {
-    let number = channel.format.number_of(bits_of(channel, value));
-    rescale(number.expect("each format reads what it writes"), channel.raw, channel.span) as f32
-}
-
-/// Gives `None` for a fault code, and for any other number that cannot be true.
-fn decode(channel: &Channel, words: &[u16]) -> Option<f32> {
-    let word = |(at, shift)| u64::from(in_byte_order(channel, words[at])) << shift;
-    let bits = shifts(channel).enumerate().map(word).sum();
-    let number = channel.format.number_of(bits)?;
-    let validity = channel.validity.as_deref();
-    if validity.is_some_and(|it| !it.range.contains(&number) || it.fault_codes.contains(&bits)) {
-        return None;
-    }
-    let number = channel.bit.map_or(number, |bit| (bits >> bit & 1) as f64);
-    if is_extreme(channel, bits) && !channel.raw_range().contains(&number) {
-        return None;
-    }
-    let (value, [low, high]) = (rescale(number, channel.raw, channel.span), channel.span);
-    let slack = (high - low) * OVERRANGE;
-    (low - slack..=high + slack).contains(&value).then_some(value as f32)
-}
-
-/// Cards signal a fault with an end of their format. One that never counts below 0 is often declared unsigned.
-fn is_extreme(channel: &Channel, bits: u64) -> bool {
-    let (format, all) = (channel.format, channel.format.all_bits());
-    let (least, most) = format.limits();
-    !format.is_float()
-        && [format.bits_of(least), format.bits_of(most), all / 2, all / 2 + 1].contains(&bits)
-}
-
-pub fn encode(channel: &Channel, value: f32) -> impl Iterator<Item = u16> {
-    let bits = bits_of(channel, value);
-    shifts(channel).map(move |shift| in_byte_order(channel, (bits >> shift) as u16))
-}
-
-fn bits_of(channel: &Channel, value: f32) -> u64 {
-    channel.format.bits_of(rescale(value.into(), channel.span, channel.raw))
-}
-
-/// Where in its value each register belongs, from the lowest address on.
-fn shifts(channel: &Channel) -> impl Iterator<Item = u32> {
-    let width = u32::from(channel.format.width());
-    let place = move |at| if channel.word_order == Order::LowFirst { at } else { width - 1 - at };
-    (0..width).map(move |at| place(at) * BITS_IN_A_REGISTER)
-}
-
-fn in_byte_order(channel: &Channel, word: u16) -> u16 {
-    let is_swapped = channel.byte_order == Order::LowFirst && !channel.table.has_bits();
-    if is_swapped { word.swap_bytes() } else { word }
-}
-
-fn rescale(value: f64, from: [f64; 2], to: [f64; 2]) -> f64 {
-    to[0] + (value - from[0]) * (to[1] - to[0]) / (from[1] - from[0])
-}
-
 #[cfg(test)]
 mod tests {
     use baton_model::modbus::Format;
@@ -162,32 +123,6 @@ mod tests {
 
     fn channel(address: u16, format: Format, raw: [f64; 2]) -> Channel {
         Channel::new(Table::Holding, address, format, raw)
-    }
-
-    #[test]
-    fn each_format_has_the_words_that_a_device_expects() {
-        let low_first = |channel| Channel { word_order: Order::LowFirst, ..channel };
-        let swapped = |channel| Channel { byte_order: Order::LowFirst, ..channel };
-        for (channel, words) in [
-            (channel(0, Format::U16, [0.0, 27648.0]), &[6912][..]),
-            (channel(0, Format::U16, [4000.0, 0.0]), &[3000]),
-            (channel(0, Format::I16, [-100.0, 100.0]), &[0xffce]),
-            (channel(0, Format::U32, [0.0, 400_000.0]), &[1, 0x86a0]),
-            (low_first(channel(0, Format::I32, [-8.0, 0.0])), &[0xfffa, 0xffff]),
-            (channel(0, Format::F32, [0.0, 100.0]), &[0x41c8, 0]),
-            (low_first(channel(0, Format::F32, [0.0, 100.0])), &[0, 0x41c8]),
-            (swapped(channel(0, Format::F32, [0.0, 100.0])), &[0xc841, 0]),
-            (swapped(low_first(channel(0, Format::F32, [0.0, 100.0]))), &[0, 0xc841]),
-            (swapped(channel(0, Format::U16, [0.0, 100.0])), &[0x1900]),
-            (channel(0, Format::F64, [0.0, 100.0]), &[0x4039, 0, 0, 0]),
-            (low_first(channel(0, Format::U64, [0.0, 4e10])), &[0xe400, 0x540b, 2, 0]),
-            (channel(0, Format::I64, [-8.0, 0.0]), &[0xffff, 0xffff, 0xffff, 0xfffa]),
-            (channel(0, Format::Bcd16, [0.0, 4936.0]), &[0x1234]),
-            (channel(0, Format::Bcd32, [0.0, 49_382_712.0]), &[0x1234, 0x5678]),
-        ] {
-            assert_eq!(encode(&channel, 25.0).collect::<Vec<_>>(), words, "{channel:?}");
-            assert_eq!(decode(&channel, words), Some(25.0), "{channel:?}");
-        }
     }
 
     #[test]

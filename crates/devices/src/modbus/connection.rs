@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use baton_model::Deadline;
 use baton_model::modbus::{Device, Table};
 use baton_os::clock::{deadline_in, moment, since};
 use baton_os::threads::Timer;
 use tokio_modbus::{ExceptionCode, Request, Response};
 
 use super::channels::{self, Block};
-use super::server::{Answer, Server, Stream, wait_until};
+use super::server::{Answer, Caller, Server, wait_until};
+use super::stream::Stream;
 
 /// "Busy" means that nothing was done. The request is made again this often, until its timeout has passed.
 const REPEAT_WHILE_BUSY: Duration = Duration::from_millis(5);
@@ -41,15 +43,16 @@ pub fn is_from_bridge<T>(answer: &Answer<T>) -> bool {
 
 /// Reads a device's sensors over any stream, and writes its outputs. This is how its answers are fuzzed.
 pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32>> {
-    let (server, mut readings) = (Server::new(&[device]), vec![]);
-    server.wire.lock().await.attach(stream);
+    let (server, mut readings) = (Server::new(&[device], Caller::default()), vec![]);
+    server.wire.lock().await.attach(stream, None);
     let mut connection = Connection::new(Arc::new(device.clone()), server)?;
-    for block in channels::inputs(device) {
-        let words = connection.read(&block, || ()).await?.ok();
-        readings.extend(words.iter().flat_map(|words| block.readings(words)));
+    for blocks in channels::inputs(device).collect::<Vec<_>>().chunks(device.reads_at_once) {
+        for (block, words) in blocks.iter().zip(connection.read(blocks, || ()).await?) {
+            readings.extend(words.iter().flat_map(|words| block.readings(words)));
+        }
     }
     for block in channels::writes(device, &device.outputs) {
-        _ = connection.write(&block, &block.encode(|_| 0.0), || true).await?;
+        _ = connection.write(&block, &block.encode(|_| 0.0), None, || true).await?;
     }
     Ok(readings)
 }
@@ -64,19 +67,23 @@ impl Connection {
         self.server.wire.lock().await.prepare(self.device.timeout, &mut self.timer).await
     }
 
+    /// Leaves the device to another client, until the next request.
+    pub async fn close(&mut self) {
+        self.server.wire.lock().await.hang_up();
+    }
+
     /// Whether its last few requests have all failed to reach it, and none has since `has_answered` was cleared.
     pub fn is_unreached(&self) -> bool {
         !self.has_answered && self.unanswered >= MOST_UNANSWERED
     }
 
-    /// Gives one word for each address, be it a register or a bit.
+    /// Gives each block's answer: one word for each address, be it a register or a bit.
     pub async fn read<T>(
         &mut self,
-        block: &Block<'_, T>,
+        blocks: &[Block<'_, T>],
         mut on_leaving: impl FnMut(),
-    ) -> Result<Answer<Vec<u16>>> {
-        let &Block { table, first, count, .. } = block;
-        let request = match table {
+    ) -> Result<Vec<Answer<Vec<u16>>>> {
+        let request = |&Block { table, first, count, .. }: &Block<'_, T>| match table {
             Table::Holding => Request::ReadHoldingRegisters(first, count),
             Table::Input => Request::ReadInputRegisters(first, count),
             Table::Coil => Request::ReadCoils(first, count),
@@ -86,22 +93,26 @@ impl Connection {
             on_leaving();
             true
         };
-        let answer =
-            self.call(&request, may_leave).await.with_context(|| format!("reading {block}"))?;
-        Ok(answer.expect("a read is never withheld").map(|response| match response {
+        let requests: Vec<_> = blocks.iter().map(request).collect();
+        let answers = self.call(&requests, None, may_leave).await;
+        let answers = answers.with_context(|| format!("reading {}", blocks[0]))?;
+        let words = |response, count: u16| match response {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) => words,
             Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits) => {
                 bits[..count.into()].iter().map(|&bit| bit.into()).collect()
             }
             _ => unreachable!("the answer has been matched with its request"),
-        }))
+        };
+        let answers = answers.expect("a read is never withheld").into_iter().zip(blocks);
+        Ok(answers.map(|(answer, block)| answer.map(|it| words(it, block.count))).collect())
     }
 
-    /// Gives `None` if it was withheld, so that nothing has been written.
+    /// Gives `None` if it was withheld, so that nothing has been written. It must not land after its `permit`.
     pub async fn write<T>(
         &mut self,
         block: &Block<'_, T>,
         words: &[u16],
+        permit: Option<Deadline>,
         may_leave: impl FnMut() -> bool,
     ) -> Result<Option<Answer<()>>> {
         let (first, is_single) = (block.first, self.device.manners.has_single_writes);
@@ -113,19 +124,23 @@ impl Connection {
             }
             (false, _) => Request::WriteMultipleRegisters(first, words.into()),
         };
-        let answer = self.call(&request, may_leave).await;
-        Ok(answer.with_context(|| format!("{block} may yet be written"))?.map(|it| it.map(drop)))
+        let answer = self.call(&[request], permit, may_leave).await;
+        Ok(answer
+            .with_context(|| format!("{block} may yet be written"))?
+            .map(|mut it| it.remove(0).map(drop)))
     }
 
     async fn call(
         &mut self,
-        request: &Request<'_>,
+        requests: &[Request<'_>],
+        permit: Option<Deadline>,
         mut may_leave: impl FnMut() -> bool,
-    ) -> Result<Option<Answer<Response>>> {
+    ) -> Result<Option<Vec<Answer<Response>>>> {
         let began = moment();
         loop {
-            let answer = self.ask(request, &mut may_leave).await?;
-            let is_busy = matches!(answer, Some(Err(ExceptionCode::ServerDeviceBusy)));
+            let answer = self.ask(requests, permit, &mut may_leave).await?;
+            let is_busy =
+                answer.iter().flatten().any(|it| *it == Err(ExceptionCode::ServerDeviceBusy));
             if !is_busy || since(began) + REPEAT_WHILE_BUSY >= self.device.timeout {
                 return Ok(answer);
             }
@@ -136,9 +151,10 @@ impl Connection {
     /// Makes one try, in its turn. However many of a bridge's units are dead, they take a fifth of its time.
     async fn ask(
         &mut self,
-        request: &Request<'_>,
+        requests: &[Request<'_>],
+        permit: Option<Deadline>,
         mut may_leave: impl FnMut() -> bool,
-    ) -> Result<Option<Answer<Response>>> {
+    ) -> Result<Option<Vec<Answer<Response>>>> {
         let mut probe = None;
         if let Some(next) =
             self.server.next_probe.as_ref().filter(|_| self.unanswered >= MOST_UNANSWERED)
@@ -148,11 +164,11 @@ impl Connection {
         let mut wire = self.server.wire.lock().await;
         wire.prepare(self.device.timeout, &mut self.timer).await?;
         let sent = moment();
-        if !may_leave() {
+        if !wire.clear(permit, &mut may_leave) {
             return Ok(None);
         }
-        let result = wire.exchange(&self.device, request, &mut self.timer).await;
-        if result.as_ref().is_ok_and(|answer| !is_from_bridge(answer)) {
+        let result = wire.exchange(&self.device, requests, &mut self.timer).await;
+        if result.as_ref().is_ok_and(|answers| !answers.iter().all(is_from_bridge)) {
             (self.unanswered, self.has_answered) = (0, true);
         } else {
             self.unanswered = self.unanswered.saturating_add(1);

@@ -5,14 +5,16 @@
 //! that, as does an output that is seen to have stopped. Then nothing but a read-back brings it back.
 //! Nothing else in the link decides this.
 
+mod shared;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_model::modbus::{Channel, Device, FEED_WITHIN_CYCLES};
+use baton_model::words::rounded;
 use baton_model::{Actuator, Deadline, Move, ROUNDING, stands_safe};
 use baton_os::clock::{moment, since};
 
-use super::channels::rounded;
 use super::evidence::{Evidence, Stuck};
 use super::mailbox::Output;
 

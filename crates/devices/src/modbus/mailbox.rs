@@ -1,17 +1,20 @@
 //! Where the drive thread and one device's link meet. Nothing queues: the latest word stands.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use baton_model::modbus::Device;
-use baton_model::{Deadline, DeviceFault, Move};
+use baton_model::modbus::{Device, Table};
+use baton_model::{Deadline, DeviceFault, Duty, Epoch, Move, PointId};
+use baton_os::clock::{moment, since};
 use baton_os::threads::Waker;
 use tokio::sync::Notify;
 
-use super::channels;
+use super::channels::{self, Block};
 
 /// What the gateway wants of a device.
 #[derive(Clone, Default)]
@@ -22,6 +25,25 @@ pub struct Orders {
     pub command: Option<Command>,
     /// The gateway's own moves, by position. They overrule the command, so they are the later word.
     pub retreats: BTreeMap<usize, Retreat>,
+    pub pairing: Option<Pairing>,
+}
+
+/// Where a paired gateway stands.
+#[derive(Clone, Copy)]
+pub struct Pairing {
+    pub duty: Duty,
+    /// How often it has ceased to be an uncalled spare, and how often to be the writer.
+    pub calls: u64,
+    pub dismissals: u64,
+    pub turn: (Epoch, u32),
+    /// By when the write that ends a dose must itself have ended.
+    pub retreats_until: Deadline,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Round {
+    pub scan: Option<Deadline>,
+    pub call: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -36,12 +58,25 @@ pub struct Command {
     pub number: u64,
     /// For all the gateway's actuators.
     pub outputs: Arc<[f32]>,
+    pub given_at: Deadline,
     pub until: Deadline,
     /// The last read-back of which the gateway had heard. After another, the command is void.
     pub read_back: u64,
 }
 
+impl Pairing {
+    pub fn of_a_spare() -> Self {
+        let (duty, turn) = (Duty::Spare, (Epoch::NONE, 0));
+        Self { duty, calls: 0, dismissals: 0, turn, retreats_until: moment() }
+    }
+}
+
 impl Orders {
+    /// What the next round is for. It is due when this changes.
+    pub fn round(&self) -> Round {
+        Round { scan: self.next_scan, call: self.pairing.map_or(0, |pairing| pairing.calls) }
+    }
+
     /// Where an output is to be.
     ///
     /// # Panics
@@ -61,6 +96,12 @@ pub struct Report {
     /// The positions of those that commands do not reach.
     pub lost: BTreeSet<usize>,
     pub fault: Option<DeviceFault>,
+    /// Whether it answered its last request.
+    pub is_reached: bool,
+    /// The last of a paired gateway's calls for which it has been read, or has failed.
+    pub call: u64,
+    /// How long its commands have lately taken.
+    pub command_takes: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -74,15 +115,51 @@ pub struct Output {
 
 /// The answer to one request for inputs.
 pub struct Readings {
+    pub words: Vec<u16>,
     pub values: Vec<f32>,
     pub asked_at: Deadline,
+}
+
+/// One request for inputs, and its last answer.
+pub struct Inputs {
+    table: Table,
+    first: u16,
+    count: u16,
+    /// Which of the device's inputs it covers.
+    pub channels: Range<usize>,
+    /// Whether control uses any.
+    pub is_used: bool,
+    pub readings: ArcSwapOption<Readings>,
+}
+
+impl Inputs {
+    /// `used` are the sensors that control reads, in order.
+    fn all_of(device: &Device, used: &[PointId]) -> Vec<Self> {
+        let mut end = 0;
+        let of = |Block { table, first, count, channels }: Block<'_, PointId>| {
+            let is_used = channels.iter().any(|(point, _)| used.binary_search(point).is_ok());
+            end += channels.len();
+            let (channels, readings) = (end - channels.len()..end, ArcSwapOption::empty());
+            Self { table, first, count, channels, is_used, readings }
+        };
+        channels::inputs(device).map(of).collect()
+    }
+
+    pub fn block<'a>(&self, device: &'a Device) -> Block<'a, PointId> {
+        let Self { table, first, count, .. } = *self;
+        Block { table, first, count, channels: &device.inputs[self.channels.clone()] }
+    }
+
+    pub fn age(&self) -> Option<Duration> {
+        self.readings.load().as_ref().map(|readings| since(readings.asked_at))
+    }
 }
 
 pub struct Mailbox {
     orders: ArcSwap<Orders>,
     report: ArcSwap<Report>,
-    /// For each block of inputs, so that a slow device's first readings do not wait for its last.
-    pub readings: Vec<ArcSwapOption<Readings>>,
+    /// Each block has its own, so that a slow device's first readings do not wait for its last.
+    pub inputs: Vec<Inputs>,
     is_writing: AtomicBool,
     /// The last command that the link has taken. It never takes one twice.
     taken: AtomicU64,
@@ -95,17 +172,20 @@ pub struct Mailbox {
 pub struct Writing(Arc<Mailbox>);
 
 impl Mailbox {
-    pub fn new(device: &Device, drive_waker: Waker) -> Self {
+    pub fn new(device: &Device, used: &[PointId], drive_waker: Waker) -> Self {
         let unheard = Report {
             read_backs: 0,
             outputs: BTreeMap::new(),
             lost: device.outputs.iter().map(|&(position, _)| position).collect(),
             fault: Some(DeviceFault::Silent),
+            is_reached: false,
+            call: 0,
+            command_takes: Duration::ZERO,
         };
         Self {
             orders: ArcSwap::default(),
             report: ArcSwap::from_pointee(unheard),
-            readings: channels::inputs(device).map(|_| ArcSwapOption::empty()).collect(),
+            inputs: Inputs::all_of(device, used),
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
             news: Notify::new(),
@@ -163,8 +243,9 @@ impl Mailbox {
 impl Drop for Writing {
     fn drop(&mut self) {
         self.0.is_writing.store(false, SeqCst);
-        // The window has closed meanwhile, and a fence may be waiting for this.
-        if self.0.orders().command.is_none() {
+        // If the window has closed meanwhile, a fence may be waiting for this. A pair's writer always owes word of it.
+        let orders = self.0.orders();
+        if orders.command.is_none() || orders.pairing.is_some() {
             self.0.drive_waker.wake();
         }
     }

@@ -12,10 +12,13 @@ mod mailbox;
 #[cfg(test)]
 mod rack_tests;
 mod refusals;
+mod remote;
 mod retired;
 mod server;
+mod stream;
 #[cfg(test)]
 mod tests;
+mod together;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,29 +29,28 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use baton_model::modbus::Device;
 use baton_model::{
-    Deadline, DeviceFault, Finding, Found, GatewayId, Io, Leg, Line, Loop, Move, PointId, Target,
-    Timing,
+    Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move, PointId,
+    Target, Timing,
 };
-use baton_os::clock::{deadline_in, moment, since};
+use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
 use tokio::runtime::{Builder, Handle};
 
 use self::connection::Connection;
 pub use self::connection::read_device;
 use self::link::Link;
-use self::mailbox::{Command, Mailbox, Orders, Output, Report, Retreat};
+use self::mailbox::{Command, Mailbox, Orders, Pairing, Retreat};
+use self::remote::Remote;
 use self::retired::Retirement;
 pub use self::retired::{DrivenDevice, driven_devices};
-use self::server::Servers;
+use self::server::{Caller, Servers};
 
-/// A device takes a timer, and a socket unless it shares one.
+/// A device takes a timer, and a socket unless it shares one. A pair's socket is open twice.
 const FILES_FOR_A_DEVICE: usize = 2;
 /// A gateway's own sockets, logs and wakers take about half of these.
 const OTHER_FILES: usize = 128;
-/// A device is slow once this many scans have found a reading too old, with no long spell between
-/// them. A lost request or a stall of the gateway accounts for fewer.
-const MOST_LATE_SCANS: u32 = 5;
-const LATE_SCANS_APART: Duration = Duration::from_secs(5);
+/// How often an uncalled spare tries a device that answers.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 /// A gateway's devices, as its drive thread sees them.
 pub struct Modbus {
@@ -62,28 +64,13 @@ pub struct Modbus {
     /// So many of the devices have been seen settled since the last command, and so still are.
     settled: Cell<usize>,
     timing: Timing,
-    has_scanned: bool,
+    pairing: Option<Pairing>,
     findings: Vec<Finding>,
     /// Tells the `modbus` thread that some mailbox has new orders.
     waker: Waker,
     runtime: Handle,
     servers: Servers,
     retirements: Vec<Arc<Retirement>>,
-}
-
-struct Remote {
-    config: Arc<Device>,
-    mailbox: Arc<Mailbox>,
-    orders: Orders,
-    /// What the last scan was told of the outputs, and what it made of each input.
-    report: Arc<Report>,
-    readings: Vec<f32>,
-    /// For each block of inputs, whether control uses any.
-    is_used: Vec<bool>,
-    /// When the oldest of those was asked for that the last scan found good.
-    oldest_reading: Option<Deadline>,
-    /// How many scans have lately found a reading too old, with nothing else amiss, and when the last did.
-    late_scans: Option<(u32, Deadline)>,
 }
 
 impl Modbus {
@@ -95,19 +82,22 @@ impl Modbus {
         drive_waker: &Waker,
         priority: Option<u8>,
     ) -> Result<Self> {
-        let (ours, actuators) = (&line.gateways[gateway.index()], line.actuators_of(gateway));
-        reserve_files(ours.devices.len())?;
+        let (ours, actuators) = (line.behind(gateway), line.actuators_of(line.section_of(gateway)));
+        let (configs, caller) = routes(line, gateway);
+        reserve_files(configs.len() * (FILES_FOR_A_DEVICE + usize::from(caller.is_paired)))?;
         let runtime = Builder::new_current_thread().enable_io().build()?;
-        let (handle, servers) = (runtime.handle().clone(), Servers::new(&ours.devices));
+        let (handle, servers) = (runtime.handle().clone(), Servers::new(&configs, caller));
         let _timers_are_its_own = handle.enter();
         let position = |it: &Leg| it.actuator.index().checked_sub(ours.actuators.start.into());
         let modulated = line.loops.iter().flat_map(legs).filter_map(position).collect();
         let (mut devices, mut owners) = (Vec::new(), BTreeMap::new());
-        for config in ours.devices.iter().cloned().map(Arc::new) {
-            let mailbox = Arc::new(Mailbox::new(&config, drive_waker.clone()));
+        let pairing = caller.is_paired.then(Pairing::of_a_spare);
+        for config in configs {
+            let mailbox = Arc::new(Mailbox::new(&config, &ours.inputs, drive_waker.clone()));
             let connection = Connection::new(config.clone(), servers.of(&config))?;
             owners.extend(config.outputs.iter().map(|&(position, _)| (position, devices.len())));
-            devices.push(Remote::new(config.clone(), mailbox.clone(), &ours.inputs));
+            let orders = Orders { pairing, ..Orders::default() };
+            devices.push(Remote::new(config.clone(), mailbox.clone(), orders));
             runtime.spawn(
                 Link::new(config, actuators, &modulated, line.timing, mailbox).run(connection),
             );
@@ -124,7 +114,7 @@ impl Modbus {
             last_order: 0,
             settled: Cell::new(0),
             timing: line.timing,
-            has_scanned: false,
+            pairing,
             waker,
             runtime: handle.clone(),
             servers,
@@ -163,18 +153,44 @@ impl Modbus {
             // The command may be withdrawn, and a retreat that it agrees with must not go with it.
             orders.retreats.retain(|&position, retreat| outputs[position] == retreat.value);
             let (outputs, read_back) = (outputs.clone(), report.read_backs);
-            orders.command =
-                (read_back > 0).then_some(Command { number, outputs, until, read_back });
+            // A pair's holder waits to hear that a command has settled, which a dead device must not put off.
+            let is_reached = orders.pairing.is_none() || mailbox.report().is_reached;
+            let command = Command { number, outputs, given_at: moment(), until, read_back };
+            orders.command = (read_back > 0 && is_reached).then_some(command);
             mailbox.order(orders);
         }
         self.waker.wake();
     }
+
+    fn change_pairing(&mut self, change: impl FnOnce(&mut Pairing)) {
+        let Some(pairing) = &mut self.pairing else { return };
+        change(pairing);
+        for Remote { mailbox, orders, .. } in &mut self.devices {
+            orders.pairing = self.pairing;
+            mailbox.order(orders);
+        }
+    }
+
+    fn duty(&self) -> Option<Duty> {
+        self.pairing.map(|pairing| pairing.duty)
+    }
+}
+
+/// A gateway's devices as it reaches them. On two networks, the second gateway of a pair uses the second.
+fn routes(line: &Line, gateway: GatewayId) -> (Vec<Arc<Device>>, Caller) {
+    let (ours, devices) = (line.lease_port_of(gateway.into()), &line.behind(gateway).devices);
+    let is_second = line.section_of(gateway) != gateway;
+    let is_apart = is_second && devices.iter().any(|device| device.second_address.is_some());
+    let address = ours.second_address().filter(|_| is_apart).or(Some(ours.first().ip()));
+    let reached =
+        |device: Device| Arc::new(if is_second { device.for_a_partner() } else { device });
+    let caller = Caller { address, is_paired: line.partner(gateway).is_some() };
+    (devices.iter().cloned().map(reached).collect(), caller)
 }
 
 /// With too few, the first to fail might be the log's next file, long after the start.
-fn reserve_files(devices: usize) -> Result<()> {
-    let (needed, allowed) =
-        (devices * FILES_FOR_A_DEVICE + OTHER_FILES, baton_os::raise_file_limit()?);
+fn reserve_files(for_devices: usize) -> Result<()> {
+    let (needed, allowed) = (for_devices + OTHER_FILES, baton_os::raise_file_limit()?);
     ensure!(
         needed as u64 <= allowed,
         "its devices take up to {needed} open files, and this process may have {allowed}; \
@@ -201,21 +217,34 @@ fn legs(of: &Loop) -> &[Leg] {
 impl Io for Modbus {
     fn scan(&mut self, changed: &mut Vec<(PointId, f32)>) {
         self.findings.clear();
-        let is_first = !std::mem::replace(&mut self.has_scanned, true);
-        let mut lost = Vec::new();
+        let (duty, mut lost, mut has_orders) = (self.duty(), Vec::new(), false);
+        let is_idle = duty == Some(Duty::Spare)
+            && self.pairing.is_some_and(|it| left_until(it.retreats_until).is_zero());
         for device in &mut self.devices {
-            self.findings.extend(device.take_report());
+            let found = device.take_report(duty == Some(Duty::Called));
             lost.extend(&device.report.lost);
-            device.read(self.timing.max_input_age, is_first, changed);
-            for (&position, output) in &device.report.outputs {
-                self.outputs[position] = output.last_move.value;
+            if duty != Some(Duty::Spare) {
+                self.findings.extend(found);
+                device.read(self.timing.max_input_age, changed);
+                for (&position, output) in &device.report.outputs {
+                    self.outputs[position] = output.last_move.value;
+                }
             }
-            device.orders.next_scan = Some(deadline_in(self.timing.cycle));
-            device.mailbox.order(&device.orders);
+            let is_probed = |scan| since(scan) + self.timing.cycle < PROBE_EVERY;
+            if !(is_idle
+                && device.report.is_reached
+                && device.orders.next_scan.is_some_and(is_probed))
+            {
+                device.orders.next_scan = Some(deadline_in(self.timing.cycle));
+                device.mailbox.order(&device.orders);
+                has_orders = true;
+            }
         }
         // Losses are told at every scan, since the gateway may have begun a life that has not heard.
         self.findings.extend((!lost.is_empty()).then_some(Finding::Lost(lost)));
-        self.waker.wake();
+        if has_orders {
+            self.waker.wake();
+        }
     }
 
     fn oldest_reading(&self) -> Option<Deadline> {
@@ -286,64 +315,41 @@ impl Io for Modbus {
             retiring.chain(self.devices.iter().filter_map(fault)).collect();
         faults.into_iter().collect()
     }
-}
 
-impl Remote {
-    /// `used` are the sensors that control reads, in order.
-    fn new(config: Arc<Device>, mailbox: Arc<Mailbox>, used: &[PointId]) -> Self {
-        let is_used = |(point, _): &(PointId, _)| used.binary_search(point).is_ok();
-        Self {
-            orders: Orders::default(),
-            report: mailbox.report(),
-            readings: vec![f32::NAN; config.inputs.len()],
-            is_used: channels::inputs(&config)
-                .map(|block| block.channels.iter().any(is_used))
-                .collect(),
-            oldest_reading: None,
-            late_scans: None,
-            config,
-            mailbox,
+    fn set_duty(&mut self, duty: Duty) {
+        let Some(before) = self.duty().filter(|&before| before != duty) else { return };
+        if before == Duty::Spare {
+            self.devices.iter_mut().for_each(Remote::note_call);
         }
+        self.change_pairing(|pairing| {
+            pairing.duty = duty;
+            pairing.calls += u64::from(before == Duty::Spare);
+            pairing.dismissals += u64::from(before == Duty::Writer);
+        });
+        self.waker.wake();
     }
 
-    fn fault(&self) -> Option<DeviceFault> {
-        let is_slow = self.late_scans.is_some_and(|(count, _)| count >= MOST_LATE_SCANS);
-        self.report.fault.or(is_slow.then_some(DeviceFault::Slow))
+    fn is_fresh(&self) -> bool {
+        self.devices.iter().all(|it| it.mailbox.report().call == it.orders.round().call)
     }
 
-    /// Says where the outputs stand, if they have been read back or one has come into reach.
-    fn take_report(&mut self) -> Option<Finding> {
-        let before = std::mem::replace(&mut self.report, self.mailbox.report());
-        let Report { read_backs, outputs, lost, .. } = &*self.report;
-        let is_news = *read_backs != before.read_backs || !before.lost.is_subset(lost);
-        let found = |(&position, output): (_, &Output)| Found {
-            position,
-            value: output.last_move.value,
-            has_moved: output.upset_at > before.read_backs,
-        };
-        is_news.then(|| Finding::Found(outputs.iter().map(found).collect()))
+    fn unreached(&self) -> usize {
+        self.devices.iter().filter(|device| !device.mailbox.report().is_reached).count()
     }
 
-    fn read(&mut self, max_input_age: Duration, all: bool, changed: &mut Vec<(PointId, f32)>) {
-        let (mut last, mut used, mut is_late) = (self.readings.iter_mut(), Vec::new(), false);
-        let good_for = self.config.good_for(max_input_age);
-        for (at, block) in channels::inputs(&self.config).enumerate() {
-            let mut answer = self.mailbox.readings[at].load_full();
-            is_late |= answer.take_if(|answer| since(answer.asked_at) > good_for).is_some();
-            used.extend(answer.as_ref().filter(|_| self.is_used[at]).map(|it| it.asked_at));
-            for (n, (&(point, _), last)) in block.channels.iter().zip(&mut last).enumerate() {
-                let reading = answer.as_ref().map_or(f32::NAN, |answer| answer.values[n]);
-                if std::mem::replace(last, reading).to_bits() != reading.to_bits() || all {
-                    changed.push((point, reading));
-                }
-            }
-        }
-        self.oldest_reading = used.into_iter().max_by_key(|&asked_at| since(asked_at));
-        self.late_scans
-            .take_if(|(_, last)| self.report.fault.is_some() || since(*last) > LATE_SCANS_APART);
-        if is_late {
-            let before = self.late_scans.map_or(0, |(count, _)| count);
-            self.late_scans = Some((before.saturating_add(1), moment()));
-        }
+    fn write_time(&self) -> Duration {
+        let written = self.devices.iter().filter(|device| device.config.is_written());
+        written
+            .map(|it| it.mailbox.report().command_takes + it.config.timeout)
+            .max()
+            .unwrap_or_default()
+    }
+
+    fn limit_retreats(&mut self, until: Deadline) {
+        self.change_pairing(|pairing| pairing.retreats_until = until);
+    }
+
+    fn set_turn(&mut self, epoch: Epoch, turn: u32) {
+        self.change_pairing(|pairing| pairing.turn = (epoch, turn));
     }
 }

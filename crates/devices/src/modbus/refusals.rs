@@ -67,6 +67,16 @@ impl Refusals {
         }
     }
 
+    /// For a gateway that will make no such request for a while, and so could not see the device relent.
+    pub fn forget_reads(&mut self) {
+        (self.reads, self.is_unreadable) = (Failures::new(), false);
+    }
+
+    /// The same for writes.
+    pub fn forget_writes(&mut self) {
+        (self.writes, self.commands) = (Failures::new(), Failures::new());
+    }
+
     /// How badly the writes of an output have been failing.
     pub fn failures(&self, output: &Channel) -> u32 {
         of(&self.writes, output).max(of(&self.commands, output))

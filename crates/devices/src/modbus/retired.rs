@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_model::modbus::{Channel, Device, Format, Manners, Table};
-use baton_model::{DeviceFault, GatewayId, Line, Timing};
+use baton_model::{DeviceFault, GatewayId, Line, Timing, words};
 use baton_os::clock::{moment, since};
 use serde::{Deserialize, Serialize};
 use tokio_modbus::ExceptionCode::{IllegalDataAddress, IllegalFunction};
 
-use super::channels::{self, Block};
+use super::channels::Block;
 use super::connection::Connection;
 
 /// A device that has left the map gets no heartbeat, so its watchdog has tripped after this many times `hold_ms`.
@@ -48,7 +48,7 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
         // One that holds would otherwise do so for ever.
         let safe = actuator.safe.unwrap_or(actuator.rest);
         let (table, address) = (channel.table, channel.address);
-        let safe_words = channels::encode(channel, safe).collect();
+        let safe_words = words::encode(channel, safe).collect();
         DrivenOutput { actuator: actuator.name.clone(), table, address, safe_words }
     };
     let driven = |device: &Device| DrivenDevice {
@@ -73,6 +73,21 @@ impl DrivenDevice {
         let written: BTreeSet<_> = same.flat_map(Device::written_addresses).collect();
         self.outputs = self.outputs.iter().flat_map(|output| output.without(&written)).collect();
         (!self.outputs.is_empty()).then_some(self)
+    }
+
+    /// Says what a person must do, where nobody may write without a permit.
+    pub fn abandon(&self) {
+        for output in &self.outputs {
+            tracing::error!(
+                "{} has left the map, and a paired gateway writes only what it is told to; give it \
+                 its safe value at the device",
+                self.place_of(output)
+            );
+        }
+    }
+
+    fn place_of(&self, DrivenOutput { actuator, table, address, .. }: &DrivenOutput) -> String {
+        format!("{table} {address} of device {}, where {actuator} was,", self.name)
     }
 
     /// The device, with a plain channel for each of those outputs.
@@ -148,12 +163,11 @@ impl Retirement {
         output: &DrivenOutput,
         is_last_try: bool,
     ) -> bool {
-        let DrivenOutput { actuator, table, address, safe_words } = output;
+        let DrivenOutput { table, address, safe_words, .. } = output;
         let count = safe_words.len() as u16;
         let block = Block::<()> { table: *table, first: *address, count, channels: &[] };
-        let place =
-            format!("{table} {address} of device {}, where {actuator} was,", self.left.name);
-        let (why, is_hopeless) = match connection.write(&block, safe_words, || true).await {
+        let place = self.left.place_of(output);
+        let (why, is_hopeless) = match connection.write(&block, safe_words, None, || true).await {
             Ok(Some(Ok(()))) => {
                 tracing::warn!("{place} has left the map, and has been given its safe value");
                 return true;

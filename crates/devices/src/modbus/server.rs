@@ -3,36 +3,31 @@
 //! A serial bridge has one bus, and often takes one connection. A request holds the connection from
 //! its sending to its answer, and any failure resets it, since a late answer would be taken for the next one's.
 
-use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
-use std::pin::Pin;
+use std::io::ErrorKind;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::task::{self, Poll, ready};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use baton_model::Deadline;
 use baton_model::modbus::Device;
 use baton_os::clock::{deadline_in, left_until, moment};
 use baton_os::threads::Timer;
-use nix::sys::socket::{setsockopt, sockopt};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use baton_os::tripwire::Tripwire;
 use tokio::sync::Mutex;
 use tokio_modbus::client::{Client, Context, tcp};
 use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
+
+use super::stream::{Shared, Stream, connect};
+use super::together;
 
 /// A server that takes one connection must have seen the last one go.
 const PAUSE_AFTER_RESET: Duration = Duration::from_millis(2);
 
 /// What a device made of a request. After a refusal the connection is still good.
 pub type Answer<T> = Result<T, ExceptionCode>;
-
-/// What a connection runs over.
-pub trait Stream: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static {}
-
-impl<T: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static> Stream for T {}
 
 pub struct Server {
     /// Turns are given in the order in which they were asked for.
@@ -41,11 +36,19 @@ pub struct Server {
     pub next_probe: Option<Mutex<Deadline>>,
 }
 
+/// The gateway, as far as its connections differ from another's.
+#[derive(Clone, Copy, Default)]
+pub struct Caller {
+    pub address: Option<IpAddr>,
+    pub is_paired: bool,
+}
+
 pub struct Wire {
+    caller: Caller,
     address: SocketAddr,
     connect_pause: Duration,
     request_pause: Duration,
-    client: Option<Context>,
+    open: Option<Open>,
     /// No request leaves before this, and no connection is made.
     free_at: Deadline,
     /// How many answers this connection has had, and the last that the server closed.
@@ -55,34 +58,46 @@ pub struct Wire {
     most_answers: Option<u32>,
 }
 
+struct Open {
+    client: Context,
+    stream: Shared,
+    /// A paired gateway's partner may write as soon as its permit has ended.
+    tripwire: Option<Tripwire>,
+}
+
 /// A gateway's servers, by the devices that they serve.
-pub struct Servers(Vec<(SocketAddr, Arc<Server>)>);
+pub struct Servers {
+    shared: Vec<(SocketAddr, Arc<Server>)>,
+    caller: Caller,
+}
 
 impl Servers {
-    pub fn new(devices: &[Device]) -> Self {
+    pub fn new(devices: &[Arc<Device>], caller: Caller) -> Self {
         let mut sharing: Vec<_> =
-            devices.iter().filter(|it| !it.manners.has_own_connection).collect();
+            devices.iter().map(|it| &**it).filter(|it| !it.manners.has_own_connection).collect();
         sharing.sort_by_key(|device| device.address);
         let groups = sharing.chunk_by(|one, other| one.address == other.address);
-        Self(groups.map(|units| (units[0].address, Server::new(units))).collect())
+        let shared = groups.map(|units| (units[0].address, Server::new(units, caller))).collect();
+        Self { shared, caller }
     }
 
     pub fn of(&self, device: &Device) -> Arc<Server> {
-        let at = self.0.binary_search_by_key(&device.address, |&(address, _)| address);
+        let at = self.shared.binary_search_by_key(&device.address, |&(address, _)| address);
         let shared = at.ok().filter(|_| !device.manners.has_own_connection);
-        shared.map_or_else(|| Server::new(&[device]), |at| self.0[at].1.clone())
+        shared.map_or_else(|| Server::new(&[device], self.caller), |at| self.shared[at].1.clone())
     }
 }
 
 impl Server {
     /// `units` have one address.
-    pub fn new(units: &[&Device]) -> Arc<Self> {
+    pub fn new(units: &[&Device], caller: Caller) -> Arc<Self> {
         let manners = units.iter().map(|unit| unit.manners);
         let wire = Wire {
+            caller,
             address: units[0].address,
             connect_pause: manners.clone().map(|it| it.connect_pause).max().unwrap_or_default(),
             request_pause: manners.map(|it| it.request_pause).max().unwrap_or_default(),
-            client: None,
+            open: None,
             free_at: moment(),
             answers: 0,
             closed_after: None,
@@ -97,43 +112,66 @@ impl Wire {
     /// Connects if need be, and returns when a request can leave at once.
     pub async fn prepare(&mut self, timeout: Duration, timer: &mut Timer) -> Result<()> {
         wait_until(self.free_at, timer).await;
-        if self.client.is_none() {
-            self.attach(connect(self.address, timeout, timer).await?);
+        if self.open.is_none() {
+            let stream = connect(self.caller.address, self.address, timeout, timer).await?;
+            let tripwire = self.caller.is_paired.then(|| Tripwire::new(stream.as_fd()));
+            self.attach(stream, tripwire.transpose()?);
             wait_until(deadline_in(self.connect_pause), timer).await;
         }
         Ok(())
     }
 
-    pub fn attach(&mut self, stream: impl Stream) {
-        (self.client, self.answers) = (Some(tcp::attach(EndIsAnError(stream))), 0);
+    pub fn attach(&mut self, stream: impl Stream, tripwire: Option<Tripwire>) {
+        let stream = Shared::new(stream);
+        self.open = Some(Open { client: tcp::attach(stream.clone()), stream, tripwire });
+        self.answers = 0;
     }
 
+    pub fn hang_up(&mut self) {
+        self.open = None;
+    }
+
+    /// Asks whether a request may leave. If so, and it has a `permit`, that binds it until its answer.
+    pub fn clear(&self, permit: Option<Deadline>, may_leave: impl FnOnce() -> bool) -> bool {
+        let tripwire = self.open.as_ref().and_then(|open| open.tripwire.as_ref());
+        let Some((tripwire, until)) = tripwire.zip(permit) else { return may_leave() };
+        tripwire.arm(until);
+        let may_leave = may_leave();
+        if !may_leave {
+            tripwire.disarm();
+        }
+        may_leave
+    }
+
+    /// Makes one request, or several reads, within one timeout.
+    ///
     /// A failure resets the connection here and now, before anyone is told that the write is over.
     pub async fn exchange(
         &mut self,
         device: &Device,
-        request: &Request<'_>,
+        requests: &[Request<'_>],
         timer: &mut Timer,
-    ) -> Result<Answer<Response>> {
-        let mut client = self.client.take().expect("it has been prepared");
-        client.set_slave(Slave(device.unit_id));
+    ) -> Result<Vec<Answer<Response>>> {
+        let mut open = self.open.take().expect("it has been prepared");
         let result = tokio::select! {
             biased;
-            result = client.call(request.clone()) => result.map_err(|error| self.explain(error)),
+            result = open.call(device.unit_id, requests) => result.map_err(|error| self.explain(error)),
             () = timer.sleep(device.timeout) => Err(anyhow::anyhow!("no answer came in {:?}", device.timeout)),
         };
-        let result = result.and_then(|answer| match &answer {
-            Ok(response) if !is_answer_to(request, response) => {
-                bail!("its answer has another address, length or value than the request")
-            }
-            _ => Ok(answer),
+        let result = result.and_then(|answers| {
+            let mut pairs = requests.iter().zip(&answers);
+            ensure!(
+                pairs.all(|(request, answer)| answer.iter().all(|it| is_answer_to(request, it))),
+                "its answer has another address, length or value than the request"
+            );
+            Ok(answers)
         });
-        self.answers = self.answers.saturating_add(1);
+        self.answers = self.answers.saturating_add(requests.len() as u32);
         // A write that met the hang-up might have been carried out or not, and could not be repeated.
         let is_kept = result.is_ok() && Some(self.answers) != self.most_answers;
         let least_pause = if is_kept { Duration::ZERO } else { PAUSE_AFTER_RESET };
         self.free_at = deadline_in(self.request_pause.max(least_pause));
-        self.client = is_kept.then_some(client);
+        self.open = is_kept.then_some(open);
         result
     }
 
@@ -161,25 +199,27 @@ impl Wire {
     }
 }
 
+impl Open {
+    async fn call(
+        &mut self,
+        unit: u8,
+        requests: &[Request<'_>],
+    ) -> Result<Vec<Answer<Response>>, tokio_modbus::Error> {
+        let [request] = requests else {
+            return Ok(together::read(self.stream.clone(), unit, requests).await?);
+        };
+        self.client.set_slave(Slave(unit));
+        let answer = self.client.call(request.clone()).await?;
+        self.tripwire.iter().for_each(Tripwire::disarm);
+        Ok(vec![answer])
+    }
+}
+
 pub async fn wait_until(deadline: Deadline, timer: &mut Timer) {
     let left = left_until(deadline);
     if !left.is_zero() {
         timer.sleep(left).await;
     }
-}
-
-async fn connect(address: SocketAddr, timeout: Duration, timer: &mut Timer) -> Result<TcpStream> {
-    let stream = tokio::select! {
-        biased;
-        stream = TcpStream::connect(address) => stream?,
-        () = timer.sleep(timeout) => bail!("it took no connection in {timeout:?}"),
-    };
-    stream.set_nodelay(true)?;
-    // After an ordinary close the kernel would go on sending a lost write for minutes. With
-    // these it forgets the write when we close or die, and soon after the timeout if we are frozen.
-    setsockopt(&stream, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 0 })?;
-    setsockopt(&stream, sockopt::TcpUserTimeout, &(timeout.as_millis() as u32))?;
-    Ok(stream)
 }
 
 /// The library compares only the header and the function.
@@ -207,46 +247,5 @@ fn is_answer_to(request: &Request<'_>, response: &Response) -> bool {
             (at, bit) == (echo, echoed)
         }
         _ => false,
-    }
-}
-
-/// At the end of a stream the library gives whatever `errno` an earlier call has left behind.
-#[derive(Debug)]
-struct EndIsAnError<S>(S);
-
-impl<S: Stream> AsyncRead for EndIsAnError<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut task::Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let room = buffer.remaining();
-        ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
-        let has_ended = room > 0 && buffer.remaining() == room;
-        Poll::Ready(if has_ended { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
-    }
-}
-
-impl<S: Stream> AsyncWrite for EndIsAnError<S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut task::Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
-    }
-
-    fn poll_flush(
-        mut self: Pin<&mut Self>,
-        context: &mut task::Context<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
-    }
-
-    fn poll_shutdown(
-        mut self: Pin<&mut Self>,
-        context: &mut task::Context<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
     }
 }

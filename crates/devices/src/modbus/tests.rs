@@ -4,6 +4,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 
+use baton_model::Found;
 use baton_model::modbus::{Channel, Format, Table};
 use baton_os::clock::left_until;
 
@@ -102,7 +103,7 @@ fn answer(device: &mut TcpStream, request: &[u8], body: &[u8]) {
     device.write_all(&frame(request, body)).unwrap();
 }
 
-pub(super) fn frame(request: &[u8], body: &[u8]) -> Vec<u8> {
+fn frame(request: &[u8], body: &[u8]) -> Vec<u8> {
     [&[request[0], request[1], 0, 0, 0, body.len() as u8 + 1, request[6]], body].concat()
 }
 

@@ -16,33 +16,32 @@ fn meter(sensor: usize) -> String {
 #[test]
 fn an_answer_with_another_address_or_count_acknowledges_no_write() {
     for (function, byte) in [(16, 2), (16, 4), (15, 2), (15, 4)] {
-        let server =
-            Server::with(
-                move |it| if it.function == function { Reply::Garble(byte) } else { Reply::Serve },
-            );
+        let server = Rack::bridge().with(move |it| {
+            if it.function == function { Reply::Garble(byte) } else { Reply::Serve }
+        });
         Gateway::of_a_skid(&server, "").until_faulty(DeviceFault::RefusesWrites);
     }
 }
 
 #[test]
 fn a_request_that_is_answered_busy_is_made_again_with_no_read_back() {
-    let server = Server::start();
+    let server = Rack::bridge();
     let mut gateway = Gateway::of_a_skid(&server, "heartbeat = 9\ntimeout_ms = 400");
     let mut replies = [Reply::Refuse(BUSY), Reply::Refuse(BUSY), Reply::Serve].into_iter().cycle();
-    server.take_up(move |_| replies.next().unwrap());
+    server.reply(move |_| replies.next().unwrap());
     gateway.put(DOSE, 80.0);
     assert_eq!(gateway.io.last_move(DOSE).unwrap().stray, None);
     gateway.put(DOSE, 0.0);
-    assert_eq!(server.moves(HOLDING, 4), [8000, 0]);
+    assert_eq!(server.moves(Holding, 4), [8000, 0]);
 }
 
 #[test]
 fn a_busy_device_is_not_asked_again_for_a_command_that_has_been_withdrawn() {
     let (server, (tell, told), (go_on, may_go_on)) =
-        (Server::start(), std::sync::mpsc::channel(), std::sync::mpsc::channel());
+        (Rack::bridge(), std::sync::mpsc::channel(), std::sync::mpsc::channel());
     let mut gateway = Gateway::of_a_skid(&server, "timeout_ms = 400");
     let mut is_first = true;
-    server.take_up(move |it| {
+    server.reply(move |it| {
         if it.written != [4000] || !std::mem::take(&mut is_first) {
             return Reply::Serve;
         }
@@ -56,28 +55,27 @@ fn a_busy_device_is_not_asked_again_for_a_command_that_has_been_withdrawn() {
     while !gateway.io.is_settled() {
         std::thread::yield_now();
     }
-    assert_eq!(server.moves(HOLDING, 0), []);
+    assert_eq!(server.moves(Holding, 0), [0_u16; 0]);
 }
 
 #[test]
 fn a_device_that_hangs_up_after_a_few_answers_is_read_and_driven() {
     for most in [1, 2, 3] {
-        let server =
-            Server::with(
-                move |it| if it.answers + 1 == most { Reply::ServeAndHangUp } else { Reply::Serve },
-            );
-        server.set(INPUT, 0, &[5000]);
+        let server = Rack::bridge().with(move |it| {
+            if it.origin.answers + 1 == most { Reply::ServeAndHangUp } else { Reply::Serve }
+        });
+        server.set(Input, 0, &[5000]);
         let mut gateway = Gateway::of_a_skid(&server, "heartbeat = 9");
         gateway.until_it_reads("T-S01", 50.0);
         gateway.put(DOSE, 80.0);
         gateway.put(DOSE, 0.0);
-        assert_eq!(server.moves(HOLDING, 4), [8000, 0]);
+        assert_eq!(server.moves(Holding, 4), [8000, 0]);
     }
 }
 
 #[test]
 fn a_hang_up_is_given_as_the_reason() {
-    let device = &line(&Server::start(), 1, &[&meter(1)]).gateways[0].devices[0];
+    let device = &line(&Rack::bridge(), 1, &[&meter(1)]).gateways[0].devices[0];
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
     let error = runtime.block_on(baton_devices::read_device(tokio::io::empty(), device));
     assert_eq!(error.unwrap_err().root_cause().to_string(), "it closed the connection");
@@ -85,8 +83,8 @@ fn a_hang_up_is_given_as_the_reason() {
 
 #[test]
 fn units_behind_a_bridge_that_takes_one_connection_are_all_read_and_driven() {
-    let server = Server::start();
-    server.state().words.extend([((1, INPUT, 0), 1000), ((2, INPUT, 0), 20), ((3, INPUT, 0), 30)]);
+    let server = Rack::bridge();
+    (1..).zip([1000, 20, 30]).for_each(|(unit, word)| server.state().unit(unit)[Input][0] = word);
     let mut gateway = Gateway::start(line(&server, 3, &[SKID, &meter(2), &meter(3)]));
     let all = [10.0, 20.0, 30.0];
     gateway.until("all are read", |it| it.readings.values().eq(&all) && it.read_backs > 0);
@@ -97,33 +95,33 @@ fn units_behind_a_bridge_that_takes_one_connection_are_all_read_and_driven() {
 fn dead_units_behind_a_bridge_leave_most_of_its_turns_to_the_living() {
     let turns = Arc::<[AtomicUsize; 2]>::default();
     let counted = turns.clone();
-    let server = Server::with(move |it| {
-        counted[usize::from(it.unit > 1)].fetch_add(1, SeqCst);
-        if it.unit > 1 { Reply::Ignore } else { Reply::Serve }
+    let server = Rack::bridge().with(move |it| {
+        counted[usize::from(it.origin.unit > 1)].fetch_add(1, SeqCst);
+        if it.origin.unit > 1 { Reply::Ignore } else { Reply::Serve }
     });
     let mut gateway = Gateway::start(line(&server, 3, &[&meter(1), &meter(2), &meter(3)]));
     gateway.until("the dead are probed", |_| turns[1].load(SeqCst) > 4);
     let living = turns[0].load(SeqCst);
     gateway.until("they are probed again", |_| turns[1].load(SeqCst) > 6);
     assert!(turns[0].load(SeqCst) > living + 4, "the living have no more turns than the dead");
-    server.take_up(|_| Reply::Serve);
+    server.mend();
     gateway.until("all are back", |it| it.io.faults().is_empty());
 }
 
 #[test]
 fn a_meter_that_its_bridge_cannot_reach_is_silent() {
-    let server = Server::start();
+    let server = Rack::bridge();
     let mut gateway = Gateway::start(line(&server, 1, &[&meter(1)]));
     gateway.until("it is read", |it| it.io.faults().is_empty());
-    server.take_up(|_| Reply::Refuse(BRIDGE_GOT_NO_ANSWER));
+    server.reply(|_| Reply::Refuse(BRIDGE_GOT_NO_ANSWER));
     gateway.until_faulty(DeviceFault::Silent);
 }
 
 #[test]
 fn a_device_whose_readings_grow_too_old_between_its_answers_is_faulty() {
-    let server = Server::start();
+    let server = Rack::bridge();
     let mut gateway = Gateway::of_a_skid(&server, "heartbeat = 9\ntimeout_ms = 400");
-    server.take_up(|_| Reply::ServeAfter(Duration::from_millis(120)));
+    server.reply(|_| Reply::ServeAfter(Duration::from_millis(120)));
     gateway.until("it is slow", |it| format!("{:?}", it.io.faults()).contains("Slow"));
 }
 
@@ -131,10 +129,10 @@ fn a_device_whose_readings_grow_too_old_between_its_answers_is_faulty() {
 fn the_opening_of_a_dose_is_no_command_for_other_devices() {
     let (rack, dose) = SKID.split_once("{ tag = 'T-DOSE'").unwrap();
     let devices = [format!("{rack}]"), format!("outputs = [{{ tag = 'T-DOSE'{dose}")];
-    let server = Server::start();
+    let server = Rack::bridge();
     let mut gateway = Gateway::start(line(&server, 1, &[&devices[0], &devices[1]]));
     gateway.until("both are found", |it| it.read_backs > 1);
     gateway.dosed = Some([40.0, 0.0, 80.0]);
-    gateway.until("the dose opens", |_| server.state().words.get(&(2, HOLDING, 4)) == Some(&8000));
-    assert_eq!(server.moves(HOLDING, 0), []);
+    gateway.until("the dose opens", |_| server.state().unit(2)[Holding][4] == 8000);
+    assert_eq!(server.moves(Holding, 0), [0_u16; 0]);
 }

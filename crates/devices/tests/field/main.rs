@@ -4,17 +4,17 @@ mod connections;
 mod numbers;
 mod options;
 mod outputs;
-mod server;
+mod paired;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use baton_devices::Modbus;
+use baton_model::modbus::Table::{self, Coil, Holding, Input};
 use baton_model::{DeviceFault, Finding, Found, GatewayId, Io, Line};
 use baton_os::clock::deadline_in;
 use baton_os::threads::Waker;
-
-use self::server::{COIL, HOLDING, INPUT, Reply, Server};
+use baton_rack::scripted::{Rack, Reply};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 /// The positions of the actuators.
@@ -44,7 +44,11 @@ struct Gateway {
 }
 
 /// A line with the sensors `T-S01` and on. Each of `devices` is the rest of a table for that server.
-fn line(server: &Server, sensors: usize, devices: &[&str]) -> Line {
+fn line(server: &Rack, sensors: usize, devices: &[&str]) -> Line {
+    Line::parse("line.toml", &text_of_line(server, sensors, devices)).unwrap()
+}
+
+fn text_of_line(server: &Rack, sensors: usize, devices: &[&str]) -> String {
     let actuators = "
         actuators = [{ name = 'FV', safe = 0 }, { name = 'PUMP', safe = 0 }, { name = 'DOSE', safe = 0, actions = true }]
         loops = [{ name = 'FIC', pv = 'S01', actuator = 'FV', setpoint = 50, gain = 1 }]
@@ -61,17 +65,21 @@ fn line(server: &Server, sensors: usize, devices: &[&str]) -> Line {
         {actuators}"
     );
     for (unit, keys) in (1..).zip(devices) {
-        let port = server.port;
+        let port = server.socket.port();
         text += &format!(
             "\n[[modbus]]\nname = 'd{unit}'\ngateway = 'g1'\naddress = '127.0.0.1'\nport = {port}\nunit_id = {unit}\n{keys}"
         );
     }
-    Line::parse("line.toml", &text).unwrap()
+    text
 }
 
 impl Gateway {
     fn start(line: Line) -> Self {
-        let io = Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap();
+        Self::start_as(line, GatewayId(0))
+    }
+
+    fn start_as(line: Line, me: GatewayId) -> Self {
+        let io = Modbus::start(&line, me, &Waker::new().unwrap(), None).unwrap();
         let wanted = io.outputs().to_vec();
         Self {
             io,
@@ -85,13 +93,13 @@ impl Gateway {
     }
 
     /// Returns once it has found the outputs of a [`SKID`] with these further keys.
-    fn of_a_skid(server: &Server, keys: &str) -> Self {
+    fn of_a_skid(server: &Rack, keys: &str) -> Self {
         let mut gateway = Self::start(line(server, 1, &[&format!("{keys}\n{SKID}")]));
         gateway.until("the outputs are found", |it| it.read_backs > 0);
         gateway
     }
 
-    fn cycle(&mut self) {
+    fn scan(&mut self) {
         let mut changed = Vec::new();
         self.io.scan(&mut changed);
         let named = |(id, value)| (self.line.catalog.point(id).name.to_owned(), value);
@@ -104,6 +112,10 @@ impl Gateway {
                 .for_each(|it| self.wanted[it.position] = it.value);
             (self.found, self.read_backs) = (found, self.read_backs + 1);
         }
+    }
+
+    fn cycle(&mut self) {
+        self.scan();
         self.io.permit(Some(deadline_in(PATIENCE)));
         match self.dosed {
             Some(outputs) => self.io.write_one(&outputs, DOSE),

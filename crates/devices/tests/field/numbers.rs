@@ -5,9 +5,9 @@ use super::*;
 /// Each case is the keys of a channel, its registers, and its reading if that is good.
 #[track_caller]
 pub fn assert_readings(cases: &[(&str, &[u16], Option<f32>)]) {
-    let (server, mut inputs) = (Server::start(), String::new());
+    let (server, mut inputs) = (Rack::bridge(), String::new());
     for (n, (keys, words, _)) in (1..).zip(cases) {
-        server.set(INPUT, 4 * n, words);
+        server.set(Input, 4 * n, words);
         inputs +=
             &format!("{{ tag = 'T-S{n:02}', table = 'input', address = {}, {keys} }},", 4 * n);
     }

@@ -19,10 +19,15 @@ pub fn start(
     data: &Path,
     drive_waker: &Waker,
 ) -> Result<Option<Modbus>> {
-    let (file, ours) = (OutputsFile::new(data), &node.line.gateways[me.index()].devices);
+    let section = node.line.section_of(me);
+    let (file, ours) = (OutputsFile::new(data), &node.line.behind(me).devices);
     let left = file.load().into_iter().filter_map(|it: DrivenDevice| it.without(ours));
-    let mut left: Vec<_> = left.map(|it| (!is_anothers(node, me, &it)).then_some(it)).collect();
-    let driven = driven_devices(&node.line, me);
+    let mut left: Vec<_> =
+        left.map(|it| (!is_anothers(node, section, &it)).then_some(it)).collect();
+    if node.line.partner(me).is_some() {
+        left.drain(..).flatten().for_each(|device| device.abandon());
+    }
+    let driven = driven_devices(&node.line, section);
     let save = move |left: &[Option<DrivenDevice>]| {
         let all: Vec<_> = driven.iter().chain(left.iter().flatten()).collect();
         if let Err(error) = file.save(&all) {

@@ -33,7 +33,7 @@ impl Rig {
     /// From the write that would end the dose on, the rack treats every request so.
     fn fail_at_the_end(&self, reply: Reply) {
         let mut has_opened = false;
-        let is_end = move |request: &rack::Request| {
+        let is_end = move |request: &Request| {
             has_opened |= request.writes(DOSE) > Some(0);
             has_opened && request.writes(DOSE) == Some(0)
         };

@@ -2,7 +2,6 @@
 
 mod doses;
 mod doubt;
-mod rack;
 mod starts;
 mod watchdogs;
 
@@ -10,9 +9,23 @@ use std::fs;
 use std::time::Duration;
 
 use baton_control::Trip;
+use baton_rack::Request;
+use baton_rack::scripted::{Rack, Reply};
 
-use self::rack::{DOSE, FLOW, HEARTBEAT, PRESSURE, PUMP, Rack, Reply, VALVE};
 use crate::harness::{PATIENCE, Plant, Site, eventually, id};
+
+/// The registers. The outputs are in hundredths of a percent, and are safe at 0.
+const VALVE: u16 = 0;
+const PUMP: u16 = 1;
+const DOSE: u16 = 2;
+const FLOW: u16 = 10;
+const PRESSURE: u16 = 20;
+const HEARTBEAT: u16 = 100;
+const OUTPUTS: [u16; 3] = [VALVE, PUMP, DOSE];
+
+fn moves(request: &Request) -> bool {
+    OUTPUTS.iter().any(|&output| request.writes(output).is_some())
+}
 
 /// A line with a valve in manual, a pump and a dosing pump, all on one rack.
 struct Rig {
@@ -24,7 +37,10 @@ impl Rig {
     fn idle() -> Self {
         let site = Site::new();
         let [a, b, c, g1, address] = [1, 2, 3, 4, 5].map(|host| site.address(host));
-        let (rack, port) = Rack::start(&address);
+        let rack = Rack::at(&address);
+        rack.state().heartbeat = Some(HEARTBEAT);
+        rack.state().guarded = OUTPUTS.into();
+        let port = rack.socket.port();
         let channel = |tag, table, address| {
             format!(
                 "{{ tag = 'T-{tag}', table = '{table}', address = {address}, raw = [0, 10000] }}"
@@ -76,9 +92,9 @@ impl Rig {
     }
 
     #[track_caller]
-    fn wait_for_output(&self, output: usize, wanted: u16) {
+    fn wait_for_output(&self, output: u16, wanted: u16) {
         eventually(|| {
-            let value = self.rack.state().registers[output];
+            let value = self.rack.state().value(output);
             (value == wanted)
                 .then_some(())
                 .ok_or(format!("{output} to go from {value} to {wanted}"))
@@ -95,16 +111,16 @@ impl Rig {
     /// Arms the watchdog, and waits for it.
     #[track_caller]
     fn wait_for_watchdog(&self, time: Duration) {
-        self.rack.state().watchdog = time;
+        self.rack.state().watchdog.time = time;
         eventually(|| (self.rack.state().trips > 0).then_some(()).ok_or("the watchdog".into()));
-        self.rack.state().watchdog = Duration::MAX;
+        self.rack.state().watchdog.time = Duration::MAX;
     }
 
     /// Returns as the rack takes the last of so many writes of its outputs.
     fn wait_for_commands(&self, more: usize) {
         let (tell, told) = std::sync::mpsc::channel();
         self.rack.reply(move |request| {
-            _ = request.moves().then(|| tell.send(()));
+            _ = moves(request).then(|| tell.send(()));
             Reply::Serve
         });
         (0..more).for_each(|_| told.recv_timeout(PATIENCE).expect("a write of the outputs"));
@@ -127,7 +143,7 @@ impl Rig {
         });
         self.plant.site.wait_for_health("healthy");
         self.wait_for_cycles(5);
-        assert_eq!((self.rack.openings(PUMP), self.rack.state().registers[PUMP]), (1, 0));
+        assert_eq!((self.rack.openings(PUMP), self.rack.state().value(PUMP)), (1, 0));
     }
 }
 

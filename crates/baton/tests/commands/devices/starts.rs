@@ -4,7 +4,7 @@ use super::*;
 use crate::nodes::restart_after;
 
 /// Where an edit puts the pump.
-const OTHER_PUMP: usize = 5;
+const OTHER_PUMP: u16 = 5;
 
 impl Rig {
     fn move_the_pump(&self) {
@@ -25,10 +25,10 @@ fn an_address_that_leaves_the_map_is_given_its_safe_value_once() {
     let is_forgotten = || fs::read_to_string(&note).unwrap().matches("T-PUMP").count() == 1;
     eventually(|| is_forgotten().then_some(()).ok_or("the gateway to forget it".into()));
 
-    rig.rack.state().registers[PUMP] = 7;
+    rig.rack.state().put(PUMP, 7);
     rig.plant.restart(&["g1"]);
     rig.wait_for_commands(10);
-    assert_eq!(rig.rack.state().registers[PUMP], 7, "it has been put to another use");
+    assert_eq!(rig.rack.state().value(PUMP), 7, "it has been put to another use");
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn a_starting_gateway_ends_a_dose_at_a_device_that_cannot_be_read_back() {
     let rig = Rig::idle();
     rig.begin_dose(60_000);
     rig.plant.kill(&["g1"]);
-    rig.rack.reply(|request| if request.words.is_empty() { Reply::Ignore } else { Reply::Serve });
+    rig.rack.reply(|request| if request.written.is_empty() { Reply::Ignore } else { Reply::Serve });
     rig.plant.restart(&["g1"]);
     rig.wait_for_output(DOSE, 0);
 }
@@ -30,8 +30,8 @@ fn a_starting_gateway_ends_a_dose_at_a_device_that_cannot_be_read_back() {
 #[test]
 fn a_stop_that_a_device_ignores_degrades_the_line_and_starves_the_watchdog() {
     let rig = Rig::pumping();
-    rig.rack.state().is_fed_by_requests = true;
-    rig.rack.reply(|request| if request.moves() { Reply::Ignore } else { Reply::Serve });
+    rig.rack.state().heartbeat = None;
+    rig.rack.reply(|request| if moves(request) { Reply::Ignore } else { Reply::Serve });
     rig.plant.site.wait_for_health("degraded");
     rig.plant.site.ok("set T-PUMP.CMD=0");
     rig.wait_for_watchdog(WATCHDOG);
@@ -76,7 +76,7 @@ fn keep_crashing(lost: &[&str]) {
         beats.store(0, Ordering::SeqCst);
         rig.plant.restart(&["g1"]);
         eventually(|| (beats.load(Ordering::SeqCst) >= 3).then_some(()).ok_or("a beat".into()));
-        (rig.rack.state().registers[PUMP] == 0).then_some(()).ok_or("the safe state".into())
+        (rig.rack.state().value(PUMP) == 0).then_some(()).ok_or("the safe state".into())
     });
     rig.plant.restart(&["a", "b", "c"]);
     rig.plant.site.wait_for_health("healthy");

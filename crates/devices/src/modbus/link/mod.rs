@@ -5,6 +5,8 @@
 //! safe state, goes before everything else. While one cannot be delivered the device hears nothing
 //! that could feed its watchdog, so that the watchdog does what the gateway could not.
 
+mod paired;
+mod polling;
 mod requests;
 mod writing;
 
@@ -15,13 +17,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use baton_model::modbus::Device;
-use baton_model::{Actuator, Deadline, DeviceFault, PointId, Timing};
+use baton_model::{Actuator, Deadline, DeviceFault, Timing};
 use baton_os::clock::{left_until, moment, since};
 
-use super::channels::{self, Block};
+use super::channels;
 use super::connection::{Connection, is_from_bridge};
 use super::knowledge::Knowledge;
-use super::mailbox::{Mailbox, Output, Readings, Report};
+use super::mailbox::{Mailbox, Output, Report, Round};
 use super::refusals::Refusals;
 
 /// A poll is timed to end this long before the scan that wants it.
@@ -48,8 +50,8 @@ pub struct Link {
     knowledge: Knowledge,
     refusals: Refusals,
     reach: Reach,
-    /// The scan for which it last made a round, and how long its poll took.
-    polled_for: Option<Deadline>,
+    /// That for which it last made a round, and how long its poll took.
+    polled_for: Round,
     poll_took: Duration,
     /// When the last round began.
     round_at: Deadline,
@@ -80,6 +82,7 @@ pub struct Link {
     is_down: bool,
     /// Whether only its bridge answered in the last round.
     is_cut_off: bool,
+    pair: paired::Memory,
 }
 
 impl Link {
@@ -96,7 +99,7 @@ impl Link {
             knowledge: Knowledge::new(&device, actuators, modulated, timing.cycle),
             refusals: Refusals::new(device.name.clone()),
             reach: Reach::Silent,
-            polled_for: None,
+            polled_for: Round::default(),
             poll_took: Duration::ZERO,
             round_at: moment(),
             beat: 0,
@@ -118,6 +121,7 @@ impl Link {
             uncontrolled_since: None,
             is_down: false,
             is_cut_off: false,
+            pair: paired::Memory::default(),
             device,
             timing,
             mailbox,
@@ -126,21 +130,24 @@ impl Link {
 
     /// Each try takes a scan, the first too: a gateway that never scans must not feed a watchdog.
     pub async fn run(mut self, mut connection: Connection) {
-        let mut tried_for = None;
+        let mut tried_for = Round::default();
         loop {
-            while self.mailbox.orders().next_scan == tried_for {
+            while self.mailbox.orders().round() == tried_for {
                 self.mailbox.news.notified().await;
             }
-            tried_for = self.mailbox.orders().next_scan;
+            tried_for = self.mailbox.orders().round();
+            self.polled_for = tried_for;
             let Err(error) = self.serve(&mut connection).await;
             self.note_failure(&error, std::mem::take(&mut connection.has_answered));
         }
     }
 
     async fn serve(&mut self, connection: &mut Connection) -> Result<Infallible> {
-        connection.open().await?;
+        if !self.leaves_the_device_alone() {
+            connection.open().await?;
+        }
         loop {
-            (self.polled_for, self.round_at) = (self.mailbox.orders().next_scan, moment());
+            (self.polled_for, self.round_at) = (self.mailbox.orders().round(), moment());
             connection.has_answered = false;
             self.make_round(connection).await?;
             self.is_cut_off = connection.is_unreached();
@@ -151,6 +158,9 @@ impl Link {
 
     async fn make_round(&mut self, connection: &mut Connection) -> Result<()> {
         self.take_retreats();
+        if self.is_out_of_turn() {
+            return self.make_round_out_of_turn(connection).await;
+        }
         if self.knowledge.is_sure() {
             self.poll(connection).await?;
             if !std::mem::take(&mut self.has_commanded) {
@@ -199,14 +209,15 @@ impl Link {
             self.look_at_a_dose(connection).await?;
             self.survey(connection).await?;
             let lead = self.poll_took * 3 / 2 + POLL_MARGIN;
-            let scan = self.mailbox.orders().next_scan.filter(|&it| Some(it) != self.polled_for);
+            let next = self.mailbox.orders().round();
+            let scan = next.scan.filter(|&it| Some(it) != self.polled_for.scan);
             let is_sure = self.knowledge.is_sure();
             let round = scan.map(|scan| match self.device.poll {
                 Some(poll) => poll.saturating_sub(since(self.round_at)),
                 None if is_sure => left_until(scan).saturating_sub(lead),
                 None => Duration::ZERO,
             });
-            if round.is_some_and(|wait| wait.is_zero()) {
+            if round.is_some_and(|wait| wait.is_zero()) || next.call != self.polled_for.call {
                 return Ok(());
             }
             let looks = self.knowledge.looks_due().filter(|_| is_sure).map(|(_, wait)| wait);
@@ -221,11 +232,25 @@ impl Link {
     }
 
     async fn read_back(&mut self, connection: &mut Connection) -> Result<()> {
-        let (device, began) = (self.device.clone(), self.knowledge.begin_read_back());
-        if device.heartbeat.is_none() {
-            // The first read feeds it, and shows whatever it had done by then.
+        let began = self.knowledge.begin_read_back();
+        if self.is_kept_sure_by_reads() {
+            // The first read shows whatever a watchdog had done by then.
             self.knowledge.note_fed(began);
         }
+        let found = self.read_outputs(connection).await?;
+        self.knowledge.note_read_back(&found, began);
+        let is_there =
+            |at, value| self.knowledge.value(at) == Some(value) && !self.knowledge.is_astray(at);
+        self.owed.retain(|&position, value| !is_there(position, *value));
+        self.report();
+        Ok(())
+    }
+
+    async fn read_outputs(
+        &mut self,
+        connection: &mut Connection,
+    ) -> Result<Vec<(usize, Option<f32>)>> {
+        let device = self.device.clone();
         let mut found = Vec::new();
         self.refusals.is_unreadable = false;
         for block in channels::outputs(&device) {
@@ -240,55 +265,7 @@ impl Link {
             }
             self.feed_if_due(connection).await?;
         }
-        self.knowledge.note_read_back(&found, began);
-        let is_there =
-            |at, value| self.knowledge.value(at) == Some(value) && !self.knowledge.is_astray(at);
-        self.owed.retain(|&position, value| !is_there(position, *value));
-        self.report();
-        Ok(())
-    }
-
-    async fn poll(&mut self, connection: &mut Connection) -> Result<()> {
-        let (device, began) = (self.device.clone(), moment());
-        for (at, block) in channels::inputs(&device).enumerate() {
-            self.feed_if_due(connection).await?;
-            self.read_inputs(connection, at, &block).await?;
-            // A dose is timed, so neither of its writes waits for the rest of a slow poll.
-            self.write_retreats(connection).await?;
-            if self.command_moves_a_dose() {
-                self.write_command(connection).await?;
-            }
-            self.look_at_a_dose(connection).await?;
-        }
-        self.poll_took = since(began);
-        Ok(())
-    }
-
-    async fn read_inputs(
-        &mut self,
-        connection: &mut Connection,
-        at: usize,
-        block: &Block<'_, PointId>,
-    ) -> Result<()> {
-        let asked_at = moment();
-        let answer = self.read(connection, block).await?;
-        self.refusals.note_read(block, &answer);
-        let values = answer.ok().map(|it| block.readings(&it).collect());
-        let readings = values.map(|values| Arc::new(Readings { values, asked_at }));
-        self.mailbox.readings[at].store(readings);
-        Ok(())
-    }
-
-    /// Keeps a command of many requests from letting the sensors go bad.
-    async fn renew_the_oldest_readings(&mut self, connection: &mut Connection) -> Result<()> {
-        let device = self.device.clone();
-        let age =
-            |at: usize| self.mailbox.readings[at].load().as_ref().map(|it| since(it.asked_at));
-        let oldest = channels::inputs(&device).enumerate().max_by_key(|&(at, _)| age(at));
-        match oldest.filter(|&(at, _)| age(at) > Some(self.timing.cycle)) {
-            Some((at, block)) => self.read_inputs(connection, at, &block).await,
-            None => Ok(()),
-        }
+        Ok(found)
     }
 
     fn note_failure(&mut self, error: &anyhow::Error, has_answered: bool) {
@@ -300,7 +277,7 @@ impl Link {
             _ => Reach::Silent,
         };
         if self.reach == Reach::Silent && !has_answered {
-            self.mailbox.readings.iter().for_each(|readings| readings.store(None));
+            self.mailbox.inputs.iter().for_each(|block| block.readings.store(None));
         }
         if !std::mem::replace(&mut self.is_down, true) {
             let Device { name, address, .. } = &*self.device;
@@ -308,6 +285,10 @@ impl Link {
         }
         self.take_retreats();
         self.end_round(has_answered);
+        if self.pairing().is_some() {
+            // The read-back would void it, and the holder waits to hear that it has settled.
+            drop(self.mailbox.take_command());
+        }
     }
 
     fn end_round(&mut self, has_answered: bool) {
@@ -325,6 +306,7 @@ impl Link {
         if self.uncontrolled_since.take_if(|began| since(*began) >= self.timing.hold).is_some() {
             self.stand_in_for_the_watchdog();
         }
+        self.pair.call = self.polled_for.call;
         self.report();
     }
 
@@ -356,9 +338,21 @@ impl Link {
         let has_moved = |at| before.outputs.get(at).map(told) != outputs.get(at).map(told);
         let concerns_a_dose = self.dosed.iter().any(has_moved);
         let (read_backs, lost, fault) = (self.knowledge.read_backs, self.lost(), self.fault());
-        self.mailbox.file(Report { read_backs, outputs, lost, fault });
+        let is_reached = matches!(self.reach, Reach::Good | Reach::Refusing) && !self.is_cut_off;
+        let paired::Memory { call, command_takes, .. } = self.pair;
+        let concerns_the_pair =
+            (is_reached, call) != (before.is_reached, before.call) && self.pairing().is_some();
+        self.mailbox.file(Report {
+            read_backs,
+            outputs,
+            lost,
+            fault,
+            is_reached,
+            call,
+            command_takes,
+        });
         // The gateway times a dose from its opening, and gives its verdict at its closing.
-        if concerns_a_dose {
+        if concerns_a_dose || concerns_the_pair {
             self.mailbox.wake_drive_thread();
         }
     }

@@ -36,14 +36,23 @@ impl Link {
         connection: &mut Connection,
         block: &Block<'_, T>,
     ) -> Result<Answer<Vec<u16>>> {
+        Ok(self.read_together(connection, std::slice::from_ref(block)).await?.remove(0))
+    }
+
+    pub(super) async fn read_together<T>(
+        &mut self,
+        connection: &mut Connection,
+        blocks: &[Block<'_, T>],
+    ) -> Result<Vec<Answer<Vec<u16>>>> {
         let mut sent = moment();
-        let answer = connection.read(block, || sent = self.knowledge.begin_request()).await?;
-        if answer.is_ok() {
+        let answers = connection.read(blocks, || sent = self.knowledge.begin_request()).await?;
+        if answers.iter().any(Result::is_ok) {
             self.note_served(sent);
-        } else if is_from_bridge(&answer) {
+        }
+        if answers.iter().any(is_from_bridge) {
             self.knowledge.doubt();
         }
-        Ok(answer)
+        Ok(answers)
     }
 
     /// Where the outputs of a block stand, by an answer to its read.
@@ -80,6 +89,7 @@ impl Link {
         let Some(sent) = sent else { return result };
         let is_blind = purpose == Purpose::Blind;
         for &(at, _) in block.channels {
+            self.pair.doses.extend(self.knowledge.is_a_dose(at, value_at(at)).then_some(at));
             match result {
                 Ok(Written::Taken) => self.knowledge.note_written(at, value_at(at), sent, is_blind),
                 _ => self.knowledge.note_failed(at, value_at(at)),
@@ -93,18 +103,39 @@ impl Link {
         result
     }
 
-    /// Writes the heartbeat, unless the device owes its watchdog a retreat.
+    /// Feeds the watchdog on the gateway's own account, which one with a partner never does.
     pub(super) async fn feed(&mut self, connection: &mut Connection) -> Result<()> {
+        if self.pairing().is_some() { Ok(()) } else { self.beat(connection, Purpose::Own).await }
+    }
+
+    /// Writes the heartbeat, unless the device owes its watchdog a retreat.
+    pub(super) async fn beat(
+        &mut self,
+        connection: &mut Connection,
+        purpose: Purpose,
+    ) -> Result<()> {
         let Some(first) = self.device.heartbeat.filter(|_| self.owed.is_empty()) else {
             return Ok(());
         };
         self.beat = self.beat.wrapping_add(1);
-        let block = Block::<usize> { table: Table::Holding, first, count: 1, channels: &[] };
-        let (sent, result) = self.write(connection, &block, &[self.beat], Purpose::Own).await;
+        let (sent, result) = self.write_registers(connection, first, &[self.beat], purpose).await;
         if let (Some(sent), Written::Taken) = (sent, result?) {
             self.knowledge.note_fed(sent);
         }
         Ok(())
+    }
+
+    /// Writes holding registers that are no outputs.
+    pub(super) async fn write_registers(
+        &mut self,
+        connection: &mut Connection,
+        first: u16,
+        words: &[u16],
+        purpose: Purpose,
+    ) -> (Option<Deadline>, Result<Written>) {
+        let block =
+            Block { table: Table::Holding, first, count: words.len() as u16, channels: &[] };
+        self.write(connection, &block, words, purpose).await
     }
 
     /// Keeps a run of slow requests from bringing the outputs into doubt.
@@ -125,21 +156,25 @@ impl Link {
         purpose: Purpose,
     ) -> (Option<Deadline>, Result<Written>) {
         let (mut sent, was_unbroken) = (None, self.knowledge.is_unbroken());
+        let permit = match purpose {
+            Purpose::Command(until) => Some(until),
+            Purpose::Own | Purpose::Blind => self.pairing().map(|pairing| pairing.retreats_until),
+        };
         let may_leave = || {
             let now = self.knowledge.begin_request();
             let may_leave = match purpose {
-                Purpose::Command(until) => {
+                Purpose::Command(_) => {
                     self.knowledge.is_sure()
                         && self.mailbox.orders().command.is_some()
-                        && left_until(until) > self.device.timeout
+                        && !self.has_another_turn()
                 }
                 Purpose::Own => !was_unbroken || self.knowledge.is_unbroken(),
                 Purpose::Blind => true,
-            };
+            } && permit.is_none_or(|until| left_until(until) > self.device.timeout);
             sent = may_leave.then_some(now);
             may_leave
         };
-        let result = match connection.write(block, words, may_leave).await.transpose() {
+        let result = match connection.write(block, words, permit, may_leave).await.transpose() {
             None => return (None, Ok(Written::Withheld)),
             Some(Err(error)) if sent.is_none() => return (None, Err(error)),
             Some(result) => result,
@@ -151,9 +186,14 @@ impl Link {
         (sent, result.map(|answer| answer.map_or(Written::Refused, |()| Written::Taken)))
     }
 
-    /// With no heartbeat, any request that the device serves feeds whatever watchdog it has.
+    /// With no heartbeat, any request that the device serves feeds whatever watchdog it has. A pair's
+    /// watchdog goes unfed between commands, but each command feeds it first, and then looks for a trip.
+    pub(super) fn is_kept_sure_by_reads(&self) -> bool {
+        self.device.heartbeat.is_none() || self.pairing().is_some()
+    }
+
     fn note_served(&mut self, sent: Deadline) {
-        if self.device.heartbeat.is_none() {
+        if self.is_kept_sure_by_reads() {
             self.knowledge.note_fed(sent);
         }
     }

@@ -13,7 +13,7 @@ use super::Link;
 use super::requests::{Purpose, Written};
 use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::Connection;
-use crate::modbus::mailbox::{Command, Orders};
+use crate::modbus::mailbox::{Command, Inputs, Orders};
 
 /// A lease that merely runs out costs a timeout's worth of commands. This many cycles more is a fault.
 const MOST_MISSED_CYCLES: u32 = 2;
@@ -36,10 +36,16 @@ pub(super) struct Voided {
 impl Link {
     pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
         let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
-        self.carry_out_command(connection).await.inspect_err(|_| self.note_voided())
+        let given_at = self.mailbox.orders().command.as_ref().map(|command| command.given_at);
+        self.carry_out_command(connection).await.inspect_err(|_| self.note_voided())?;
+        self.note_time_of_command(given_at.map(since).unwrap_or_default());
+        Ok(())
     }
 
     async fn carry_out_command(&mut self, connection: &mut Connection) -> Result<()> {
+        if self.pairing().is_some() && !self.open_command(connection).await? {
+            return Ok(());
+        }
         let Some((orders, _)) = self.prepare_request(connection).await? else { return Ok(()) };
         let (device, began, mut seen) = (self.device.clone(), moment(), BTreeSet::new());
         for block in self.witnesses(&device.outputs, |at| self.stays_on(at, orders.wanted(at))) {
@@ -85,7 +91,7 @@ impl Link {
     }
 
     /// Does what goes before each request of a command. If one may leave, gives the orders and the end of their permit.
-    async fn prepare_request(
+    pub(super) async fn prepare_request(
         &mut self,
         connection: &mut Connection,
     ) -> Result<Option<(Arc<Orders>, Deadline)>> {
@@ -222,8 +228,7 @@ impl Link {
             return Ok(());
         }
         let device = self.device.clone();
-        let ages =
-            self.mailbox.readings.iter().filter_map(|it| Some(since(it.load().as_ref()?.asked_at)));
+        let ages = self.mailbox.inputs.iter().filter_map(Inputs::age);
         let renewed_at_age =
             ages.max().unwrap_or_default() + since(self.written_at) * 2 + self.poll_took;
         let is_idle = !device.outputs.iter().any(|&(at, _)| self.knowledge.is_running(at));
@@ -293,6 +298,9 @@ impl Link {
             }
             self.look_for_a_trip(connection, block).await?;
         }
+        if self.pairing().is_some() {
+            return Ok(());
+        }
         self.repeat_retreats(connection).await?;
         if witnesses.is_empty() { Ok(()) } else { self.feed_by_a_write(connection).await }
     }
@@ -354,6 +362,7 @@ impl Link {
             self.owed.insert(position, retreat.value);
             self.last_retreat = self.last_retreat.max(retreat.number);
         }
+        self.drop_retreats_that_a_pair_forbids();
     }
 
     /// Returns whether the device has now taken every retreat.
@@ -372,10 +381,11 @@ impl Link {
     }
 
     /// The link's own requests have kept the device's watchdog from tripping, so it does that job.
+    /// A pair's have not.
     pub(super) fn stand_in_for_the_watchdog(&mut self) {
         let mut unsafe_outputs = self.fallbacks.clone();
         unsafe_outputs.retain(|&position, value| self.knowledge.value(position) != Some(*value));
-        if unsafe_outputs.is_empty() {
+        if unsafe_outputs.is_empty() || self.pairing().is_some() {
             return;
         }
         let name = &self.device.name;
@@ -393,6 +403,9 @@ impl Link {
     ) -> Result<()> {
         let mut outputs = self.device.outputs.clone();
         outputs.retain(|(position, _)| values.contains_key(position));
+        if !outputs.is_empty() && !self.name_the_turn(connection, purpose).await? {
+            return Ok(());
+        }
         for block in self.soundest_first(&outputs) {
             match self.write_outputs(connection, &block, |at| values[&at], purpose).await? {
                 Written::Taken => {
@@ -416,15 +429,23 @@ impl Link {
     /// A stop that the device will not take becomes a retreat, so that its watchdog gets to make it.
     fn owe_refused_stops(&mut self, block: &Block<'_, usize>, value_at: impl Fn(usize) -> f32) {
         for &(at, ref channel) in block.channels {
-            let wanted = Some(value_at(at));
-            let is_stop = wanted == self.knowledge.safe(at) && wanted != self.knowledge.value(at);
-            if is_stop
-                && !self.knowledge.is_a_dose(at, value_at(at))
-                && self.refusals.is_refused(channel)
-            {
+            if self.is_a_refused_stop(at, channel, value_at(at)) {
                 self.owed.insert(at, value_at(at));
             }
         }
+        self.drop_retreats_that_a_pair_forbids();
+    }
+
+    pub(super) fn is_a_refused_stop(
+        &self,
+        position: usize,
+        channel: &Channel,
+        wanted: f32,
+    ) -> bool {
+        Some(wanted) == self.knowledge.safe(position)
+            && Some(wanted) != self.knowledge.value(position)
+            && !self.knowledge.is_a_dose(position, wanted)
+            && self.refusals.is_refused(channel)
     }
 
     /// Whatever the cause of the doubt, a stop must not wait behind it for ever on a line that looks healthy.

@@ -1,6 +1,8 @@
 //! Racks that take some writes and not others.
 
 use std::future::poll_fn;
+use std::io::Read;
+use std::net::TcpListener;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Instant;
@@ -16,7 +18,7 @@ const LEAST_WAIT: Duration = Duration::from_secs(2);
 const LONGEST_ROUND: Duration = Duration::from_millis(100);
 const MOST_REQUESTS: usize = 100;
 
-type IsLost = fn(Range<u16>, &[u8]) -> bool;
+type IsLost = fn(Range<u16>, &[u16]) -> bool;
 
 impl Rig {
     /// Its outputs are in these registers, and each scan brings a round at once.
@@ -34,8 +36,7 @@ impl Rig {
 
     /// Lets a few rounds pass with no command, as they do when a read-back has voided one.
     fn pause(&mut self) {
-        let polls =
-            |rig: &Self| rig.rack().requests.iter().filter(|it| it.1.start == SENSOR).count();
+        let polls = |rig: &Self| rig.requests().iter().filter(|it| it.1.start == SENSOR).count();
         self.scan_a_while(|rig| polls(rig) > 2);
     }
 
@@ -71,18 +72,19 @@ fn a_write_that_the_network_loses_is_not_sent_on_for_a_gateway_that_is_frozen() 
     /// The instruction of classic BPF that says how many bytes of a packet to keep.
     const KEEP_BYTES: u16 = 0x06;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut device = line_of(&[Kind::Motor], &listener).gateways[0].devices[0].clone();
+    let mut device =
+        line_of(&[Kind::Motor], listener.local_addr().unwrap()).gateways[0].devices[0].clone();
     device.timeout = Duration::from_millis(200);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
     let _timers_are_its_own = runtime.enter();
-    let server = server::Server::new(&[&device]);
+    let server = server::Server::new(&[&device], Caller::default());
     let mut connection = Connection::new(Arc::new(device.clone()), server).unwrap();
     runtime.block_on(connection.open()).unwrap();
     let (mut rack, _) = listener.accept().unwrap();
     SockRef::from(&rack).attach_filter(&[SockFilter::new(KEEP_BYTES, 0, 0, 0)]).unwrap();
 
     let block = channels::outputs(&device).next().unwrap();
-    let mut write = pin!(connection.write(&block, &[100], || true));
+    let mut write = pin!(connection.write(&block, &[100], None, || true));
     // It leaves, and its thread then stands still with the connection open.
     runtime.block_on(poll_fn(|context| Poll::Ready(write.as_mut().poll(context).is_pending())));
     thread::sleep(Duration::from_secs(1));
@@ -93,9 +95,9 @@ fn a_write_that_the_network_loses_is_not_sent_on_for_a_gateway_that_is_frozen() 
 
 #[test]
 fn a_write_that_is_never_answered_is_not_made_good_by_those_between_commands() {
-    let takes_one_register = |registers: Range<u16>, _: &[u8]| registers.len() > 1;
+    let takes_one_register = |registers: Range<u16>, _: &[u16]| registers.len() > 1;
     let takes_only_zero =
-        |registers: Range<u16>, values: &[u8]| registers.start == 0 && values[0] > 0;
+        |registers: Range<u16>, values: &[u16]| registers.start == 0 && values[0] > 0;
     let cases: [(_, _, IsLost); 3] = [
         (Kind::Loop, 0.0, takes_one_register),
         (Kind::Dose, 0.0, takes_one_register),
@@ -104,13 +106,12 @@ fn a_write_that_is_never_answered_is_not_made_good_by_those_between_commands() {
     for (kind, first, is_lost) in cases {
         let mut rig = Rig::spread(&[kind, Kind::Loop, Kind::Motor], &[0, 1, 5], None);
         (0..2).for_each(|_| _ = rig.command(&[0.0, 40.0, 100.0]));
-        rig.rack().mishap =
-            Some(Box::new(move |at, values| is_lost(at, values).then_some(Mishap::Unanswered)));
+        rig.fail_writes(move |at, values| is_lost(at, values).then_some(UNANSWERED));
         let outputs = [first, 41.0, 0.0];
         assert!(rig.comes_about(&outputs, |rig| rig.rack().value(5) == 0), "the pump runs on");
         assert!(rig.comes_about(&outputs, |rig| !rig.io.faults().is_empty()), "no fault is shown");
 
-        rig.rack().mishap = None;
+        rig.rack.mend();
         assert!(rig.comes_about(&outputs, |rig| rig.io.faults().is_empty()), "the fault stays");
     }
 }
@@ -119,11 +120,11 @@ fn a_write_that_is_never_answered_is_not_made_good_by_those_between_commands() {
 fn an_idle_output_that_takes_a_write_of_its_own_feeds_the_watchdog_though_its_commands_fail() {
     let mut rig = Rig::spread(&[Kind::Loop, Kind::Loop, Kind::Motor], &[0, 1, 5], None);
     (0..2).for_each(|_| _ = rig.command(&[0.0, 40.0, 100.0]));
-    rig.rack().mishap = Some(Box::new(|at, _| (at.len() > 1).then_some(Mishap::Unanswered)));
+    rig.fail_writes(|at, _| (at.len() > 1).then_some(UNANSWERED));
     for _ in 0..10 {
         rig.scan_and_command(&[0.0, 41.0, 100.0]);
         rig.rack().requests.clear();
-        rig.scan_until(|rig| writes(&rig.rack().requests).contains(&(0..1)));
+        rig.scan_until(|rig| writes(&rig.requests()).contains(&(0..1)));
     }
 }
 
@@ -135,7 +136,7 @@ fn an_output_whose_writes_go_unanswered_does_not_join_two_ends_of_leases_into_a_
     });
     let outputs = [100.0, 100.0, 40.0];
     rig.command(&outputs);
-    rig.rack().mishap = Some(Box::new(|at, _| at.contains(&2).then_some(Mishap::Unanswered)));
+    rig.fail_writes(|at, _| at.contains(&2).then_some(UNANSWERED));
     for _ in 0..2 {
         rig.io.permit(Some(deadline_in(timeout / 2)));
         rig.pause();
@@ -159,20 +160,23 @@ fn a_device_whose_every_command_is_broken_off_by_a_lost_heartbeat_is_faulty() {
     });
     (0..2).for_each(|_| _ = rig.command(&[100.0]));
     let mailbox = rig.io.devices[0].mailbox.clone();
-    rig.rack().mishap = Some(Box::new(move |registers, _| {
+    rig.fail_writes(move |registers, _| {
         let is_commanding = !mailbox.is_settled(&Orders::default());
-        (is_commanding && registers.start == HEARTBEAT).then_some(Mishap::Unanswered)
-    }));
+        (is_commanding && registers.start == HEARTBEAT).then_some(UNANSWERED)
+    });
     assert!(rig.comes_about(&[0.0], |rig| !rig.io.faults().is_empty()), "no fault is shown");
 }
 
 /// Which writes fail goes by their registers, their length, their values or their place in a pattern.
-fn draw_mishaps(random: &mut fastrand::Rng, spared: Option<u16>) -> Box<Mishaps> {
+fn draw_mishaps(
+    random: &mut fastrand::Rng,
+    spared: Option<u16>,
+) -> impl FnMut(Range<u16>, &[u16]) -> Option<Reply> + use<> {
     let (rule, register, period) = (random.u8(..6), random.u16(..6), random.usize(2..5));
     let pattern: Vec<_> = (0..period).map(|_| random.bool()).collect();
-    let how = if random.u8(..4) == 0 { Mishap::Refused } else { Mishap::Unanswered };
+    let how = if random.u8(..4) == 0 { REFUSED } else { UNANSWERED };
     let mut seen = 0;
-    Box::new(move |registers, values| {
+    move |registers, values| {
         let fails = match rule {
             _ if spared.is_some_and(|it| registers.contains(&it)) => false,
             0 => registers.contains(&register),
@@ -186,7 +190,7 @@ fn draw_mishaps(random: &mut fastrand::Rng, spared: Option<u16>) -> Box<Mishaps>
             }
         };
         fails.then_some(how)
-    })
+    }
 }
 
 #[test]
@@ -211,7 +215,7 @@ fn whichever_writes_fail_a_stop_arrives_or_a_fault_is_shown() {
         (before[pump], after[pump]) = (100.0, 0.0);
         (0..2).for_each(|_| _ = rig.command(&before));
         let spared = random.bool().then_some(registers[pump]);
-        rig.rack().mishap = Some(draw_mishaps(&mut random, spared));
+        rig.fail_writes(draw_mishaps(&mut random, spared));
 
         let has_stopped = |rig: &Rig| rig.rack().value(registers[pump]) == 0;
         let is_told = |rig: &Rig| !rig.io.faults().is_empty();

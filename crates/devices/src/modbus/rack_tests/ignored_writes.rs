@@ -25,7 +25,7 @@ fn a_dose_is_written_once_whatever_its_value_and_wherever_its_device_puts_it() {
     {
         let mut rig = dosing(safe, 0.0);
         (0..2).for_each(|_| _ = rig.command(&[value, 0.0]));
-        rig.rack().registers.insert(0, put_at);
+        rig.rack().put(0, put_at);
         let written = writes(&rig.command(&[value, 0.0]));
         assert!(!written.iter().any(|it| it.contains(&0)), "{value}% is written again");
         if put_at == 0 {
@@ -40,12 +40,12 @@ fn a_dose_does_not_count_as_open_while_its_device_throttles_it() {
         let (mut rig, began) = (dosing(0.0, 0.0), Instant::now());
         (0..2).for_each(|_| _ = rig.command(&[20.0, 0.0]));
         let opening = rig.io.last_move(0).unwrap();
-        rig.rack().registers.insert(0, 50);
+        rig.rack().put(0, 50);
         let throttled = Duration::from_millis(300);
         rig.command(&[20.0, 0.0]);
         thread::sleep(throttled);
         if is_let_go {
-            rig.rack().registers.insert(0, 200);
+            rig.rack().put(0, 200);
             rig.command(&[20.0, 0.0]);
         }
         let lasted = known_to_have_lasted(opening, rig.end_the_dose());
@@ -61,9 +61,9 @@ fn a_dose_counts_as_open_while_its_device_shuts_it_between_two_readings() {
         let mut rig = dosing(0.0, 0.0);
         (0..2).for_each(|_| _ = rig.command(&[20.0, 0.0]));
         let opening = rig.io.last_move(0).unwrap();
-        rig.rack().registers.insert(0, between_readings);
+        rig.rack().put(0, between_readings);
         thread::sleep(SHUT);
-        rig.rack().registers.insert(0, 200);
+        rig.rack().put(0, 200);
         rig.command(&[20.0, 0.0]);
         known_to_have_lasted(opening, rig.end_the_dose())
     });
@@ -89,7 +89,7 @@ fn a_dosing_valve_that_is_found_open_in_the_safe_state_is_put_right() {
     let mut rig = dosing(0.0, 10.0);
     rig.io.retreat(&[(0, 0.0)]);
     (0..2).for_each(|_| _ = rig.command(&[0.0, 0.0]));
-    rig.rack().registers.insert(0, 200);
+    rig.rack().put(0, 200);
     rig.command(&[0.0, 0.0]);
     assert_eq!(rig.rack().value(0), 0);
 }
@@ -133,11 +133,11 @@ fn no_leg_of_a_split_range_is_faulty_for_a_lower_limit_or_for_being_slow() {
     });
     rig.command(&[60.0, 60.0, 90.0]);
     rig.rack().held = vec![1, 2];
-    rig.rack().registers.insert(1, 3);
+    rig.rack().put(1, 3);
     let began = Instant::now();
     while began.elapsed() < LONG {
         let moved_at = began.elapsed();
-        rig.rack().registers.insert(2, 90 - 5 * moved_at.as_secs() as u8);
+        rig.rack().put(2, 90 - 5 * moved_at.as_secs() as u16);
         rig.command(&[60.0, 0.0, 10.0]);
         rig.io.scan(&mut Vec::new());
         // If this thread has been held up, the valve has stood still meanwhile.
@@ -155,7 +155,7 @@ fn a_dose_that_reads_back_a_coarse_step_from_its_value_counts_as_open() {
     {
         let mut rig = dosing(0.0, 0.0);
         rig.rack().held.push(0);
-        rig.rack().registers.insert(0, put_at);
+        rig.rack().put(0, put_at);
         rig.command(&[value, 0.0]);
         let opening = rig.io.last_move(0).unwrap();
         rig.command(&[value, 0.0]);
@@ -177,7 +177,9 @@ fn a_dose_that_a_late_write_shuts_is_not_opened_again_however_small_it_is() {
             (0..2).for_each(|_| _ = rig.command(&[value, 41.0]));
             let opening = rig.io.last_move(0).unwrap();
             assert_eq!(rig.rack().value(0), steps);
-            rig.rack().registers.extend(is_shut.then_some((0, 0)));
+            if is_shut {
+                rig.rack().put(0, 0);
+            }
             rig.command(&[value, 42.0]);
             if is_shut {
                 assert_eq!(rig.rack().value(0), 0, "{value}% has opened again");

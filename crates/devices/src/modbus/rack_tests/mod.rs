@@ -3,45 +3,25 @@
 mod failing_writes;
 mod ignored_writes;
 
-use std::collections::BTreeMap;
-use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::MutexGuard;
 use std::thread;
 
 use baton_model::modbus::{Channel, Format, Table};
-use baton_model::{Actuator, ActuatorId};
+use baton_model::{Actuator, ActuatorId, Found};
 use baton_os::clock::{moment, since};
+use baton_rack::scripted::{Rack, Reply, State};
 
-use super::tests::{AMPLE, READ_HOLDING, WRITE_HOLDING, frame, until, until_found};
+use super::tests::{AMPLE, READ_HOLDING, WRITE_HOLDING, until, until_found};
 use super::*;
 
 const SENSOR: u16 = 200;
 const HEARTBEAT: u16 = 210;
 
-#[derive(Default)]
-struct Rack {
-    registers: BTreeMap<u16, u8>,
-    /// The registers whose writes it acknowledges and does not apply.
-    held: Vec<u16>,
-    /// The registers whose writes it refuses.
-    refused: Vec<u16>,
-    /// Sees each write's registers and values, and may keep it from being applied.
-    mishap: Option<Box<Mishaps>>,
-    /// If every other read of the first register gives 0: whether the last one did.
-    flickers: Option<bool>,
-    requests: Vec<(u8, Range<u16>)>,
-}
-
-type Mishaps = dyn FnMut(Range<u16>, &[u8]) -> Option<Mishap> + Send;
-
-#[derive(Clone, Copy)]
-enum Mishap {
-    Refused,
-    /// The connection is closed, which the gateway takes as it does a timeout.
-    Unanswered,
-}
+/// An exception for an address, and a closed connection, which the gateway takes as it does a timeout.
+const REFUSED: Reply = Reply::Refuse(2);
+const UNANSWERED: Reply = Reply::HangUp;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -58,7 +38,7 @@ enum Kind {
 /// A gateway whose actuators are in neighbouring registers of one rack, with no heartbeat.
 struct Rig {
     io: Modbus,
-    rack: Arc<Mutex<Rack>>,
+    rack: Rack,
 }
 
 impl Rig {
@@ -68,29 +48,36 @@ impl Rig {
     }
 
     fn altered(kinds: &[Kind], cycle: Duration, alter: impl FnOnce(&mut Line)) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut line = line_of(kinds, &listener);
+        let rack = Rack::bridge();
+        let mut line = line_of(kinds, rack.socket);
         line.timing.cycle = cycle;
         alter(&mut line);
-        let rack = Arc::<Mutex<Rack>>::default();
-        let served = rack.clone();
-        thread::spawn(move || {
-            for mut device in listener.incoming().flatten() {
-                let mut bytes = [0; 260];
-                while device.read(&mut bytes).is_ok_and(|length| length > 0) {
-                    let Some(body) = served.lock().unwrap().answer(&bytes[7..]) else { break };
-                    _ = device.write_all(&frame(&bytes, &body));
-                }
-            }
-        });
         let mut io = Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap();
         until_found(&mut io);
         io.permit(Some(deadline_in(AMPLE * 4)));
         Self { io, rack }
     }
 
-    fn rack(&self) -> MutexGuard<'_, Rack> {
-        self.rack.lock().unwrap()
+    fn rack(&self) -> MutexGuard<'_, State> {
+        self.rack.state()
+    }
+
+    /// The function and the registers of each request so far.
+    fn requests(&self) -> Vec<(u8, Range<u16>)> {
+        (self.rack().requests.iter())
+            .map(|it| (it.function, it.first..it.first + it.count))
+            .collect()
+    }
+
+    /// `mishap` sees each write's registers and values, and may say what befalls it.
+    fn fail_writes(
+        &self,
+        mut mishap: impl FnMut(Range<u16>, &[u16]) -> Option<Reply> + Send + 'static,
+    ) {
+        self.rack.reply(move |it| match &it.written[..] {
+            [] => Reply::Serve,
+            values => mishap(it.first..it.first + it.count, values).unwrap_or(Reply::Serve),
+        });
     }
 
     /// Gives the requests that the command took.
@@ -98,7 +85,7 @@ impl Rig {
         self.rack().requests.clear();
         self.io.write(outputs);
         until(|| self.io.is_settled());
-        self.rack().requests.clone()
+        self.requests()
     }
 
     fn scan_until(&mut self, holds: impl Fn(&Self) -> bool) {
@@ -115,7 +102,7 @@ impl Rig {
     }
 }
 
-fn line_of(kinds: &[Kind], listener: &TcpListener) -> Line {
+fn line_of(kinds: &[Kind], device: SocketAddr) -> Line {
     let mut line = baton_model::example(3);
     let actuator = |kind: &Kind| Actuator {
         safe: (![Kind::HeldMotor, Kind::HeldDose].contains(kind)).then_some(0.0),
@@ -138,37 +125,9 @@ fn line_of(kinds: &[Kind], listener: &TcpListener) -> Line {
     gateway.devices.push(Device {
         inputs: vec![(gateway.inputs[0], channel(SENSOR, 100.0))],
         outputs: (0..).zip(kinds).map(|(at, kind)| (at.into(), channel(at, top(kind)))).collect(),
-        ..Device::new("rack", listener.local_addr().unwrap(), AMPLE)
+        ..Device::new("rack", device, AMPLE)
     });
     line
-}
-
-impl Rack {
-    fn answer(&mut self, request: &[u8]) -> Option<Vec<u8>> {
-        let [first, count] = [request[2], request[4]].map(u16::from);
-        self.requests.push((request[0], first..first + count));
-        if request[0] == WRITE_HOLDING {
-            let values: Vec<_> =
-                request[7..].iter().copied().step_by(2).take(count.into()).collect();
-            let mishap = self.mishap.as_mut().and_then(|it| it(first..first + count, &values));
-            match mishap.or(self.refused.contains(&first).then_some(Mishap::Refused)) {
-                Some(Mishap::Refused) => return Some(vec![WRITE_HOLDING | 0x80, 2]),
-                Some(Mishap::Unanswered) => return None,
-                None => {}
-            }
-            let values = (first..).zip(values);
-            self.registers.extend(values.filter(|(at, _)| !self.held.contains(at)));
-            return Some(request[..5].to_vec());
-        }
-        self.flickers = self.flickers.map(|was_off| was_off != (first == 0));
-        let shown = |at| if at == 0 && self.flickers == Some(true) { 0 } else { self.value(at) };
-        let words = (first..first + count).flat_map(|at| [0, shown(at)]);
-        Some([READ_HOLDING, 2 * count as u8].into_iter().chain(words).collect())
-    }
-
-    fn value(&self, register: u16) -> u8 {
-        self.registers.get(&register).copied().unwrap_or(0)
-    }
 }
 
 fn writes(requests: &[(u8, Range<u16>)]) -> Vec<Range<u16>> {
@@ -190,7 +149,7 @@ fn a_motor_or_dose_with_no_safe_value_is_not_started_again_when_its_device_stops
     for kind in [Kind::HeldMotor, Kind::HeldDose] {
         let mut rig = Rig::new(&[kind, Kind::Motor], AMPLE);
         (0..2).for_each(|_| _ = rig.command(&[100.0, 0.0]));
-        rig.rack().registers.insert(0, 0);
+        rig.rack().put(0, 0);
         rig.command(&[100.0, 0.0]);
         assert_eq!(rig.rack().value(0), 0, "it has started again");
         assert_eq!(until_found(&mut rig.io)[0], Found { position: 0, value: 0.0, has_moved: true });
@@ -205,9 +164,9 @@ fn idle_motors_between_running_ones_take_one_write_a_command_and_each_has_its_tu
     written.sort_by_key(|registers| registers.start);
     assert_eq!(written, (1..40).step_by(2).map(|at| at..at + 1).collect::<Vec<_>>());
 
-    rig.rack().registers.extend([(7, 100), (21, 100)]);
+    [7, 21].into_iter().for_each(|at| rig.rack().put(at, 100));
     rig.command(&outputs);
-    assert_eq!([7, 21].map(|at| rig.rack().registers[&at]), [0, 0], "late starts stand");
+    assert_eq!([7, 21].map(|at| rig.rack().value(at)), [0, 0], "late starts stand");
 }
 
 #[test]
@@ -231,7 +190,7 @@ fn a_dose_that_its_device_ends_while_no_commands_come_is_seen_to_end() {
     let mut rig = Rig::new(&[Kind::Dose], Duration::ZERO);
     (0..2).for_each(|_| _ = rig.command(&[80.0]));
     rig.io.permit(None);
-    rig.rack().registers.insert(0, 0);
+    rig.rack().put(0, 0);
     rig.scan_until(|rig| rig.io.last_move(0).is_some_and(|last| last.value == 0.0));
 }
 
@@ -241,8 +200,8 @@ fn while_no_commands_come_an_idle_output_is_written_for_a_watchdog_that_only_wri
     rig.command(&[100.0, 40.0, 0.0]);
     rig.io.permit(None);
     rig.rack().requests.clear();
-    rig.scan_until(|rig| writes(&rig.rack().requests).len() >= 3);
-    assert!(writes(&rig.rack().requests).iter().all(|registers| *registers == (2..3)));
+    rig.scan_until(|rig| writes(&rig.requests()).len() >= 3);
+    assert!(writes(&rig.requests()).iter().all(|registers| *registers == (2..3)));
 }
 
 #[test]
@@ -272,7 +231,7 @@ fn a_dose_that_its_device_holds_back_is_not_counted_from_before_it_was_read_as_s
     let still_shut = moment();
     rig.command(&[80.0]);
     rig.rack().held.clear();
-    rig.rack().registers.insert(0, 80);
+    rig.rack().put(0, 80);
     rig.command(&[80.0]);
     let lasted = known_to_have_lasted(opening, rig.end_the_dose());
     assert!(lasted <= since(still_shut), "a shut valve counts as open");
@@ -284,13 +243,13 @@ fn both_moves_of_a_dose_are_read_and_are_known_only_once_they_have_shown() {
     for safe in [0.0, 80.0] {
         let mut rig =
             Rig::altered(&[Kind::Dose], AMPLE, |line| line.actuators[0].safe = Some(safe));
-        let mut move_late = |value: u8| {
+        let mut move_late = |value: u16| {
             rig.rack().held = vec![0];
             rig.command(&[value.into()]);
-            until(|| rig.rack().requests.last() == Some(&(READ_HOLDING, 0..1)));
+            until(|| rig.requests().last() == Some(&(READ_HOLDING, 0..1)));
             thread::sleep(Duration::from_millis(100));
             let made_at = moment();
-            rig.rack().registers.insert(0, value);
+            rig.rack().put(0, value);
             rig.command(&[value.into()]);
             (made_at, rig.io.last_move(0).unwrap())
         };
@@ -336,7 +295,7 @@ fn a_heartbeat_that_is_due_waits_for_one_request_at_most_with_commands_or_withou
     rig.command(&[41.0, 100.0, 0.0].repeat(2));
     rig.io.permit(None);
     rig.scan_until(|rig| rig.rack().requests.len() > 80);
-    let requests = rig.rack().requests.clone();
+    let requests = rig.requests();
     let unfed = requests.windows(2).find(|pair| pair.iter().all(|it| it.1.start != HEARTBEAT));
     assert_eq!(unfed, None);
 }
@@ -347,7 +306,7 @@ fn a_motor_that_its_device_stops_with_a_value_below_its_range_is_not_started_aga
         line.gateways[0].devices[0].outputs[0].1.raw = [40.0, 200.0];
     });
     (0..2).for_each(|_| _ = rig.command(&[100.0]));
-    rig.rack().registers.insert(0, 0);
+    rig.rack().put(0, 0);
     rig.command(&[100.0]);
     assert_eq!(rig.rack().value(0), 0, "it has started again");
 }
@@ -395,7 +354,7 @@ fn a_dose_that_its_device_puts_back_to_a_rest_that_is_not_safe_is_not_opened_aga
         for value in [20.0, 20.0, value, value] {
             rig.command(&[value]);
         }
-        rig.rack().registers.insert(0, 20);
+        rig.rack().put(0, 20);
         rig.command(&[value]);
         assert_eq!(rig.rack().value(0), 20, "it has opened again");
         assert_eq!(until_found(&mut rig.io), [Found { position: 0, value: 20.0, has_moved: true }]);
@@ -407,7 +366,11 @@ fn a_device_whose_every_command_ends_in_a_read_back_is_faulty_and_goes_to_its_sa
     let mut rig = Rig::new(&[Kind::Motor, Kind::Motor], AMPLE);
     (0..2).for_each(|_| _ = rig.command(&[100.0, 100.0]));
     // So it reads as stopped at each command's look, and as running at each read-back.
-    rig.rack().flickers = Some(false);
+    let mut is_off = false;
+    rig.rack.reply(move |it| {
+        is_off ^= it.reads(Table::Holding, 0);
+        if is_off && it.reads(Table::Holding, 0) { Reply::ShowFirst(0) } else { Reply::Serve }
+    });
     let mut was_faulty = false;
     until(|| {
         rig.io.scan(&mut Vec::new());
@@ -425,7 +388,7 @@ fn outputs_whose_writes_fail_do_not_take_the_rest_of_their_device_out_of_reach()
         outputs.iter_mut().for_each(|(_, channel)| channel.address *= 2);
     });
     // Each refusal brings a read-back, so no command ever gets as far as its last request.
-    rig.rack().refused = vec![2, 4];
+    rig.fail_writes(|at, _| [2, 4].contains(&at.start).then_some(REFUSED));
     let began = std::time::Instant::now();
     until(|| {
         rig.io.scan(&mut Vec::new());

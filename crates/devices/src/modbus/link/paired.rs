@@ -1,0 +1,198 @@
+//! What differs when the gateway has a partner, which reaches the same device.
+//!
+//! Every write then takes a permit, the heartbeat too, except the one that ends a dose of its own. So the
+//! device's watchdog gives the safe state. And out of its turn, the outputs move without its orders.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use baton_model::{Duty, Epoch};
+use baton_os::clock::{left_until, moment, since};
+
+use super::requests::{Purpose, Written};
+use super::{Link, Reach};
+use crate::modbus::channels::Block;
+use crate::modbus::connection::Connection;
+use crate::modbus::mailbox::{Orders, Pairing};
+
+/// The share of a slow command's time that is remembered at the next.
+const REMEMBERED: f32 = 0.75;
+
+#[derive(Default)]
+pub(super) struct Memory {
+    /// The last call for which the device has been read, or has failed.
+    pub call: u64,
+    pub command_takes: Duration,
+    /// The positions of the doses that it may have opened, and has not seen to end.
+    pub doses: BTreeSet<usize>,
+    /// The turn of its last command, and how often it had been dismissed by then.
+    turn: Option<((Epoch, u32), u64)>,
+    /// Whether it has seen, in that turn, where the partner left the outputs.
+    has_taken_over: bool,
+    /// The outputs that it has found running since it was called.
+    ran: BTreeSet<usize>,
+}
+
+impl Link {
+    pub(super) fn pairing(&self) -> Option<Pairing> {
+        self.mailbox.orders().pairing
+    }
+
+    /// Whether the partner may have written since this link last did.
+    pub(super) fn is_out_of_turn(&self) -> bool {
+        let last = self.pair.turn.map(|(_, dismissals)| dismissals);
+        self.pairing().is_some_and(|pairing| Some(pairing.dismissals) != last)
+    }
+
+    /// Whether the command in hand is of an earlier turn than the gateway's.
+    pub(super) fn has_another_turn(&self) -> bool {
+        self.pairing().map(|pairing| (pairing.turn, pairing.dismissals)) != self.pair.turn
+    }
+
+    pub(super) fn leaves_the_device_alone(&self) -> bool {
+        self.device.has_one_connection && self.is_idle()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.pairing().is_some_and(|it| it.duty == Duty::Spare) && self.pair.doses.is_empty()
+    }
+
+    pub(super) async fn make_round_out_of_turn(
+        &mut self,
+        connection: &mut Connection,
+    ) -> Result<()> {
+        if self.pairing().is_some_and(|pairing| pairing.duty != Duty::Writer) {
+            // Only a command could show that these are over.
+            (self.misses_commands, self.dropping_since, self.voided) = (false, None, None);
+            self.refusals.forget_writes();
+        }
+        if self.is_idle() {
+            return self.probe(connection).await;
+        }
+        let began = moment();
+        self.follow_the_partner(connection).await?;
+        self.write_retreats(connection).await?;
+        if self.pairing().is_some_and(|pairing| pairing.duty == Duty::Spare) {
+            return Ok(());
+        }
+        self.poll_some(connection, |block| block.is_used).await?;
+        self.end_round(true);
+        self.poll_some(connection, |block| !block.is_used).await?;
+        self.poll_took = since(began);
+        Ok(())
+    }
+
+    /// Shows that the device could be taken over.
+    async fn probe(&mut self, connection: &mut Connection) -> Result<()> {
+        self.knowledge.leave_to_another();
+        self.refusals.forget_reads();
+        let outputs = self.device.outputs.iter().map(|(_, channel)| channel);
+        let any = outputs.chain(self.device.inputs.iter().map(|(_, channel)| channel)).next();
+        match any.filter(|_| !self.leaves_the_device_alone()) {
+            Some(channel) => {
+                let (table, first, count) =
+                    (channel.table, channel.address, channel.format.width());
+                let block = [Block::<()> { table, first, count, channels: &[] }];
+                if let Err(why) = connection.read(&block, || ()).await?.remove(0) {
+                    bail!("it will not give {}: {why}", block[0]);
+                }
+            }
+            None => connection.close().await,
+        }
+        self.reach = Reach::Good;
+        Ok(())
+    }
+
+    /// Only the first look is a read-back, since each would void a command that is on its way.
+    async fn follow_the_partner(&mut self, connection: &mut Connection) -> Result<()> {
+        let device = self.device.clone();
+        let positions = device.outputs.iter().map(|&(at, _)| at);
+        if self.knowledge.is_sure() {
+            let found = self.read_outputs(connection).await?;
+            self.pair.ran.extend(self.knowledge.follow(&found));
+            return Ok(());
+        }
+        // What this link last knew of them says nothing of where control wants them.
+        positions.for_each(|at| self.knowledge.note_upset(at));
+        self.pair.ran.clear();
+        self.read_back(connection).await?;
+        self.reach = if self.knowledge.end_read_back() { Reach::Good } else { Reach::Refusing };
+        Ok(())
+    }
+
+    /// Does what goes before a command's own requests, and says whether to make them.
+    ///
+    /// The heartbeat is first, so that the watchdog cannot trip between the look at the outputs and their write.
+    pub(super) async fn open_command(&mut self, connection: &mut Connection) -> Result<bool> {
+        let Some((orders, until)) = self.prepare_request(connection).await? else {
+            return Ok(false);
+        };
+        let turn = orders.pairing.map(|pairing| (pairing.turn, pairing.dismissals));
+        self.pair.has_taken_over &= std::mem::replace(&mut self.pair.turn, turn) == turn;
+        if !self.name_the_turn(connection, Purpose::Command(until)).await? {
+            return Ok(false);
+        }
+        if !self.should_starve(&orders) {
+            self.beat(connection, Purpose::Command(until)).await?;
+        }
+        if !self.pair.has_taken_over {
+            self.take_over(connection, &orders).await?;
+        }
+        Ok(true)
+    }
+
+    /// Tells a device that can refuse a replaced writer whose writes follow. Returns whether they may.
+    pub(super) async fn name_the_turn(
+        &mut self,
+        connection: &mut Connection,
+        purpose: Purpose,
+    ) -> Result<bool> {
+        let Some((first, ((epoch, turn), _))) = self.device.turn.zip(self.pair.turn) else {
+            return Ok(true);
+        };
+        let both = u128::from(epoch.0) << u32::BITS | u128::from(turn);
+        let words = [80, 64, 48, 32, 16, 0].map(|shift| (both >> shift) as u16);
+        Ok(self.write_registers(connection, first, &words, purpose).await.1? == Written::Taken)
+    }
+
+    /// Whether the watchdog must do what commands cannot.
+    fn should_starve(&self, orders: &Orders) -> bool {
+        let outputs = &self.device.outputs;
+        !outputs.is_empty() && self.lost().len() == outputs.len()
+            || outputs
+                .iter()
+                .any(|(at, channel)| self.is_a_refused_stop(*at, channel, orders.wanted(*at)))
+    }
+
+    /// The partner's last command may have landed since the scan that ours was computed from, which is no
+    /// harm. But what has stopped since then must not be started again.
+    async fn take_over(&mut self, connection: &mut Connection, orders: &Orders) -> Result<()> {
+        let found = self.read_outputs(connection).await?;
+        self.pair.ran.extend(self.knowledge.follow(&found));
+        self.pair.has_taken_over = true;
+        for at in std::mem::take(&mut self.pair.ran) {
+            if self.knowledge.would_restart(at, orders.wanted(at)) {
+                self.knowledge.note_upset(at);
+                self.knowledge.doubt();
+            }
+        }
+        self.report();
+        Ok(())
+    }
+
+    pub(super) fn drop_retreats_that_a_pair_forbids(&mut self) {
+        let Some(pairing) = self.pairing() else { return };
+        self.pair.doses.retain(|&at| self.knowledge.may_be_dosing(at));
+        let has_time = left_until(pairing.retreats_until) > self.device.timeout;
+        self.owed.retain(|position, _| has_time && self.pair.doses.contains(position));
+    }
+
+    pub(super) fn note_time_of_command(&mut self, took: Duration) {
+        if self.pairing().is_some() {
+            let remembered = self.pair.command_takes.mul_f32(REMEMBERED);
+            self.pair.command_takes = took.min(self.timing.max_input_age).max(remembered);
+            self.report();
+        }
+    }
+}

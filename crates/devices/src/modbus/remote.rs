@@ -1,0 +1,106 @@
+//! One device, as the drive thread sees it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::modbus::Device;
+use baton_model::{Deadline, DeviceFault, Finding, Found, PointId};
+use baton_os::clock::{moment, since};
+
+use super::mailbox::{Mailbox, Orders, Output, Report};
+
+/// A device is slow once this many scans have found a reading too old, with no long spell between
+/// them. A lost request or a stall of the gateway accounts for fewer.
+const MOST_LATE_SCANS: u32 = 5;
+const LATE_SCANS_APART: Duration = Duration::from_secs(5);
+/// No reading has these bits, so the first one is always a change.
+const UNTOLD: f32 = f32::from_bits(u32::MAX);
+
+pub struct Remote {
+    pub config: Arc<Device>,
+    pub mailbox: Arc<Mailbox>,
+    pub orders: Orders,
+    /// What the last scan was told of the outputs, and what it made of each input.
+    pub report: Arc<Report>,
+    readings: Vec<f32>,
+    /// Of the readings that control uses and the last scan found good, when the oldest was asked for.
+    pub oldest_reading: Option<Deadline>,
+    /// How many scans have lately found a reading too old, with nothing else amiss, and when the last did.
+    late_scans: Option<(u32, Deadline)>,
+    /// When a paired gateway last ceased to be an uncalled spare.
+    called_at: Option<Deadline>,
+}
+
+impl Remote {
+    pub fn new(config: Arc<Device>, mailbox: Arc<Mailbox>, orders: Orders) -> Self {
+        mailbox.order(&orders);
+        Self {
+            report: mailbox.report(),
+            readings: vec![UNTOLD; config.inputs.len()],
+            oldest_reading: None,
+            late_scans: None,
+            called_at: None,
+            config,
+            mailbox,
+            orders,
+        }
+    }
+
+    /// What was last published is the partner's, so the next scans tell of every sensor.
+    pub fn note_call(&mut self) {
+        self.readings.fill(UNTOLD);
+        self.mailbox.inputs.iter().for_each(|block| block.readings.store(None));
+        (self.called_at, self.late_scans) = (Some(moment()), None);
+    }
+
+    pub fn fault(&self) -> Option<DeviceFault> {
+        let is_slow = self.late_scans.is_some_and(|(count, last)| {
+            count >= MOST_LATE_SCANS && since(last) <= LATE_SCANS_APART
+        });
+        self.report.fault.or(is_slow.then_some(DeviceFault::Slow))
+    }
+
+    /// Says where the outputs stand, if they have been read back or one has come into reach, or `anyway`.
+    pub fn take_report(&mut self, anyway: bool) -> Option<Finding> {
+        let before = std::mem::replace(&mut self.report, self.mailbox.report());
+        let Report { read_backs, outputs, lost, call, .. } = &*self.report;
+        let is_found = *call == self.orders.round().call && lost.len() < outputs.len();
+        let is_news = *read_backs != before.read_backs || !before.lost.is_subset(lost);
+        let found = |(&position, output): (_, &Output)| Found {
+            position,
+            value: output.last_move.value,
+            has_moved: output.upset_at > before.read_backs,
+        };
+        let is_told = if anyway { is_found && self.report.is_reached } else { is_news };
+        is_told.then(|| Finding::Found(outputs.iter().map(found).collect()))
+    }
+
+    pub fn read(&mut self, max_input_age: Duration, changed: &mut Vec<(PointId, f32)>) {
+        let (good_for, mut used, mut is_late) =
+            (self.config.good_for(max_input_age), vec![], false);
+        // A spare that is called reads what control uses first. The rest is not bad for having to wait.
+        let is_catching_up = self.called_at.is_some_and(|at| since(at) <= good_for);
+        for block in &self.mailbox.inputs {
+            let mut answer = block.readings.load_full();
+            is_late |= answer.take_if(|answer| since(answer.asked_at) > good_for).is_some();
+            used.extend(answer.as_ref().filter(|_| block.is_used).map(|it| it.asked_at));
+            if answer.is_none() && is_catching_up && !block.is_used {
+                continue;
+            }
+            let points = &self.config.inputs[block.channels.clone()];
+            for (n, last) in self.readings[block.channels.clone()].iter_mut().enumerate() {
+                let reading = answer.as_ref().map_or(f32::NAN, |answer| answer.values[n]);
+                if std::mem::replace(last, reading).to_bits() != reading.to_bits() {
+                    changed.push((points[n].0, reading));
+                }
+            }
+        }
+        self.oldest_reading = used.into_iter().max_by_key(|&asked_at| since(asked_at));
+        self.late_scans
+            .take_if(|(_, last)| self.report.fault.is_some() || since(*last) > LATE_SCANS_APART);
+        if is_late {
+            let before = self.late_scans.map_or(0, |(count, _)| count);
+            self.late_scans = Some((before.saturating_add(1), moment()));
+        }
+    }
+}

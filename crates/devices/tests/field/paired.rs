@@ -1,0 +1,222 @@
+//! A gateway with a partner, told by hand what a holder would have it do.
+
+use std::net::IpAddr;
+use std::thread::sleep;
+
+use baton_model::{Duty, Epoch};
+use baton_rack::Request;
+
+use super::*;
+
+const HEARTBEAT: u16 = 100;
+const TIMEOUT: Duration = Duration::from_millis(400);
+const RUNNING: [f32; 3] = [40.0, 100.0, 0.0];
+
+/// The two gateways of a pair, as uncalled spares of a [`SKID`] with these further keys.
+fn pair(keys: &str) -> (Rack, [Gateway; 2]) {
+    let rack = Rack::at("127.0.0.1");
+    let keys =
+        format!("heartbeat = {HEARTBEAT}\ntimeout_ms = {}\n{keys}\n{SKID}", TIMEOUT.as_millis());
+    let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
+    let text = text_of_line(&rack, 1, &[&keys]).replace("'127.0.0.5' }", partner);
+    let line = Line::parse("line.toml", &text).unwrap();
+    (rack, [0, 1].map(|id| Gateway::start_as(line.clone(), GatewayId(id))))
+}
+
+impl Gateway {
+    /// Scans without commanding.
+    #[track_caller]
+    fn idle_until(&mut self, mut holds: impl FnMut(&Self) -> bool) {
+        let began = Instant::now();
+        while !holds(self) {
+            assert!(began.elapsed() < PATIENCE, "it never came about: {:?}", self.io.faults());
+            self.scan();
+            sleep(self.line.timing.cycle);
+        }
+    }
+
+    fn idle_for(&mut self, scans: usize) {
+        let mut left = 0..scans;
+        self.idle_until(|_| left.next().is_none());
+    }
+
+    fn call(&mut self) {
+        self.io.set_duty(Duty::Called);
+        self.idle_until(|it| it.io.is_fresh());
+        self.scan();
+    }
+
+    fn command_within(&mut self, permit: Duration, outputs: [f32; 3]) {
+        self.io.set_duty(Duty::Writer);
+        self.io.permit(Some(deadline_in(permit)));
+        self.io.write(&outputs);
+        self.idle_until(|it| it.io.is_settled());
+    }
+
+    fn command(&mut self, outputs: [f32; 3]) {
+        self.command_within(PATIENCE, outputs);
+    }
+
+    fn stand_down(&mut self) {
+        self.io.permit(None);
+        self.io.set_duty(Duty::Spare);
+    }
+}
+
+fn writes(rack: &Rack) -> Vec<Request> {
+    rack.state().requests.iter().filter(|it| !it.written.is_empty()).cloned().collect()
+}
+
+#[test]
+fn an_uncalled_spare_reads_one_register_now_and_then_from_its_own_address_and_tells_of_no_sensor() {
+    let (rack, [_, mut spare]) = pair("");
+    let began = Instant::now();
+    spare.io.retreat(&[(VALVE, 0.0), (DOSE, 0.0)]);
+    spare.idle_until(|_| rack.state().requests.len() >= 3);
+    assert!(began.elapsed() > Duration::from_millis(900));
+    for Request { function, count, origin, .. } in &rack.state().requests {
+        assert_eq!((*function, *count, origin.from), (3, 1, IpAddr::from([127, 0, 0, 6])));
+    }
+    assert_eq!((spare.readings.len(), spare.io.unreached(), spare.io.faults()), (0, 0, vec![]));
+
+    rack.reply(|_| Reply::Ignore);
+    spare.idle_until(|it| it.io.unreached() == 1 && !it.io.faults().is_empty());
+}
+
+#[test]
+fn a_called_spare_finds_the_outputs_at_each_scan_as_its_partner_moves_them() {
+    let (rack, [_, mut spare]) = pair("");
+    rack.set(Input, 0, &[5000]);
+    spare.call();
+    assert_eq!(spare.readings["T-S01"], 50.0);
+    for value in [20, 30] {
+        rack.set(Holding, 0, &[value * 100]);
+        spare.idle_until(|it| it.found[VALVE].value == f32::from(value));
+    }
+    assert!(writes(&rack).is_empty());
+}
+
+#[test]
+fn a_new_writers_first_command_is_written_though_its_partner_has_moved_the_outputs_since_its_scan()
+{
+    let (rack, [mut old, mut new]) = pair("");
+    old.call();
+    new.call();
+    old.command([40.0, 100.0, 80.0]);
+    new.command([41.0, 100.0, 0.0]);
+    assert_eq!([0, 4].map(|at| rack.moves(Holding, at)), [[4000, 4100], [8000, 0]]);
+    assert_eq!(writes(&rack).iter().filter(|it| it.table == Coil).count(), 1, "a second start");
+}
+
+#[test]
+fn a_new_writer_does_not_start_again_what_has_stopped_since_it_was_called() {
+    let (rack, [mut old, mut new]) = pair("");
+    old.call();
+    old.command(RUNNING);
+    new.call();
+    rack.set(Coil, 0, &[0]);
+    new.idle_for(3);
+    new.command(RUNNING);
+    new.idle_until(|it| it.found[PUMP].has_moved);
+    assert_eq!(rack.moves(Coil, 0), [1]);
+}
+
+#[test]
+fn a_writer_feeds_the_watchdog_only_with_commands_and_does_not_undo_its_trip() {
+    let (rack, [mut writer, _]) = pair("");
+    rack.state().guarded = vec![0];
+    writer.call();
+    (0..2).for_each(|_| writer.command([40.0, 0.0, 0.0]));
+    writer.io.limit_retreats(deadline_in(PATIENCE));
+    writer.io.retreat(&[(PUMP, 0.0)]);
+    let before = writes(&rack).len();
+    writer.idle_for(5);
+    assert_eq!(writes(&rack).len(), before);
+
+    rack.reply_once(|it| it.writes(HEARTBEAT).is_some(), Reply::ServeTooLate, Reply::Serve);
+    writer.command([40.0, 0.0, 0.0]);
+    assert_eq!(rack.state().trips, 1);
+    assert_eq!(rack.moves(Holding, 0), [4000]);
+}
+
+#[test]
+fn no_write_leaves_whose_timeout_would_outlast_its_permit() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    writer.command_within(TIMEOUT, RUNNING);
+    assert!(writes(&rack).is_empty());
+}
+
+#[test]
+fn a_stop_that_the_device_refuses_ends_the_heartbeat() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    writer.command(RUNNING);
+    rack.reply(|it| if it.function == 15 { Reply::Refuse(4) } else { Reply::Serve });
+    writer.wanted = vec![41.0, 0.0, 0.0];
+    writer.until_faulty(DeviceFault::RefusesWrites);
+    rack.state().requests.clear();
+    writer.until("it tries again", |_| writes(&rack).len() > 5);
+    assert!(writes(&rack).iter().all(|it| it.writes(HEARTBEAT).is_none()));
+}
+
+#[test]
+fn a_dismissed_writer_closes_its_own_dose_but_only_within_its_limit() {
+    for (limit, moves) in [(PATIENCE, &[8000, 0][..]), (TIMEOUT, &[8000])] {
+        let (rack, [mut writer, _]) = pair("");
+        writer.call();
+        writer.command([0.0, 0.0, 80.0]);
+        writer.io.limit_retreats(deadline_in(limit));
+        writer.stand_down();
+        writer.io.retreat(&[(DOSE, 0.0)]);
+        writer.idle_for(5);
+        assert_eq!(rack.moves(Holding, 4), moves);
+
+        // Its end is told only once the device has shown it, whoever wrote it.
+        let has_ended = |it: &Gateway| it.io.last_move(DOSE).is_some_and(|it| it.value == 0.0);
+        assert_eq!(has_ended(&writer), moves.len() == 2);
+        rack.set(Holding, 4, &[0]);
+        writer.idle_until(has_ended);
+    }
+}
+
+#[test]
+fn a_spare_does_not_close_its_partners_dose() {
+    let (rack, [mut writer, mut spare]) = pair("");
+    writer.call();
+    writer.command([0.0, 0.0, 80.0]);
+    spare.call();
+    spare.io.limit_retreats(deadline_in(PATIENCE));
+    spare.io.retreat(&[(DOSE, 0.0)]);
+    spare.idle_for(4);
+    assert_eq!(rack.moves(Holding, 4), [8000]);
+}
+
+#[test]
+fn a_writer_whose_turn_the_device_refuses_writes_nothing_else() {
+    let (rack, [mut writer, _]) = pair("turn = 200");
+    rack.reply(|it| if it.first == 200 { Reply::Refuse(3) } else { Reply::Serve });
+    writer.call();
+    writer.io.set_turn(Epoch(1 << 48 | 7), 1 << 16 | 9);
+    writer.command(RUNNING);
+    let written: Vec<_> = writes(&rack).into_iter().map(|it| it.written).collect();
+    assert_eq!(written, [[1, 0, 0, 7, 1, 9]]);
+}
+
+#[test]
+fn a_command_to_a_silent_device_settles() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    rack.reply(|_| Reply::Ignore);
+    (0..2).for_each(|_| writer.command(RUNNING));
+    assert_eq!(writer.io.unreached(), 1);
+}
+
+#[test]
+fn a_spare_leaves_a_device_with_one_connection_alone_until_it_is_called() {
+    let (rack, [_, mut spare]) = pair("one_connection = true");
+    spare.idle_until(|it| it.io.unreached() == 0);
+    assert!(rack.state().requests.is_empty());
+    spare.call();
+    assert_eq!(spare.found.len(), 3);
+}

@@ -1,0 +1,129 @@
+//! Two kernel timers that keep a write from landing after its permit, though its sender is frozen.
+//!
+//! A thread that was stopped between its last look at the clock and `send` comes back through the
+//! kernel, which first delivers any signal that is due. So the first timer signals that thread, and
+//! the handler resets the connection. But TCP itself sends a lost write again after 200 ms, whatever
+//! its timeouts say, and a frozen process cannot stop it. So the second timer kills the process first.
+
+#![allow(unsafe_code, reason = "no library has a timer that is aimed at a thread and can be moved")]
+
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::Once;
+use std::time::Duration;
+use std::{io, mem, ptr};
+
+use baton_model::Deadline;
+use libc::{c_int, c_void};
+use nix::errno::Errno;
+use nix::sys::time::TimeSpec;
+
+use crate::clock::left_until;
+
+/// With the usual permit, this is well before TCP's first repeat.
+pub const KILL_AFTER: Duration = Duration::from_millis(90);
+/// A thread that took longer than this to set the timers has set them too late.
+const AT_ONCE: Duration = Duration::from_millis(1);
+
+/// The timers of one TCP connection. Dropping it resets the connection.
+pub struct Tripwire {
+    reset: Timer,
+    kill: Timer,
+    /// Our own handle, so that the number which the handler is given cannot come to mean another file.
+    socket: OwnedFd,
+}
+
+impl Tripwire {
+    /// Only the thread that writes to the socket may make this.
+    pub fn new(socket: BorrowedFd<'_>) -> io::Result<Self> {
+        static HANDLER: Once = Once::new();
+        HANDLER.call_once(install_handler);
+        let socket = socket.try_clone_to_owned()?;
+        let timer = |signal| Timer::new(signal, socket.as_raw_fd());
+        Ok(Self { reset: timer(libc::SIGRTMIN())?, kill: timer(libc::SIGKILL)?, socket })
+    }
+
+    /// Call this before deciding that a write may leave whose permit ends at `until`.
+    pub fn arm(&self, until: Deadline) {
+        // Spans mean the same whatever has been done to our clocks, and times would not.
+        loop {
+            let left = left_until(until);
+            self.reset.set(left);
+            self.kill.set(left + KILL_AFTER);
+            if left.saturating_sub(left_until(until)) <= AT_ONCE {
+                return;
+            }
+        }
+    }
+
+    /// The write has been answered, or has not left.
+    pub fn disarm(&self) {
+        self.kill.set(Duration::ZERO);
+        self.reset.set(Duration::ZERO);
+    }
+}
+
+impl Drop for Tripwire {
+    fn drop(&mut self) {
+        reset(self.socket.as_raw_fd());
+    }
+}
+
+/// A POSIX timer, by the kernel's id.
+struct Timer(c_int);
+
+impl Timer {
+    fn new(signal: c_int, socket: RawFd) -> io::Result<Self> {
+        // SAFETY: it is all integers and pointers, so zeros are a value of it.
+        let mut event: libc::sigevent = unsafe { mem::zeroed() };
+        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, signal);
+        event.sigev_notify_thread_id = nix::unistd::gettid().as_raw();
+        event.sigev_value.sival_ptr = ptr::without_provenance_mut(socket as usize);
+        let mut id: c_int = 0;
+        // SAFETY: the kernel reads `event` and writes `id`, which both outlive the call.
+        let result =
+            unsafe { libc::syscall(libc::SYS_timer_create, libc::CLOCK_BOOTTIME, &event, &mut id) };
+        Ok(Errno::result(result).map(|_| Self(id))?)
+    }
+
+    /// Zero stops it.
+    fn set(&self, span: Duration) {
+        let [it_value, it_interval] = [span, Duration::ZERO].map(|it| *TimeSpec::from(it).as_ref());
+        let (new, old) = (libc::itimerspec { it_interval, it_value }, ptr::null_mut::<c_void>());
+        // SAFETY: the kernel reads `new`, which outlives the call, and writes nothing.
+        let result = unsafe { libc::syscall(libc::SYS_timer_settime, self.0, 0, &new, old) };
+        assert_eq!(result, 0, "the timer exists, and the span is in range");
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        // SAFETY: it takes no pointer, and the timer is ours.
+        unsafe { libc::syscall(libc::SYS_timer_delete, self.0) };
+    }
+}
+
+fn install_handler() {
+    extern "C" fn handle(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+        // SAFETY: the kernel gives a whole `siginfo_t`, and any bits of it are some number.
+        let (cause, value) = unsafe { ((*info).si_code, (*info).si_value()) };
+        if cause == libc::SI_TIMER {
+            let errno = Errno::last_raw();
+            reset(value.sival_ptr.addr() as RawFd);
+            Errno::set_raw(errno);
+        }
+    }
+    // SAFETY: it is all integers and pointers, so zeros are a value of it.
+    let mut action: libc::sigaction = unsafe { mem::zeroed() };
+    action.sa_sigaction = handle as *const () as usize;
+    action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
+    // SAFETY: the handler makes one system call, which POSIX allows in a handler.
+    let result = unsafe { libc::sigaction(libc::SIGRTMIN(), &action, ptr::null_mut()) };
+    assert_eq!(result, 0, "any real-time signal can be handled");
+}
+
+/// Connecting to no address makes TCP forget all that it has yet to send, and leaves the file open.
+fn reset(socket: RawFd) {
+    let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
+    // SAFETY: the kernel reads that many bytes of `nowhere`, which has them.
+    unsafe { libc::connect(socket, &nowhere, size_of_val(&nowhere) as _) };
+}

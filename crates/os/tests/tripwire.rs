@@ -1,0 +1,58 @@
+//! A sleep stands in for a freeze: the kernel treats the thread alike when it comes back.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+use std::{env, thread};
+
+use baton_os::clock::deadline_in;
+use baton_os::tripwire::{KILL_AFTER, Tripwire};
+
+const DEVICE: &str = "BATON_TEST_DEVICE";
+const PERMIT: Duration = Duration::from_millis(300);
+
+/// Runs `sender` in a process of its own, just after arming. Gives how that ended, and what the device got.
+fn after_arming(sender: impl FnOnce(&Tripwire, TcpStream)) -> (ExitStatus, Vec<u8>) {
+    if let Ok(device) = env::var(DEVICE) {
+        let stream = TcpStream::connect(device).unwrap();
+        let tripwire = Tripwire::new(stream.as_fd()).unwrap();
+        tripwire.arm(deadline_in(PERMIT));
+        sender(&tripwire, stream);
+        std::process::exit(0);
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut child = Command::new(env::current_exe().unwrap());
+    child.args(["--exact", thread::current().name().unwrap()]);
+    let output = child.env(DEVICE, listener.local_addr().unwrap().to_string()).output().unwrap();
+    let mut got = Vec::new();
+    _ = listener.accept().unwrap().0.read_to_end(&mut got);
+    (output.status, got)
+}
+
+#[test]
+fn a_write_that_is_held_up_past_its_permit_never_leaves() {
+    let (_, got) = after_arming(|_, mut stream| {
+        thread::sleep(PERMIT + KILL_AFTER / 9);
+        _ = stream.write(b"open");
+    });
+    assert_eq!(got, b"");
+}
+
+#[test]
+fn a_sender_that_stays_frozen_with_a_write_unanswered_is_killed() {
+    let (status, _) = after_arming(|_, _| thread::sleep(Duration::from_secs(20)));
+    assert_eq!(status.signal(), Some(libc::SIGKILL));
+}
+
+#[test]
+fn an_answered_write_leaves_its_sender_and_its_connection_alone() {
+    let (status, got) = after_arming(|tripwire, mut stream| {
+        tripwire.disarm();
+        thread::sleep(PERMIT + KILL_AFTER * 2);
+        stream.write_all(b"open").unwrap();
+    });
+    assert_eq!((status.code(), &got[..]), (Some(0), &b"open"[..]));
+}
