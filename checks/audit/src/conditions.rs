@@ -68,7 +68,7 @@ impl<'a> Conditions<'a> {
         match promise {
             Promise::Windows | Promise::G4 => false,
             Promise::G3 => self.unsafe_clocks.contains(t),
-            Promise::G2 => self.unsafe_clocks.contains(t) || self.guessed <= t,
+            Promise::G2 | Promise::Writers => self.unsafe_clocks.contains(t) || self.guessed <= t,
             Promise::G1 | Promise::G7 | Promise::G8 => self.guessed <= t,
             Promise::G5 | Promise::G6 => self.guessed.min(self.lost_unnoticed) <= t,
         }

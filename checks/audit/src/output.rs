@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::slice::from_ref;
 use std::time::Duration;
 
 use serde::Serialize;
 
 use crate::conditions::Conditions;
 use crate::coverage::early_ends;
-use crate::{EarlyEnd, Fault, GatewayLog, LogEvent, LogRecord, Name, Records, Time};
+use crate::{
+    Cycles, EarlyEnd, Fault, FaultKind, GatewayLog, LogEvent, Name, Records, Section, Time,
+};
 
 /// A gap this long has lost a cycle.
 const LOST_CYCLE: Duration = Duration::from_millis(200);
@@ -27,6 +30,10 @@ pub struct LineReport {
     pub rejected: u64,
     /// How often a gateway went to its safe state.
     pub safe_states: u64,
+    /// The writes in the logs of its devices.
+    pub device_writes: u64,
+    /// How often those devices' watchdogs tripped.
+    pub watchdog_trips: u64,
     /// Every epoch that had a command accepted, in order.
     pub tenures: Vec<Tenure>,
     /// Every gap of 200 ms or more, in order.
@@ -56,10 +63,10 @@ pub struct Tenure {
     pub last: Time,
 }
 
-/// The time between two accepted cycles at one gateway.
+/// The time between two cycles at one gateway or pair: as they reached its device, if that keeps a log.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Gap {
-    /// The gateway.
+    /// The gateway, or the first of the pair.
     pub gateway: Name,
     /// The cycle before it.
     pub from: Time,
@@ -74,7 +81,7 @@ pub struct Gap {
 pub struct FaultGap {
     /// The fault.
     pub fault: Fault,
-    /// Its output gap, if it was aimed at the holder.
+    /// Its output gap, if it was aimed at the holder or at a gateway with a partner.
     pub gap: Option<Gap>,
 }
 
@@ -137,6 +144,15 @@ impl<'a> Output<'a> {
         self.holder_at(fault.from).is_some_and(|holder| fault.what.is_aimed_at(holder, copies))
     }
 
+    /// Whether a fault stopped or cut off a gateway that has a partner.
+    pub fn strikes_a_pair(&self, fault: &Fault) -> bool {
+        let mut paired = self.records.partners.iter().flat_map(<[_; 2]>::from);
+        paired.any(|gateway| match &fault.what {
+            FaultKind::Cut { from, to } => [from, to].iter().any(|it| *it == from_ref(gateway)),
+            other => other.halts(gateway),
+        })
+    }
+
     fn needless_takeovers(&self) -> Vec<Time> {
         let Some(run) = &self.records.run else { return Vec::new() };
         let was_provoked = |old: &Tenure, new: &Tenure| {
@@ -151,13 +167,13 @@ impl<'a> Output<'a> {
 
     pub fn report(self, conditions: &Conditions<'_>) -> LineReport {
         let records = self.records;
-        let all_gaps = || records.logs.iter().flat_map(|(name, log)| gaps(records, name, log, 0));
+        let all_gaps =
+            || records.sections().flat_map(|it| gaps(records, &it, Time(0), Time::NEVER));
         let mut long_gaps: Vec<_> = all_gaps().filter(|gap| gap.length() >= LOST_CYCLE).collect();
         long_gaps.sort_by_key(|gap| gap.from);
         let cost = |fault: &Fault| FaultGap {
             fault: fault.clone(),
-            gap: self
-                .strikes_holder(fault)
+            gap: (self.strikes_holder(fault) || self.strikes_a_pair(fault))
                 .then(|| records.output_gap(fault.from, fault.from))
                 .flatten(),
         };
@@ -174,6 +190,8 @@ impl<'a> Output<'a> {
             commands: records.logs.values().flat_map(GatewayLog::commands).count() as u64,
             rejected: events().map(rejected).fold(0, u64::saturating_add),
             safe_states: events().filter(|event| **event == LogEvent::SafeState).count() as u64,
+            device_writes: records.devices.values().flat_map(|log| log.writes()).count() as u64,
+            watchdog_trips: records.devices.values().flat_map(|log| log.trips()).count() as u64,
             needless_takeovers: self.needless_takeovers(),
             tenures: self.tenures,
             gaps: long_gaps,
@@ -191,46 +209,42 @@ pub(crate) fn longest_gap(
     at: Time,
     end: Time,
 ) -> Option<Gap> {
-    let is_halted = |gateway: &str| {
-        records.faults.iter().any(|fault| fault.what.halts(gateway) && fault.overlaps(at, end))
+    let is_halted = |node: &Name| {
+        records.faults.iter().any(|fault| fault.what.halts(node) && fault.overlaps(at, end))
     };
-    let running = records
-        .logs
-        .iter()
-        .filter(|(gateway, _)| !is_halted(gateway) && !left_out.contains(gateway));
-    let around = running.flat_map(|(gateway, log)| {
-        let before = log.records.partition_point(|record| record.t <= at);
-        let last_cycle = log.records[..before].iter().rposition(|record| record.is_cycle());
-        gaps(records, gateway, log, last_cycle.unwrap_or(before)).take_while(|gap| gap.from < end)
+    let running = records.sections().filter(|section| {
+        section.gateways.iter().any(|gateway| !is_halted(gateway) && !left_out.contains(gateway))
+            && !section.devices().any(|(device, _)| is_halted(device))
     });
+    let around = running.flat_map(|section| gaps(records, &section, at, end));
     around.max_by_key(|gap| (!gap.resumed && gap.length() >= LOST_CYCLE, gap.length()))
 }
 
-/// Every time between cycles, from the log's record number `first` on.
-fn gaps<'a>(
-    records: &Records,
-    gateway: &'a Name,
-    log: &'a GatewayLog,
-    first: usize,
-) -> impl Iterator<Item = Gap> + use<'a> {
+/// Every time between cycles that begins before `until`, from the last cycle at or before `at`.
+fn gaps(records: &Records, section: &Section<'_>, at: Time, until: Time) -> Vec<Gap> {
     let run_end = records.run.as_ref().map(|run| run.until);
-    let end = run_end.unwrap_or_else(|| end_of_logs(records, log));
+    let end = run_end.unwrap_or_else(|| end_for(records, section));
     // What follows the end of a run is the plant being stopped.
-    gaps_until(gateway, &log.records[first..], end)
-        .take_while(move |gap| run_end.is_none_or(|end| gap.from < end))
+    let until = run_end.map_or(until, |end| end.min(until));
+    let mut gaps = Vec::new();
+    for Cycles { times, .. } in section.cycles() {
+        let first = times.partition_point(|&t| t <= at).saturating_sub(1);
+        let later = gaps_until(section.name(), &times[first..], end);
+        gaps.extend(later.take_while(|gap| gap.from < until));
+    }
+    gaps
 }
 
-fn gaps_until<'a>(
-    gateway: &'a Name,
-    records: &'a [LogRecord],
-    end: Time,
-) -> impl Iterator<Item = Gap> + use<'a> {
-    let mut cycles = records.iter().filter(|r| r.is_cycle()).map(|r| r.t).peekable();
-    std::iter::from_fn(move || {
-        let (from, next) = (cycles.next()?, cycles.peek().copied());
+fn gaps_until(gateway: &Name, cycles: &[Time], end: Time) -> impl Iterator<Item = Gap> {
+    cycles.iter().enumerate().filter_map(move |(at, &from)| {
+        let next = cycles.get(at + 1).copied();
         let until = next.or((from < end).then_some(end))?;
         Some(Gap { gateway: gateway.clone(), from, until, resumed: next.is_some() })
     })
+}
+
+fn end_for(records: &Records, section: &Section<'_>) -> Time {
+    section.logs().map(|(_, log)| end_of_logs(records, log)).fold(Time(0), Time::max)
 }
 
 /// The latest time, on the clock of `ours`, at which some gateway of the line is known to have run.
@@ -243,14 +257,17 @@ pub(crate) fn end_of_logs(records: &Records, ours: &GatewayLog) -> Time {
 /// What is wrong if output has stopped for longer than `limit` anywhere in the logs, in a run or not.
 pub(crate) fn gap_over(records: &Records, limit: Duration) -> Option<String> {
     let run_end = records.run.as_ref().map_or(Time(0), |run| run.until);
-    let of_log = |(gateway, log): (&Name, &GatewayLog)| {
-        let end = end_of_logs(records, log).max(run_end);
-        let from = log.records.first()?.t;
-        let undriven = Gap { gateway: gateway.clone(), from, until: end, resumed: false };
-        let undriven = (!log.records.iter().any(LogRecord::is_cycle)).then_some(undriven);
-        gaps_until(gateway, &log.records, end).chain(undriven).max_by_key(Gap::length)
+    let of_section = |section: Section<'_>| {
+        let (gateway, end) = (section.name(), end_for(records, &section).max(run_end));
+        let from = section.logs().filter_map(|(_, log)| Some(log.records.first()?.t)).min()?;
+        let undriven = || Some(Gap { gateway: gateway.clone(), from, until: end, resumed: false });
+        let longest = |Cycles { times, .. }: Cycles<'_>| match times.is_empty() {
+            true => undriven(),
+            false => gaps_until(gateway, &times, end).max_by_key(Gap::length),
+        };
+        section.cycles().into_iter().filter_map(longest).max_by_key(Gap::length)
     };
-    let longest = records.logs.iter().filter_map(of_log).max_by_key(Gap::length);
+    let longest = records.sections().filter_map(of_section).max_by_key(Gap::length);
     let too_long = longest.filter(|gap| gap.length() > limit);
     too_long.map(|gap| format!("a gap is over the limit: {gap}")).or_else(|| {
         let (gateway, _) = records.logs.iter().find(|(_, log)| ends_in_safe_state(log))?;

@@ -7,8 +7,8 @@ use crate::checks::{self, Verdicts};
 use crate::conditions::Conditions;
 use crate::output::{self, AFTERMATH, Output};
 use crate::{
-    Action, Call, Fault, Gap, LogEvent, LogRecord, Name, Read, Record, Report, Run, State, Time,
-    Write,
+    Action, Call, DeviceLog, Fault, Gap, LogEvent, LogRecord, Name, Read, Record, Report, Run,
+    State, Time, Write,
 };
 
 /// The records of one line. They may be added in any order, except within one gateway's log.
@@ -18,6 +18,10 @@ pub struct Records {
     pub line: Name,
     /// Each gateway's log.
     pub logs: BTreeMap<Name, GatewayLog>,
+    /// For the second gateway of each pair, the one whose devices it shares.
+    pub partners: BTreeMap<Name, Name>,
+    /// The log of each device that keeps one.
+    pub devices: BTreeMap<Name, DeviceLog>,
     /// The span in which all faults are known.
     pub run: Option<Run>,
     /// What was done to the line.
@@ -96,7 +100,7 @@ impl Records {
     }
 
     /// The longest time between accepted cycles that overlaps a span. Gateways that were
-    /// themselves down or stalled in it are left out.
+    /// themselves down or stalled in it are left out, unless they have a partner that was not.
     pub fn longest_gap(&self, from: Time, until: Time) -> Option<Gap> {
         self.longest_gap_without(&[], from, until)
     }
@@ -115,6 +119,12 @@ impl Records {
         let served = !self.reads.is_empty() || self.writes.iter().any(Write::is_saved);
         if !driven && (!served || !self.logs.is_empty() || self.run.is_some()) {
             flaws.push(format!("{line}: nothing happened: no gateway accepted a computed command"));
+        }
+        for section in self.sections() {
+            let was_driven = section.logs().any(|(_, log)| log.cycle_times().nth(1).is_some());
+            if was_driven && section.cycles().iter().any(|cycles| cycles.times.is_empty()) {
+                flaws.push(format!("{line}: no command of {} reached its device", section.name()));
+            }
         }
         for (gateway, log) in &self.logs {
             if let Some(pair) = log.records.windows(2).find(|pair| pair[1].t < pair[0].t) {

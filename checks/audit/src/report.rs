@@ -32,13 +32,15 @@ pub enum Promise {
     G8,
     /// At a gateway, holders' windows never overlap.
     Windows,
+    /// At a device, the two gateways of a pair write in turn.
+    Writers,
 }
 
 impl Promise {
     /// Every promise, in order.
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 10] = {
         use Promise::*;
-        [G1, G2, G3, G4, G5, G6, G7, G8, Windows]
+        [G1, G2, G3, G4, G5, G6, G7, G8, Windows, Writers]
     };
 
     /// The promise in a few words.
@@ -53,6 +55,7 @@ impl Promise {
             Self::G7 => "copies converge, in order",
             Self::G8 => "actions run at most once",
             Self::Windows => "windows never overlap",
+            Self::Writers => "one writer at a device",
         }
     }
 }
@@ -146,6 +149,10 @@ impl Report {
             sum(|line| line.takeovers().count() as u64),
             sum(|line| line.safe_states),
         )?;
+        if let writes @ 1.. = sum(|line| line.device_writes) {
+            let trips = sum(|line| line.watchdog_trips);
+            writeln!(f, "writes that devices logged {writes}, watchdog trips {trips}")?;
+        }
         let gaps = self.lines.iter().filter_map(|line| Some((line, line.longest_gap.as_ref()?)));
         if let Some((line, gap)) = gaps.max_by_key(|(_, gap)| gap.length()) {
             let count = sum(|line| line.gaps.len() as u64);

@@ -6,17 +6,20 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use baton_admin::manifest::Manifest;
+use baton_admin::manifest::{Manifest, Process};
 use baton_audit::{LogEvent, LogRecord, Name, Time};
 
 /// Follows every gateway's log. Each question reads what has been written since the last.
 pub struct LogTails {
-    lines: BTreeMap<String, Mutex<Vec<Tail>>>,
+    /// The two of a pair are together.
+    lines: BTreeMap<String, Mutex<Vec<Vec<Tail>>>>,
 }
 
 /// The last cycle that a gateway accepted.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Latest {
+    /// The gateway.
+    pub gateway: String,
     /// Who sent it.
     pub holder: Name,
     /// Its epoch.
@@ -26,6 +29,7 @@ pub struct Latest {
 }
 
 struct Tail {
+    gateway: String,
     directory: PathBuf,
     file: Option<(PathBuf, BufReader<File>)>,
     /// The start of a record whose end is not written yet.
@@ -37,21 +41,30 @@ impl LogTails {
     /// The logs need not exist yet.
     pub fn new(manifest: &Manifest) -> Self {
         let tails = |line| {
-            let tails = manifest.gateways(line).map(|gateway| Tail {
+            let tail = |gateway: &Process| Tail {
+                gateway: gateway.id.clone(),
                 directory: gateway.log.clone().unwrap_or_default(),
                 file: None,
                 unfinished: Vec::new(),
                 latest: None,
-            });
+            };
+            let tails = manifest.sections(line).map(|it| it.into_iter().map(tail).collect());
             (line.to_owned(), Mutex::new(tails.collect()))
         };
         Self { lines: manifest.lines().into_iter().map(tails).collect() }
     }
 
-    /// The last cycle at each of a line's gateways, in order.
+    /// The last cycle at each of a line's gateways or pairs, in order.
     pub fn gateways(&self, line: &str) -> Vec<Option<Latest>> {
         let mut tails = self.lines[line].lock().expect("following does not panic");
-        tails.iter_mut().map(Tail::catch_up).collect()
+        let latest =
+            |pair: &mut Vec<Tail>| pair.iter_mut().filter_map(Tail::catch_up).max_by_key(|it| it.t);
+        tails.iter_mut().map(latest).collect()
+    }
+
+    /// The gateways that accepted those.
+    pub fn writers(&self, line: &str) -> Vec<String> {
+        self.gateways(line).into_iter().flatten().map(|latest| latest.gateway).collect()
     }
 
     /// The newest cycle of the newest epoch, at any of a line's gateways.
@@ -93,7 +106,7 @@ impl Tail {
             if let Ok(LogRecord { t, event: LogEvent::Cycle { epoch, holder, .. } }) =
                 serde_json::from_slice(&self.unfinished)
             {
-                self.latest = Some(Latest { holder, epoch, t });
+                self.latest = Some(Latest { gateway: self.gateway.clone(), holder, epoch, t });
             }
             self.unfinished.clear();
         }

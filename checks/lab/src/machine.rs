@@ -27,8 +27,10 @@ pub struct Cost {
     pub cores: f64,
     /// The copies' part of that.
     pub copy_cores: f64,
-    /// The gateways' part, which includes the simulated process.
+    /// The gateways' part, which includes the simulated process unless racks run that.
     pub gateway_cores: f64,
+    /// The simulated racks', which stand in for hardware. It is not part of `cores`.
+    pub rack_cores: f64,
     /// The benchmark's own, for its clients and its bad networks. It is not part of `cores`.
     pub bench_cores: f64,
     /// Their proportional memory at the end.
@@ -46,6 +48,7 @@ pub(crate) struct Usage {
     t: Time,
     copy_seconds: f64,
     gateway_seconds: f64,
+    rack_seconds: f64,
     bench_seconds: f64,
     pss_mib: f64,
     data_mib: f64,
@@ -64,15 +67,17 @@ impl Usage {
                 .filter_map(cpu_seconds)
                 .sum()
         };
+        let ours = || processes.iter().filter(|process| process.kind != Kind::Device);
         Self {
             t: clock::now(),
             // An adapter does what it does for its copy.
-            copy_seconds: seconds(|kind| kind != Kind::Gateway),
+            copy_seconds: seconds(|kind| matches!(kind, Kind::Copy | Kind::Adapter(_))),
             gateway_seconds: seconds(|kind| kind == Kind::Gateway),
+            rack_seconds: seconds(|kind| kind == Kind::Device),
             bench_seconds: cpu_seconds(std::process::id()).unwrap_or_default(),
-            pss_mib: processes.iter().filter_map(pid).filter_map(pss_mib).sum(),
-            data_mib: processes.iter().map(|process| size_mib(&process.data)).sum(),
-            log_mib: processes.iter().filter_map(|p| p.log.as_deref()).map(size_mib).sum(),
+            pss_mib: ours().filter_map(pid).filter_map(pss_mib).sum(),
+            data_mib: ours().map(|process| size_mib(&process.data)).sum(),
+            log_mib: ours().filter_map(|p| p.log.as_deref()).map(size_mib).sum(),
         }
     }
 
@@ -84,6 +89,7 @@ impl Usage {
             cores: copy_cores + gateway_cores,
             copy_cores,
             gateway_cores,
+            rack_cores: (self.rack_seconds - before.rack_seconds) / seconds,
             bench_cores: (self.bench_seconds - before.bench_seconds) / seconds,
             pss_mib: self.pss_mib,
             pss_growth_mib: self.pss_mib - before.pss_mib,

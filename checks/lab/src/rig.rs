@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_admin::manifest::Manifest;
+use baton_admin::manifest::{Manifest, Process};
 use baton_admin::ready;
 use baton_admin::supervisor::Supervisor;
+use baton_admin::survey::{Health, health_of};
 
 use crate::faults::{Injector, Sandbox};
 
@@ -41,5 +42,22 @@ impl Rig {
     /// Its processes.
     pub fn manifest(&self) -> &Manifest {
         self.supervisor.manifest()
+    }
+
+    /// Whether a line, if it has pairs, says that it is healthy, and so that each spare could take over.
+    pub(crate) async fn has_its_spares(&self, line: &str) -> bool {
+        !self.is_paired(line) || health_of(self.manifest(), line).await == Health::Healthy
+    }
+
+    /// Whether the holder of a line, if it has pairs, is on a machine with none of its gateways.
+    pub(crate) fn is_at_home(&self, line: &str, holder: &str) -> bool {
+        let holder = self.manifest().copies(line).find(|copy| copy.id == holder);
+        let is_beside =
+            |gateway: &Process| holder.is_some_and(|it| it.machine() == gateway.machine());
+        !self.is_paired(line) || !self.manifest().gateways(line).any(is_beside)
+    }
+
+    fn is_paired(&self, line: &str) -> bool {
+        self.manifest().gateways(line).any(|gateway| gateway.partner_of.is_some())
     }
 }

@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use super::Verdicts;
 use crate::conditions::on_slowest_clock;
+use crate::device_log::VALUE_TOLERANCE;
 use crate::{Action, ActionAnswer, LogEvent, Name, Promise, Records, Time};
-
-/// Values go to a gateway and into its log in single precision.
-const VALUE_TOLERANCE: f32 = 0.01;
 
 /// An action as a gateway accepted it.
 struct Acceptance<'a> {

@@ -2,6 +2,7 @@
 
 mod actions;
 mod continuity;
+mod devices;
 mod epochs;
 mod leases;
 mod reads;
@@ -29,6 +30,7 @@ pub(crate) fn all(records: &Records, output: &Output<'_>, verdicts: &mut Verdict
     continuity::check(records, &index, verdicts);
     survivors::check(records, &index, verdicts);
     actions::check(records, verdicts);
+    devices::check(records, verdicts);
 }
 
 pub(crate) struct Verdicts<'a> {

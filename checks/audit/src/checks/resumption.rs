@@ -4,6 +4,8 @@
 //! majority of copies reached each other and the gateways throughout. One must have caught up,
 //! and the rest may be restarting with sound disks.
 
+mod pairs;
+
 use std::time::Duration;
 
 use super::Verdicts;
@@ -23,7 +25,12 @@ pub(super) fn check(
 ) {
     let conditions = verdicts.conditions;
     let no_log = GatewayLog::default();
-    for gateway in &run.gateways {
+    for section in records.sections_of(&run.gateways) {
+        if section.gateways.len() > 1 {
+            pairs::check(records, run, &section, verdicts);
+            continue;
+        }
+        let gateway = section.name();
         let log = records.logs.get(gateway).unwrap_or(&no_log);
         for silence in silences(log, run, |start| conditions.two_leases_after(run, gateway, start))
         {
@@ -39,7 +46,9 @@ pub(super) fn check(
             }
         }
     }
-    for fault in records.faults.iter().filter(|fault| output.strikes_holder(fault)) {
+    for fault in
+        records.faults.iter().filter(|it| output.strikes_holder(it) || output.strikes_a_pair(it))
+    {
         let chance = Chance::new(records, conditions, run, fault.surely().0);
         if chance.until <= run.until && run.gateways.iter().any(|g| chance.is_fair(g)) {
             verdicts.pass(Promise::G4);
@@ -88,8 +97,19 @@ fn first_fair_chance(
     conditions: &Conditions<'_>,
     run: &Run,
     gateway: &Name,
-    Silence { from, until, is_first }: Silence,
+    silence @ Silence { is_first, .. }: Silence,
 ) -> Option<Time> {
+    let starts = starts_of_chances(conditions, silence);
+    (starts.into_iter().map(|start| Chance::new(records, conditions, run, start)))
+        .find(|chance| chance.is_fair(gateway) && (!is_first || chance.can_begin(gateway)))
+        .map(|chance| chance.from)
+}
+
+/// The times in a silence at which the conditions may have come to hold, in order.
+fn starts_of_chances(
+    conditions: &Conditions<'_>,
+    Silence { from, until, .. }: Silence,
+) -> Vec<Time> {
     let latest = until - LIMIT;
     let edges = conditions.faults.iter().flat_map(|fault| [fault.surely().0, fault.until]);
     let mut starts: Vec<_> = edges.filter(|t| (from..latest).contains(t)).collect();
@@ -97,9 +117,7 @@ fn first_fair_chance(
     // Conditions that end some time after their fault have no edge above.
     starts.push(latest - Duration::from_nanos(1));
     starts.sort_unstable();
-    (starts.into_iter().map(|start| Chance::new(records, conditions, run, start)))
-        .find(|chance| chance.is_fair(gateway) && (!is_first || chance.can_begin(gateway)))
-        .map(|chance| chance.from)
+    starts
 }
 
 /// Two seconds, and the faults that bear on them.

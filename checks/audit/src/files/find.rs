@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::read::Lines;
 use super::{FileError, Options, whole};
-use crate::{LogEvent, LogRecord, Name, Record, Time};
+use crate::{DeviceEvent, LogEvent, LogRecord, Name, Record, Time};
 
 /// The line of a log that has no `start` record.
 const UNNAMED_LINE: &str = "unnamed";
@@ -46,8 +46,9 @@ pub(super) struct Source {
     /// so that none seems to end before the others.
     pub length: u64,
     pub clock: Clock,
-    /// The gateway whose log it begins as, or `None` for a history.
-    pub gateway: Option<Name>,
+    /// The gateway or device whose log it begins as, or `None` for a history.
+    pub keeper: Option<Name>,
+    pub is_of_a_device: bool,
     /// Whether the file before it in its directory has no whole record.
     pub follows_an_empty_file: bool,
 }
@@ -79,7 +80,9 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     let spare: BTreeSet<_> = twins.map(|compressed| lesser_twin(compressed)).collect();
     for (path, length) in files.iter().zip(lengths).filter(|(path, _)| !spare.contains(*path)) {
         let directory = path.parent().unwrap_or(path);
-        let (line, gateway) = match heading(path).map_err(FileError::at(path))? {
+        let heading = heading(path).map_err(FileError::at(path))?;
+        let is_of_a_device = matches!(heading, Heading::DeviceLog(..));
+        let (line, keeper) = match heading {
             Heading::Empty => {
                 empty_in = Some(directory);
                 continue;
@@ -89,21 +92,27 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
                 continue;
             }
             Heading::History(line) => (line, None),
-            Heading::Log(line, gateway) => (line, Some(gateway)),
+            Heading::Log(line, name) | Heading::DeviceLog(line, name) => (line, Some(name)),
             Heading::HeadlessLog => match previous.clone() {
                 Some((place, line, gateway)) if place == directory => (line, Some(gateway)),
                 _ => (UNNAMED_LINE.into(), Some(directory.to_string_lossy().into())),
             },
         };
-        previous = gateway.clone().map(|gateway| (directory, line.clone(), gateway)).or(previous);
+        previous = keeper.clone().map(|gateway| (directory, line.clone(), gateway)).or(previous);
         // A `clock.json` tells of the monotonic clock.
-        let is_on_wall_clock = options.wall_clock && gateway.is_some();
+        let is_on_wall_clock = options.wall_clock && keeper.is_some();
         let stated = if is_on_wall_clock { None } else { stated_clock(path)? };
         let clock =
             stated.unwrap_or(Clock { offset_ns: 0, error_ns: Time::from(options.clock_error).0 });
         let follows_an_empty_file = empty_in.take() == Some(directory);
-        let source =
-            Source { path: path.clone(), length: length?, clock, gateway, follows_an_empty_file };
+        let source = Source {
+            path: path.clone(),
+            length: length?,
+            clock,
+            keeper,
+            is_of_a_device,
+            follows_an_empty_file,
+        };
         found.lines.entry(line).or_default().push(source);
     }
     if found.lines.is_empty() && found.flaws.is_empty() {
@@ -209,6 +218,7 @@ enum Heading {
     Empty,
     History(Name),
     Log(Name, Name),
+    DeviceLog(Name, Name),
     HeadlessLog,
     Unknown,
 }
@@ -218,6 +228,9 @@ fn heading(path: &Path) -> io::Result<Heading> {
     let Some(first) = lines.next()? else { return Ok(Heading::Empty) };
     if let Ok(Record::Line(line)) = serde_json::from_slice(first.text) {
         return Ok(Heading::History(line));
+    }
+    if let Ok(DeviceEvent::Start(wiring)) = serde_json::from_slice(first.text) {
+        return Ok(Heading::DeviceLog(wiring.line, wiring.device));
     }
     Ok(match serde_json::from_slice(first.text) {
         Ok(LogRecord { event: LogEvent::Start { line, gateway, .. }, .. }) => {

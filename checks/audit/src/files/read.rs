@@ -11,7 +11,9 @@ use serde::Deserialize;
 
 use super::find::{Clock, Source, is_compressed};
 use super::{Options, whole};
-use crate::{Call, LogEvent, LogRecord, Name, Record, Records, Report, Time};
+use crate::{
+    Call, DeviceEvent, DeviceRecord, LogEvent, LogRecord, Name, Record, Records, Report, Time,
+};
 
 /// In 2001. A monotonic clock gets here after 31 years without a reboot.
 const EARLIEST_WALL_TIME: Time = Time(1_000_000_000_000_000_000);
@@ -23,8 +25,11 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
     let mut report = Report::default();
     let mut last_files = BTreeMap::new();
     for source in sources {
-        let (mut gateway, mut file) = (source.gateway.clone(), Extent::default());
+        let (mut gateway, mut file) = (source.keeper.clone(), Extent::default());
         let take = |text: &[u8]| match &mut gateway {
+            Some(device) if source.is_of_a_device => {
+                take_device_log(text, device, source.clock, options, &mut records)
+            }
             Some(gateway) => {
                 file.note(text);
                 take_log(text, gateway, source.clock, options, &mut records)
@@ -39,7 +44,7 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
             log.has_its_newest_file = source.path.parent().and_then(whole::reached).is_some();
         }
         file.is_torn = report.torn_files > torn_before;
-        let log = (source.path.parent(), &source.gateway);
+        let log = (source.path.parent(), &source.keeper);
         if last_files.get(&log).is_some_and(|last| file.misses_the_end_of(last, source)) {
             let path = source.path.display();
             report.flaws.push(format!("{path}: records are missing just before this file"));
@@ -106,6 +111,12 @@ fn each_record(
     outcome
 }
 
+/// What a gateway's `start` says of its pair.
+#[derive(Deserialize)]
+struct Pairing {
+    partner_of: Option<Name>,
+}
+
 fn take_log(
     text: &[u8],
     present_gateway: &mut Name,
@@ -120,8 +131,33 @@ fn take_log(
             return Err(io::Error::other("one file holds the logs of two lines"));
         }
         present_gateway.clone_from(gateway);
+        let Pairing { partner_of } = serde_json::from_slice(text)?;
+        records.partners.extend(partner_of.map(|first| (gateway.clone(), first)));
     }
     let log = records.logs.entry(present_gateway.clone()).or_default();
+    log.clock_error = log.clock_error.max(clock.error());
+    log.records.push(record);
+    Ok(())
+}
+
+fn take_device_log(
+    text: &[u8],
+    device: &Name,
+    clock: Clock,
+    options: &Options,
+    records: &mut Records,
+) -> io::Result<()> {
+    let mut record: DeviceRecord = serde_json::from_slice(text)?;
+    record.t = clock.correct(if options.wall_clock { wall_time(text)? } else { record.t });
+    if let DeviceEvent::Start(wiring) = &record.event {
+        if (&wiring.line, &wiring.device) != (&records.line, device) {
+            return Err(io::Error::other("one file holds the logs of two devices"));
+        }
+        if let [first, second] = &wiring.gateways[..] {
+            records.partners.insert(second.clone(), first.clone());
+        }
+    }
+    let log = records.devices.entry(device.clone()).or_default();
     log.clock_error = log.clock_error.max(clock.error());
     log.records.push(record);
     Ok(())

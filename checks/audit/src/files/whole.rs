@@ -19,7 +19,7 @@ const DIGITS: usize = 10;
 /// The extended attribute of a log's directory in which its gateway keeps the newest file's number.
 const NEWEST: &str = "user.baton.newest";
 
-/// A flaw for each gateway in a plant's list of which nothing was found.
+/// A flaw for each gateway and device in a plant's list of which nothing was found.
 pub(super) fn missing_logs(
     list: &Path,
     found: &BTreeMap<Name, Vec<Source>>,
@@ -38,7 +38,8 @@ pub(super) fn missing_logs(
     let Plant { processes } = fs::read(list).and_then(parse).map_err(FileError::at(list))?;
     let is_missing = |Process { line, kind, id }: &Process| {
         let mut sources = found.get(line).into_iter().flatten();
-        kind == "gateway" && !sources.any(|source| source.gateway.as_ref() == Some(id))
+        matches!(&**kind, "gateway" | "device")
+            && !sources.any(|source| source.keeper.as_ref() == Some(id))
     };
     let flaw = |Process { line, id, .. }| {
         format!(

@@ -3,6 +3,7 @@
 mod actions;
 mod files;
 mod leases;
+mod pairs;
 mod points;
 mod reseeds;
 mod story;

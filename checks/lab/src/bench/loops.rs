@@ -36,7 +36,8 @@ struct GatewayLoops<'a> {
 
 struct Cycle<'a> {
     t: Time,
-    holder: &'a Name,
+    /// The holder, and the gateway that accepted it.
+    source: [&'a Name; 2],
     values: &'a [f32],
 }
 
@@ -58,13 +59,13 @@ impl<'a> Loops<'a> {
             }
         }
         let mut gateways = Vec::new();
-        for log in records.logs.values() {
+        for section in records.sections() {
             let (mut names, mut cycles) = (&[][..], Vec::new());
-            for record in &log.records {
+            for (gateway, record) in section.merged_log() {
                 match &record.event {
                     LogEvent::Start { actuators, .. } => names = actuators,
                     LogEvent::Cycle { holder, values, .. } => {
-                        cycles.push(Cycle { t: record.t, holder, values });
+                        cycles.push(Cycle { t: record.t, source: [holder, gateway], values });
                     }
                     _ => {}
                 }
@@ -82,14 +83,14 @@ impl<'a> Loops<'a> {
         Self { gateways }
     }
 
-    /// For each gateway's each change of holder in a span: its bump, and the same figure taken
+    /// For each gateway's each change of holder or of writer in a span: its bump, and the same figure taken
     /// a little earlier, where there was nothing to find.
     pub fn bumps(&self, span: Range<Time>) -> Vec<(f64, f64)> {
         let mut bumps = Vec::new();
         for gateway in &self.gateways {
             let cycles = &gateway.cycles;
             for first in BEFORE + AFTER + 1..cycles.len().saturating_sub(AFTER) {
-                if cycles[first].holder != cycles[first - 1].holder
+                if cycles[first].source != cycles[first - 1].source
                     && span.contains(&cycles[first].t)
                 {
                     bumps.push((gateway.extra_step(first), gateway.extra_step(first - AFTER)));

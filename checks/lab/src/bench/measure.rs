@@ -1,8 +1,12 @@
 //! Works out one line's samples for each case, from its records.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_audit::{Closure, FaultKind, Gap, LineReport, LogEvent, Records, State, Time};
+use baton_audit::{
+    Closure, DeviceEvent, FaultKind, Gap, LineReport, LogEvent, Records, State, Time,
+};
+use serde::Serialize;
 
 use super::loops::Loops;
 use super::stage::{Phase, Run};
@@ -36,6 +40,10 @@ pub(super) struct Samples {
     /// Strikes that fell between a recipe's sending and its last answer.
     pub recipes_in_flight: u64,
     pub holds: u64,
+    pub back_to_redundant: Vec<f64>,
+    pub switches: u64,
+    pub watchdog_trips: u64,
+    pub motor_stops: u64,
 }
 
 /// The output gap of one strike.
@@ -45,6 +53,35 @@ pub(super) struct GapSample {
     pub holder: String,
     pub fault: Time,
     pub gap: Gap,
+}
+
+/// The requests that the racks have carried out.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Requests {
+    /// Those that read.
+    pub reads: u64,
+    /// Those that wrote.
+    pub writes: u64,
+}
+
+impl Requests {
+    pub(super) fn of(records: &Records) -> Self {
+        let mut all = Self::default();
+        let logged = records.devices.values().flat_map(|log| &log.records);
+        all.extend(logged.filter_map(|record| match record.event {
+            DeviceEvent::Write { reads, .. } => Some(Self { reads, writes: 1 }),
+            _ => None,
+        }));
+        all
+    }
+}
+
+impl Extend<Self> for Requests {
+    fn extend<T: IntoIterator<Item = Self>>(&mut self, more: T) {
+        for Self { reads, writes } in more {
+            (self.reads, self.writes) = (self.reads + reads, self.writes + writes);
+        }
+    }
 }
 
 /// The samples for each of the run's phases.
@@ -67,6 +104,7 @@ pub(super) fn line(run: &Run, records: &Records, report: &LineReport) -> Vec<Sam
             ..Samples::default()
         };
         samples.count_cycles(records, phase);
+        samples.count_at_devices(records, phase);
         for strike in phase.strikes.iter().filter(|strike| strike.line == records.line) {
             samples.add_strike(strike, records, report);
         }
@@ -77,14 +115,17 @@ pub(super) fn line(run: &Run, records: &Records, report: &LineReport) -> Vec<Sam
 
 impl Samples {
     fn count_cycles(&mut self, records: &Records, phase: &Phase) {
-        for log in records.logs.values() {
-            let times = log.cycle_times().zip(log.cycle_times().skip(1));
-            for (last, next) in times.filter(|&(_, next)| phase.contains(next)) {
+        for cycles in records.sections().flat_map(|section| section.cycles()) {
+            for &[last, next] in
+                cycles.times.array_windows().filter(|[_, next]| phase.contains(*next))
+            {
                 let interval = ms(next - last);
                 self.intervals += 1;
                 self.on_time += u64::from((interval - CYCLE_MS).abs() <= ON_TIME_WITHIN_MS);
                 self.lost_cycles += cycles_lost_in(interval);
             }
+        }
+        for log in records.logs.values() {
             for record in log.records.iter().filter(|record| phase.contains(record.t)) {
                 match record.event {
                     LogEvent::Cycle { input_age_ms, .. } => self.input_ages.push(input_age_ms),
@@ -96,8 +137,27 @@ impl Samples {
         }
     }
 
+    fn count_at_devices(&mut self, records: &Records, phase: &Phase) {
+        for log in records.devices.values() {
+            self.watchdog_trips += log.trips().filter(|&t| phase.contains(t)).count() as u64;
+            let (mut standing, mut beater) = (BTreeMap::new(), None);
+            for write in log.writes().filter(|write| phase.contains(write.t)) {
+                if write.values().next().is_none() {
+                    let before = beater.replace(write.sender);
+                    self.switches += u64::from(before.is_some_and(|it| it != write.sender));
+                }
+                for (place, value) in write.values() {
+                    let has_stopped = standing.insert(place, value) == Some(100.0) && value == 0.0;
+                    let is_dosed = || write.wiring.is_at_rest(place, value).is_some();
+                    self.motor_stops += u64::from(has_stopped && !is_dosed());
+                }
+            }
+        }
+    }
+
     fn add_strike(&mut self, strike: &Strike, records: &Records, report: &LineReport) {
-        let Strike { line, holder, first, last } = strike;
+        let Strike { line, holder, first, last, back_to_redundant } = strike;
+        self.back_to_redundant.extend(back_to_redundant.map(ms));
         self.gaps.extend(records.output_gap(*first, *last).map(|gap| GapSample {
             line: line.clone(),
             holder: holder.to_string(),

@@ -6,7 +6,6 @@
 mod loops;
 mod measure;
 mod options;
-mod racks;
 mod report;
 mod stage;
 mod strikes;
@@ -19,8 +18,8 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_admin::init;
 use baton_audit::audit_paths_with;
 
+use self::measure::Requests;
 pub use self::options::{Case, Options};
-use self::racks::Racks;
 pub use self::report::Report;
 use self::stage::Stage;
 use crate::faults::Sandbox;
@@ -46,7 +45,6 @@ pub fn run(
     progress("starting the plant");
     let stalls_disks = cases.iter().any(|c| matches!(c, Case::DiskStall | Case::DiskStallAll));
     let manifest = init::init(&dir, &options.plant, binary)?;
-    let racks = options.modbus.then(|| Racks::install(&dir, &manifest)).transpose()?;
     let rig = Rig::start(sandbox, &dir, manifest, stalls_disks)?;
     let jitter_probe = JitterProbe::start();
     let run = Stage::set(&rig, &dir, options)?.play(&cases, progress)?;
@@ -54,10 +52,11 @@ pub fn run(
     drop(rig);
 
     progress("auditing");
-    let measure = |records: &_, line: &_| measure::line(&run, records, line);
+    let measure =
+        |records: &_, line: &_| (measure::line(&run, records, line), Requests::of(records));
     let (audit, lines) = audit_paths_with(&[&dir], &Default::default(), measure)?;
-    let mut report = Report::new(options, &run, &lines, &lateness, audit);
-    report.modbus = racks.as_ref().map(Racks::requests);
+    let (lines, requests): (Vec<_>, Requests) = lines.into_iter().unzip();
+    let mut report = Report::new(options, &run, &lines, &lateness, requests, audit);
     if let Some(path) = &options.samples {
         fs::write(path, report.samples_as_csv())
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -70,10 +69,17 @@ pub fn run(
 
 fn check(sandbox: &Sandbox, options: &Options, cases: &[Case]) -> Result<()> {
     let cuts = options.dead_gateway
-        || cases.iter().any(|case| case.failure().is_some_and(|fault| fault.needs_sandbox()));
+        || cases.iter().any(|case| case.failure(0).is_some_and(|fault| fault.needs_sandbox()));
     if let Some(lack) = sandbox.lacks().filter(|_| cuts || options.network.conditions().is_some()) {
         bail!("{lack}; or leave the network alone, as `--case steady,kill,stall,handover` does");
     }
+    if let Some((case, flag)) = cases.iter().find_map(|it| Some((it, it.lacks(&options.plant)?))) {
+        bail!("the case {case} needs {flag}");
+    }
+    ensure!(
+        !(options.dead_gateway && options.plant.paired),
+        "--dead-gateway is for single gateways: leave out --paired"
+    );
     ensure!(
         !options.dead_gateway || options.plant.gateways > 1,
         "--dead-gateway needs at least two gateways on each line"

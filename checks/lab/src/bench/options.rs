@@ -49,9 +49,6 @@ pub struct Options {
     /// Fetch every copy's metrics once a second
     #[arg(long)]
     pub scrape: bool,
-    /// Put each gateway's sensors and actuators on a device that it reaches over Modbus TCP
-    #[arg(long)]
-    pub modbus: bool,
     /// Seeds the clients' choices and the moments of faults
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
@@ -72,10 +69,16 @@ pub struct Options {
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Case {
-    /// Every case below
+    /// Every case below that the plant allows
     All,
     /// The seven cases from kill to mute
     Failures,
+    /// The four cases from writer-kill to writer-cut-devices
+    Writers,
+    /// Machine-power-cut and machine-stall
+    Machines,
+    /// The three cases from network-cut to network-one-way
+    Networks,
     /// No clients and no faults
     Sensors,
     /// The standard load and no faults
@@ -94,6 +97,24 @@ pub enum Case {
     Deaf,
     /// The holder hears all, but is not heard
     Mute,
+    /// With --paired: the writer of one pair gets SIGKILL
+    WriterKill,
+    /// It is frozen for 3 s
+    WriterStall,
+    /// It is cut from the copies only
+    WriterCutCopies,
+    /// It is cut from its devices only
+    WriterCutDevices,
+    /// With --paired: one of the three machines loses power, and another in the next round
+    MachinePowerCut,
+    /// All its processes are frozen for 3 s
+    MachineStall,
+    /// With --networks 2: one network loses everything, and the other in the next round
+    NetworkCut,
+    /// It fails and returns five times in 3 s
+    NetworkFlap,
+    /// Nothing reaches the gateways on it, though they are heard
+    NetworkOneWay,
     /// The holder is asked to hand the line over
     Handover,
     /// Each copy in turn gets SIGTERM, and is started again
@@ -124,8 +145,8 @@ impl Options {
     pub(super) fn each_case(&self) -> Vec<Case> {
         let members = |&asked: &Case| {
             Case::value_variants().iter().copied().filter(move |&case| match asked {
-                Case::All => !matches!(case, Case::All | Case::Failures),
-                Case::Failures => case.failure().is_some(),
+                Case::All => !case.is_a_group() && case.lacks(&self.plant).is_none(),
+                _ if asked.is_a_group() => case.group() == Some(asked),
                 _ => case == asked,
             })
         };
@@ -134,17 +155,46 @@ impl Options {
 }
 
 impl Case {
-    /// What befalls the holder, if this case is one of its failures.
-    pub(super) fn failure(self) -> Option<NodeFault> {
+    fn is_a_group(self) -> bool {
+        matches!(self, Self::All | Self::Failures | Self::Writers | Self::Machines | Self::Networks)
+    }
+
+    /// If it is a failure: the group that says of what.
+    pub(super) fn group(self) -> Option<Self> {
+        use Case::*;
+        match self {
+            Kill | PowerCut | Stall | CutPeers | CutGateways | Deaf | Mute => Some(Failures),
+            WriterKill | WriterStall | WriterCutCopies | WriterCutDevices => Some(Writers),
+            MachinePowerCut | MachineStall => Some(Machines),
+            NetworkCut | NetworkFlap | NetworkOneWay => Some(Networks),
+            _ => None,
+        }
+    }
+
+    /// The flag that the plant would need for it.
+    pub(super) fn lacks(self, plant: &PlantOptions) -> Option<&'static str> {
+        match self.group()? {
+            Self::Writers | Self::Machines if !plant.paired => Some("--paired"),
+            Self::Networks if plant.networks < 2 => Some("--networks 2"),
+            _ => None,
+        }
+    }
+
+    /// What befalls each victim in this round, if the case is a failure.
+    pub(super) fn failure(self, round: usize) -> Option<NodeFault> {
+        let unplug = |direction| NodeFault::Unplug { network: 1 + (round % 2) as u8, direction };
         let cut = |from, direction| NodeFault::Cut { from, direction };
         Some(match self {
-            Self::Kill => NodeFault::Kill,
-            Self::PowerCut => NodeFault::PowerCut,
-            Self::Stall => NodeFault::Stall,
-            Self::CutPeers => cut(Far::Peers, Direction::Both),
+            Self::Kill | Self::WriterKill => NodeFault::Kill,
+            Self::PowerCut | Self::MachinePowerCut => NodeFault::PowerCut,
+            Self::Stall | Self::WriterStall | Self::MachineStall => NodeFault::Stall,
+            Self::CutPeers | Self::WriterCutCopies => cut(Far::Peers, Direction::Both),
             Self::CutGateways => cut(Far::Gateways, Direction::Both),
             Self::Deaf => cut(Far::All, Direction::In),
             Self::Mute => cut(Far::All, Direction::Out),
+            Self::WriterCutDevices => cut(Far::Devices, Direction::Both),
+            Self::NetworkCut | Self::NetworkFlap => unplug(Direction::Both),
+            Self::NetworkOneWay => unplug(Direction::In),
             _ => return None,
         })
     }

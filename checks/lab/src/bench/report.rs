@@ -7,9 +7,8 @@ use std::time::Duration;
 use baton_audit::{Promise, Time, Verdict};
 use serde::Serialize;
 
-use super::measure::{GapSample, Samples, cycles_lost_in};
+use super::measure::{GapSample, Requests, Samples, cycles_lost_in};
 use super::options::{Case, Options};
-use super::racks::Requests;
 use super::stage::{Phase, Run};
 use crate::faults::Traffic;
 use crate::load::{Fate, WriteSample};
@@ -93,6 +92,16 @@ pub struct CaseReport {
     pub setpoint_to_actuator_ms: Option<Distribution>,
     /// From a copy's start until it was Serving.
     pub back_to_serving_ms: Option<Distribution>,
+    /// From the end of a fault until a line with pairs was healthy.
+    pub back_to_redundant_ms: Option<Distribution>,
+    /// How often a rack's writer changed, summed over racks.
+    pub switches: u64,
+    /// How often a rack's watchdog tripped.
+    pub watchdog_trips: u64,
+    /// Writes that took an output of a rack from 100% to 0, other than the ends of doses.
+    pub motor_stops: u64,
+    /// Paired gateways that were killed for freezing with a write unanswered.
+    pub fenced_gateways: u64,
     /// From the end of a burst until a line's copies had converged.
     pub convergence_ms: Option<Distribution>,
     /// The workload's writes, without its recipes.
@@ -148,6 +157,7 @@ impl Report {
         run: &Run,
         lines: &[Vec<Samples>],
         lateness: &[(Time, Duration)],
+        requests: Requests,
         audit: baton_audit::Report,
     ) -> Self {
         let case = |(index, phase)| {
@@ -155,7 +165,7 @@ impl Report {
             CaseReport::new(phase, &lines, lateness)
         };
         let cases: Vec<_> = run.phases.iter().enumerate().map(case).collect();
-        let failures = cases.iter().filter(|report| report.case.failure().is_some());
+        let failures = cases.iter().filter(|report| report.case.group().is_some());
         Self {
             options: options.clone(),
             cores: std::thread::available_parallelism().map_or(1, usize::from),
@@ -164,7 +174,7 @@ impl Report {
             reads: run.tallies.values().map(|tally| tally.reads).sum(),
             watched: run.tallies.values().map(|tally| tally.watched).sum(),
             scrapes: run.tallies.values().map(|tally| tally.scrapes).sum(),
-            modbus: None,
+            modbus: options.plant.has_racks().then_some(requests),
             failed_reads: run.tallies.values().map(|tally| tally.failed_reads).sum(),
             traffic: run.traffic,
             audit: Audit { clean: audit.is_clean(), verdicts: audit.verdicts, flaws: audit.flaws },
@@ -233,6 +243,11 @@ impl CaseReport {
             bump_noise_percent: Distribution::of(bumps.map(|bump| bump.1)),
             setpoint_to_actuator_ms: pool(|line| &line.responses),
             back_to_serving_ms: pool(|line| &line.back_to_serving),
+            back_to_redundant_ms: pool(|line| &line.back_to_redundant),
+            switches: sum(|line| line.switches),
+            watchdog_trips: sum(|line| line.watchdog_trips),
+            motor_stops: sum(|line| line.motor_stops),
+            fenced_gateways: phase.fenced_gateways,
             convergence_ms: Distribution::of(phase.convergence.iter().copied().map(ms)),
             writes: Writes::new(&writes),
             takeover_writes: Writes::new(&takeover_writes),

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use baton_audit::Time;
 use baton_plant::BURST;
 use fastrand::Rng;
@@ -14,7 +16,7 @@ use fastrand::Rng;
 use super::options::{Case, Options};
 use super::strikes::Strike;
 use crate::clock;
-use crate::faults::{Fault, Injected, NodeFault, Traffic};
+use crate::faults::{Crash, Fault, Injected, NodeFault, Traffic};
 use crate::load::{Load, Pressure, Tally, Targets, Workload};
 use crate::log_tails::LogTails;
 use crate::machine::{Cost, Priority, Ticks, Usage, with_priority};
@@ -54,6 +56,7 @@ pub(super) struct Phase {
     pub cost: Option<Cost>,
     pub convergence: Vec<Duration>,
     pub idle_percent: f64,
+    pub fenced_gateways: u64,
 }
 
 pub(super) struct Stage<'a> {
@@ -61,6 +64,7 @@ pub(super) struct Stage<'a> {
     pub load: Load,
     pub log_tails: LogTails,
     pub options: &'a Options,
+    fenced: AtomicU64,
 }
 
 impl Phase {
@@ -73,6 +77,7 @@ impl Phase {
             cost: None,
             convergence: Vec::new(),
             idle_percent: 0.0,
+            fenced_gateways: 0,
         }
     }
 
@@ -99,7 +104,7 @@ impl<'a> Stage<'a> {
         if options.scrape {
             load.add_scrapers();
         }
-        Ok(Self { rig, load, log_tails: LogTails::new(manifest), options })
+        Ok(Self { rig, load, log_tails: LogTails::new(manifest), options, fenced: 0.into() })
     }
 
     /// A case that cannot be finished ends the run, but what came before is still reported.
@@ -115,6 +120,7 @@ impl<'a> Stage<'a> {
                 self.perform(&mut phase, &mut rng).and_then(|()| self.check_for_crashes());
             phase.until = phase.until.min(clock::now());
             phase.idle_percent = Ticks::now().idle_percent_since(ticks);
+            phase.fenced_gateways = self.fenced.swap(0, Relaxed);
             phases.push(phase);
             if let Err(error) = outcome {
                 problems.push(format!("{case}: {error:#}"));
@@ -186,8 +192,8 @@ impl<'a> Stage<'a> {
                 sleep(WARM_UP);
             }
             _ => {
-                for _ in 0..self.options.rounds {
-                    self.round(phase, rng)?;
+                for number in 0..self.options.rounds as usize {
+                    self.round(phase, number, rng)?;
                 }
             }
         }
@@ -209,10 +215,13 @@ impl<'a> Stage<'a> {
         self.load.set_everywhere(BURST, factor)
     }
 
-    fn check_for_crashes(&self) -> Result<()> {
-        match self.rig.injector.reap().first() {
-            Some(crash) => bail!("{} ended by itself: {}", crash.exit.id, crash.exit.status),
-            None => Ok(()),
+    /// A gateway that has fenced itself is started again, as systemd would.
+    pub(super) fn check_for_crashes(&self) -> Result<()> {
+        for Crash { exit, was_fenced, down, .. } in self.rig.injector.reap() {
+            ensure!(was_fenced, "{} ended by itself: {}", exit.id, exit.status);
+            self.fenced.fetch_add(1, Relaxed);
+            self.rig.injector.heal(down)?;
         }
+        Ok(())
     }
 }

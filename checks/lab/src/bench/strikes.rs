@@ -1,23 +1,29 @@
 //! One round of faults: each line is struck once, on a thread of its own, and made whole again.
 
+use std::collections::BTreeSet;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use baton_admin::client::CopyClient;
-use baton_admin::manifest::{Process, ProcessId};
+use baton_admin::manifest::{Kind, Process, ProcessId};
 use baton_audit::{FaultKind, Name, Time};
 use fastrand::Rng;
 
 use super::options::Case;
 use super::stage::{PATIENCE, Phase, Stage};
 use crate::clock;
-use crate::faults::{Fault, NodeFault};
+use crate::faults::NodeFault;
 
 /// How long a failure lasts. The failed copy's return is thus part of what is measured.
 const OUTAGE: Duration = Duration::from_secs(3);
 /// How long after a fault a gap counts toward it, and so how long the next fault must wait.
 const AFTERMATH: Duration = Duration::from_secs(5);
+const FLAPS: usize = 5;
+/// Neither is a whole number of cycles, so each flap meets another phase.
+const FLAP_DOWN: Duration = Duration::from_millis(330);
+const FLAP_UP: Duration = Duration::from_millis(290);
+const POLL: Duration = Duration::from_millis(200);
 const STAGGER: Duration = Duration::from_secs(5);
 /// For every thread to be waiting when the moment comes.
 const LEAD: Duration = Duration::from_millis(200);
@@ -32,13 +38,15 @@ pub(super) struct Strike {
     pub line: String,
     /// The holder when it began.
     pub holder: Name,
-    /// The first and the last fault, which differ only in a rolling restart.
+    /// The first and the last fault, which differ only in a rolling restart or a flapping.
     pub first: Time,
     pub last: Time,
+    /// For a line with pairs: from the end of the fault until it was healthy.
+    pub back_to_redundant: Option<Duration>,
 }
 
 impl Stage<'_> {
-    pub(super) fn round(&self, phase: &mut Phase, rng: &mut Rng) -> Result<()> {
+    pub(super) fn round(&self, phase: &mut Phase, round: usize, rng: &mut Rng) -> Result<()> {
         let (case, lines) = (phase.case, self.rig.manifest().lines());
         let start = clock::now() + LEAD + self.options.plant.timing().cycle.mul_f64(rng.f64());
         let spread = if self.options.stagger { STAGGER } else { Duration::ZERO };
@@ -47,7 +55,7 @@ impl Stage<'_> {
                 let at = start + spread.mul_f64(rng.f64());
                 let has_recipe = self.options.recipe_in_flight;
                 let recipe_at = has_recipe.then(|| at - RECIPE_LEAD.mul_f64(rng.f64()));
-                scope.spawn(move || self.strike_and_mend(case, line, at, recipe_at))
+                scope.spawn(move || self.strike_and_mend((case, round), line, at, recipe_at))
             };
             let threads: Vec<_> = lines.into_iter().map(spawn).collect();
             threads
@@ -63,7 +71,7 @@ impl Stage<'_> {
 
     fn strike_and_mend(
         &self,
-        case: Case,
+        (case, round): (Case, usize),
         line: &str,
         at: Time,
         recipe_at: Option<Time>,
@@ -80,8 +88,12 @@ impl Stage<'_> {
             Err(error) => return (None, Err(error)),
         };
         let now = clock::now();
-        let mut strike = Strike { line: line.into(), holder, first: now, last: now };
-        let ending = self.strike(case, &mut strike).and_then(|()| {
+        let mut strike =
+            Strike { line: line.into(), holder, first: now, last: now, back_to_redundant: None };
+        let ending = self.strike(case, round, &mut strike).and_then(|()| {
+            if self.options.plant.paired {
+                strike.back_to_redundant = Some(self.wait_until_redundant(line)?);
+            }
             sleep(strike.last + AFTERMATH - clock::now());
             self.load.wait_until_serving(line, PATIENCE)?;
             self.holder(line).map(drop)
@@ -89,12 +101,35 @@ impl Stage<'_> {
         (Some(strike), ending)
     }
 
-    fn strike(&self, case: Case, strike: &mut Strike) -> Result<()> {
+    /// Says how long that took. It then waits for the holder to be at home, as it is before any one failure.
+    fn wait_until_redundant(&self, line: &str) -> Result<Duration> {
+        let (began, mut took) = (clock::now(), None);
+        loop {
+            self.check_for_crashes()?;
+            if self.load.block_on(self.rig.has_its_spares(line)) {
+                let took = *took.get_or_insert(clock::now() - began);
+                if self.rig.is_at_home(line, &self.holder(line)?) {
+                    return Ok(took);
+                }
+            }
+            ensure!(
+                clock::now() - began < PATIENCE,
+                "{line} is not healthy and at home after {PATIENCE:?}"
+            );
+            sleep(POLL);
+        }
+    }
+
+    fn strike(&self, case: Case, round: usize, strike: &mut Strike) -> Result<()> {
         let line = strike.line.clone();
         let copies: Vec<_> = self.rig.manifest().copies(&line).collect();
         let position = copies.iter().position(|copy| copy.id == strike.holder);
         let position = position.context("the holder is not one of the line's copies")?;
         let (holder, next) = (copies[position], copies[(position + 1) % copies.len()]);
+        let fail = |span| {
+            let fault = case.failure(round).expect("no other case has rounds");
+            self.inflict(&fault, &self.victims(case, round, holder), span)
+        };
         match case {
             Case::Handover => self.hand_over(holder, next),
             Case::RollingRestart => copies.iter().try_for_each(|copy| {
@@ -105,21 +140,43 @@ impl Stage<'_> {
             Case::DiskStall => self.inflict(&NodeFault::DiskStall, &[holder], OUTAGE),
             Case::DiskStallAll => self.inflict(&NodeFault::DiskStall, &copies, OUTAGE),
             Case::CatchUp => self.inflict(&NodeFault::Wipe, &[next], Duration::ZERO),
-            _ => {
-                self.inflict(&case.failure().expect("no other case has rounds"), &[holder], OUTAGE)
+            Case::NetworkFlap => (0..FLAPS).try_for_each(|_| {
+                strike.last = clock::now();
+                fail(FLAP_DOWN).map(|()| sleep(FLAP_UP))
+            }),
+            _ => fail(OUTAGE),
+        }
+    }
+
+    fn victims<'a>(&'a self, case: Case, round: usize, holder: &'a Process) -> Vec<&'a Process> {
+        let nodes = self.rig.manifest().nodes().filter(|node| node.line == holder.line);
+        match case.group() {
+            Some(Case::Writers) => {
+                let writers = self.log_tails.writers(&holder.line);
+                nodes.filter(|node| node.id == writers[round % writers.len()]).collect()
             }
+            Some(Case::Machines) => {
+                let machines = BTreeSet::from_iter(nodes.clone().map(Process::machine));
+                let struck = machines.iter().cycle().nth(round);
+                nodes.filter(|node| Some(&node.machine()) == struck).collect()
+            }
+            _ if case == Case::NetworkOneWay => {
+                self.rig.manifest().gateways(&holder.line).collect()
+            }
+            Some(Case::Networks) => nodes.collect(),
+            _ => vec![holder],
         }
     }
 
     fn inflict(&self, fault: &NodeFault, victims: &[&Process], span: Duration) -> Result<()> {
         let (injector, end) = (&self.rig.injector, clock::now() + span);
         let ids: Vec<ProcessId> = victims.iter().map(|victim| victim.process_id()).collect();
-        let inject = |id: &ProcessId| injector.inject(&Fault::Node(id.clone(), fault.clone()));
-        let injected = ids.iter().map(inject).collect::<Result<Vec<_>>>()?;
+        let injected = injector.inject_together(&ids, fault)?;
         sleep(end - clock::now());
         injected.into_iter().try_for_each(|fault| injector.heal(fault))?;
         // Even with no client to notice, their return must be seen.
-        ids.iter().for_each(|id| self.load.doubt(id));
+        let copies = victims.iter().filter(|victim| victim.kind == Kind::Copy);
+        copies.for_each(|copy| self.load.doubt(&copy.process_id()));
         Ok(())
     }
 

@@ -25,6 +25,9 @@ impl fmt::Display for Report {
                 "needless takeovers meanwhile: {needless}; commands that only held: {holds}"
             )?;
         }
+        if self.options.plant.paired {
+            self.cases.iter().try_for_each(|case| case.write_racks(f))?;
+        }
         self.cases.iter().try_for_each(|case| case.write_recipes(f))?;
         if let Some(Distribution { count, p50, p99, max, .. }) = self.failure_gap_ms {
             writeln!(
@@ -61,7 +64,8 @@ impl Report {
             (options.burst, "in a burst"),
             (options.no_recipe, "no recipe"),
             (options.recipe_in_flight, "a recipe in flight"),
-            (options.modbus, "over Modbus"),
+            (plant.has_racks(), "over Modbus"),
+            (plant.paired, "paired"),
             (options.scrape, "scraped"),
         ];
         flags.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, flag)| write!(f, ", {flag}"))?;
@@ -142,6 +146,13 @@ impl CaseReport {
         writeln!(f)
     }
 
+    fn write_racks(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { case, switches, motor_stops, watchdog_trips, fenced_gateways, .. } = self;
+        write!(f, "pairs, {case}: {switches} switches, {fenced_gateways} fenced, ")?;
+        write!(f, "{motor_stops} motor stops, {watchdog_trips} watchdog trips, ")?;
+        writeln!(f, "redundant in {}", spread(self.back_to_redundant_ms))
+    }
+
     fn write_recipes(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Writes { saved_ms, failed, .. } = self.recipes;
         let saved = saved_ms.map_or(0, |times| times.count);
@@ -180,7 +191,7 @@ fn write_row(
     name: impl fmt::Display,
     cells: [impl fmt::Display; 7],
 ) -> fmt::Result {
-    write!(f, "{name:<15}")?;
+    write!(f, "{name:<18}")?;
     let widths = [4, 14, 5, 14, 6, 7, 4];
     cells.iter().zip(widths).try_for_each(|(cell, width)| write!(f, " {cell:>width$}"))?;
     writeln!(f)

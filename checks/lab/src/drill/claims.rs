@@ -1,16 +1,16 @@
-//! What a scenario expects of a line's output, judged afterwards from the gateways' logs.
+//! What a scenario expects of a line's output, judged afterwards from the gateways' and the racks' logs.
 
 use std::fmt;
 use std::time::Duration;
 
-use baton_audit::{LogEvent, LogRecord, Records, Time};
+use baton_audit::{LogEvent, LogRecord, Name, Records, Time};
 
 use super::Check;
 
 /// A gateway whose last command is older than this is not being driven.
 const DRIVEN_WITHIN: Duration = Duration::from_secs(2);
 
-/// Something that must be so at some gateways, in some span of time.
+/// Something that must be so at some gateways, in some span of time. Either of a pair stands for both.
 #[derive(Clone, Debug)]
 pub struct Claim {
     pub gateways: Vec<String>,
@@ -36,22 +36,23 @@ impl Claim {
 
     /// Whether the records bear it out, and what they show.
     fn judge(&self, records: &Records) -> (bool, String) {
-        let logs = self.gateways.iter().map(|gateway| {
-            let log = records.logs.get(gateway.as_str()).map_or(&[][..], |log| &log.records);
-            (gateway, &log[..log.partition_point(|record| record.t <= self.until)])
-        });
-        let mut within = logs.clone().flat_map(|(gateway, log)| {
-            log[log.partition_point(|r| r.t < self.from)..].iter().map(move |r| (gateway, r))
-        });
+        let names: Vec<Name> = self.gateways.iter().map(Name::from).collect();
+        let logs = records.sections_of(&names).map(|section| section.merged_log());
+        let mut logs: Vec<_> = logs.collect();
+        logs.iter_mut().for_each(|log| log.retain(|(_, record)| record.t <= self.until));
+        let mut within = logs.iter().flatten().copied().filter(|(_, record)| record.t >= self.from);
         match &self.that {
             That::NoGapOver(limit) => {
-                let gaps = logs.map(|(gateway, log)| (self.longest_gap(log), gateway));
+                let gaps = records.sections_of(&names).flat_map(|section| {
+                    let places = section.cycles().into_iter();
+                    places.map(move |cycles| (self.longest_gap(&cycles.times), section.name()))
+                });
                 gaps.max().map_or((false, "no gateways".into()), |(gap, gateway)| {
                     (gap <= *limit, format!("{} ms at {gateway}", gap.as_millis()))
                 })
             }
             That::EndsDrivenBy(copies) => {
-                let drivers: Vec<_> = logs.map(|(_, log)| self.last_driver(log)).collect();
+                let drivers: Vec<_> = logs.iter().map(|log| self.last_driver(log)).collect();
                 let expected = |driver: &&str| copies.iter().any(|copy| copy == driver);
                 (drivers.iter().all(expected), drivers.join(", "))
             }
@@ -72,26 +73,24 @@ impl Claim {
     }
 
     /// From the last cycle before the span, to its end.
-    fn longest_gap(&self, log: &[LogRecord]) -> Duration {
+    fn longest_gap(&self, cycles: &[Time]) -> Duration {
         let (mut later, mut longest) = (self.until, Duration::ZERO);
-        for cycle in cycles_backward(log) {
-            longest = longest.max(later - cycle.t);
-            later = cycle.t;
-            if cycle.t <= self.from {
+        for &cycle in cycles.iter().rev().skip_while(|&&cycle| cycle > self.until) {
+            longest = longest.max(later - cycle);
+            later = cycle;
+            if cycle <= self.from {
                 return longest;
             }
         }
         longest.max(later - self.from)
     }
 
-    fn last_driver<'a>(&self, log: &'a [LogRecord]) -> &'a str {
+    fn last_driver<'a>(&self, log: &[(&Name, &'a LogRecord)]) -> &'a str {
         let recent = |cycle: &&LogRecord| cycle.t >= self.from.max(self.until - DRIVEN_WITHIN);
-        cycles_backward(log).next().filter(recent).and_then(sender).unwrap_or("nobody")
+        let mut records = log.iter().map(|&(_, record)| record);
+        let last = records.rfind(|record| matches!(record.event, LogEvent::Cycle { .. }));
+        last.filter(recent).and_then(sender).unwrap_or("nobody")
     }
-}
-
-fn cycles_backward(log: &[LogRecord]) -> impl Iterator<Item = &LogRecord> {
-    log.iter().rev().filter(|record| matches!(record.event, LogEvent::Cycle { .. }))
 }
 
 fn sender(record: &LogRecord) -> Option<&str> {

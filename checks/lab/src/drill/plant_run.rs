@@ -203,14 +203,15 @@ impl<'a> PlantRun<'a> {
         Ok(())
     }
 
-    fn report(&self, Crash { exit, disk_failed, .. }: &Crash) {
+    fn report(&self, Crash { exit, disk_failed, was_fenced, .. }: &Crash) {
         let path = self.rig.supervisor.output_path(&exit.id);
         let output = fs::read_to_string(&path).unwrap_or_default();
         let last_words: Vec<_> = output.lines().rev().take(3).collect();
         let last_words: String =
             last_words.iter().rev().map(|line| format!("\n\t{line}")).collect();
         // A node may give up on a disk that fails, but it may not be killed by a panic.
-        let excused = *disk_failed && exit.status.code().is_some_and(|code| code != 101);
+        let excused =
+            *was_fenced || *disk_failed && exit.status.code().is_some_and(|code| code != 101);
         let expected = format!("that {} ends only if told to, or if its disk fails", exit.id.id);
         let found = format!("{} (see {}){last_words}", exit.status, path.display());
         self.check(&exit.id.line, expected, excused, found);

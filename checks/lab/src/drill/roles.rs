@@ -1,5 +1,6 @@
 //! Roles, so that one scenario fits any line, whichever copy happens to hold it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result};
@@ -16,6 +17,10 @@ pub struct Roles {
     /// The holder, and then the others in the line's order from there.
     copies: Vec<String>,
     gateways: Vec<String>,
+    /// The gateways that take commands: one of each pair, and all that have no partner.
+    pub writers: Vec<String>,
+    /// By node.
+    pub machines: BTreeMap<String, String>,
 }
 
 impl Who {
@@ -34,7 +39,7 @@ impl Roles {
     pub fn new(mut copies: Vec<String>, gateways: Vec<String>, holder: &str) -> Self {
         let position = copies.iter().position(|copy| copy == holder).unwrap_or(0);
         copies.rotate_left(position);
-        Self { copies, gateways }
+        Self { copies, gateways, ..Self::default() }
     }
 
     /// The names of the nodes meant. A word that begins with `-` takes nodes away again.
@@ -64,6 +69,15 @@ impl Roles {
             let number: usize = role.strip_prefix(prefix)?.parse().ok()?;
             Some(vec![among.get(number.checked_sub(1)?)?.clone()])
         };
+        if let Some(role) = role.strip_prefix("machine-of-") {
+            let struck: Vec<_> =
+                self.nodes_in(role)?.iter().map(|it| self.machines.get(it)).collect();
+            let beside =
+                self.machines.iter().filter(|(_, machine)| struck.contains(&Some(machine)));
+            return Some(beside.map(|(node, _)| node.clone()).collect());
+        }
+        let spares: Vec<_> =
+            gateways.iter().filter(|it| !self.writers.contains(it)).cloned().collect();
         Some(match role {
             "holder" => copies[..1].into(),
             "standbys" => copies[1..].into(),
@@ -71,9 +85,14 @@ impl Roles {
             "too-many" => copies[1..=spare + 1].into(),
             "copies" => copies.into(),
             "gateways" => gateways.into(),
+            "writers" => self.writers.clone(),
+            "spares" => spares,
             "all" => [copies, gateways].concat(),
             _ if copies.iter().chain(gateways).any(|name| name == role) => vec![role.into()],
-            _ => numbered("standby-", &copies[1..]).or(numbered("gateway-", gateways))?,
+            _ => numbered("standby-", &copies[1..])
+                .or(numbered("gateway-", gateways))
+                .or(numbered("writer-", &self.writers))
+                .or(numbered("spare-", &spares))?,
         })
     }
 }

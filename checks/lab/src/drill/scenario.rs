@@ -30,6 +30,7 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "two-networks" "two-congested-networks" "reseed" "restarted-survivor"
     "actions" "clocks" "control-state"
+    "lost-writers" "lost-machines" "pair-networks" "congested-pairs"
 };
 
 /// A drill.

@@ -78,6 +78,8 @@ pub enum Far {
     Peers,
     /// The gateways.
     Gateways,
+    /// The simulated racks.
+    Devices,
     /// Every other node.
     All,
     /// These nodes.
@@ -110,7 +112,8 @@ impl Far {
         match self {
             Self::Peers => kind == Kind::Copy,
             Self::Gateways => kind == Kind::Gateway,
-            Self::All => true,
+            Self::Devices => kind == Kind::Device,
+            Self::All => kind != Kind::Device,
             Self::Nodes(names) => names.iter().any(|named| named == name),
         }
     }
@@ -158,6 +161,7 @@ impl fmt::Display for Far {
         match self {
             Self::Peers => f.write_str("the copies"),
             Self::Gateways => f.write_str("the gateways"),
+            Self::Devices => f.write_str("the devices"),
             Self::All => f.write_str("all"),
             Self::Nodes(names) => f.write_str(&names.join(", ")),
         }

@@ -1,7 +1,8 @@
 //! Applies faults to a running plant, lifts them, and keeps a record of both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -58,6 +59,8 @@ pub struct Crash {
     pub exit: Exit,
     /// Whether its disk was returning errors.
     pub disk_failed: bool,
+    /// Whether it was a paired gateway, killed as one is that freezes with a write unanswered.
+    pub was_fenced: bool,
     /// The fault that this amounts to.
     pub down: Injected,
 }
@@ -110,11 +113,26 @@ impl Injector {
 
     /// Starts a fault.
     pub fn inject(&self, fault: &Fault) -> Result<Injected> {
-        let (id, fault) = match fault {
-            Fault::Network(conditions) => return self.impair(*conditions),
-            Fault::Node(id, fault) => (id, fault),
-        };
-        let from = clock::now();
+        match fault {
+            Fault::Network(conditions) => self.impair(*conditions),
+            Fault::Node(id, fault) => self.inject_since(clock::now(), id, fault),
+        }
+    }
+
+    /// Starts one fault at several nodes. Cutting a node's power takes milliseconds, in which the others
+    /// of its machine must not act, so those are all frozen first.
+    pub fn inject_together(&self, ids: &[ProcessId], fault: &NodeFault) -> Result<Vec<Injected>> {
+        let machines = ids.iter().map(|id| Ok(self.process(id)?.machine()));
+        let share_one = machines.collect::<Result<BTreeSet<_>>>()?.len() < ids.len();
+        let frozen_at = (share_one && *fault == NodeFault::PowerCut).then(clock::now);
+        // One that is down already cannot be frozen.
+        ids.iter().filter(|_| frozen_at.is_some()).for_each(|id| _ = self.supervisor.pause(id));
+        ids.iter()
+            .map(|id| self.inject_since(frozen_at.unwrap_or_else(clock::now), id, fault))
+            .collect()
+    }
+
+    fn inject_since(&self, from: Time, id: &ProcessId, fault: &NodeFault) -> Result<Injected> {
         let (undo, kinds) = self.apply(id, fault).with_context(|| format!("{fault} at {id}"))?;
         let kinds = kinds.into_iter().map(|kind| (id.line.clone(), kind)).collect();
         Ok(Injected { undo, entry: self.log.open(from, kinds) })
@@ -146,7 +164,8 @@ impl Injector {
             let entry = self.log.open(from, vec![(id.line.clone(), FaultKind::Down(name(id)))]);
             let down = Injected { undo: vec![Undo::Start(id.clone())], entry };
             let disk_failed = self.panels.get(id).is_some_and(Panel::disk_fails);
-            Some(Crash { exit, disk_failed, down })
+            let was_fenced = exit.status.signal() == Some(libc::SIGKILL) && self.is_paired(id);
+            Some(Crash { exit, disk_failed, was_fenced, down })
         };
         self.supervisor.reap().into_iter().filter_map(crash).collect()
     }
@@ -322,7 +341,8 @@ impl Injector {
     }
 
     fn cut(&self, node: &Process, far: &Far, direction: Direction) -> Result<Done> {
-        let on_line = self.supervisor.manifest().nodes().filter(|p| p.line == node.line);
+        let all = self.supervisor.manifest().processes.iter();
+        let on_line = all.filter(|p| p.line == node.line && !p.is_adapter());
         let far: Vec<_> =
             on_line.filter(|p| p.id != node.id && far.includes(p.kind, &p.id)).collect();
         let ways = [(&[node][..], &far[..], Direction::In), (&far, &[node], Direction::Out)];
@@ -352,6 +372,11 @@ impl Injector {
 
     fn process(&self, id: &ProcessId) -> Result<&Process> {
         self.supervisor.manifest().process(id).with_context(|| format!("the plant has no {id}"))
+    }
+
+    fn is_paired(&self, id: &ProcessId) -> bool {
+        let mut sections = self.supervisor.manifest().sections(&id.line);
+        sections.any(|gateways| gateways.len() > 1 && gateways.iter().any(|it| it.id == id.id))
     }
 
     fn panel(&self, id: &ProcessId) -> Result<&Panel> {

@@ -19,7 +19,7 @@ use super::random::Episodes;
 use super::roles::{Roles, Who};
 use super::{Grant, Step};
 use crate::clock;
-use crate::faults::{Far, Fault, Injected, NodeFault};
+use crate::faults::{Far, Injected, NodeFault};
 
 /// A line that has not got there after this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -132,10 +132,8 @@ impl<'a> LineRun<'a> {
         let (injector, names) = (&self.plant.rig.injector, self.roles.names(on)?);
         self.say(&format!("{}: {fault}", names.join(" ")));
         let (began, earlier) = (clock::now(), self.in_force.len());
-        for node in names {
-            let fault = Fault::Node(ProcessId::new(self.line, &node), fault.clone());
-            self.in_force.push((node, injector.inject(&fault)?));
-        }
+        let ids: Vec<_> = names.iter().map(|node| ProcessId::new(self.line, node)).collect();
+        self.in_force.extend(names.into_iter().zip(injector.inject_together(&ids, &fault)?));
         self.last_fault = (began, clock::now());
         let Some(lasting) = lasting else { return Ok(()) };
         thread::sleep(lasting);
@@ -150,11 +148,14 @@ impl<'a> LineRun<'a> {
 
     fn recover(&mut self) -> Result<()> {
         self.heal(|_| true)?;
-        let ((copies, gateways), mut since) = (self.nodes(), clock::now());
+        let ((copies, _), mut since) = (self.nodes(), clock::now());
         let (timing, mut last) = (self.plant.drill.plant.timing(), None);
         // A fault that was just healed may have left an election under way, which shows within a lease.
         let settled = || {
-            let holder = self.agreed_holder(&copies);
+            let is_redundant =
+                |_: &_| self.runtime.block_on(self.plant.rig.has_its_spares(self.line));
+            let holder = self.agreed_holder(&copies).filter(is_redundant);
+            let holder = holder.filter(|(holder, _)| self.plant.rig.is_at_home(self.line, holder));
             if std::mem::replace(&mut last, holder.clone()) != holder {
                 since = clock::now();
             }
@@ -165,7 +166,7 @@ impl<'a> LineRun<'a> {
         // The audit excuses a lost disk until the history shows its copy serving again.
         self.plant.load.wait_until_serving(self.line, PATIENCE)?;
         self.say(&format!("whole, and held by {holder}"));
-        self.roles = Roles::new(copies, gateways, &holder);
+        self.give_out_roles(&holder);
         if !self.kept.0.is_empty() {
             self.check_points(&self.kept);
         }
@@ -185,9 +186,16 @@ impl<'a> LineRun<'a> {
         let expected = format!("another copy than {old} to drive every gateway");
         let holder = self.wait_for(expected, QUICK_POLL, successor)?;
         self.say(&format!("taken over by {holder}"));
-        let (copies, gateways) = self.nodes();
-        self.roles = Roles::new(copies, gateways, &holder);
+        self.give_out_roles(&holder);
         Ok(())
+    }
+
+    fn give_out_roles(&mut self, holder: &str) {
+        let (copies, gateways) = self.nodes();
+        let nodes = self.plant.rig.manifest().nodes().filter(|node| node.line == self.line);
+        self.roles = Roles::new(copies, gateways, holder);
+        self.roles.writers = self.plant.log_tails.writers(self.line);
+        self.roles.machines = nodes.map(|node| (node.id.clone(), node.machine())).collect();
     }
 
     /// The holder and its epoch, if all copies serve and agree, and it drives every gateway.
