@@ -9,6 +9,7 @@ pub mod credentials;
 pub mod files;
 pub mod init;
 pub mod manifest;
+pub mod plan;
 pub mod ready;
 pub mod supervisor;
 pub mod survey;

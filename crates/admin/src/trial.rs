@@ -2,6 +2,8 @@
 //!
 //! It takes the very steps that a holder would, so what a program does here it does on the line.
 
+mod revise;
+
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ pub struct Trial<'a> {
     values: HashMap<PointId, f64>,
     /// Sensors that read a given value, whatever the process does.
     forced: HashMap<PointId, f64>,
+    saved: HashMap<PointId, Setting>,
     cycles: u32,
     writes: u64,
     /// How often control has started from nothing, and in which cycle it last did.
@@ -50,12 +53,13 @@ impl<'a> Trial<'a> {
                 section,
             }
         };
-        let (values, forced) = Default::default();
+        let (values, forced, saved) = Default::default();
         Self {
             line,
             parts: line.roster().gateway_ids().map(part).collect(),
             values,
             forced,
+            saved,
             cycles: 0,
             writes: 0,
             life: 1,
@@ -145,6 +149,7 @@ impl<'a> Trial<'a> {
     fn tell(&mut self, update: Update) {
         if let Update::Value(id, setting) = update {
             self.values.insert(id, setting.value);
+            self.saved.insert(id, setting);
         }
         self.parts
             .iter_mut()

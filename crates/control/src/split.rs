@@ -36,7 +36,7 @@ impl Legs {
     pub fn drive(&self, scan: &mut Scan<'_>, output: f64) {
         for ((leg, actuator), &cell) in self.each.iter().zip(&self.misfits) {
             let misfit = f64::from(scan.get(cell));
-            scan.drive(*actuator, position(leg, output) + misfit);
+            scan.drive(*actuator, leg.position(output) + misfit);
             scan.set(cell, significant(glide(misfit, scan.timing.cycle.as_secs_f64())));
         }
     }
@@ -70,7 +70,7 @@ impl Legs {
     pub fn read_back(&self, scan: &mut Scan<'_>, last: Option<f64>) -> f64 {
         let output = self.best_fit(scan, last);
         for ((leg, actuator), &cell) in self.each.iter().zip(&self.misfits) {
-            scan.set(cell, significant(scan.output(*actuator) - position(leg, output)));
+            scan.set(cell, significant(scan.output(*actuator) - leg.position(output)));
         }
         output
     }
@@ -79,15 +79,11 @@ impl Legs {
     /// `last` is kept if it is one.
     fn best_fit(&self, scan: &Scan<'_>, last: Option<f64>) -> f64 {
         let stands = || self.each.iter().map(|(leg, actuator)| (leg, scan.output(*actuator)));
-        let misfit = |output| stands().map(|(leg, at)| (position(leg, output) - at).abs()).sum();
+        let misfit = |output| stands().map(|(leg, at)| (leg.position(output) - at).abs()).sum();
         let implied = stands().map(|(leg, at)| leg.closed_at + stroke(leg) * at / 100.0);
         let best = implied.min_by(|&a, &b| f64::total_cmp(&misfit(a), &misfit(b)));
         last.filter(|&last| misfit(last) < SAME_POSITION).or(best).unwrap_or_default()
     }
-}
-
-fn position(leg: &Leg, output: f64) -> f64 {
-    (100.0 * (output - leg.closed_at) / stroke(leg)).clamp(0.0, 100.0)
 }
 
 /// A misfit that ends at nothing stops changing, and so leaves the patches.

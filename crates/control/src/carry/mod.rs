@@ -10,7 +10,6 @@ mod scope;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::marker::PhantomData;
 
 use baton_model::{ActuatorId, Binding, GatewayId, Line, Renumbering, Target};
@@ -118,17 +117,6 @@ impl Reset {
             }
         }
         all.into_iter().collect()
-    }
-}
-
-impl fmt::Display for Reset {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Controller(tag) => write!(f, "{tag} starts again from its output"),
-            Self::Filter(tag) => write!(f, "{tag} starts again from its input"),
-            Self::Variable(tag) => write!(f, "{tag} has another type, and takes its initial value"),
-            Self::Block(tag) => write!(f, "{tag} moves to another gateway, and starts afresh"),
-        }
     }
 }
 

@@ -136,11 +136,7 @@ fn scales(line: &Line, mut points: Vec<PointId>) -> String {
                     (&it.input, &it.curve, parts)
                 }))
             }
-            PointKind::Measured(gateway) => {
-                let mut inputs =
-                    line.gateways[gateway.index()].devices.iter().flat_map(|it| &it.inputs);
-                format!("{:?}", inputs.find(|it| it.0 == point).map(|it| &it.1))
-            }
+            PointKind::Measured(_) => format!("{:?}", line.channel_of(point)),
         };
         write!(text, " {scale}").expect("a string takes any text");
     }

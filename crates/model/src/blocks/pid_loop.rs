@@ -154,6 +154,11 @@ pub struct Leg {
 }
 
 impl Leg {
+    /// Where this output of the loop puts the actuator.
+    pub fn position(self, output: f64) -> f64 {
+        (100.0 * (output - self.closed_at) / (self.open_at - self.closed_at)).clamp(0.0, 100.0)
+    }
+
     /// Whether the actuator's position is simply the loop's output.
     pub fn is_whole(self) -> bool {
         (self.closed_at, self.open_at) == (0.0, 100.0)

@@ -17,6 +17,10 @@ pub enum Refusal {
     )]
     NoMajority { staying: usize, of: usize },
     #[error(
+        "only {serving} of {of} copies would be serving, which is no majority; bring the others back first"
+    )]
+    TooFewServing { serving: usize, of: usize },
+    #[error(
         "{0} would have another address, port or role; add a node of another name in one revision, \
          and remove {0} in the next"
     )]

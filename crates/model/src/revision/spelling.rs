@@ -1,10 +1,20 @@
 //! A part of a line with names in place of its ids, so that two revisions' can be compared.
 
 use std::fmt::Debug;
+use std::net::SocketAddr;
 
+use crate::modbus::Channel;
 use crate::{Line, PointId};
 
 impl Line {
+    /// The server and the unit from which a sensor is read, and how, unless it is simulated.
+    pub fn channel_of(&self, sensor: PointId) -> Option<(SocketAddr, u8, &Channel)> {
+        self.gateways.iter().flat_map(|it| &it.devices).find_map(|device| {
+            let (_, channel) = device.inputs.iter().find(|it| it.0 == sensor)?;
+            Some((device.address, device.unit_id, channel))
+        })
+    }
+
     /// A value's `Debug`, which visits every field as no list by hand would, with each point's and
     /// actuator's tag for its id.
     pub fn spell(&self, value: &impl Debug) -> String {

@@ -1,0 +1,68 @@
+//! What is added, changed and removed, in the words of the files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use baton_model::{Entries, Line};
+use serde::Serialize;
+
+/// One difference, and all that have it.
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct Change {
+    /// What happens to them.
+    pub verb: Verb,
+    /// What they are, such as `loop`.
+    pub kind: String,
+    /// Which.
+    pub tags: Vec<String>,
+    /// The keys that differ, such as `gain 0.6 -> 0.8`.
+    pub keys: Vec<String>,
+}
+
+/// What happens to something that a file declares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "these are the words themselves")]
+pub enum Verb {
+    Added,
+    Changed,
+    Removed,
+}
+
+type Keys = BTreeMap<String, String>;
+
+/// The kind of a program's source, whose text is too long to show.
+const FILE: &str = "file";
+
+pub fn between(old: (&str, &Line), new: (&str, &Line)) -> Vec<Change> {
+    let (old, new) = (entries(old), entries(new));
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    for entry @ (kind, tag) in BTreeSet::from_iter(old.keys().chain(new.keys())) {
+        let (verb, keys) = match (old.get(entry), new.get(entry)) {
+            (None, _) => (Verb::Added, Vec::new()),
+            (_, None) => (Verb::Removed, Vec::new()),
+            (old, new) if old == new => continue,
+            _ if kind == FILE => (Verb::Changed, Vec::new()),
+            (Some(old), Some(new)) => (Verb::Changed, differences(old, new)),
+        };
+        alike.entry((verb, kind.clone(), keys)).or_default().push(tag.clone());
+    }
+    alike.into_iter().map(|((verb, kind, keys), tags)| Change { verb, kind, tags, keys }).collect()
+}
+
+fn entries((text, line): (&str, &Line)) -> Entries {
+    let mut all = baton_model::entries(text);
+    for (path, text) in &line.sources {
+        all.insert((FILE.into(), path.clone()), Rc::new([(String::new(), text.clone())].into()));
+    }
+    all
+}
+
+fn differences(old: &Keys, new: &Keys) -> Vec<String> {
+    let keys = BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter();
+    let difference = |key: &String| {
+        let [old, new] = [old, new].map(|it| it.get(key).map_or("none", String::as_str));
+        (old != new).then(|| format!("{key} {old} -> {new}"))
+    };
+    keys.filter_map(difference).collect()
+}

@@ -1,0 +1,99 @@
+//! What a revision would do to a running line.
+//!
+//! It has no rules of control of its own. It tries both revisions side by side on a likeness of the line,
+//! with the steps and the carrying of state that a node would use.
+
+mod addresses;
+mod changes;
+mod outputs;
+mod present;
+mod text;
+mod values;
+
+use baton_control::Reset;
+use baton_model::{Line, Refusal, Renumbering, Revision};
+use serde::Serialize;
+
+pub use self::addresses::Leaving;
+pub use self::changes::{Change, Verb};
+pub use self::outputs::{Doubt, Move};
+pub use self::present::Present;
+pub use self::values::{Fate, Value};
+use crate::init::LineFile;
+use crate::trial::Trial;
+
+/// Enough for a trip to pass from gateway to gateway, and too few for an integral to count as a move.
+const CYCLES: usize = 3;
+
+/// All that an engineer should know before a revision is applied. It is shown as text by `Display`.
+#[derive(Debug, Serialize)]
+pub struct Plan {
+    /// How the files differ.
+    pub changes: Vec<Change>,
+    /// The memory that is not carried.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub resets: Vec<Reset>,
+    /// The written points whose value in the file has changed, or whose own no longer fits.
+    pub values: Vec<Value>,
+    /// The outputs' addresses that leave the map.
+    pub leaving: Vec<Leaving>,
+    /// The outputs that would move at once.
+    pub moves: Vec<Move>,
+    /// What it cannot foresee, or what needs a second look.
+    pub doubts: Vec<Doubt>,
+}
+
+impl Plan {
+    /// The revision that would follow `running`, and its plan. `serving` has the names of the copies that are.
+    pub fn of_revision(
+        running: &Revision,
+        file: &LineFile,
+        present: &Present,
+        serving: &[&str],
+    ) -> Result<(Revision, Self), Refusal> {
+        let next = running.next(&file.text, &file.line)?;
+        let (old, new) = (running.line()?, next.line()?);
+        // A newcomer is waited for, so it counts.
+        let is_up = |name: &str| serving.contains(&name) || old.node_named(name).is_none();
+        for line in [&old, &new] {
+            let serving = line.copies.iter().filter(|it| is_up(&it.name)).count();
+            if serving < line.roster().majority() {
+                return Err(Refusal::TooFewServing { serving, of: line.copies.len() });
+            }
+        }
+        let plan = Self::between((running.text(), &old), (next.text(), &new), present);
+        Ok((next, plan))
+    }
+
+    /// For any two files of a line, each as its text and what that means.
+    pub fn between(old: (&str, &Line), new: (&str, &Line), present: &Present) -> Self {
+        let (changes, old, new) = (changes::between(old, new), old.1, new.1);
+        let ids = Renumbering::between(old, new);
+        let mut twin = Trial::like(old, &present.positions(old), |id| present.value(old, id));
+        twin.cycle();
+        let settled = values::settled(old, new, present);
+        let mut revised = twin.revised(new, &settled);
+        revised.freeze(|id| present.value(new, id));
+        for _ in 0..CYCLES {
+            twin.cycle();
+            revised.cycle();
+        }
+        let values = values::fates(old, new, present, &settled, &revised);
+        Self {
+            changes,
+            resets: Reset::all_between(old, new, &ids),
+            leaving: addresses::leaving(old, new),
+            moves: outputs::moves((old, &twin), (new, &revised)),
+            doubts: outputs::doubts(old, new, present, &values),
+            values,
+        }
+    }
+
+    /// The values that must be saved in one step with the revision, and as no orders.
+    pub fn settled(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.values.iter().filter_map(|it| match it.fate {
+            Fate::Settled(value) => Some((&*it.point, value)),
+            Fate::Takes(_) | Fate::Overrides(_) => None,
+        })
+    }
+}

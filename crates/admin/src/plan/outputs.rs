@@ -1,0 +1,92 @@
+//! Which outputs would move, and where that cannot be told.
+
+use std::collections::BTreeSet;
+
+use baton_control::Trip;
+use baton_model::{ActuatorId, Binding, Line, Motor, Program, ROUNDING};
+use serde::Serialize;
+
+use super::{Fate, Present, Value};
+use crate::trial::Trial;
+
+/// An output that the revision would move.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Move {
+    /// Its tag.
+    pub actuator: String,
+    /// Where it would otherwise be, in percent, unless it is new.
+    pub from: Option<f64>,
+    /// Where it would go.
+    pub to: f64,
+}
+
+/// Something that a plan's list of moves does not cover.
+#[derive(Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// Control reads this sensor, which is new, is read in a new way, or has no good reading.
+    Reading(String),
+    /// This program, or a setting of it, is new or changed. It assigns to these actuators and points.
+    Program(String, Vec<String>),
+    /// This motor is tripped or locked out, and goes. Under another tag it would be free to start.
+    LostTrip(String),
+    /// This motor stays tripped, by an interlock whose number is now another's.
+    RenumberedTrip(String),
+}
+
+/// An actuator that goes is put in its safe state. A new one is listed unless it would be in its own.
+pub fn moves((old, twin): (&Line, &Trial), (new, revised): (&Line, &Trial)) -> Vec<Move> {
+    let at = |line: &Line, trial: &Trial, tag: &str| {
+        trial.read(Binding::Actuator(line.actuator_named(tag)?))
+    };
+    let gone = old.actuators.iter().filter(|it| new.actuator_named(&it.name).is_none());
+    let moves = new.actuators.iter().chain(gone).filter_map(|it| {
+        let (from, safe) = (at(old, twin, &it.name), it.fallback().map(f64::from));
+        let to = at(new, revised, &it.name).or(safe)?;
+        let is_elsewhere = from.or(safe).is_none_or(|from| (to - from).abs() > ROUNDING.into());
+        is_elsewhere.then(|| Move { actuator: it.name.clone(), from, to })
+    });
+    moves.collect()
+}
+
+pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Vec<Doubt> {
+    let inputs =
+        new.gateways.iter().flat_map(|it| &it.inputs).map(|&id| (id, new.catalog.point(id).name));
+    let unread = inputs.filter(|&(id, tag)| {
+        old.catalog.find(tag).map(|was| old.channel_of(was)) != Some(new.channel_of(id))
+            || present.value(new, id).is_none()
+    });
+    let moved = BTreeSet::from_iter(
+        values.iter().filter(|it| !matches!(it.fate, Fate::Overrides(_))).map(|it| &*it.point),
+    );
+    let changed = new.programs.iter().filter(|it| {
+        let is_same = |was: &Program| was.name == it.name && essence(old, was) == essence(new, it);
+        !old.programs.iter().any(is_same)
+            || it.settings(&new.catalog).any(|id| moved.contains(new.catalog.point(id).name))
+    });
+    let tag = |target| match target {
+        Binding::Point(id) => new.catalog.point(id).name.to_owned(),
+        Binding::Actuator(ActuatorId(id)) => new.actuators[usize::from(id)].name.clone(),
+    };
+    (unread.map(|(_, tag)| Doubt::Reading(tag.into())))
+        .chain(changed.map(|it| Doubt::Program(it.name.clone(), it.targets().map(tag).collect())))
+        .chain(
+            old.motors
+                .iter()
+                .filter_map(|was| of_trip(was, new, Trip::of(present.value(old, was.trip)?)?)),
+        )
+        .collect()
+}
+
+fn essence(line: &Line, it: &Program) -> String {
+    line.spell(&(it.digest, it.budget, &it.bindings, line.name_of(it.gateway)))
+}
+
+fn of_trip(was: &Motor, new: &Line, trip: Trip) -> Option<Doubt> {
+    let Some(motor) = new.motors.iter().find(|it| it.name == was.name) else {
+        return Some(Doubt::LostTrip(was.name.clone()));
+    };
+    let Trip::Interlock(at) = trip else { return None };
+    let [before, after] = [was, motor].map(|it| it.interlocks.get(at).map(|it| &it.text));
+    (before != after).then(|| Doubt::RenumberedTrip(was.name.clone()))
+}

@@ -1,0 +1,116 @@
+//! A plan in words. What many tags have in common is said once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use baton_control::Reset;
+
+use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value};
+
+/// Any more like tags than this are counted. The JSON has them all.
+const MOST_TAGS: usize = 6;
+const MOST_FAMILIES: usize = 24;
+
+impl fmt::Display for Plan {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parts = [
+            ("Changes", self.changes.iter().map(change).collect()),
+            ("Memory that is reset", together(self.resets.iter().map(reset))),
+            ("Values", together(self.values.iter().map(value))),
+            ("Addresses that leave the map", self.leaving.iter().map(leaving).collect()),
+            ("Outputs that would move", together(self.moves.iter().map(movement))),
+            ("To check yourself", together(self.doubts.iter().map(doubt))),
+        ];
+        for (heading, rows) in parts.iter().filter(|(_, rows)| !rows.is_empty()) {
+            write!(out, "{heading}:\n  {}\n\n", rows.join("\n  "))?;
+        }
+        out.write_str(match (&*self.changes, &*self.moves) {
+            ([], []) => "Nothing changes.",
+            (_, []) => "On the present readings, no output is seen to move.",
+            _ => "The moves are those of the first cycles, on the present readings.",
+        })
+    }
+}
+
+fn change(Change { verb, kind, tags, keys }: &Change) -> String {
+    let colon = if keys.is_empty() { "" } else { ": " };
+    format!("{verb:?} {kind} {}{colon}{}", some_of(tags), keys.join(", "))
+}
+
+fn reset(reset: &Reset) -> (&String, String) {
+    match reset {
+        Reset::Controller(tag) => (tag, "the controller starts again from its output".into()),
+        Reset::Filter(tag) => (tag, "the dead time or lag starts again from its input".into()),
+        Reset::Variable(tag) => (tag, "has another type, and takes its initial value".into()),
+        Reset::Block(tag) => (tag, "moves to another gateway, and starts afresh".into()),
+    }
+}
+
+fn value(Value { point, now, fate }: &Value) -> (&String, String) {
+    let words = match fate {
+        Fate::Takes(file) => format!("{now} becomes the file's {file}"),
+        Fate::Overrides(file) => format!("stays {now}, although the file says {file}"),
+        Fate::Settled(value) => format!("{now} no longer fits, and must become {value}"),
+    };
+    (point, words)
+}
+
+fn leaving(Leaving { device, address, actuator, safe }: &Leaving) -> String {
+    let end = safe.map_or("STAYS AS IT IS, since it has no safe value".into(), |it| {
+        format!("first goes to {it}%")
+    });
+    format!("{device} {address} ({actuator}): {end}")
+}
+
+fn movement(Move { actuator, from, to }: &Move) -> (&String, String) {
+    (actuator, format!("{} -> {to:.0}%", from.map_or("new".into(), |it| format!("{it:.0}%"))))
+}
+
+fn doubt(doubt: &Doubt) -> (&String, String) {
+    match doubt {
+        Doubt::Reading(tag) => (tag, "control will act on a reading that is not known yet".into()),
+        Doubt::Program(tag, targets) => {
+            (tag, format!("may act otherwise on [{}]", targets.join(", ")))
+        }
+        Doubt::LostTrip(tag) => {
+            (tag, "is tripped or locked out, which no motor of another tag inherits".into())
+        }
+        Doubt::RenumberedTrip(tag) => {
+            (tag, "stays tripped, but `.TRIP` no longer names the cause".into())
+        }
+    }
+}
+
+/// One row for each thing that is said.
+fn together<'a>(all: impl Iterator<Item = (&'a String, String)>) -> Vec<String> {
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    all.for_each(|(tag, words)| rows.entry(words).or_default().push(tag.clone()));
+    let mut rows =
+        Vec::from_iter(rows.iter().map(|(words, tags)| format!("{}: {words}", some_of(tags))));
+    rows.sort();
+    rows
+}
+
+/// One tag of many units is given by its first and last. If that leaves too many, so are all that differ only in digits.
+fn some_of(tags: &[String]) -> String {
+    let blank = |text: &str| text.replace(|it: char| it.is_ascii_digit(), "0");
+    let mut families = grouped(tags, |tag| {
+        tag.split_once('-').map_or(tag.into(), |(unit, own)| blank(unit) + own)
+    });
+    if families.len() > MOST_FAMILIES {
+        families = grouped(tags, blank);
+    }
+    let each = families.values().map(|all| match all[..] {
+        [first, .., last] if all.len() > MOST_TAGS => format!("{first} ... {last} ({})", all.len()),
+        _ => all.join(", "),
+    });
+    Vec::from_iter(each).join(", ")
+}
+
+fn grouped(tags: &[String], family: impl Fn(&str) -> String) -> BTreeMap<String, Vec<&str>> {
+    let mut families = BTreeMap::<_, Vec<&str>>::new();
+    BTreeSet::from_iter(tags)
+        .into_iter()
+        .for_each(|tag| families.entry(family(tag)).or_default().push(tag));
+    families
+}

@@ -1,0 +1,91 @@
+//! Which value each written point has afterwards: its own, the file's, or one that fits.
+
+use std::collections::BTreeSet;
+
+use baton_model::{Binding, Command, Line, PointId, PointKind, Steps};
+use serde::Serialize;
+
+use super::Present;
+use crate::trial::Trial;
+
+/// A written point that the revision bears on.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Value {
+    /// Its tag.
+    pub point: String,
+    /// The value that it has.
+    pub now: f64,
+    /// What becomes of that.
+    #[serde(flatten)]
+    pub fate: Fate,
+}
+
+/// What becomes of a written point's value.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// Nobody has written it, so it takes this new value of the file's.
+    Takes(f64),
+    /// It stays, and this new value of the file's has no effect.
+    Overrides(f64),
+    /// It no longer fits, and this one is saved in its place.
+    Settled(f64),
+}
+
+/// A quantity comes to the nearer end of its span, and a code to the file's value. But the code next to
+/// a motor's `auto` is `run`, so a motor stops.
+pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)> {
+    let misfits = in_both(old, new, present)
+        .filter(|&(_, id, now)| new.catalog.domain(id).admit(now).is_err());
+    let settle = |(_, id, now): (_, _, f64)| {
+        let point = new.catalog.point(id);
+        match (present.value(new, id), point.steps) {
+            _ if new.motors.iter().any(|it| it.command == id) => Some((id, Command::Stop.value())),
+            (None, _) => None,
+            (Some(_), Steps::Any) => Some((id, now.clamp(point.min, point.max))),
+            (Some(_), _) => Some((id, point.initial)),
+        }
+    };
+    misfits.filter_map(settle).collect()
+}
+
+pub fn fates(
+    old: &Line,
+    new: &Line,
+    present: &Present,
+    settled: &[(PointId, f64)],
+    revised: &Trial,
+) -> Vec<Value> {
+    let marks = BTreeSet::from_iter(new.motors.iter().map(|it| it.held));
+    let value = |(was, id, now)| {
+        let file = new.catalog.initial(id);
+        let fate = match settled.binary_search_by_key(&id, |it| it.0) {
+            Ok(at) => Fate::Settled(settled[at].1),
+            _ if file == old.catalog.initial(was) || file == now || marks.contains(&id) => {
+                return None;
+            }
+            // Control takes back what would be an order.
+            _ if revised.read(Binding::Point(id)) == Some(file)
+                && present.value(new, id).is_none() =>
+            {
+                Fate::Takes(file)
+            }
+            _ => Fate::Overrides(file),
+        };
+        Some(Value { point: new.catalog.point(id).name.into(), now, fate })
+    };
+    in_both(old, new, present).filter_map(value).collect()
+}
+
+/// The old id, the new id and the present value of each written point that both have, by its new id.
+fn in_both(
+    old: &Line,
+    new: &Line,
+    present: &Present,
+) -> impl Iterator<Item = (PointId, PointId, f64)> {
+    new.catalog.range_of(PointKind::Written).map(PointId).filter_map(|id| {
+        let was = old.catalog.find(new.catalog.point(id).name)?;
+        let now = present.value(new, id).unwrap_or(old.catalog.initial(was));
+        (old.catalog.kind(was) == PointKind::Written).then_some((was, id, now))
+    })
+}
