@@ -127,17 +127,22 @@ impl Manifest {
     /// first brought up to date if the directory or the program has been moved or copied.
     pub fn load_to_run(dir: &Path, binary: &Path) -> Result<Self> {
         let written = Self::load(dir)?;
-        let plant = PlantDir::new(dir.canonicalize()?);
-        let mut manifest = written.clone();
-        // A command line that someone has added to is theirs to keep right.
-        let is_plain =
-            |process: &Process| process.argv.len() == if process.is_adapter() { 2 } else { 3 };
-        let plain = manifest.processes.iter_mut().filter(|process| is_plain(process));
-        plain.for_each(|process| process.locate(&plant, binary));
+        let manifest = written.clone().located(dir, binary)?;
         if manifest != written {
             manifest.save(dir)?;
         }
         Ok(manifest)
+    }
+
+    /// The same, with its paths in `dir`, and `binary` for its program.
+    pub fn located(mut self, dir: &Path, binary: &Path) -> Result<Self> {
+        let plant = PlantDir::new(dir.canonicalize()?);
+        // A command line that someone has added to is theirs to keep right.
+        let is_plain =
+            |process: &Process| process.argv.len() == if process.is_adapter() { 2 } else { 3 };
+        let plain = self.processes.iter_mut().filter(|process| is_plain(process));
+        plain.for_each(|process| process.locate(&plant, binary));
+        Ok(self)
     }
 
     /// Gives `console` a new code, which lasts until it is used. `dir` is where `baton init` ran.
@@ -261,6 +266,11 @@ impl Process {
     /// Its address on each network that it is on.
     pub fn all_addresses(&self) -> impl Iterator<Item = IpAddr> + use<> {
         [self.address].into_iter().chain(self.second_address())
+    }
+
+    /// Whether it is a copy that must speak TLS, as all that are off loopback do.
+    pub(crate) fn needs_tls(&self, on_loopback_too: bool) -> bool {
+        self.http.is_some() && (on_loopback_too || self.all_addresses().any(|it| !it.is_loopback()))
     }
 
     /// The root of a copy's HTTP API on the second network, if it is on that.

@@ -147,8 +147,18 @@ impl Supervisor {
 
     /// Asks every process to end, and kills those that have not after `grace`.
     pub fn stop_all(&self, grace: Duration) {
+        self.stop(grace, |_| true);
+    }
+
+    /// Runs this plant from now on, and stops the processes that it lacks. It starts none.
+    pub fn change_to(&mut self, manifest: Manifest, grace: Duration) {
+        self.stop(grace, |id| manifest.process(id).is_none());
+        self.manifest = manifest;
+    }
+
+    fn stop(&self, grace: Duration, is_due: impl Fn(&ProcessId) -> bool) {
         let mut children: Vec<_> =
-            std::mem::take(&mut *lock(&self.children)).into_values().collect();
+            lock(&self.children).extract_if(.., |id, _| is_due(id)).map(|it| it.1).collect();
         let running = |child: &mut Child| matches!(child.try_wait(), Ok(None));
         children.retain_mut(running);
         for child in &children {

@@ -2,7 +2,7 @@
 //! time: its values come in as new writes, and it says nothing about epochs.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Result, bail};
@@ -40,14 +40,23 @@ impl Backup {
 
     /// Writes it to a file, and says so.
     pub fn write(&self, file: &Path, format: Format) -> Result<()> {
+        let (report, text) = self.save(file)?;
+        Ok(format.report(&report, text)?)
+    }
+
+    /// Writes it to a file. Returns what to say of that, to a program and to a person.
+    pub fn save(&self, file: &Path) -> Result<(serde_json::Value, String)> {
         files::write_named(file, self)?;
         let (line, points) = (&self.line, self.points.len());
         let text =
             format!("Wrote {} of {line} to {}.", count(points, "point", "points"), file.display());
-        format
-            .report(&serde_json::json!({ "line": line, "points": points, "file": file }), text)?;
-        Ok(())
+        Ok((serde_json::json!({ "line": line, "points": points, "file": file }), text))
     }
+}
+
+/// A line's file in the backup of a whole plant.
+pub fn file_in(folder: &Path, line: &str) -> PathBuf {
+    folder.join(format!("{line}.json"))
 }
 
 /// The points that a backup has.

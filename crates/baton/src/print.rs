@@ -50,6 +50,12 @@ pub fn remark(text: impl Display) {
     drop(writeln!(anstream::stderr(), "{text}"));
 }
 
+pub fn agrees(question: impl Display) -> io::Result<bool> {
+    write!(anstream::stderr(), "{question} Type yes: ")?;
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "yes" | "y"))
+}
+
 pub fn warning(text: impl Display) {
     remark(as_warning(text));
 }

@@ -10,7 +10,7 @@ use baton_admin::manifest::Manifest;
 /// Where `up` puts a plant unless told otherwise.
 pub const DEFAULT_PLANT: &str = "plant";
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Target {
     /// The plant's directory [default: ./plant, or this directory if it is a plant]
     #[arg(short, long, value_name = "DIR", env = "BATON_PLANT")]
@@ -23,6 +23,17 @@ pub struct Target {
 impl Target {
     pub fn manifest(&self) -> Result<Manifest> {
         manifest_in(plant_dir(self.plant.as_deref()))
+    }
+
+    /// Each line of the plant, or only the one that is named.
+    pub fn each_line(&self) -> Result<Vec<(String, Self)>> {
+        let manifest = self.manifest()?;
+        let named =
+            self.line.as_deref().map(|line| find_line(&manifest, Some(line))).transpose()?;
+        let lines = named.map_or_else(|| manifest.lines(), |line| vec![line]).into_iter();
+        Ok(lines
+            .map(|name| (name.into(), Self { line: Some(name.into()), ..self.clone() }))
+            .collect())
     }
 
     /// A client of the line, which tries a live copy first.

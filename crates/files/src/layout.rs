@@ -66,9 +66,14 @@ impl PlantDir {
         self.0.join("lines")
     }
 
+    /// The directory that holds every adapter's.
+    pub fn adapters(&self) -> PathBuf {
+        self.0.join("adapters")
+    }
+
     /// The directory of one adapter, such as `a.opcua`. It lies apart from every node's key.
     pub fn adapter(&self, line: &str, name: &str) -> PathBuf {
-        self.0.join("adapters").join(format!("{line}.{name}"))
+        self.adapters().join(format!("{line}.{name}"))
     }
 
     /// The directory of one line.

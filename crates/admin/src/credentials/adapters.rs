@@ -91,7 +91,7 @@ impl Credentials {
     }
 
     /// All the processes that a line should have.
-    fn provide_for(&self, name: &str, binary: &Path) -> Result<Vec<Process>> {
+    pub(super) fn provide_for(&self, name: &str, binary: &Path) -> Result<Vec<Process>> {
         let (line, before) = (Line::load(self.line_dir(name).config())?, self.tokens(name)?);
         let mut processes: Vec<_> = self.nodes(name).cloned().collect();
         let mut tokens = before.clone();

@@ -145,7 +145,7 @@ pub(crate) fn certify(
 }
 
 /// Writes the authority's own certificate, for the addresses that the plant has now, and returns it.
-fn certify_authority(dir: &Path, processes: &[Process]) -> Result<String> {
+pub(super) fn certify_authority(dir: &Path, processes: &[Process]) -> Result<String> {
     let (plant, addresses) =
         (PlantDir::new(dir), processes.iter().flat_map(Process::all_addresses));
     let pem = provision::authority(&plant)?.certificate(addresses)?;

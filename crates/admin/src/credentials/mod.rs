@@ -6,7 +6,9 @@
 mod adapters;
 mod certificates;
 mod console_link;
+mod lines;
 mod reissue;
+mod removal;
 mod revocation;
 mod rotation;
 mod tokens;

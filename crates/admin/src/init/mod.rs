@@ -14,12 +14,14 @@ use baton_api::AdapterKind;
 use baton_files::layout::PlantDir;
 use baton_files::provision;
 use baton_model::{ConfigError, Line, PointId, Sockets};
+use baton_wire::PublicKey;
 use rayon::prelude::*;
 
 pub use baton_model::{Restart, Takeover};
 pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;
 pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
+pub(crate) use shares::{folders_of_hosts, move_to_share, rename, write_lists};
 
 use crate::credentials::Credentials;
 use crate::manifest::{Manifest, Process};
@@ -110,6 +112,12 @@ impl LineFile {
     /// Checks that the plant in `dir` runs this very file, and its programs.
     pub fn check_against(&self, dir: &Path) -> Result<()> {
         let path = PlantDir::new(dir).line(&self.line.name).config();
+        ensure!(
+            path.exists(),
+            "{} has no line {}: add it with `baton line add`",
+            dir.display(),
+            self.line.name
+        );
         let is_same = |it: Self| it.text == self.text && it.line.sources == self.line.sources;
         ensure!(
             Self::load(&path).is_ok_and(is_same),
@@ -125,6 +133,39 @@ impl LineFile {
         let text = baton_model::read_text(path)?;
         Ok(Self { line: Line::parse_at(path, &text)?, text, saved: Vec::new() })
     }
+
+    /// The lines of these files, each of which is a line's or a list that names a template.
+    pub fn load_all(paths: &[PathBuf]) -> Result<Vec<Self>, ConfigError> {
+        let all = paths.iter().map(|path| Line::load_all(path)).collect::<Result<Vec<_>, _>>()?;
+        Ok(all
+            .into_iter()
+            .flatten()
+            .map(|(text, line)| Self { text, line, saved: Vec::new() })
+            .collect())
+    }
+
+    /// Gives it a directory in a plant, with its keys and its first disks.
+    pub(crate) fn write(&self, plant: &PlantDir, arbiter: PublicKey, token: &str) -> Result<()> {
+        let Self { text, line, saved } = self;
+        let line_dir = plant.line(&line.name);
+        files::write_public(&line_dir.config(), text.as_bytes())?;
+        files::write_sources(&line_dir, line)?;
+        provision::line(&line_dir, line, arbiter, token)?;
+        if saved.is_empty() { Ok(()) } else { provision::saved_values(&line_dir, saved) }
+    }
+}
+
+/// The first line that the generated plant in `dir` lacks, as more `--lines` would have made it.
+pub fn generate_next(dir: &Path, lines: &[&str]) -> Result<LineFile> {
+    let options = options_of(dir)?.filter(|_| !is_split(dir));
+    let options = options.context(
+        "name the new line's file: only a generated plant on one machine can do without",
+    )?;
+    let options = PlantOptions { lines: (lines.len() + 1).try_into()?, ..options };
+    let mut places = placement::place(&options, &Hosts::default())?.into_iter();
+    let place =
+        places.find(|it| !lines.contains(&&*it.name)).expect("there is one more place than lines");
+    generate(&options, &Hosts::default(), place)
 }
 
 fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> Result<LineFile> {
@@ -177,25 +218,15 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     let binary = std::path::absolute(binary)?;
     let arbiter = provision::arbiter(&plant)?.public();
     let token = provision::new_api_token();
-    lines.par_iter().try_for_each(|LineFile { text, line, saved }| {
-        let line_dir = plant.line(&line.name);
-        files::write_public(&line_dir.config(), text.as_bytes())?;
-        files::write_sources(&line_dir, line)?;
-        provision::line(&line_dir, line, arbiter, &token)?;
-        if saved.is_empty() { Ok(()) } else { provision::saved_values(&line_dir, saved) }
-    })?;
+    lines.par_iter().try_for_each(|file| file.write(&plant, arbiter, &token))?;
 
     let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
     let mut processes: Vec<_> = processes.collect();
-    let needs_tls = |copy: &Process| {
-        copy.http.is_some() && (all_tls || copy.all_addresses().any(|it| !it.is_loopback()))
-    };
-    credentials::certify(dir, &mut processes, needs_tls)?;
+    credentials::certify(dir, &mut processes, |copy| copy.needs_tls(all_tls))?;
     let mut manifest = Manifest { token, console: String::new(), processes };
     manifest.note_realms(dir)?;
     manifest.renew_console_link(dir)?;
-    files::write_public(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
-    manifest.save(dir)?;
+    write_lists(dir, &manifest)?;
     if lines.iter().all(|file| AdapterKind::all_of(&file.line).next().is_none()) {
         return Ok(manifest);
     }

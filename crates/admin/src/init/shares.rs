@@ -5,7 +5,6 @@
 //! are used up by the first start. A replaced host gets the share alone, and its nodes know that
 //! they have lost their disks.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -39,28 +38,55 @@ pub fn is_split(dir: &Path) -> bool {
 /// is the operator's: the arbiter, the lines' public files and the manifest with its token.
 pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Result<Manifest> {
     let dir = dir.canonicalize()?;
-    let mut shares = BTreeMap::<IpAddr, Vec<Process>>::new();
-    for process in &mut manifest.processes {
-        let share = PlantDir::new(share_dir(&dir, process.address));
-        if process.is_node() {
-            move_node(&dir, &share, process)?;
-        } else if process.kind == Kind::Device {
-            copy_config(&PlantDir::new(&dir).line(&process.line), &share.line(&process.line))?;
-        } else {
-            let adapter = |plant: &PlantDir| plant.adapter(&process.line, &process.id);
-            rename(&adapter(&PlantDir::new(&dir)), &adapter(&share))?;
-        }
-        process.locate(&share, binary);
-        shares.entry(process.address).or_default().push(process.clone());
-    }
-    for (host, processes) in shares {
-        let directory = |dir: &Path| PlantDir::new(dir).directory();
-        fs::copy(directory(&dir), directory(&share_dir(&dir, host)))?;
-        let share = Manifest { token: String::new(), console: String::new(), processes };
-        share.save(&share_dir(&dir, host))?;
-    }
-    manifest.save(&dir)?;
+    manifest.processes.iter_mut().try_for_each(|process| move_to_share(&dir, process, binary))?;
+    write_lists(&dir, &manifest)?;
     Ok(manifest)
+}
+
+/// For a process that has never run.
+pub(crate) fn move_to_share(dir: &Path, process: &mut Process, binary: &Path) -> Result<()> {
+    let share = PlantDir::new(share_dir(dir, process.address));
+    if process.is_node() {
+        move_node(dir, &share, process)?;
+    } else if process.kind == Kind::Device {
+        copy_config(&PlantDir::new(dir).line(&process.line), &share.line(&process.line))?;
+    } else {
+        let adapter = |plant: &PlantDir| plant.adapter(&process.line, &process.id);
+        rename(&adapter(&PlantDir::new(dir)), &adapter(&share))?;
+    }
+    process.locate(&share, binary);
+    Ok(())
+}
+
+/// Replaces the lists of the copies and of the processes: in any shares, and last of all in `dir`.
+pub(crate) fn write_lists(dir: &Path, manifest: &Manifest) -> Result<()> {
+    let directory = serde_json::to_vec_pretty(&manifest.directory())?;
+    let write = |dir: &Path, manifest: &Manifest| {
+        files::write_public(&PlantDir::new(dir).directory(), &directory)?;
+        manifest.save(dir)
+    };
+    for share in folders_of_hosts(dir).0 {
+        let own = manifest.processes.iter().filter(|it| share_dir(dir, it.address) == share);
+        write(
+            &share,
+            &Manifest {
+                token: String::new(),
+                console: String::new(),
+                processes: own.cloned().collect(),
+            },
+        )?;
+    }
+    write(dir, manifest)
+}
+
+/// The hosts' shares, and the folders of their first disks.
+pub(crate) fn folders_of_hosts(dir: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) {
+    let within = |name| {
+        let entries = fs::read_dir(dir.join(name)).into_iter().flatten().flatten();
+        let hosts = entries.filter(|it| it.file_name().to_string_lossy().parse::<IpAddr>().is_ok());
+        hosts.map(|it| it.path()).collect()
+    };
+    (within(SHARES), within(FIRST_DISKS))
 }
 
 fn move_node(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
@@ -81,18 +107,23 @@ fn copy_config(from: &LineDir, to: &LineDir) -> Result<()> {
 /// Moves new disks from `source` to the nodes of a share, and removes `source`.
 pub fn install_first_disks(share: &Manifest, source: &Path) -> Result<()> {
     let otherwise = "after its first start, and on a replaced host, start without --first-start";
-    for process in share.nodes() {
+    // A line may have been added to a share whose others have run.
+    let is_new =
+        |line: &str| share.nodes().any(|it| it.line == line && first_disk(source, it).is_dir());
+    let has_new = share.lines().into_iter().any(is_new);
+    let nodes = Vec::from_iter(share.nodes().filter(|it| !has_new || is_new(&it.line)));
+    for process in &nodes {
         let id = process.process_id();
         ensure!(!process.data.exists(), "{id} has a disk already: {otherwise}");
         let there = first_disk(source, process).is_dir();
         ensure!(there, "{} holds no new disk for {id}: {otherwise}", source.display());
     }
-    for process in share.nodes() {
+    for process in &nodes {
         rename(&first_disk(source, process), &process.data)
             .context("put the new disks on the same file system as the share")?;
     }
     // A copy that lives only in the page cache would come back from a power cut as a corrupt disk.
-    for process in share.nodes() {
+    for process in &nodes {
         for file in fs::read_dir(&process.data)? {
             fs::File::open(file?.path())?.sync_all()?;
         }
@@ -107,7 +138,7 @@ fn first_disk(source: &Path, process: &Process) -> PathBuf {
     source.join(format!("{}.{}", process.line, process.id))
 }
 
-fn rename(from: &Path, to: &Path) -> Result<()> {
+pub(crate) fn rename(from: &Path, to: &Path) -> Result<()> {
     let parent = to.parent().map_or(Ok(()), fs::create_dir_all);
     let moved = parent.and_then(|()| fs::rename(from, to));
     moved.with_context(|| format!("cannot move {} to {}", from.display(), to.display()))

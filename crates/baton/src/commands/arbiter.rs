@@ -1,6 +1,5 @@
 //! `baton arbiter`.
 
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -174,12 +173,10 @@ fn sign(arbiter: &Arbiter, petition: Petition, terms: &Terms) -> Result<Token> {
 }
 
 fn confirm(yes: bool) -> Result<()> {
-    if !yes {
-        write!(anstream::stderr(), "Sign the token? Type yes: ")?;
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-        let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
-        ensure!(agreed, "nothing was signed: answer yes, or give --yes");
-    }
+    ensure!(
+        yes || print::agrees("Sign the token?")?,
+        "nothing was signed: answer yes, or give --yes"
+    );
     Ok(())
 }
 

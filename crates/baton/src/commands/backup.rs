@@ -8,12 +8,12 @@ use baton_admin::client::State;
 
 use crate::backup::{self, Backup};
 use crate::block_on;
-use crate::print::Format;
+use crate::print::{self, Format};
 use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The JSON file to write. One that is there already is replaced only by a whole backup
+    /// The JSON file to write, or for a whole plant a folder. A file that is there already is replaced only by a whole backup
     file: PathBuf,
     #[command(flatten)]
     target: Target,
@@ -22,7 +22,33 @@ pub struct Args {
 }
 
 pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
-    let backup = block_on(async {
+    let lines = target.each_line()?;
+    if lines.len() == 1 && !file.is_dir() && !file.to_string_lossy().ends_with('/') {
+        take(&target)?.write(&file, format)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    ensure!(
+        file.is_dir() || !file.exists() && file.extension().is_none_or(|it| it != "json"),
+        "name a folder for the whole plant, or choose a line with --line"
+    );
+    // A line that is down must not cost the others their backups.
+    let (mut written, mut failed) = (Vec::new(), Vec::new());
+    for (name, target) in &lines {
+        match take(target).and_then(|it| it.save(&backup::file_in(&file, name))) {
+            Ok(report) => written.push(report),
+            Err(error) => {
+                print::error(format!("{name} has no new backup: {error:#}"));
+                failed.push(name);
+            }
+        }
+    }
+    let (reports, texts): (Vec<_>, Vec<_>) = written.into_iter().unzip();
+    format.report(&serde_json::json!({ "lines": reports, "failed": failed }), texts.join("\n"))?;
+    Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn take(target: &Target) -> Result<Backup> {
+    block_on(async {
         let line = target.connect().await?;
         let copy = line.current_copy().await?;
         let catalog = copy.catalog().await?;
@@ -39,7 +65,5 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
             bail!("copy {} does not know the saved value of {name}: try again", copy.id());
         }
         Ok(Backup::now(line.name(), points))
-    })?;
-    backup.write(&file, format)?;
-    Ok(ExitCode::SUCCESS)
+    })
 }

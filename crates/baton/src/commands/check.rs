@@ -64,7 +64,10 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
     }
     let (plants, files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| path.is_dir());
     let mut report = Report::default();
-    report.add_together(files.iter().map(|path| check_file(path)));
+    report.add_together(files.iter().flat_map(|path| match check_file(path) {
+        Ok(lines) => lines.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
+    }));
     for dir in plants {
         let manifest = Manifest::load(&dir)?;
         report.add_together(manifest.lines().iter().map(|line| check_line(&dir, &manifest, line)));
@@ -91,17 +94,17 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
 }
 
 /// A file outside a plant has no keys or disks to fit.
-fn check_file(path: &Path) -> Result<Line> {
+fn check_file(path: &Path) -> Result<Vec<Line>> {
     let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
     let dir = LineDir::new(folder);
     let is_in_a_plant = dir.config().file_name() == path.file_name()
         && (dir.public_keys().exists() || dir.api_tokens().exists());
     if !is_in_a_plant {
-        return Ok(Line::load(path)?);
+        return Ok(Line::load_all(path)?.into_iter().map(|(_, line)| line).collect());
     }
     let line = check_directory(&dir, |_| false)?;
     line.roster().gateway_ids().try_for_each(|it| load::check_devices(&dir, &line, it))?;
-    Ok(line)
+    Ok(vec![line])
 }
 
 /// Checks a line of a plant, and what its hosts' shares have of it.

@@ -56,12 +56,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut manifest = if from.is_empty() {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?
     } else {
-        let lines: Result<Vec<_>, _> = from.iter().map(|path| LineFile::load(path)).collect();
-        let mut lines = lines?;
-        lines.iter().flat_map(|it| it.line.device_warnings()).for_each(crate::print::warning);
-        if !backup.is_empty() {
-            crate::founding::take_backups(&backup, &mut lines)?;
-        }
+        let mut lines = LineFile::load_all(&from)?;
+        prepare(&mut lines, &backup)?;
         init::init_lines(&dir, &lines, &binary)?
     };
 
@@ -95,7 +91,13 @@ pub fn summary(manifest: &Manifest) -> String {
     )
 }
 
-fn next_steps(dir: &Path, hosts: &BTreeSet<IpAddr>) -> String {
+/// Warns of what is doubtful in new lines, and gives them their backups if there are any.
+pub fn prepare(lines: &mut [LineFile], backups: &[PathBuf]) -> Result<()> {
+    lines.iter().flat_map(|it| it.line.device_warnings()).for_each(print::warning);
+    if backups.is_empty() { Ok(()) } else { crate::founding::take_backups(backups, lines) }
+}
+
+pub fn next_steps(dir: &Path, hosts: &BTreeSet<IpAddr>) -> String {
     if hosts.is_empty() {
         return format!("Start it with `baton up {}`.", dir.display());
     }

@@ -12,12 +12,14 @@ mod completions;
 mod console;
 mod copy;
 mod device;
+mod diff;
 mod drill;
 mod export;
 mod gateway;
 mod get;
 mod handover;
 mod init;
+mod line;
 mod load;
 mod monitor;
 mod renew;
@@ -43,6 +45,10 @@ pub enum Command {
     Init(init::Args),
     /// Check configuration, without running it
     Check(check::Args),
+    /// Show what an edited file would change on a running line, and change nothing
+    Diff(diff::Args),
+    /// Add lines to a plant, or remove one, while the others run
+    Line(line::Args),
     /// Run a line's programs and blocks against its simulated process, on virtual time
     Try(trial::Args),
     /// Show who drives each line, and what anything is waiting for
@@ -103,6 +109,8 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
+            Self::Diff(args) => diff::run(args),
+            Self::Line(args) => line::run(args),
             Self::Try(args) => trial::run(args),
             Self::Status(args) => status::run(args),
             Self::Console(args) => console::run(args),

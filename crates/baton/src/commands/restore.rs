@@ -1,5 +1,7 @@
 //! `baton restore`.
 
+mod plant;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -22,9 +24,9 @@ use crate::{block_on, writing};
 /// An output is shown to within half of this, in percent.
 const OUTPUT_STEP: f64 = 0.1;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Args {
-    /// What `baton backup` wrote
+    /// What `baton backup` wrote: a line's file, or a whole plant's folder
     file: PathBuf,
     /// Show what would change, and write nothing
     #[arg(long)]
@@ -55,6 +57,15 @@ struct Change<'a> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    if args.file.is_dir() {
+        return plant::run(&args);
+    }
+    let (report, text) = restore(&args)?;
+    args.format.report(&report, text)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read(args: &Args) -> Result<Backup> {
     let backup: Backup = files::read_json(&args.file, "a backup")?;
     ensure!(
         !backup.last_known || args.from_export,
@@ -62,6 +73,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
          restore a backup, or add --from-export",
         args.file.display()
     );
+    Ok(backup)
+}
+
+/// Returns what to say of it, to a program and to a person.
+fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
+    let backup = read(args)?;
     let (changes, left_out, saved) = block_on(async {
         let line = args.target.connect().await?;
         let (ours, theirs) = (line.name(), &backup.line);
@@ -71,7 +88,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         );
         let copy = line.current_copy().await?;
         let catalog = copy.catalog().await?;
-        let names = choose(&args, &backup, &catalog)?;
+        let names = choose(args, &backup, &catalog)?;
         let (state, present) = backup::read(copy, &names).await?;
         crate::points::warn_unless_serving(state);
         if state == State::Survivor {
@@ -112,8 +129,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let text = describe(&backup, &changes, &left_out, args.dry_run, saved);
     let report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
-    args.format.report(&report, text)?;
-    Ok(ExitCode::SUCCESS)
+    Ok((report, text))
 }
 
 fn describe(

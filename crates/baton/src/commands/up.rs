@@ -1,5 +1,7 @@
 //! `baton up`.
 
+mod follow;
+
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
@@ -19,10 +21,12 @@ use baton_admin::supervisor::{Exit, Supervisor};
 use baton_admin::{init, ready};
 use baton_os::output::Spool;
 use futures_util::FutureExt;
+use futures_util::future::FusedFuture;
 use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{interval, sleep, sleep_until, timeout};
 
+use self::follow::{Follower, LOOK_EVERY};
 use super::init::summary;
 use crate::block_on;
 use crate::plant_flags::PlantFlags;
@@ -77,7 +81,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "{0} is a file, not a plant: if it describes a line, run `baton init plant --from {0}` first",
         dir.display()
     );
-    let lines = args.from.iter().map(|path| LineFile::load(path)).collect::<Result<Vec<_>, _>>()?;
+    let lines = LineFile::load_all(&args.from)?;
     if Manifest::exists_in(dir) || args.first_start.is_some() {
         Manifest::load(dir)?;
         args.flags.check_against(dir)?;
@@ -94,7 +98,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "this plant runs on several hosts: on each, run `baton up` on its share from {}",
         dir.join("hosts").display()
     );
-    let _lock = lock(dir)?;
+    let _lock = match (lock(dir), &args.first_start) {
+        (Err(_), Some(disks)) => {
+            init::install_first_disks(&Manifest::load(dir)?.located(dir, &binary)?, disks)?;
+            output.say(
+                "The new disks are in place. The `baton up` that is running starts their nodes.",
+            );
+            return Ok(ExitCode::SUCCESS);
+        }
+        (lock, _) => lock?,
+    };
     // What is wrong with a line's file is for its nodes to say, and a share's adapters come with it.
     drop(Credentials::open(dir, None).and_then(|mut plant| plant.provide_adapters(&binary)));
     let mut manifest = Manifest::load_to_run(dir, &binary)?;
@@ -106,8 +119,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         init::install_first_disks(&manifest, disks)?;
     }
 
-    let supervisor = Supervisor::new(manifest, &dir.join("output"));
-    let outcome = block_on(run_until_stopped(&supervisor, &args, &output));
+    let mut supervisor = Supervisor::new(manifest, &dir.join("output"));
+    let outcome =
+        block_on(run_until_stopped(&mut supervisor, Follower::new(binary), &args, &output));
     supervisor.stop_all(GRACE);
     outcome?;
     output.say("Stopped every process.");
@@ -127,20 +141,24 @@ fn lock(dir: &Path) -> Result<File> {
     }
 }
 
-async fn run_until_stopped(supervisor: &Supervisor, args: &Args, output: &Output) -> Result<()> {
+async fn run_until_stopped(
+    supervisor: &mut Supervisor,
+    mut follower: Follower,
+    args: &Args,
+    output: &Output,
+) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut child_ended = signal(SignalKind::child())?;
 
-    let manifest = supervisor.manifest();
+    let manifest = &supervisor.manifest().clone();
     output.say(format!("Starting {}.", summary(manifest)));
     supervisor.start_all()?;
     let started = Instant::now();
     let mut starting = true;
-    let mut announcement = pin!(announce(manifest, &args.dir, output).fuse());
+    let mut announcement = pin!(announce(manifest.clone(), &args.dir, output).fuse());
+    let mut looks = interval(LOOK_EVERY);
     let mut respawns = BTreeMap::<ProcessId, Instant>::new();
-    let is_adapter =
-        |id: &ProcessId| manifest.process(id).is_some_and(|process| process.is_adapter());
     loop {
         let next = respawns.iter().min_by_key(|&(_, at)| at).map(|(id, &at)| (id.clone(), at));
         tokio::select! {
@@ -148,13 +166,22 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args, output: &Output
             _ = terminate.recv() => return Ok(()),
             () = &mut announcement => starting = manifest.is_share(),
             _ = child_ended.recv() => for exit in supervisor.reap() {
-                let never_started = !is_adapter(&exit.id) && starting && started.elapsed() < FAILED_START;
+                let is_adapter = supervisor.manifest().adapters().any(|it| it.process_id() == exit.id);
+                let never_started = !is_adapter && starting && started.elapsed() < FAILED_START;
                 if never_started && exit.status.code().is_some_and(|code| code != 0) {
                     bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
-                let respawn = args.respawn || is_adapter(&exit.id);
+                let respawn = args.respawn || is_adapter;
                 output.warn(describe_exit(supervisor, &exit, respawn));
                 respawns.extend(respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
+            },
+            _ = looks.tick() => if follower.look(&args.dir, supervisor, output) {
+                // A newcomer that cannot start must not stop the others.
+                starting = false;
+                respawns.retain(|id, _| supervisor.manifest().process(id).is_some());
+                if !announcement.is_terminated() {
+                    announcement.set(announce(supervisor.manifest().clone(), &args.dir, output).fuse());
+                }
             },
             id = when_due(next) => {
                 respawns.remove(&id);
@@ -177,7 +204,8 @@ async fn when_due(next: Option<(ProcessId, Instant)>) -> ProcessId {
 }
 
 /// Says when the plant is under control, and how to look at it.
-async fn announce(manifest: &Manifest, dir: &Path, output: &Output) {
+async fn announce(manifest: Manifest, dir: &Path, output: &Output) {
+    let manifest = &manifest;
     if manifest.is_share() {
         return output.say("This host's share is running. Ctrl-C stops it.");
     }

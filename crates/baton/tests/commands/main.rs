@@ -57,3 +57,4 @@ mod typed_input;
 mod up;
 mod watching;
 mod whole_logs;
+mod whole_plants;

@@ -1,0 +1,99 @@
+//! Takes a line out of a plant, which may be running. If that is cut short, it is simply done again.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use baton_files::layout::PlantDir;
+use baton_model::Line;
+use tokio::time::sleep;
+
+use super::{Credentials, POLL};
+use crate::client::LineClient;
+use crate::init::{self, is_split};
+use crate::manifest::{Kind, Process, ProcessId};
+
+/// For a supervisor to notice, and a holder to give up looking for a successor.
+const STOPPING: Duration = Duration::from_secs(8);
+/// For a gateway to write the safe state, once its hold has ended.
+const RETREATING: Duration = Duration::from_secs(2);
+
+impl Credentials {
+    /// The copies go first, so that the gateways put the actuators in their safe state. Nothing is
+    /// deleted: returns the folder to which the line's keys, disks and logs have been moved.
+    pub async fn remove_line(&mut self, name: &str) -> Result<PathBuf> {
+        self.check_removable(name)?;
+        let statuses = LineClient::new(&self.manifest, name).statuses().await;
+        ensure!(
+            !statuses.iter().any(Result::is_ok) || !is_split(&self.dir) && is_locked(&self.dir),
+            "{name} is running, and not under a `baton up` here; nothing was changed: stop its copies, \
+             and after `hold_ms` its gateways"
+        );
+        self.unlist(name, |it| matches!(it.kind, Kind::Copy | Kind::Adapter(_))).await?;
+        if self.manifest.gateways(name).any(|it| is_locked(&it.data)) {
+            let timing =
+                Line::load(self.line_dir(name).config()).map(|it| it.timing).unwrap_or_default();
+            sleep(timing.on_another_clock(timing.hold) + RETREATING).await;
+        }
+        self.unlist(name, |_| true).await?;
+
+        let places = (1..).map(|nth| self.dir.join("removed").join(format!("{name}.{nth}")));
+        let place = { places }.find(|it| !it.exists()).context("there is no end to the numbers")?;
+        for path in self.paths_of(name) {
+            init::rename(&path, &place.join(path.strip_prefix(&self.dir)?))?;
+        }
+        Ok(place)
+    }
+
+    /// Checks that the plant has this line or what is left of one, and another.
+    pub fn check_removable(&self, name: &str) -> Result<()> {
+        let lines = self.manifest.lines();
+        ensure!(
+            lines.contains(&name) || !self.paths_of(name).is_empty(),
+            "there is no line {name}: `baton status` lists them"
+        );
+        ensure!(lines != [name], "{name} is the plant's only line: stop the plant instead");
+        Ok(())
+    }
+
+    /// Every folder that is a line's own, here and in the hosts' shares and first disks.
+    pub(super) fn paths_of(&self, line: &str) -> Vec<PathBuf> {
+        let (shares, first_disks) = init::folders_of_hosts(&self.dir);
+        let plants = shares.into_iter().chain([self.dir.clone()]).map(PlantDir::new);
+        let folders = plants.flat_map(|it| [it.adapters(), it.lines()]).chain(first_disks);
+        let entries = folders.flat_map(fs::read_dir).flatten().flatten();
+        let is_its =
+            |it: &fs::DirEntry| it.file_name().to_string_lossy().split('.').next() == Some(line);
+        entries.filter(is_its).map(|it| it.path()).collect()
+    }
+
+    /// Takes some of a line's processes off the lists, and waits until no unlisted one runs on this machine.
+    async fn unlist(&mut self, line: &str, goes: impl Fn(&Process) -> bool) -> Result<()> {
+        let first = self.manifest.processes.first().cloned();
+        self.manifest.processes.retain(|it| it.line != line || !goes(it));
+        if self.manifest.processes.first() != first.as_ref() {
+            // If the next copy's key is kept elsewhere, `baton console` says so.
+            drop(self.manifest.renew_console_link(&self.dir));
+        }
+        init::write_lists(&self.dir, &self.manifest)?;
+        let deadline = Instant::now() + STOPPING;
+        let dir = self.line_dir(line);
+        let all = fs::read_dir(dir.path()).into_iter().flatten().flatten();
+        let all = all.map(|it| ProcessId::new(line, &it.file_name().to_string_lossy()));
+        let unlisted = Vec::from_iter(all.filter(|id| self.manifest.process(id).is_none()));
+        while let Some(id) = unlisted.iter().find(|it| is_locked(&dir.node(&it.id).data())) {
+            ensure!(
+                Instant::now() < deadline,
+                "{id} is still running: stop it, and run this again"
+            );
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+}
+
+/// A node locks its data directory, and `baton up` the plant's.
+fn is_locked(dir: &Path) -> bool {
+    File::open(dir).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}

@@ -1,0 +1,48 @@
+//! Restores every line of a plant, from a folder that `baton backup` wrote.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use baton_admin::client::State;
+
+use super::{Args, choose, read, restore};
+use crate::backup::file_in;
+use crate::block_on;
+use crate::print::{BOLD, styled};
+use crate::target::Target;
+
+/// Every file is checked against its line before anything is written.
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let of_line = |(name, target): (String, Target)| {
+        let file = file_in(&args.file, &name);
+        (name, Args { file, target, ..args.clone() })
+    };
+    let all = Vec::from_iter(args.target.each_line()?.into_iter().map(of_line));
+    for (name, args) in &all {
+        let context =
+            || format!("nothing was restored, because of {name}; --line restores one line");
+        block_on(check(name, args)).with_context(context)?;
+    }
+    let (mut reports, mut texts) = (BTreeMap::new(), Vec::new());
+    let outcome = all.iter().try_for_each(|(name, args)| {
+        let (report, text) = restore(args).with_context(|| format!("stopped at {name}"))?;
+        reports.insert(name, report);
+        texts.push(format!("{}\n{text}", styled(BOLD, name)));
+        Ok(())
+    });
+    args.format.report(&serde_json::json!({ "lines": reports }), texts.join("\n\n"))?;
+    outcome.map(|()| ExitCode::SUCCESS)
+}
+
+async fn check(name: &str, args: &Args) -> Result<()> {
+    let (backup, line) = (read(args)?, args.target.connect().await?);
+    ensure!(backup.line == name, "{} is a backup of {}", args.file.display(), backup.line);
+    let copy = line.current_copy().await?;
+    let can_save = args.unsaved || args.dry_run || copy.status().await?.state != State::Survivor;
+    ensure!(can_save, "a survivor cannot save a restore: bring back a majority, or add --unsaved");
+    if !args.skip_unfit {
+        choose(args, &backup, &copy.catalog().await?)?;
+    }
+    Ok(())
+}
