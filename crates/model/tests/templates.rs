@@ -51,6 +51,15 @@ fn each_line_has_its_own_values_or_the_defaults_and_a_file_that_needs_no_templat
 }
 
 #[test]
+fn part_of_an_address_that_is_typed_as_a_number_keeps_its_last_zero() {
+    let lines = load(
+        &LIST.replace("\"127.0.1\"", "1.10").replace("127.0.2", "0.2"),
+        &TEMPLATE.replace("${net}", "127.${net}"),
+    );
+    assert_eq!(lines.unwrap()[0].1.gateways[0].lease.first().ip().to_string(), "127.1.10.4");
+}
+
+#[test]
 fn a_mistake_is_named_by_the_file_and_line_in_which_it_was_typed() {
     for (from, to, words) in [
         ("first = 2.5", "first = 12", "template.toml:8: for two: "),

@@ -16,7 +16,7 @@ use crate::{Line, read_text};
 
 const MOST_LINES: usize = 2_000;
 
-type Values = BTreeMap<Name, Value>;
+type Values = BTreeMap<Name, Spanned<Value>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -71,12 +71,16 @@ fn load_list(path: &Path, text: &str) -> Result<Vec<(String, Line)>, ConfigError
         }),
         Err(other) => Err(other),
     };
-    list.fill(&template).map_err(in_list)?.into_iter().map(line).collect()
+    list.fill(text, &template).map_err(in_list)?.into_iter().map(line).collect()
 }
 
 impl List {
-    /// Each line's name and text.
-    fn fill(&self, Template(parts, end): &Template<'_>) -> Checked<Vec<(String, String)>> {
+    /// Each line's name and text. `source` is the list's own.
+    fn fill(
+        &self,
+        source: &str,
+        Template(parts, end): &Template<'_>,
+    ) -> Checked<Vec<(String, String)>> {
         let (file, count) = (&self.template, self.line.len());
         require!(
             (1..=MOST_LINES).contains(&count),
@@ -98,14 +102,14 @@ impl List {
         let line = |own: &Spanned<Values>| {
             let mut text = String::new();
             for (before, key) in parts {
-                text.extend([*before, &self.value(own, key)?]);
+                text.extend([*before, &self.value(source, own, key)?]);
             }
-            Ok((self.value(own, "name")?, text + end))
+            Ok((self.value(source, own, "name")?, text + end))
         };
         self.line.iter().map(line).collect()
     }
 
-    fn value(&self, own: &Spanned<Values>, key: &str) -> Checked<String> {
+    fn value(&self, source: &str, own: &Spanned<Values>, key: &str) -> Checked<String> {
         let Some((key, value)) =
             own.get_ref().get_key_value(key).or(self.defaults.get_key_value(key))
         else {
@@ -115,8 +119,13 @@ impl List {
                 "add it here, or under [defaults]",
             ));
         };
-        let text = value.as_str().map_or_else(|| value.to_string(), String::from);
-        let ends_a_string = value.is_str() && text.contains(['"', '\\']);
+        let text = match value.get_ref() {
+            Value::String(text) => text.clone(),
+            // In an address, 1.10 is not 1.1.
+            Value::Float(_) => source[value.span()].into(),
+            other => other.to_string(),
+        };
+        let ends_a_string = value.get_ref().is_str() && text.contains(['"', '\\']);
         require!(
             !ends_a_string && !text.contains(char::is_control),
             key,
@@ -136,7 +145,11 @@ impl<'a> Template<'a> {
         };
         let (mut parts, mut done) = (Vec::new(), 0);
         for (at, opening) in text.match_indices("${") {
-            if text[..at].rsplit('\n').next().is_some_and(|it| it.trim_start().starts_with('#')) {
+            if text[..at]
+                .rsplit(['\n', '\r'])
+                .next()
+                .is_some_and(|it| it.trim_start().starts_with('#'))
+            {
                 continue;
             }
             let key = text[at + opening.len()..].split_once('}').map(|it| it.0).filter(is_key);
