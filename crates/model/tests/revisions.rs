@@ -122,6 +122,11 @@ fn a_change_that_a_running_line_cannot_make_is_refused_with_the_way_to_make_it()
         (with(&[1, 4, 5], 2), "a majority: 1 of 3"),
         (with(&[1, 2, 4, 5], 2), "a majority: 2 of 4"),
         (text.replace("127.99.0.2", "127.99.9.2"), "c1 would have another address"),
+        (
+            text.replace("name = 'g3'", "partner_of = 'g2', name = 'g3'")
+                .replace(".4', simulate = true", ".4'"),
+            "g3 would have another",
+        ),
         (text.replace("['g1']", "['g3']"), "T-A would move from g1 to g3"),
         (with(&[1, 2, 3], 3), "rack2 would move from g2 to g3"),
         (text.clone() + "[timing]\ncycle_ms = 50", "only `hold_ms`"),

@@ -199,7 +199,9 @@ impl Search {
                 directory.display()
             ));
         }
-        for path in paths {
+        // A line that was taken out of a plant may have the name of one that is in it now.
+        let is_a_plant = paths.contains(&directory.join(whole::PROCESSES));
+        for path in paths.into_iter().filter(|it| !(is_a_plant && it.ends_with("removed"))) {
             let name = path.to_string_lossy();
             if path.is_symlink() && !path.exists() {
                 self.flaws.push(format!("{name}: this link leads nowhere, and may hide a log"));

@@ -9,7 +9,7 @@ use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value};
 
 /// Any more like tags than this are counted. The JSON has them all.
 const MOST_TAGS: usize = 6;
-const MOST_FAMILIES: usize = 24;
+const MOST_FAMILIES: usize = 8;
 
 impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {

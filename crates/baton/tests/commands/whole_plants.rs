@@ -71,11 +71,14 @@ fn a_running_up_starts_an_added_line_and_stops_a_removed_one_safe_and_touches_no
             && site.manifest().console.contains(&site.address(21))
     );
     site.ok("check");
+    assert_eq!(site.json("line add list.toml")["added"], json!(["t1"]));
+    site.ok("status --wait 1m");
+    site.ok("audit plant");
 
     fs::write(site.path("plant/processes.json"), "{").unwrap();
     up.wait_for("every process goes on");
     let pids = site.node_pids();
-    assert_eq!((pids.len(), pids.iter().filter(|it| first.contains(it)).count()), (8, 4));
+    assert_eq!((pids.len(), pids.iter().filter(|it| first.contains(it)).count()), (12, 4));
     assert!(up.stop(Signal::SIGINT).success());
     assert_eq!(site.node_pids(), [""; 0]);
 }

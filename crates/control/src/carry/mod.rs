@@ -63,7 +63,8 @@ struct Side<'a> {
 
 impl Carry {
     /// For the gateway that `old` has this id for, unless `new` lacks it. This lays both sections out,
-    /// which takes milliseconds: keep it off a drive thread.
+    /// which takes milliseconds: keep it off a drive thread. It compares the sensors' channels too, so
+    /// call it before [`Line::keep_only_the_inputs_of`].
     pub fn between(old: &Line, new: &Line, ids: &Renumbering, gateway: GatewayId) -> Option<Self> {
         let (old, new) = (Side::of(old, gateway), Side::of(new, ids.gateway(gateway)?));
         let (start, mut words) = outputs(&old, &new, ids);

@@ -1,6 +1,6 @@
 //! The changes that a running line cannot make in one revision.
 
-use crate::{ConfigError, Line, Timing};
+use crate::{ConfigError, Line, Member, NodeId, Timing};
 
 /// Why a file cannot be a line's next revision.
 #[derive(Debug, thiserror::Error)]
@@ -21,7 +21,7 @@ pub enum Refusal {
     )]
     TooFewServing { serving: usize, of: usize },
     #[error(
-        "{0} would have another address, port or role; add a node of another name in one revision, \
+        "{0} would have another address, port or partner; add a node of another name in one revision, \
          and remove {0} in the next"
     )]
     MovedNode(String),
@@ -52,9 +52,17 @@ pub fn check(old: &Line, new: &Line) -> Result<(), Refusal> {
 
 fn check_nodes(old: &Line, new: &Line) -> Result<(), Refusal> {
     let members = old.members();
-    let has_moved = |it: &crate::Member| members.iter().any(|was| was.name == it.name && was != it);
+    let has_moved = |it: &Member| members.iter().any(|was| was.name == it.name && was != it);
     if let Some(moved) = new.members().into_iter().find(has_moved) {
         return Err(Refusal::MovedNode(moved.name));
+    }
+    for gateway in new.roster().gateway_ids() {
+        let name = new.name_of(gateway);
+        if let Some(NodeId::Gateway(was)) = old.node_named(name)
+            && old.name_of(old.section_of(was)) != new.name_of(new.section_of(gateway))
+        {
+            return Err(Refusal::MovedNode(name.into()));
+        }
     }
     let staying = old.copies.iter().filter(|it| new.node_named(&it.name).is_some()).count();
     let of = old.copies.len().max(new.copies.len());
