@@ -76,6 +76,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Current.*
+- [Tags are the stable ids](decisions/tags-are-the-stable-ids.md): other ids are positions in one revision, joined by a table, and only nodes keep a number. *Built; no node uses it yet.*
+- [Carrying state, and planning with it](decisions/carrying-state.md): a word is named by the place that asks for it, and the plan tries both revisions with control's own code. *Current in `baton diff`; no node uses it yet.*
+- [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): the steps that remain for `baton apply`. *Not built.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
 
@@ -90,6 +93,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A new plant starts from a backup](decisions/a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it. *Current.*
 - [An hour under load](decisions/an-hour-under-load.md): each gateway waits a random time before it compresses a log, since all doing so together made cycles late. *Current.*
 - [Running a plant from one command](decisions/running-a-plant-from-one-command.md): children die with their parent, a client asks who is alive before it writes, and new disks' marks travel apart from a host's share. *Current.*
+- [A plant is one job](decisions/a-plant-is-one-job.md): a template is filled in before `init`, `up` follows `processes.json`, and a plant's backup is a folder. *Current.*
 - [A console with no server of its own](decisions/a-console-with-no-server.md): the browser calls the copies itself, and a watch sends the present and queues nothing. *Current.*
 - [Guarding the doors](decisions/guarding-the-doors.md): keys change in numbered editions without a restart, floods are filtered, and strangers have seats of their own. *Current.*
 - [A share for each token](decisions/a-share-for-each-token.md): each token has an account of time, memory and watches, which is charged before the work begins. *Current.*
