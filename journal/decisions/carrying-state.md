@@ -8,7 +8,7 @@
 |---|---|
 | A `carry` method in each block | A forgotten field is reset in silence. Not built |
 | A block's tag, and the word's place among that block's (commit 2be540f5) | One more permissive shifts a motor's timers, unless each optional part has a key of its own. Not taken |
-| A string for each word | Sound, but 50 call sites to edit and keep unique |
+| A string for each word | Sound, but some 50 call sites to edit and keep unique |
 | **The place in the source that asked for the word** (`#[track_caller]`), within a scope such as "this loop" | Built. A block opens its scope in one line, and a new word needs nothing |
 
 Places are compared only within one process, so two builds still agree. A section that only runs notes no names. Two tests guard what is left to forget:

@@ -108,7 +108,7 @@ fn a_change_that_a_running_line_cannot_make_is_refused_with_the_way_to_make_it()
             "[[unit]]\nname = 'U{gateway}'\ngateways = ['g{gateway}']\nactuators = [{{ name = 'V', safe = 0 }}]\n"
         );
         format!(
-            "{unit}[[modbus]]\nname = 'rack{gateway}'\ngateway = 'g{gateway}'\naddress = '127.0.0.9'\n\
+            "{unit}[[modbus]]\nname = 'rack{gateway}'\ngateway = 'g{gateway}'\naddress = '127.0.0.9'\nheartbeat = 9\n\
              outputs = [{{ tag = 'U{gateway}-V', table = 'holding', address = 0, raw = [0, 1000] }}]\n"
         )
     };
