@@ -2,13 +2,15 @@
 //!
 //! It takes the very steps that a holder would, so what a program does here it does on the line.
 
+mod revise;
+
 use std::collections::HashMap;
 use std::time::Duration;
 
 use baton_control::{Aged, Readback, Sample, Section, Settings, State, Step};
 use baton_model::{
     Binding, BootId, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition, PointId,
-    PointKind, Stamp, Writer, Writes, as_shown,
+    PointKind, Setting, Stamp, Writer, Writes, as_shown,
 };
 use baton_plant::Simulator;
 
@@ -21,6 +23,7 @@ pub struct Trial<'a> {
     /// Sensors that read a given value, whatever the process does.
     forced: HashMap<PointId, f64>,
     halts: Halts,
+    saved: HashMap<PointId, Setting>,
     cycles: u32,
     writes: u64,
     /// How often control has started from nothing, and in which cycle it last did.
@@ -51,13 +54,14 @@ impl<'a> Trial<'a> {
                 section,
             }
         };
-        let (values, forced) = Default::default();
+        let (values, forced, saved) = Default::default();
         Self {
             line,
             parts: line.roster().gateway_ids().map(part).collect(),
             values,
             forced,
             halts: Halts::new(line),
+            saved,
             cycles: 0,
             writes: 0,
             life: 1,
@@ -138,10 +142,18 @@ impl<'a> Trial<'a> {
 
     fn save(&mut self, writer: Writer, values: Vec<(PointId, f64)>) {
         self.writes += 1;
-        self.values.extend(values.iter().copied());
-        let entry = Writes::of_entry(LogPosition { view: 0, index: self.writes }, writer, values);
+        self.tell(&Writes::of_entry(self.position(), writer, values));
+    }
+
+    fn position(&self) -> LogPosition {
+        LogPosition { view: 0, index: self.writes }
+    }
+
+    fn tell(&mut self, writes: &Writes) {
+        self.values.extend(writes.settings.iter().map(|(id, it)| (*id, it.value)));
+        self.saved.extend(writes.settings.iter().copied());
         for Part { settings, section, .. } in &mut self.parts {
-            settings.update(section, &self.line.catalog, &entry);
+            settings.update(section, &self.line.catalog, writes);
         }
     }
 

@@ -5,6 +5,7 @@ use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
 
+use crate::carry::Scope;
 use crate::layout::{Author, Layout, Signal, Slot};
 use crate::order::Halt;
 use crate::scan::{Millis, Room, Scan};
@@ -124,6 +125,7 @@ pub struct MotorBlock {
 
 impl MotorBlock {
     pub fn new(layout: &mut Layout<'_>, config: &Motor, lags: Lags) -> Self {
+        let _named = layout.name(Scope::Motor(config));
         let confirmation = config.confirmation.as_ref();
         Self {
             point: config.state,

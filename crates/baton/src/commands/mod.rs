@@ -11,12 +11,15 @@ mod clock;
 mod completions;
 mod console;
 mod copy;
+mod device;
+mod diff;
 mod drill;
 mod export;
 mod gateway;
 mod get;
 mod handover;
 mod init;
+mod line;
 mod load;
 mod monitor;
 mod renew;
@@ -43,6 +46,10 @@ pub enum Command {
     Init(init::Args),
     /// Check configuration, without running it
     Check(check::Args),
+    /// Show what an edited file would change on a running line, and change nothing
+    Diff(diff::Args),
+    /// Add lines to a plant, or remove one, while the others run
+    Line(line::Args),
     /// Run a line's programs and blocks against its simulated process, on virtual time
     Try(trial::Args),
     /// Show who drives each line, and what anything is waiting for
@@ -91,6 +98,8 @@ pub enum Command {
     Copy(copy::Args),
     /// Run one gateway, in the foreground
     Gateway(gateway::Args),
+    /// Run one simulated rack as a Modbus TCP device, in the foreground
+    Device(device::Args),
     /// Run a new plant under load and faults, and check every promise
     Drill(drill::Args),
     /// Print a shell's completions for this program
@@ -103,6 +112,8 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
+            Self::Diff(args) => diff::run(args),
+            Self::Line(args) => line::run(args),
             Self::Try(args) => trial::run(args),
             Self::Status(args) => status::run(args),
             Self::Console(args) => console::run(args),
@@ -127,6 +138,7 @@ impl Command {
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),
             Self::Gateway(args) => gateway::run(args),
+            Self::Device(args) => device::run(args),
             Self::Drill(args) => drill::run(args),
             Self::Completions(args) => completions::run(args),
         }
