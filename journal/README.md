@@ -41,6 +41,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 
 - [The order of updates](decisions/the-order-of-updates.md): there is no leader: a write takes a version above a majority's counters, and is saved once a majority has synced it. *Current.*
 - [The ordered log](decisions/the-ordered-log.md): one log for each line, by Viewstamped Replication on disks that may be old, is to replace that order. *Current, not yet in use.*
+- [Conditions, keys and deadlines](decisions/conditions-keys-and-deadlines.md): the log judges all three, and a client gives its deadline on the clock of the copy that it asks. *Current.*
 - [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than today's points, and a leader's death pauses writes for 43 ms on a healthy network. *Current, not yet in use.*
 - [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. The switch itself is only planned. *Current, not yet in use.*
 - [A survivor that restarts](decisions/a-survivor-that-restarts.md): a read waited for the copy's own disk, and a survivor with a lost disk withheld older values. *Replaced by [giving only saved values](decisions/only-saved-values.md).*

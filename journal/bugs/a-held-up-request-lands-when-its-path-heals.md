@@ -37,3 +37,5 @@ and `a_write_that_was_held_back_fails_so_much_sooner_and_still_in_its_turn`. Req
 If no hanging up reaches the copy, every node receives the same bytes at the same times, and the point must end as 20 in the first and 90 in the second. The network can hold the hanging up for longer than any wait.
 To date every write by its connection's last answer would refuse any client that keeps connections to two copies and writes a point at each in turn. A dose or a handover has nothing newer to look for.
 A patience does not help either if it is a new connection's first request that was held up, with the end of its handshake: that connection has no earlier answer.
+
+Since then a change can bear [a deadline](../decisions/conditions-keys-and-deadlines.md), as all of Baton's own do. One without a deadline or a condition is the limit `an-undated-http-change-lands-late`.
