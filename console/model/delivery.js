@@ -12,12 +12,13 @@ const REPEAT_FOR_MS = 4000;
 const PAUSE_MS = 200;
 /** How a copy says that a 503 has left everything as it was. */
 const UNCHANGED = /nothing (was|has) changed|catching up/;
+const STOPPED = /carried out, but is not saved/;
 /** Every request under one key gets the same of these refusals. */
 const VERDICTS = [409, 412, 422];
 
 /** A change that no copy is known to have taken. */
 export class Failure extends Error {
-  /** @param {"refused" | "overtaken" | "unknown"} state @param {string} detail @param {number} status */
+  /** @param {"refused" | "overtaken" | "unsaved" | "unknown"} state @param {string} detail @param {number} status */
   constructor(state, detail, status = 0) {
     super(detail);
     this.state = state;
@@ -37,7 +38,7 @@ export async function deliver(line, body, isWanted) {
     try {
       return { copy, ...(await deliverOnce(line, copy, "/v1/write", body, key)) };
     } catch (error) {
-      if (!(error instanceof Failure) || VERDICTS.includes(error.status)) throw error;
+      if (!(error instanceof Failure) || VERDICTS.includes(error.status) || error.state === "unsaved") throw error;
       if (!doubt && error.state !== "unknown") throw error;
       doubt ??= error;
     }
@@ -56,6 +57,7 @@ export async function deliverOnce(line, copy, path, body, key) {
     return await change(line.roots[copy], path, { body, key, patience: key ? WRITES_PATIENCE_MS : PATIENCE_MS });
   } catch (error) {
     if (!(error instanceof Refusal)) throw new Failure("unknown", `copy ${copy} did not answer; it may or may not take effect`);
+    if (STOPPED.test(error.message)) throw new Failure("unsaved", error.message);
     const state = error.status < 500 || UNCHANGED.test(error.message) ? "refused" : "unknown";
     throw new Failure(error.status === 412 ? "overtaken" : state, error.message, error.status);
   }

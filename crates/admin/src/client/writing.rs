@@ -18,12 +18,15 @@ impl LineClient {
     /// Has a write made once at most, through whichever copies answer.
     pub async fn write(&self, write: &Write<'_>) -> Result<Written> {
         let (began, is_open) = (Instant::now(), Cell::new(false));
+        // That news must not wait for more rounds, nor be lost in them.
+        let has_stopped = Cell::new(false);
         let attempt = async |copy: &CopyClient| {
             if is_open.get() {
                 self.check_that_key_is_known(copy, began).await?;
             }
             let answer = copy.submit(write).await;
             is_open.update(|was| was || answer.as_ref().is_err_and(|it| !it.changed_nothing()));
+            has_stopped.update(|had| had || answer.as_ref().is_err_and(Error::has_stopped_unsaved));
             answer
         };
         loop {
@@ -33,6 +36,9 @@ impl LineClient {
                 }
                 settled => return settled,
             };
+            if has_stopped.get() {
+                return Err(error.context("its stops are in effect, but this write is NOT SAVED"));
+            }
             if began.elapsed() > REPEAT_FOR || self.has_met_survivor() {
                 return Err(error.context(IN_DOUBT));
             }

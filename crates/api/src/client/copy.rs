@@ -66,6 +66,11 @@ impl Error {
         }
     }
 
+    /// Whether the stops in a write are in effect, though it has not been saved.
+    pub fn has_stopped_unsaved(&self) -> bool {
+        matches!(self, Self::Refused { detail, .. } if detail.contains("carried out, but is not saved"))
+    }
+
     /// Whether the request itself is at fault, so that no other copy would answer differently.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Refused { status: 400..=407 | 409..=428 | 430..=499, .. })

@@ -210,8 +210,11 @@ fn the_openapi_document_has_every_call_and_every_schema_that_it_mentions() {
 #[test]
 fn a_write_that_lay_at_a_frozen_copy_does_not_overwrite_a_later_one() {
     let plant = Plant::start("");
-    let asleep = |timeout| plant.client("c").with_timeout(Duration::from_millis(timeout));
-    plant.supervisor.pause(&id("c")).unwrap();
+    let client = plant.client("c");
+    // Otherwise only a request for its clock would lie there.
+    block_on(client.status()).unwrap();
+    let asleep = |timeout| client.clone().with_timeout(Duration::from_millis(timeout));
+    plant.freeze("c");
     let (impatient, patient) = (asleep(200), asleep(60_000));
     let waiting = std::thread::spawn(move || block_on(patient.write(&[(RECIPE, 1.0)])));
     assert!(block_on(impatient.write(&[(RECIPE, 2.0)])).is_err());

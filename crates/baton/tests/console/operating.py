@@ -117,6 +117,10 @@ def lost_answer(plant, page):
     assert first.headers["baton-deadline-ms"] != second.headers["baton-deadline-ms"]
     assert plant.value("R01-P404.CMD") == 0
 
+    page.route("**/v1/write", lambda route: route.abort())
+    button(page, "Stop").click()
+    expect(receipt(page)).to_contain_text("Outcome unknown Stop R01-P404")
+
 
 def double_clicks(plant, page):
     sent = writes_of(page)
@@ -137,7 +141,7 @@ def receipt_in_view(plant, page):
     expect(page.get_by_role("alert")).to_contain_text("Output has stopped")
     expect(page.locator(".source")).not_to_contain_text("Live from")
     box = type_in(page, "R01-FIC305.SP", "30")
-    expect(receipt(page)).to_contain_text("Outcome unknown R01-FIC305.SP = 30")
+    expect(receipt(page)).to_contain_text("Refused R01-FIC305.SP = 30")
     expect(receipt(page)).to_be_in_viewport(ratio=1)
     expect(box).to_have_value("30")
 

@@ -129,13 +129,14 @@ def outage(plant, page):
     expect(page.get_by_role("alert")).to_contain_text("Output has stopped")
     expect(shown(page, "R01-FIC305.SP")).to_contain_text("stale")
     enter(page, "R01-FIC305.SP", 30)
-    expect(page.get_by_role("status")).to_contain_text("Outcome unknown")
+    expect(page.get_by_role("status")).to_contain_text("Refused")
 
     baton, *words = page.locator(".command code").inner_text().split()
     assert baton == "baton"
     plant.baton(*words, "--yes")
     expect(page.get_by_role("alert")).to_contain_text("drives alone")
     expect(shown(page, "R01-FIC305.GAIN")).to_contain_text("unconfirmed")
+    assert plant.value("R01-FIC305.SP") == 25
     enter(page, "R01-FIC305.SP", 32)
     expect(page.get_by_role("status")).to_contain_text("Not saved")
     expect(shown(page, "R01-FIC305.SP")).to_contain_text("unsaved")

@@ -164,8 +164,7 @@ async fn handover(
     Extension(caller): Extension<Caller>,
     FreshBody(request, terms): FreshBody<HandoverRequest>,
 ) -> Answer<Status> {
-    terms.check_deadline()?;
-    Ok(Json(service.hand_over(&caller, &request.to).await?))
+    Ok(Json(service.hand_over(&caller, &request.to, terms).await?))
 }
 
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.

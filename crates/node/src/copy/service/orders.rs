@@ -8,7 +8,7 @@ use baton_model::{CopyId, Epoch, NodeId, Now};
 use baton_os::threads::Timer;
 use tokio::sync::oneshot;
 
-use super::{Refusal, Service};
+use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::drive_thread::{Order, ToDrive};
@@ -19,22 +19,30 @@ const POLL: Duration = Duration::from_millis(10);
 
 impl Service {
     /// Moves the line to the copy of that name, and waits until the gateways obey it.
-    pub async fn hand_over(&self, caller: &Caller, name: &str) -> Result<Status, Refusal> {
+    pub async fn hand_over(
+        &self,
+        caller: &Caller,
+        name: &str,
+        terms: Terms,
+    ) -> Result<Status, Refusal> {
         let line = self.line();
         let Some(NodeId::Copy(to)) = line.node_named(name) else {
             let copies: Vec<_> = line.copies.iter().map(|copy| &*copy.name).collect();
             let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
             return Err(Refusal::Invalid(words));
         };
-        let (change, work) = (Change::Handover { to: name }, self.move_line(to));
+        let (change, work) = (Change::Handover { to: name }, self.move_line(to, terms));
         self.on_behalf_of(caller, Role::Engineer, change, work, |_| Outcome::Done).await
     }
 
-    async fn move_line(&self, to: CopyId) -> Result<Status, Refusal> {
+    async fn move_line(&self, to: CopyId, terms: Terms) -> Result<Status, Refusal> {
         let name = self.line().name_of(to);
         let timer = &mut new_timer()?;
-        let ordered =
-            self.order(timer, move |elector, now| elector.hand_over(now, Some(to))).await?;
+        let ordered = self
+            .order(timer, move |elector, now| {
+                terms.check_deadline().map(|()| elector.hand_over(now, Some(to)))
+            })
+            .await??;
         ordered.map_err(|why| match why {
             HandoverError::Starting => Refusal::Unavailable(format!("{why}; ask another")),
             _ => Refusal::Conflict(format!("{why}; the status says what the line waits for")),
