@@ -175,7 +175,9 @@ impl Clients {
         let call = Call { copy: copy.name.clone(), begun, ended: clock::now() };
         match &answer {
             Ok(_) | Err(Error::Refused { status: 429, .. }) => {}
-            Err(Error::NotSent(_) | Error::NoAnswer(_) | Error::Refused { status: 503, .. }) => {
+            Err(
+                Error::NotSent(_) | Error::NoAnswer(_) | Error::Refused { status: 408 | 503, .. },
+            ) => {
                 copy.doubt();
             }
             // Every request of ours is valid.

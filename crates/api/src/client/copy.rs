@@ -247,9 +247,10 @@ impl CopyClient {
         let answer = match self.send_dated(method.clone(), path, body.clone(), key).await {
             // The copy has restarted, or its clock has leapt. Its refusal has shown us the new one.
             Err(Error::Refused { status: 408, .. })
-                if self.timing.is_none() && began.elapsed() < self.timeout / 4 =>
+                if self.timing.is_none() && began.elapsed() < self.timeout =>
             {
-                self.send_dated(method, path, body, key).await
+                let left = self.timeout.saturating_sub(began.elapsed());
+                self.clone().with_timeout(left).send_dated(method, path, body, key).await
             }
             answer => answer,
         };

@@ -163,6 +163,14 @@ impl Replica {
         self.halts.follow(cx, halts, deadline, begun)
     }
 
+    /// Refuses a write because the rest of the copy is still catching up, but passes its stops on.
+    pub fn handle_early_write(&mut self, now: Now, write: &Write) -> Result<Ticket, Error> {
+        self.take_input(now);
+        writes::check(&self.cx.line, &write.values)?;
+        let halts = halts::among(&self.cx, write);
+        self.halts.follow(&mut self.cx, halts, write.deadline, Err(Error::CatchingUp))
+    }
+
     /// Whether this write's key has been used, so that it will change nothing.
     pub fn knows_key_of(&self, write: &Write) -> bool {
         writes::first_verdict(&self.cx, write).is_some()

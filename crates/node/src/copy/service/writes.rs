@@ -54,7 +54,9 @@ impl Service {
         let points::Written { version, saved, is_repeat } =
             self.on_behalf_of(caller, needs, change, work, outcome).await?;
         let version = version.to_string();
-        let versions = request.points.into_keys().map(|name| (name, version.clone()));
+        // A survivor's write gets its place in the order only when a majority saves it.
+        let versions =
+            request.points.into_keys().filter(|_| saved).map(|name| (name, version.clone()));
         Ok(Written { saved, versions: versions.collect(), repeat: is_repeat })
     }
 
@@ -114,8 +116,11 @@ impl Service {
     }
 
     fn begin(&self, thread: &mut PointThread, now: Now, write: Write) -> Result<Begun, Error> {
-        // A copy that is catching up refuses the write, but passes its stops on.
         let state = thread.state(now);
+        if state == State::CatchingUp {
+            let ticket = thread.replica.handle_early_write(now, &write)?;
+            return Ok(Begun::Alone(enlist(ticket, &mut thread.writes)));
+        }
         let mut keys = self.0.survivors_keys.lock().expect("a panic ends the process");
         let key = write.key.clone();
         if let Some(key) = &key
