@@ -66,6 +66,11 @@ impl Error {
         }
     }
 
+    /// Whether the stops in a write are in effect, though it has not been saved.
+    pub fn has_stopped_unsaved(&self) -> bool {
+        matches!(self, Self::Refused { detail, .. } if detail.contains("carried out, but is not saved"))
+    }
+
     /// Whether the request itself is at fault, so that no other copy would answer differently.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Refused { status: 400..=407 | 409..=428 | 430..=499, .. })
@@ -242,9 +247,10 @@ impl CopyClient {
         let answer = match self.send_dated(method.clone(), path, body.clone(), key).await {
             // The copy has restarted, or its clock has leapt. Its refusal has shown us the new one.
             Err(Error::Refused { status: 408, .. })
-                if self.timing.is_none() && began.elapsed() < self.timeout / 4 =>
+                if self.timing.is_none() && began.elapsed() < self.timeout =>
             {
-                self.send_dated(method, path, body, key).await
+                let left = self.timeout.saturating_sub(began.elapsed());
+                self.clone().with_timeout(left).send_dated(method, path, body, key).await
             }
             answer => answer,
         };
