@@ -21,7 +21,7 @@ Only the last was built. The others failed on paper.
 | **The copy's clock, shown in every answer** | No state at the copy. A client that has heard from it lately pays no round trip |
 
 The clock begins at a random reading below 2^42 ms, and a deadline may be a minute ahead at most. So one of another copy or life passes for ours about once in 70 million, and the header stays one number, to which a shell can add.
-Clients add four fifths of their wait, for clocks that are 10% off each way. The Rust client asks for the clock first if its reading is older than its timeout, and tries once more after a prompt 408, since the copy may have restarted.
+Clients add four fifths of their wait, for clocks that are 10% off each way. The Rust client asks for the clock first if its reading is older than its timeout, and tries once more after a 408, since the copy may have restarted.
 A change with a deadline is spared the two round trips for which a copy waits to see whether its client hangs up.
 
 ## Keys
@@ -55,3 +55,10 @@ It also remembers its own last write, which the stream shows up to 200 ms later.
 
 Six clients read one point with `confirm` and write it, three times in four on that condition, while each copy in turn is killed and then frozen. They repeat each write at random copies until it has a verdict, so Porcupine has no open calls to excuse anything with.
 The outside check has four rules for the same (P14 to P17), under all its faults.
+One such test had 4,296 calls. In 100 s on three lines the outside check judged 341 refused conditions, 718 repeats, 89 late writes and 800 confirmed reads, and all held.
+
+## What went wrong
+
+- The client at first asked again only after a 408 that came within a quarter of its timeout, and the load generator took any 408 for nonsense. Nine drills that restart copies failed. It now asks again with whatever time is left.
+- The outside check found that a copy saved writes while it said `catching_up`: letting stops through had let everything through.
+- It also found that the version in a survivor's answer sorted above later saved writes, and was not the one that the write got when it was merged. No number can be right before the merge, so that answer now has none.

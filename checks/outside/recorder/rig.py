@@ -34,6 +34,6 @@ def sample_of(recipe):
 
 def write_recipe(connection, recipe, value, journal):
     call, body = connection.call("POST", "/v1/write", {"points": dict.fromkeys(recipe, value)})
-    if "versions" in body:
+    if body.get("versions"):
         body["versions"] = {point: body["versions"][point] for point in sample_of(recipe)}
     journal.write("write", **call, points=sample_of(recipe), value=value, spoiled=False, answer=body)

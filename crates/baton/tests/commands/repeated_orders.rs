@@ -82,6 +82,18 @@ fn a_command_that_gets_no_verdict_says_so_though_later_copies_say_that_nothing_c
 }
 
 #[test]
+fn a_command_says_when_its_stop_is_in_effect_but_not_saved() {
+    let plant = Plant::start("");
+    let detail = baton_points::Error::HaltedUnsaved.to_string();
+    let problem = serde_json::json!({"title": "", "status": 503, "detail": detail}).to_string();
+    plant.relay(move |request| match request.is("POST /v1/write") {
+        true => drop(request.answer(503, &problem)),
+        false => request.pass(),
+    });
+    plant.site.fails(&format!("set {COMMAND}=0 --plant relayed"), "its stops are in effect");
+}
+
+#[test]
 fn a_request_that_a_proxy_delivers_after_its_command_gave_up_changes_nothing() {
     let (plant, (hold, held)) = (Plant::start(""), std::sync::mpsc::channel());
     plant.site.ok(&format!("set {COMMAND}=0"));
