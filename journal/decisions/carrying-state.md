@@ -13,6 +13,7 @@
 
 Places are compared only within one process, so two builds still agree. A section that only runs notes no names. Two tests guard what is left to forget:
 a revision that changes nothing must carry every bit of a random state, and each place must ask for equally many words in every scope, which a list without scopes does not.
+The ordered log then changed the header, the slots and the orders' words, and the carrying itself needed no edit.
 
 `Carry::between` takes 7 ms for a gateway of the generated line, so it belongs off the drive thread, where that commit's 6 ms caused needless takeovers. `Carry::apply` takes 4 µs.
 

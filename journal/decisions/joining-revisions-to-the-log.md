@@ -23,7 +23,7 @@ It keeps no progress file. If the running revision has these files already, it i
 
 9. Off the drive thread, each node makes `Revision::line()` of both revisions, a `Renumbering` each way, its `Section`s and a `Carry` for each. **Only then may it call `keep_only_the_inputs_of`,** or holder and gateway carry differently. Give the line its identity, as `files::load::line` does.
 10. Scans and commands name their revision. A gateway changes over just after a command that says the next is ready, and both ends call `Carry::apply`. The first scan has the state's digest. A holder that lacks a scan's revision keeps silent, and sends one to a gateway that lacks it.
-11. The first step gets, as undated settings: the settled values, every saved value that the section did not use before, and **the new first value of each unwritten point.** `Carry` keeps the old one on purpose, so that tuning changes without a bump. `Trial::revised` is the model.
+11. The first step gets, as undated settings: the settled values, every saved value that the section did not use before, and **the new first value of each unwritten point.** `Carry` keeps the old one on purpose, so that tuning changes without a bump. A new `Settings` that is given the log's values offers just these: `Trial::revised` is the model.
 12. While sections differ, the holder reads a remote point through the `Renumbering`. So it does `faulted`, the alarms' numbers in `Latches` and the journal, and `Action::actuator`. A log's latches need their revision.
 13. The gateway gives each of the plan's `leaving` its safe value (`devices/src/modbus/retired.rs` does so at a start), ends the doses of actuators that go, reads new outputs back as an upset, and logs a new `start`. A simulated process must keep its values.
 14. Each display stream starts a new era, from its old table renumbered, so that no read goes backward.

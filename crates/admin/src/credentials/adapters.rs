@@ -93,7 +93,8 @@ impl Credentials {
     /// All the processes that a line should have.
     pub(super) fn provide_for(&self, name: &str, binary: &Path) -> Result<Vec<Process>> {
         let (line, before) = (Line::load(self.line_dir(name).config())?, self.tokens(name)?);
-        let mut processes: Vec<_> = self.nodes(name).cloned().collect();
+        let own = self.manifest.processes.iter().filter(|it| it.line == name && !it.is_adapter());
+        let mut processes: Vec<_> = own.cloned().collect();
         let mut tokens = before.clone();
         for (copy, config) in processes.iter_mut().zip(&line.copies) {
             copy.opcua = config.opcua.map(|opcua| opcua.url());

@@ -215,3 +215,11 @@ fn diff_tells_a_saved_value_from_the_files_and_foresees_a_trip_on_a_running_plan
     );
     assert_eq!(state(), 1.0);
 }
+
+#[test]
+fn simulated_racks_stay_listed_when_adapters_are_provided_and_an_added_line_has_its_own() {
+    let site = Site::new();
+    site.ok(&format!("init plant {SMALL} {} --paired", site.base()));
+    _ = ["adapters", "line add"].map(|command| site.ok(command));
+    assert_eq!(["line-01", "line-02"].map(|line| site.manifest().devices(line).count()), [2, 2]);
+}

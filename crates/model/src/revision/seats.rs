@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-/// An epoch has three bits for its owner, and the last of those numbers is control's as an author.
+/// An epoch has three bits for its owner. Two neighbouring revisions have this many copies at most.
 const OF_COPIES: u8 = 7;
 /// A set of gateways has a bit for each.
 const OF_GATEWAYS: u8 = 64;
