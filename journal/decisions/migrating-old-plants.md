@@ -21,7 +21,7 @@ Only the last was built.
 
 An old file is first copied to `NAME.before-upgrade`, and is read under either name. So a second run has the same inputs, and does only what is left.
 
-- **The new file keeps the name `points.log`.** For an hour it was `writes.log`, to leave the old file where it was. But an old release would then start on that stale file if the ceiling was lost, and take writes that the new one never sees. With one name it refuses by the format's number, and one rename commits a disk.
+- **The new file keeps the name `points.log`.** At first it was `writes.log`, to leave the old file where it was. But an old release would then start on that stale file if the ceiling was lost, and take writes that the new one never sees. With one name it refuses by the format's number, and one rename commits a disk.
 - **Gateways go first,** so the old release cannot drive a half-migrated line. Its copies could still save, so a minority that was migrated is migrated again if the others have more.
 - **Once any copy has joined a view, or a majority holds another first state, an old disk is only marked as old.** That is a backup put back later.
 
@@ -61,5 +61,5 @@ Each old release's own program ran a generated line of 50,000 points under six w
 | f9d109e | 3, one 2 s behind | 3,237 | 10 | 0 |
 | a8ef3ef6 | 5, one an image | 4,556 | 12 | 0 |
 
-Reading and merging took 0.06 to 0.13 s. Every node of the old release then refused its directory. A lock-out held, and a dose was a repeat.
+Reading and merging took 0.06 to 0.13 s, and a whole plant of 60 new lines 9 to 12 s on a busy machine. Every node of the old release then refused its directory. A lock-out held, and a dose was a repeat.
 Nineteen loops were found in manual afterwards, which looked like a fault. A plain restart of the old release does the same, since the simulated process starts afresh.

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use baton_admin::init::is_split;
 use baton_admin::manifest::{Manifest, ProcessId};
+use baton_api::AdapterKind;
 use baton_files::layout::PlantDir;
 use baton_migrate::{Plan, Step, Summary, Verdict, load_line};
 use baton_model::{Line, NodeId};
@@ -79,6 +80,12 @@ impl Migrate {
     fn plan(&self, manifest: &Manifest, name: &str) -> Result<Plan> {
         let dir = PlantDir::new(&self.dir).line(name);
         let line = load_line(&dir)?;
+        let has_adapters = manifest.adapters().any(|it| it.line == name);
+        if AdapterKind::all_of(&line).next().is_some() && !has_adapters {
+            print::warning(format!(
+                "OPC UA and MQTT are programs of their own now; once {name} is migrated, run `baton adapters`"
+            ));
+        }
         let nodes = || line.roster().node_ids();
         let data = nodes().map(|node| Ok((node, self.data(manifest, &line, node)?)));
         let data = data.collect::<Result<BTreeMap<_, _>>>()?;

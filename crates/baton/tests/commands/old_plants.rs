@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use baton_wire::PublicKeys;
 
-use crate::harness::{Plant, Site, copy_tree};
+use crate::harness::{Plant, Site, block_on, copy_tree, eventually};
 
 const LINE: &str = "plant/lines/bar";
 const TRIPPED: f64 = 5.0;
@@ -70,9 +70,8 @@ fn a_plant_of_each_earlier_release_runs_once_it_is_migrated_and_takes_its_old_ba
 #[test]
 fn a_lock_out_outlasts_the_migration_and_a_survivors_start_starts_nothing() {
     let Plant { site, .. } = &migrated("format-3-with-orders");
-    crate::harness::eventually(|| {
-        (site.value("T-M2.CMD") == 0.0).then_some(()).ok_or("it runs".into())
-    });
+    eventually(|| (site.value("T-M2.CMD") == 0.0).then_some(()).ok_or("it runs".into()));
+    eventually(|| site.value("T-M2.STATE").as_f64().ok_or("computed values".into()));
     assert_eq!(
         ["T-M1.TRIP", "T-M1.STATE", "T-M2.STATE"].map(|name| site.value(name)),
         [1.0, TRIPPED, TRIPPED]
@@ -116,7 +115,12 @@ fn a_backup_from_before_the_migration_is_set_aside_while_the_rest_of_the_line_ru
     site.ok("upgrade migrate plant --yes");
     plant.restart(&["a"]);
     site.wait_for_health("healthy");
-    assert_eq!(site.json("get T-UNSAVED --copy a")["points"]["T-UNSAVED"]["value"], 45.0);
+    assert_eq!(
+        block_on(plant.client("a").read(&["T-UNSAVED"])).unwrap().points["T-UNSAVED"]
+            .value
+            .unwrap(),
+        45.0
+    );
 }
 
 #[test]
@@ -147,4 +151,21 @@ fn an_old_plant_keeps_its_disks_through_a_rotation() {
     plant.restart(&NODES);
     plant.site.wait_for_health("healthy");
     assert_is_whole(&plant.site);
+}
+
+#[test]
+fn a_line_that_had_lost_most_disks_waits_for_a_reseed_and_then_has_what_the_last_one_held() {
+    let site = Site::new();
+    old_plant(&site, "format-6");
+    for copy in ["b", "c"] {
+        fs::remove_file(site.path(&format!("{LINE}/{copy}/data/points.log"))).unwrap();
+    }
+    assert!(site.ok("upgrade migrate plant --yes").contains("--reseed"));
+    let Plant { site, .. } = &Plant::run_until(site, r#""health":"#);
+    eventually(|| {
+        site.status().to_string().contains("--reseed").then_some(()).ok_or("a plea".into())
+    });
+    site.ok("arbiter grant --survivor a --reseed --yes");
+    site.wait_for_health("healthy");
+    assert_is_whole(site);
 }
