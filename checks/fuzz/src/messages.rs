@@ -37,7 +37,7 @@ enum Scene {
     LargeScansLost,
     GatewayWithoutItsLog,
     LastHolderUnheard,
-    /// A copy has lost so many values that they come as an outline and its slices.
+    /// A copy has lost so many values that their snapshot comes in pieces.
     CopyFetching,
     MotorStarted,
 }
@@ -48,8 +48,8 @@ impl Scene {
         match self {
             Self::GatewayWithoutItsLog => Some("Refill"),
             Self::LastHolderUnheard => Some("Ok(Packet"),
-            Self::CopyFetching => Some("WantSlices"),
-            Self::MotorStarted => Some("Look"),
+            Self::CopyFetching => Some("[Packet"),
+            Self::MotorStarted => Some("Order"),
             _ => None,
         }
     }
@@ -264,7 +264,7 @@ fn stage(scene: Scene) -> World {
             world.inject(Fault::Cut(Links { from, to, only: None }));
         }
         Scene::MotorStarted => {
-            // With the reset and the stop, both the query and its answer tell of halts.
+            // The start is then judged against a halt.
             let (command, trip) = (world.point("T1-M.CMD"), world.point("T1-M.TRIP"));
             world.write_values(HOLDER, &[(command, 0.0)]);
             world.run_for(ms(300));
