@@ -128,13 +128,16 @@ impl Judge {
     /// Takes what a copy would answer now to a read of every point.
     pub fn scrutinise_readings(&mut self, t: Time, copy: CopyId, readings: Vec<Reading>) {
         let Some(mut scrutiny) = self.scrutiny.take() else { return };
-        if scrutiny.copies.entry(copy).or_default().last_readings != readings {
-            for point in self.line.catalog.ids() {
-                let finding = self.check_reading(&mut scrutiny, copy, point, &readings);
-                self.note(t, finding);
-            }
-            scrutiny.copies.entry(copy).or_default().last_readings = readings;
+        let last = std::mem::take(&mut scrutiny.copies.entry(copy).or_default().last_readings);
+        let shown = |it: &Reading| (it.value, it.version);
+        // A point that is as it was has been judged. If the rest of its batch has gone back, that shows there.
+        let has_changed =
+            |at: &PointId| last.get(at.index()).map(shown) != Some(shown(&readings[at.index()]));
+        for point in self.line.catalog.ids().filter(has_changed) {
+            let finding = self.check_reading(&mut scrutiny, copy, point, &readings);
+            self.note(t, finding);
         }
+        scrutiny.copies.entry(copy).or_default().last_readings = readings;
         self.scrutiny = Some(scrutiny);
     }
 

@@ -121,6 +121,8 @@ impl Progress {
         };
         let before = (self.member.replace(boot), self.held, self.synced);
         (self.is_barred, self.heard_at) = (false, node.now());
+        // The view may have opened while it fetched the log.
+        self.needs_reminder |= before.0.is_none() && node.peers.news(self.copy).open < node.open;
         self.held = self.held.max(held.min(node.history.tip().index()));
         self.sent = self.sent.max(self.held);
         let arrived = node.history.after(before.1).take((self.held - before.1) as usize);

@@ -19,6 +19,8 @@ const ELECTION_ROUND_TRIPS: u32 = 25;
 pub(super) struct Start {
     has_begun: bool,
     has_said_held_up: bool,
+    /// When our disk first had an open view.
+    joined_at: Option<LocalTime>,
     /// A provisional view may rest on our disk, so we then wait until every copy has joined.
     was_disk_old: bool,
     pub would_guess: bool,
@@ -86,6 +88,7 @@ impl Start {
 
     /// Our disk has an open view. Returns whether our standing has risen.
     pub fn rise(&mut self, cx: &mut Context, view: View) -> bool {
+        self.joined_at.get_or_insert(cx.now.local);
         let Some(basis) = self.basis(cx, view) else { return false };
         let standing =
             if basis == Basis::BareMajority { Standing::Provisional } else { Standing::Serving };
@@ -107,7 +110,10 @@ impl Start {
             Some(Basis::ColdStart)
         } else {
             let has_waited = cx.uptime() >= cx.line.timing.lease;
-            (has_waited && !self.was_disk_old && absent(cx).next().is_some())
+            // One that is there may be unable to join, as with a full disk.
+            let is_overdue =
+                self.joined_at.is_some_and(|at| cx.now.local - at >= cx.line.timing.lease / 3);
+            (has_waited && !self.was_disk_old && (is_overdue || absent(cx).next().is_some()))
                 .then_some(Basis::BareMajority)
         }
     }

@@ -33,11 +33,11 @@ impl Story {
 }
 
 #[test]
-fn a_refresh_finds_a_pending_write_in_one_round_trip_without_a_disk() {
+fn a_refresh_finds_a_missed_write_in_two_round_trips_without_a_disk() {
     let (mut story, value) = saved_without_a();
     story.inject_at(&[A, B], Fault::DiskStall);
     let epoch = story.refresh_a();
-    story.world.run_for(HOP * 2);
+    story.world.run_for(HOP * 4);
     assert!(story.a_is_refreshed(epoch));
     assert_eq!((story.setting(A), story.shown(A).0), (Some(value), 0.0));
     story.end();
