@@ -184,26 +184,12 @@ impl Operation {
     /// The registers that it names by number.
     pub fn registers(&self) -> Box<dyn Iterator<Item = Register> + '_> {
         match self {
-            Self::Write { values, conditions } => {
+            Self::Write { values, conditions } | Self::Order { values, conditions, .. } => {
                 Box::new(values.iter().map(|it| it.0).chain(conditions.iter().map(|it| it.0)))
             }
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
 
-            Self::Order { values, conditions, terms } => {
-                let named =
-                    terms.orders.iter().chain(terms.dates.keys()).chain(&terms.voids).copied();
-                Box::new(
-                    named
-                        .chain(values.iter().map(|it| it.0))
-                        .chain(conditions.iter().map(|it| it.0)),
-                )
-            }
-            Self::Reply(reply) => Box::new(
-                reply
-                    .values
-                    .iter()
-                    .flat_map(|it| it.voids.iter().map(|it| it.0).chain([it.register])),
-            ),
+            Self::Reply(reply) => Box::new(reply.values.iter().map(|it| it.register)),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
             Self::Merge(_) | Self::Declare(_) | Self::Report(..) | Self::Refill(_) => {

@@ -198,3 +198,32 @@ fn an_order_for_a_gateway_that_is_not_heard_is_refused_and_a_stop_is_saved() {
         assert!(plant.site.output(&format!("set {write}")).status.success(), "{write}");
     }
 }
+
+#[test]
+fn a_stop_that_no_majority_can_save_is_carried_out_at_any_copy_and_saved_later() {
+    let plant = Plant::start("");
+    let line = line_of(&plant);
+    let is_ours =
+        |it: &&baton_model::Motor| line.actuators[it.actuator.index()].gateway.index() == 0;
+    let name = |id| line.catalog.point(id).name;
+    let runs = |it: &baton_model::Motor| {
+        let last = positions(&plant, &line.actuators[it.actuator.index()].name).pop().unwrap();
+        (last >= 50.0) != it.fails_open
+    };
+    let motors = Vec::from_iter(line.motors.iter().filter(is_ours).filter(|it| runs(it)).take(2));
+    assert_eq!(motors.len(), 2);
+    plant.kill(&["a", "c"]);
+    plant.restart(&["c"]);
+    plant.wait_for_command("g1", "b");
+    for (motor, copy) in motors.iter().zip(["b", "c"]) {
+        let said =
+            plant.site.output(&format!("set {}=0 --copy {copy}", name(motor.command))).stderr;
+        let said = String::from_utf8_lossy(&said);
+        assert!(
+            said.contains("carried out, but is not saved") && !runs(motor),
+            "at {copy}: {said}"
+        );
+    }
+    plant.restart(&["a"]);
+    motors.iter().for_each(|motor| wait_for(&plant, &[(name(motor.command), 0.0)]));
+}

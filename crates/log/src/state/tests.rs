@@ -3,6 +3,8 @@ use baton_model::{BootId, CopyId, LocalTime, Stamp};
 use super::*;
 use crate::history::History;
 
+mod orders;
+
 const X: Register = Register(0);
 const Y: Register = Register(1);
 
