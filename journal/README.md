@@ -76,7 +76,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Holding an unstable reactor](decisions/holding-an-unstable-reactor.md): an outer loop owns its inner one, and after the safe state its setpoint ramps from the measurement. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): how a successor takes up a loop.*
 - [State travels with the command](decisions/state-travels-with-the-command.md): control is a pure step, and the gateway commits its memory together with its outputs. *Current.*
 - [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
-- [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Current.*
+- [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *The deadline is current; the rest is replaced by the next.*
+- [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Current.*
 - [Tags are the stable ids](decisions/tags-are-the-stable-ids.md): other ids are positions in one revision, joined by a table, and only nodes keep a number. *Built; no node uses it yet.*

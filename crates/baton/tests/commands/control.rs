@@ -216,9 +216,9 @@ fn a_stop_that_no_majority_can_save_is_carried_out_at_any_copy_and_saved_later()
     plant.restart(&["c"]);
     plant.wait_for_command("g1", "b");
     for (motor, copy) in motors.iter().zip(["b", "c"]) {
-        let said =
-            plant.site.output(&format!("set {}=0 --copy {copy}", name(motor.command))).stderr;
-        let said = String::from_utf8_lossy(&said);
+        let said = block_on(plant.client(copy).write(&[(name(motor.command), 0.0)]))
+            .unwrap_err()
+            .to_string();
         assert!(
             said.contains("carried out, but is not saved") && !runs(motor),
             "at {copy}: {said}"

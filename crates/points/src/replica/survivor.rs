@@ -145,7 +145,12 @@ impl Survivor {
         let unsaved = Vec::from_iter(self.unsaved(cx).filter_map(stands));
         self.overlay = latest(uncommitted.into_iter().chain(inherited).chain(unsaved));
 
-        let through = cx.log.status().tip.into();
+        // What a merge writes is known only once it is committed, so control's position must not pass one before that.
+        let known = cx
+            .log
+            .uncommitted()
+            .take_while(|it| !matches!(it.1.operation, baton_log::Operation::Merge(_)));
+        let through = known.last().map_or(cx.log.status().committed, |it| it.0).into();
         let is_told =
             self.term.told.as_ref().is_some_and(|it| (it.0, &it.1) == (through, &self.overlay));
         if cx.is_surviving() && !is_told {
