@@ -25,6 +25,7 @@ each made up for a part of that, in 1,700 lines, and six known issues remained.
 **Positions on values, in place of chains.** Each value that crosses gateways was to carry the least position that it was computed from, and a start was to wait until its inputs reached its own.
 On paper that fails twice. The position must travel the whole chain after *every* order, even through blocks that nothing has touched: at about 150 ms a crossing, the last motor of an idle row of 30 waits 4.5 s of its 5.
 And in a circle it never arrives, so the old test of rest would have stayed beside it. So only that test is kept. It now holds back the motor, inside control, and no write.
+At first it skipped the blocks that run before the motor in its own step. A congested story showed why it must not: such a block may find the other gateway's value too old to use.
 
 **"A block takes no order until its section has met the report of its trip."** A holder that cannot reach the log would then void a reset that truly came after the trip
 (`a_trip_that_is_saved_late_does_not_stop_the_motor_that_was_restarted_since`). Orders carry their gateway's stamp for their deadline anyway, so control compares that with the time of its trip.

@@ -178,19 +178,23 @@ impl Chains {
             return;
         }
         let blocks = &self.links.blocks;
-        let present = || awaited.iter().filter(|&at| !self.is_gone(now, blocks[at].gateway));
-        if !present().all(|at| self.has_taken_writes(at, wait)) {
+        let is_present = |&at: &usize| !self.is_gone(now, blocks[at].gateway);
+        if !awaited.iter().filter(is_present).all(|at| self.has_taken_writes(at, wait)) {
             (wait.rounds, wait.has_settled) = (None, false);
             return;
         }
+        // Even a block that runs just before it may find another gateway's value too old to take.
+        let mut chain = blocks[wait.block].upstream.clone();
+        chain.join(awaited);
+        let present = || chain.iter().filter(is_present);
         let (rounds, since) = wait.rounds.get_or_insert((0, now));
         if present().all(|at| self.progress[blocks[at].gateway.index()].stepped_at > *since) {
             (*rounds, *since) = (*rounds + 1, now);
         }
         let lagging = present().filter(|&at| blocks[at].links.iter().any(|it| it.lags));
         let restless = self.restless.get_or_init(|| self.find_restless(now, tasks));
-        wait.has_settled = !awaited.meets(&restless.undecided)
-            && (!awaited.meets(&restless.behind) || *rounds >= lagging.count());
+        wait.has_settled = !chain.meets(&restless.undecided)
+            && (!chain.meets(&restless.behind) || *rounds >= lagging.count());
     }
 
     fn has_taken_writes(&self, at: usize, wait: &Wait) -> bool {
