@@ -50,6 +50,8 @@ The gateway's stamps were tried as that second witness, and refused a copy that 
 | Send it once, with a date | Both dates are lower bounds, so a delayed one could stop a later start |
 | **The holder gives a stamp, which the copy echoes while its client waits** | Chosen. The stamp lapses at any client's write of those points |
 
+At first a new stamp was echoed at once, to every copy. Two copies that both thought they held the line then fed a storm without end, in 5 simulated seeds of about 1,200. A stamp now goes only with the next repeat, to the copy that gave it.
+
 The answer stays 503, with words of its own: a program that takes any 2xx for "saved" stays right.
 
 ## An acknowledgement, when everything is lost

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::{Offer, Section};
-use baton_model::{CopyId, GatewayId, Line, LocalTime, PointId, Stamp, Writer, Writes};
+use baton_model::{CopyId, GatewayId, Line, LocalTime, PointId, Roster, Stamp, Writer, Writes};
 use baton_points::Halt;
 
 use super::lineage::Named;
 use super::task::Task;
-use crate::HaltAnswer;
+use crate::{HaltAnswer, Message};
 
 /// A halt is asked for again after so long.
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
@@ -24,34 +24,42 @@ const KEPT_FOR: Duration = Duration::from_secs(2);
 /// The side of the copy whose clients wait.
 #[derive(Debug, Default)]
 pub(super) struct Asking {
-    /// Each with the holder's last stamp.
-    open: Vec<(Halt, Option<Stamp>)>,
+    open: Vec<Halt>,
+    /// By a halt's id and a copy, that copy's last stamp. For a while, two copies may think that they hold the line.
+    stamps: Vec<((Stamp, CopyId), Stamp)>,
     due: LocalTime,
 }
 
 impl Asking {
     /// These are now all whose clients wait.
-    pub fn replace(&mut self, now: LocalTime, halts: Vec<Halt>) {
-        let stamp_of = |id| self.open.iter().find(|it| it.0.id == id)?.1;
-        let stamps = Vec::from_iter(halts.iter().map(|halt| stamp_of(halt.id)));
-        *self = Self { open: halts.into_iter().zip(stamps).collect(), due: now };
+    pub fn replace(&mut self, halts: Vec<Halt>) {
+        self.stamps.retain(|&((id, _), _)| halts.iter().any(|it| it.id == id));
+        self.open = halts;
     }
 
-    pub fn echo(&mut self, now: LocalTime, id: Stamp, stamp: Stamp) {
-        if let Some((_, known)) = self.open.iter_mut().find(|it| it.0.id == id)
-            && known.replace(stamp) != Some(stamp)
-        {
-            self.due = now;
+    /// The stamp goes with the next repeat. So no answer draws a message, and no two holders can start a storm.
+    pub fn note_stamp(&mut self, id: Stamp, from: CopyId, stamp: Stamp) {
+        self.stamps.retain(|it| it.0 != (id, from));
+        if self.open.iter().any(|it| it.id == id) {
+            self.stamps.push(((id, from), stamp));
         }
     }
 
-    /// What to ask of every copy now. Only the holder answers.
-    pub fn poll(&mut self, now: LocalTime) -> Vec<(Halt, Option<Stamp>)> {
-        if now < self.due {
+    /// What to ask of each copy now. Only the holder answers.
+    pub fn poll(&mut self, now: LocalTime, roster: Roster) -> Vec<(CopyId, Message)> {
+        if self.deadline().is_none_or(|due| now < due) {
             return Vec::new();
         }
         self.due = now + REPEAT_AFTER;
-        self.open.clone()
+        let ask = |(copy, halt): (CopyId, &Halt)| {
+            let echo = self.stamps.iter().find(|it| it.0 == (halt.id, copy));
+            (copy, Message::Halt(halt.clone(), echo.map(|it| it.1)))
+        };
+        roster
+            .copy_ids()
+            .flat_map(|copy| self.open.iter().map(move |it| (copy, it)))
+            .map(ask)
+            .collect()
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {

@@ -228,8 +228,8 @@ impl Driver {
             (NodeId::Copy(copy), Message::Halt(halt, echo)) => {
                 self.handle_halt(now, copy, halt, echo)
             }
-            (NodeId::Copy(_), Message::Halted(id, answer)) => match answer {
-                HaltAnswer::Echo(stamp) => self.asking.echo(now.local, id, stamp),
+            (NodeId::Copy(copy), Message::Halted(id, answer)) => match answer {
+                HaltAnswer::Echo(stamp) => self.asking.note_stamp(id, copy, stamp),
                 HaltAnswer::Done => self.request(Request::Halted(id)),
             },
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
@@ -276,7 +276,7 @@ impl Driver {
                 self.note_writes(&writes);
             }
             Notice::Rejoined => self.tasks.iter_mut().for_each(|task| task.settings.rejoin()),
-            Notice::Halts(halts) => self.asking.replace(now.local, halts),
+            Notice::Halts(halts) => self.asking.replace(halts),
             Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
                 self.journal.iter_mut().for_each(Journal::resume);
                 self.currency.note_refreshed(now.local, epoch);
@@ -370,10 +370,8 @@ impl Driver {
 
     fn ask_for_halts(&mut self, now: Now) {
         self.taking.expire(now.local);
-        for (halt, echo) in self.asking.poll(now.local) {
-            for copy in self.line.roster().copy_ids() {
-                self.tell_copy(now, copy, Message::Halt(halt.clone(), echo));
-            }
+        for (copy, message) in self.asking.poll(now.local, self.line.roster()) {
+            self.tell_copy(now, copy, message);
         }
     }
 

@@ -416,7 +416,8 @@ fn a_start_is_carried_out_if_the_round_trips_of_its_chain_are_under_400_ms() {
 fn a_start_waits_for_a_block_beside_it_whose_reading_from_another_gateway_is_too_old() {
     const LINE: Amendments = &[CHAINED[0], CHAINED[1], ("['N.STATE = 0']", "['T2-N.STATE = 0']")];
     let ran = after_a_command(LINE, ("T2-N.CMD", 1.0), |story, at| {
-        story.inject(Fault::Delay(Links { from: vec![G2], to: vec![A, B, C], only: None }, ms(420)));
+        story
+            .inject(Fault::Delay(Links { from: vec![G2], to: vec![A, B, C], only: None }, ms(420)));
         story.save_at(B, &[("T2-N.CMD", 0.0)]);
         story.save_at(at, &[("T1-M.CMD", 1.0)]);
         story.ever_runs(G1, 6_000)
