@@ -22,6 +22,8 @@ pub mod lineage;
 pub mod log;
 pub mod order;
 pub mod outlines;
+pub mod pair;
+pub mod partners;
 pub mod points;
 pub mod reseed;
 pub mod rollback;

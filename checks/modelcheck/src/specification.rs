@@ -79,6 +79,8 @@ pub enum Guarantee {
     UpsetIsNeverUndone,
     /// G10: no step is committed whose scan is too old.
     NoOldInput,
+    /// The two gateways of a pair never both have a command's write on its way.
+    OneWriter,
 }
 
 /// Watches one step for broken guarantees and for milestones.
