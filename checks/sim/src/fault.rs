@@ -45,6 +45,8 @@ pub enum Fault {
     PowerCut(NodeId),
     /// The copy is asked to stop, and does once it has given the line away.
     Terminate(CopyId),
+    /// The paired gateway is asked to stop, and does once its partner has taken over.
+    Relieve(GatewayId),
     /// One of the node's threads stands still wherever it is, or both do.
     Stall(NodeId, Option<Plane>),
     /// The host sleeps, and one of its two clocks with it.
@@ -91,7 +93,7 @@ impl Fault {
     pub(crate) fn victim(&self) -> Option<NodeId> {
         match *self {
             Self::Terminate(copy) => Some(copy.into()),
-            Self::DeviceLost(gateway, _) => Some(gateway.into()),
+            Self::DeviceLost(gateway, _) | Self::Relieve(gateway) => Some(gateway.into()),
             Self::Kill(node)
             | Self::PowerCut(node)
             | Self::Stall(node, _)
@@ -116,6 +118,7 @@ impl Fault {
         let name = |node: &NodeId| Name::new(line.name_of(*node));
         let stalled_points = |node| FaultKind::Points(FaultKind::Stalled(name(node)).into());
         match self {
+            Self::Relieve(gateway) => FaultKind::Down(name(&(*gateway).into())),
             Self::Terminate(copy) => FaultKind::Handover(name(&(*copy).into())),
             Self::Stall(node, None | Some(Plane::Lease))
             | Self::Suspend(node)

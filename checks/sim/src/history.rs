@@ -9,6 +9,10 @@ use baton_model::{CopyId, GatewayId};
 /// All that the nodes have told of, in order.
 #[derive(Debug, Default)]
 pub struct History {
+    /// When a pair's devices were both given a command, and by which gateway.
+    pub heartbeats: Vec<(Time, GatewayId)>,
+    /// Each change of an output behind a pair: its section, its position and its value.
+    pub moves: Vec<(Time, GatewayId, usize, f32)>,
     /// The gateways' logs.
     pub log: Vec<(Time, GatewayId, Record)>,
     /// What the copies reported of elections and leases.

@@ -48,6 +48,9 @@ pub struct Setup {
     pub copies: u8,
     /// How many gateways.
     pub gateways: u8,
+    /// Whether each has a partner. Those come after them all. Copy `a` is then the home, `b` shares a machine with
+    /// the gateways, and `c` with their partners.
+    pub is_paired: bool,
     /// Whether every node is on a second network too.
     pub has_two_networks: bool,
     /// How a successor ends the old lease.
@@ -93,6 +96,7 @@ impl Default for Setup {
         Self {
             copies: 3,
             gateways: 2,
+            is_paired: false,
             has_two_networks: false,
             takeover: Takeover::Fence,
             restart: Restart::default(),
@@ -182,7 +186,9 @@ impl Setup {
             "#
         );
         let copies = ('a'..).take(self.copies.into()).map(|name| ("copy", name.to_string()));
-        let nodes = copies.chain(names.into_iter().map(|name| ("gateway", name)));
+        let partners = names.iter().filter(|_| self.is_paired).map(|name| format!("{name}b"));
+        let nodes =
+            copies.chain(names.iter().cloned().chain(partners).map(|name| ("gateway", name)));
         for ((kind, name), host) in nodes.zip(1..) {
             writeln!(text, "[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'")
                 .expect("a string takes any text");
@@ -192,8 +198,11 @@ impl Setup {
             text = text.replacen(old, new, 1);
         }
         let sources = [("tank.st".into(), self.program.into())].into();
-        let line = Line::parse_with("simulated line", &text, &sources)
+        let mut line = Line::parse_with("simulated line", &text, &sources)
             .unwrap_or_else(|error| panic!("{error}"));
+        if self.is_paired {
+            pair_up(&mut line);
+        }
         let Self { takeover, restart, catch_up_rate, display_rate, .. } = *self;
         Line { takeover, restart, catch_up_rate, display_rate, ..line }
     }
@@ -215,5 +224,14 @@ impl Setup {
             valve_output: point("FIC.OUT"),
             pump: ActuatorId(line.gateways[gateway.index()].actuators.start + PUMP as u16),
         }
+    }
+}
+
+/// A file may pair only gateways that have real devices.
+fn pair_up(line: &mut Line) {
+    let sections = line.gateways.len() / 2;
+    for (at, gateway) in line.gateways.iter_mut().enumerate() {
+        gateway.partner_of = at.checked_sub(sections).map(|first| GatewayId(first as u8));
+        gateway.host.clone_from(&line.copies[1 + at / sections].host);
     }
 }

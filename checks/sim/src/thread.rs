@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_audit::Time;
 use baton_lease::{Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
-use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
+use baton_model::{Clock, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, PointId, Stamp};
 use baton_points::{
     Effect, Heard, KnownPositions, Notice, Publisher, Replica, Request, Scanned, Ticket,
 };
@@ -31,6 +31,7 @@ pub(crate) enum Input {
     PointsSaved(io::Result<()>),
     HandOver(Option<CopyId>),
     Leave,
+    AskToYield(GatewayId),
     Token(Token),
     Write(CallId, Vec<(PointId, f64)>, Vec<Option<Stamp>>),
     HangUp(CallId),
@@ -94,7 +95,9 @@ impl Thread {
         let now = self.clock.advance(readings);
         self.stepped = (t, now);
         if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
-            gateway.handle_settled(now, field.devices.is_settled());
+            field.devices.reach(now.local).into_iter().for_each(|it| gateway.handle_reach(now, it));
+            let is_settled = field.devices.is_settled() && !field.devices.is_busy(now.local);
+            gateway.handle_settled(now, is_settled);
             gateway.handle_moves(now, |position| Some(field.devices.last_moves[position]));
         }
         for input in self.unread.drain(..).chain(self.inbox.drain(..)) {
@@ -144,6 +147,7 @@ impl Machine {
             (Self::Gateway { gateway, .. }, Input::Lease(from, message)) => {
                 gateway.handle_message(now, from, message);
             }
+            (Self::Gateway { gateway, .. }, Input::Leave) => gateway.leave(now),
             (Self::Gateway { gateway, .. }, Input::EpochSaved(fence)) => {
                 gateway.handle_fence_saved(fence);
             }
@@ -182,11 +186,16 @@ impl Machine {
                     inputs.oldest = Some(now.local - field.sensors.lag);
                     findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
                     gateway.handle_scan(now, t - Time(0), inputs);
-                    Scanned { changed, needs_room: gateway.needs_room() }
+                    Scanned {
+                        changed,
+                        needs_room: gateway.needs_room(),
+                        is_hidden: !gateway.shows_sensors(now),
+                    }
                 });
                 gateway.handle_timeout(now);
                 outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));
                 outbox.extend(changed.map(Output::Readings));
+                outbox.extend(gateway.may_stop(now).then_some(Output::Exit));
             }
             Self::Replica { replica, tickets } => {
                 if replica.deadline() <= now.local {
@@ -213,6 +222,7 @@ fn feed_driver(driver: &mut Driver, now: Now, input: Input) -> Option<Output> {
         Input::EpochSaved(ceiling) => driver.handle_ceiling_saved(now, ceiling),
         // The order may come at a time when there is nothing to hand over.
         Input::HandOver(to) => driver.elector_mut().hand_over(now, to).unwrap_or_default(),
+        Input::AskToYield(writer) => driver.elector_mut().ask_to_yield(writer),
         // The gateway may have restarted meanwhile.
         Input::Token(token) => {
             return driver.elector_mut().handle_token(now, token).err().map(Output::TokenRefused);

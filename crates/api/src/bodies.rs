@@ -131,6 +131,9 @@ pub struct Neighbour {
     /// Whether it is a gateway whose disk hangs, or takes no writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disk_fails: bool,
+    /// Whether it is a gateway whose partner writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spare: bool,
     /// A gateway's devices that are `silent` or `slow`, or `refuses_writes`, `refuses_reads`, `refuses_read_back` or `misses_commands`, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]
@@ -431,6 +434,15 @@ pub enum ActionState {
 pub struct HandoverRequest {
     /// The copy that is to drive.
     #[schema(example = "b")]
+    pub to: String,
+}
+
+/// A planned switch of a pair of gateways.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SwitchRequest {
+    /// The gateway that is to write.
+    #[schema(example = "g1b")]
     pub to: String,
 }
 

@@ -1,6 +1,7 @@
 //! The blocks that one gateway's scans run, as one function from state to state.
 
 mod likeness;
+mod relief;
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -11,6 +12,7 @@ use baton_model::{
     Timing, Writer,
 };
 
+use self::relief::Relief;
 use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
 use crate::blocks::Block;
@@ -59,6 +61,8 @@ pub struct Section {
     pub(crate) other_alarms: AlarmQueue,
     /// See [`Scan::orders`].
     orders: Box<[Cell<Millis>]>,
+    /// Present if its gateway has a partner.
+    relief: Option<Relief>,
 }
 
 /// What a state holds that belongs to no block.
@@ -106,6 +110,7 @@ impl Section {
             lost_at: layout.cell(),
             confirmed_at: layout.cell(),
         };
+        let relief = line.partner(gateway).map(|_| Relief::new(layout));
         let blocks = Block::all(layout, &line.schedule());
         let alarms = line.alarms.iter().zip(0..).zip(line.watched_alarms());
         let others =
@@ -113,6 +118,7 @@ impl Section {
         let others = others.map(|((config, at), _)| AlarmBlock::new(layout, at, config)).collect();
         Self {
             timing: line.timing,
+            relief,
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             header,
             blocks,
@@ -327,6 +333,7 @@ impl Section {
         let elapsed = match is_same_life {
             _ if is_start => self.timing.cycle,
             true => cycles(sample.number.saturating_sub(before.get(*number))),
+            false if self.relief.is_some() => Relief::elapsed(step.downtime, &self.timing),
             false => cycles(sample.number).max(step.downtime),
         };
         let now = before.get(*clock).max(CLOCK_START).saturating_add(elapsed.as_millis() as u64);
@@ -334,6 +341,9 @@ impl Section {
         state.set(*clock, now);
         if is_start && !sample.is_new {
             state.set(self.header.lost_at, now);
+        }
+        if let Some(relief) = self.relief.as_ref().filter(|_| !is_same_life) {
+            relief.note(&mut state, self.scanned(before), before.get(*clock));
         }
         state.set(*number, sample.number);
         state.set(*life, sample.taken.boot().0);
@@ -428,7 +438,10 @@ impl Section {
             let author = if held.value == value { author } else { held.author };
             return slot.set(&mut scan.next.state, Held { author, serial, ..held });
         }
-        let age = setting.issued().and_then(|issued| issued.age_at(scan.step.sample.taken));
+        let age = setting.issued().and_then(|issued| match &self.relief {
+            Some(relief) => relief.age_of(scan, issued),
+            None => issued.age_at(scan.step.sample.taken),
+        });
         let age = age.filter(|&age| age < self.timing.action_deadline);
         let issued = age.map(|age| scan.now.saturating_sub(age.as_millis() as Millis));
         let turn = (setting.position, setting.serial);

@@ -52,11 +52,11 @@ pub fn run_gateway(options: NodeOptions) -> Result<()> {
         let stop = stop_signal()?;
         let (node, manager) = (Node::load(&options)?, Manager::find()?);
         let heartbeat = node.heartbeat.clone();
-        let point_thread = gateway::start(node, &options)?;
+        let (point_thread, leaving) = gateway::start(node, &options)?;
         tokio::select! {
             result = tokio::spawn(point_thread.run()) => result?,
             Err(error) = manager.keep_told(&heartbeat, || "running".into()) => Err(error),
-            () = async { stop.await; manager.tell_of_stopping() } => Ok(()),
+            () = async { stop.await; manager.tell_of_stopping(); leaving.leave().await } => Ok(()),
         }
     })
 }

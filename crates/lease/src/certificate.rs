@@ -85,7 +85,8 @@ impl Statement for Lease {
 }
 
 impl Lease {
-    pub(crate) fn quote_of(&self, gateway: GatewayId) -> Option<&Quote> {
+    /// What it quotes of a gateway.
+    pub fn quote_of(&self, gateway: GatewayId) -> Option<&Quote> {
         self.quotes.iter().find(|quote| quote.gateway == gateway)
     }
 

@@ -6,6 +6,10 @@ use crate::{Cause, Message, TokenError};
 
 /// Something to be done, in order.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most effects are messages, and none is kept for long"
+)]
 pub enum Effect {
     /// Send a message, or lose it.
     Send(NodeId, Message),

@@ -18,6 +18,8 @@ impl Message {
             | Self::Pong(_)
             | Self::Witness(_)
             | Self::LongProbe(..)
+            | Self::AtHome
+            | Self::Yield
             | Self::LongEcho(..) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|it| roster.could_draw(it)),
             Self::AskFloor(question) => {
@@ -53,6 +55,11 @@ impl Message {
             Self::Promise { epoch, rival, leased, .. } => {
                 roster.could_draw(*epoch) && rival.max(leased) <= epoch
             }
+            Self::PairedPromise { epoch, rival, leased, quotes, .. } => {
+                roster.could_draw(*epoch)
+                    && rival.max(leased) <= epoch
+                    && quotes.iter().all(|it| has(roster, it.gateway))
+            }
             Self::Vote { epoch, remainders, .. } => {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
             }
@@ -78,6 +85,8 @@ impl Message {
             | Self::Pong(_)
             | Self::Witness(_)
             | Self::LongProbe(..)
+            | Self::AtHome
+            | Self::Yield
             | Self::LongEcho(..) => Epoch::NONE,
             Self::AskFloor(_) => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
@@ -95,6 +104,7 @@ impl Message {
             | Self::Doubt(epoch)
             | Self::WouldCosign(epoch)
             | Self::Promise { epoch, .. }
+            | Self::PairedPromise { epoch, .. }
             | Self::Vote { epoch, .. }
             | Self::Outranked(epoch)
             | Self::ClaimAbove(epoch)

@@ -30,6 +30,7 @@ mod grants;
 mod lives;
 mod message;
 mod outbox;
+mod pair;
 mod recall;
 #[cfg(test)]
 mod tests;
@@ -41,4 +42,5 @@ pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;
 pub use message::{Complaint, Message, Report, Start};
+pub use pair::{Obeyed, PairReport, StateId, Turn};
 pub use token::{NewestWrite, Petition, Tally, Terms, Token, TokenError};

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
+use baton_model::{BootId, Copies, Epoch, GatewayId, Gateways, Stamp};
 use baton_wire::{Heartbeat, Padding};
 use serde::{Deserialize, Serialize};
 
 use crate::figures;
 use crate::floor::{FloorAnswer, FloorQuestion};
 use crate::grants::{Release, Remainder};
-use crate::{Certificate, Lease, Quote, Signature, Tenure, Token, TokenError};
+use crate::{Certificate, Lease, PairReport, Quote, Signature, Tenure, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,8 +75,8 @@ pub enum Message {
     /// The gateway will not co-sign for the token of this epoch.
     TokenRefused { epoch: Epoch, why: TokenError },
 
-    /// A copy is asked to replace this epoch, perhaps only `if_in_touch` with the saved points.
-    Invite { epoch: Epoch, if_in_touch: bool },
+    /// A copy is asked to replace this epoch.
+    Invite { epoch: Epoch, occasion: Occasion },
     /// A gateway's command is surprisingly late. Its siblings are to ask for theirs again.
     Doubt(Epoch),
 
@@ -102,6 +102,43 @@ pub enum Message {
     Witness(Stamp),
     /// It will obey no epoch above this report's fence on a stamp that it has issued so far.
     Word(Stamp, Report),
+
+    /// A paired line's home tells the holder that it could do as well.
+    AtHome,
+    /// A copy asks a pair's writer to have itself replaced, between doses.
+    Yield,
+    /// A paired line's `Promise`, which also says when its voter last signed for each gateway, if it ever may have.
+    PairedPromise {
+        epoch: Epoch,
+        signature: Signature,
+        rival: Epoch,
+        leased: Epoch,
+        tenure: Tenure,
+        quotes: Vec<LastQuote>,
+    },
+}
+
+/// Why a copy is invited to take the line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Occasion {
+    /// A person has said so. A paired line is then not handed back to its home.
+    Ordered,
+    /// The holder is stopping, or is not the line's home.
+    Leaving,
+    /// The holder is out of touch with the saved points, so only a copy that is in touch accepts.
+    OutOfTouch,
+}
+
+/// The newest of a gateway's stamps for which a voter has signed a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastQuote {
+    /// Whose it is.
+    pub gateway: GatewayId,
+    /// The stamp, if the voter knows it.
+    pub stamp: Option<Stamp>,
+    /// It was issued at least so long ago, on the voter's clock.
+    #[serde(with = "baton_model::bounded::nanos")]
+    pub age: Duration,
 }
 
 impl Message {
@@ -197,7 +234,7 @@ pub struct Report {
     pub knows_its_actions: bool,
     /// Whether it has accepted computed outputs within the last lease. A command that only holds does not count.
     pub is_controlled: bool,
-    /// The time since the last command, if the window of the fence's epoch is open.
+    /// The time since the last command, if the window of the fence's epoch is open, or since a spare's last heartbeat.
     #[serde(deserialize_with = "baton_model::bounded::optional_span")]
     pub idle: Option<Duration>,
     /// The time since that command last came again, if it has. A holder that hears no scans repeats it.
@@ -206,8 +243,10 @@ pub struct Report {
     /// Present while a command is overdue or the lease is nearly out.
     pub complaint: Option<Complaint>,
     /// How long it waits for a command before it asks again.
-    #[serde(deserialize_with = "baton_model::bounded::span")]
+    #[serde(with = "baton_model::bounded::nanos")]
     pub response_timeout: Duration,
+    /// Present if it has a partner.
+    pub pair: Option<PairReport>,
 }
 
 /// How far a gateway has come since it started.
@@ -232,6 +271,11 @@ impl Start {
 }
 
 impl Report {
+    /// Whether it would refuse any action whose id has been used behind it. It does not know its partner's.
+    pub fn vouches_for_ids(&self) -> bool {
+        self.knows_its_actions && self.pair.is_none()
+    }
+
     pub(crate) fn has_obeyed(&self) -> bool {
         self.start == Start::Driven
     }

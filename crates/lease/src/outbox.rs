@@ -18,6 +18,7 @@ pub(crate) struct Outbox {
     pub roster: Roster,
     pub timing: Timing,
     pub takeover: Takeover,
+    pub has_pairs: bool,
     pub boot: BootId,
     pub notary: Box<dyn Notary>,
     /// When the machine next has something to do.
@@ -41,6 +42,7 @@ impl Outbox {
             roster: line.roster(),
             timing: line.timing,
             takeover: line.takeover,
+            has_pairs: line.pairs().next().is_some(),
             boot,
             notary,
             deadline: LocalTime::default(),

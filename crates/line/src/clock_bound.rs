@@ -12,6 +12,10 @@ use baton_model::{LocalTime, Stamp, Timing};
 pub(crate) struct ClockBound(Option<(Stamp, LocalTime)>);
 
 impl ClockBound {
+    pub fn new(stamp: Stamp, earliest: LocalTime) -> Self {
+        Self(Some((stamp, earliest)))
+    }
+
     /// `stamp` was issued no sooner than `earliest`.
     pub fn learn(&mut self, stamp: Stamp, earliest: LocalTime, timing: &Timing) {
         if self.earliest(stamp, timing).is_none_or(|known| known < earliest) {
@@ -37,7 +41,7 @@ impl ClockBound {
         Some(self.earliest(stamp, timing)? - now)
     }
 
-    fn earliest(&self, stamp: Stamp, timing: &Timing) -> Option<LocalTime> {
+    pub fn earliest(&self, stamp: Stamp, timing: &Timing) -> Option<LocalTime> {
         let (known, earliest) = self.0?;
         let (after, before) = (stamp.since(known)?, known.since(stamp)?);
         Some(earliest + timing.least_on_another_clock(after) - timing.on_another_clock(before))

@@ -13,10 +13,13 @@ mod driver;
 mod gateway;
 mod message;
 mod transfer;
+mod turns;
 
+pub use baton_lease::StateId;
 pub use driver::{Driver, DriverEffect, Trace};
 pub use gateway::{
-    Gateway, GatewayEffect, HolderHistory, Inputs, LoggedAction, LoggedActions, RecentActions,
-    Record, Tenure,
+    Gateway, GatewayEffect, HolderHistory, Inputs, LONGEST_LEAVE, LoggedAction, LoggedActions,
+    Reach, RecentActions, Record, Tenure,
 };
-pub use message::{Command, Computed, HaltAnswer, Message, Scan, StateId};
+pub use message::{Command, Computed, HaltAnswer, Message, Scan};
+pub use turns::{CachePatch, Heartbeat, Permit, Spare};

@@ -9,7 +9,7 @@ use baton_points::{Halt, Refill};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
-use crate::HolderHistory;
+use crate::{Heartbeat, HolderHistory, Permit, StateId};
 
 /// A message between a line's drivers and gateways.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +65,14 @@ pub enum Message {
     Halt(Halt, Option<Stamp>),
     /// The holder's answer for the halt of this id.
     Halted(Stamp, HaltAnswer),
+    /// From the holder to a paired gateway that is not to write.
+    Heartbeat(Box<Heartbeat>),
+    /// From the holder, with its own stamp, to a pair's writer that is late.
+    Check(Stamp),
+    /// A paired gateway's answer to either, or to a command once its writes have ended, with the holder's stamp.
+    Receipt(Stamp, Report),
+    /// From a paired gateway to its partner: it would show their sensors, and this is the last state that it obeyed.
+    WouldShow(Option<StateId>),
 }
 
 /// How far the holder has got with a halt that could not be saved.
@@ -95,19 +103,16 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// Whether `other` has overtaken it. Two scans can be sent in one instant, as a gateway wakes.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        self.report.quote.stamp.precedes(other.report.quote.stamp)
+            || self.sample.taken.precedes(other.sample.taken)
+    }
+
     /// When its oldest good reading was taken.
     pub fn read(&self) -> Stamp {
         self.sample.taken.earlier_by(self.input_lag)
     }
-}
-
-/// Names a section's state by the command that brought it. A later state has a higher name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct StateId {
-    /// The command's epoch.
-    pub epoch: Epoch,
-    /// Its number within the epoch.
-    pub cycle: u64,
 }
 
 /// Outputs for all of one gateway's actuators.
@@ -137,6 +142,7 @@ pub struct Computed {
     /// The steps in between: each one's number in the epoch, and when its oldest input was read.
     pub by_way_of: Vec<(u64, Stamp)>,
     /// How long before its scan the oldest input was read that it took as good, behind any gateway.
+    #[serde(with = "baton_model::bounded::nanos")]
     pub input_lag: Duration,
     /// What `patch` applies to. `None` is the blank state.
     pub base: Option<StateId>,
@@ -154,6 +160,8 @@ pub struct Computed {
     pub forced: Vec<u16>,
     /// The loops that a fault has stopped.
     pub faulted: Loops,
+    /// Present if the gateway has a partner.
+    pub permit: Option<Permit>,
 }
 
 #[cfg(test)]

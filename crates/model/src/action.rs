@@ -98,4 +98,6 @@ pub enum Cut {
     Late,
     /// It was on time by its gateway's clock, but not by a copy's, and too few others tell which is right.
     ClocksDisagree,
+    /// Its gateway's partner took over. The device may have gone on until that one's first command.
+    Switch,
 }

@@ -26,3 +26,21 @@ pub fn optional_span<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<Dur
     struct Span(#[serde(deserialize_with = "span")] Duration);
     Ok(Option::deserialize(decoder)?.map(|Span(span)| span))
 }
+
+/// A length of time as one number, which saves a byte in the messages of every cycle. Use it with `#[serde(with)]`.
+pub mod nanos {
+    use serde::Serializer;
+
+    use super::{CENTURY, Deserialize, Deserializer, Duration, Error};
+
+    /// Encodes it.
+    pub fn serialize<S: Serializer>(span: &Duration, encoder: S) -> Result<S::Ok, S::Error> {
+        encoder.serialize_u64(span.as_nanos().try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Decodes it, within the bound of [`span`](super::span).
+    pub fn deserialize<'de, D: Deserializer<'de>>(decoder: D) -> Result<Duration, D::Error> {
+        let span = Duration::from_nanos(u64::deserialize(decoder)?);
+        if span <= CENTURY { Ok(span) } else { Err(D::Error::custom("no span can be so long")) }
+    }
+}

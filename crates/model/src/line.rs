@@ -184,14 +184,14 @@ impl Line {
     /// Each node that sends to a copy adds a datagram's headers in each cycle, and gets receipts back.
     pub fn display_traffic(&self) -> u32 {
         const OVERHEAD_PER_SENDER: u32 = 2_500;
-        let overhead = OVERHEAD_PER_SENDER * (self.gateways.len() as u32 + 1);
+        let overhead = OVERHEAD_PER_SENDER * (self.sections().count() as u32 + 1);
         self.display_rate.saturating_add(overhead).saturating_mul(self.copies.len() as u32)
     }
 
     /// The bytes a second for each gateway's sensors, and for what each gateway's cycles compute.
     /// The sensors get four fifths of the whole.
     pub fn display_shares(&self) -> (u32, u32) {
-        let fifth = self.display_rate.div_ceil(5 * self.gateways.len() as u32);
+        let fifth = self.display_rate.div_ceil(5 * self.sections().count() as u32);
         (4 * fifth, fifth)
     }
 

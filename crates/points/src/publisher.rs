@@ -22,6 +22,9 @@ pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() 
 /// then it is its pings that outlast a loss.
 const UNHEARD_AFTER: Duration = Duration::from_millis(1_500);
 
+/// Each new era costs the copies a save, and two partners that cannot hear each other may both want the stream.
+const OUTBIDS_APART: Duration = Duration::from_secs(1);
+
 /// While the leases need the room, only one scan in so many is published, with that share of its bytes.
 /// If there were fewer, the copies would take the gateway for silent, and ask each other.
 const YIELDING_SHARE: u64 = 3;
@@ -33,6 +36,8 @@ pub struct Scanned {
     pub changed: Vec<(PointId, f32)>,
     /// Whether commands are held up, so that the displays must make room.
     pub needs_room: bool,
+    /// Whether the copies are to show its partner's readings instead.
+    pub is_hidden: bool,
 }
 
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
@@ -44,6 +49,12 @@ pub struct Scanned {
 pub struct Publisher {
     roster: Roster,
     stream: usize,
+    /// Its place in its pair, if it has a partner. The two share a stream, and that is the last bit of its eras.
+    place: Option<u64>,
+    is_hidden: bool,
+    /// The newest era that a copy has told of, and when we last went above one.
+    told_era: u64,
+    outbid_at: Option<LocalTime>,
     boot: BootId,
     /// The incarnation that the next scan will carry.
     era: u64,
@@ -61,12 +72,18 @@ impl Publisher {
     /// A publisher that has scanned nothing yet.
     pub fn new(line: Arc<Line>, gateway: GatewayId, boot: BootId) -> Self {
         let roster = line.roster();
+        let place = line.partner(gateway).map(|_| (line.section_of(gateway) != gateway).into());
+        let gateway = line.section_of(gateway);
         let carousel = Carousel::new(gateway.index(), line.display_shares().0, line.timing.cycle);
         Self {
             roster,
             stream: gateway.index(),
+            place,
+            is_hidden: place.is_some(),
+            told_era: 0,
+            outbid_at: None,
             boot,
-            era: incarnation_above(0, boot),
+            era: incarnation_above(0, boot, place),
             table: Table::new(line.gateways[gateway.index()].sensors.clone()),
             newest: Mark::default(),
             carousels: vec![carousel; roster.copies.into()],
@@ -93,9 +110,15 @@ impl Publisher {
     }
 
     /// Call it for every scan, because one without changes tells the copies that their values are current.
-    pub fn handle_scan(&mut self, now: Now, Scanned { changed, needs_room }: &Scanned) {
+    pub fn handle_scan(&mut self, now: Now, Scanned { changed, needs_room, is_hidden }: &Scanned) {
+        self.is_hidden = *is_hidden;
+        self.outbid(now.local);
         self.newest = Mark { era: self.era, tick: self.newest.tick + 1 };
         self.table.record(now.local, self.newest, changed);
+        if self.is_hidden {
+            let strangers = self.roster.copy_ids().filter(|&copy| !self.outbox.has_met(copy));
+            return strangers.collect::<Copies>().iter().for_each(|copy| self.introduce(copy));
+        }
         let share = if *needs_room { YIELDING_SHARE } else { 1 };
         self.carousels.iter_mut().for_each(|carousel| carousel.limit_to_one_in(share as isize));
         let has_turn = |copy: &CopyId| (self.newest.tick + u64::from(copy.0)).is_multiple_of(share);
@@ -138,8 +161,8 @@ impl Publisher {
                         self.positions.witness(copy);
                     }
                     // Above an era that no gateway can have reached, the next would wrap round.
-                    if era > self.era {
-                        self.era = incarnation_above(era, self.boot).max(self.era);
+                    if incarnation_above(era, self.boot, self.place) > era {
+                        self.told_era = self.told_era.max(era);
                     }
                     introduce |= wants_answer;
                 }
@@ -167,13 +190,25 @@ impl Publisher {
             let (vouches, landmarks) = (witnessed.contains(to), *landmarks);
             self.outbox.greet(to, Part::Remembered { positions, vouches, landmarks });
         }
-        self.outbox.greet(to, Part::Newest { stream: self.stream, mark: self.newest });
+        if !self.is_hidden {
+            self.outbox.greet(to, Part::Newest { stream: self.stream, mark: self.newest });
+        }
+    }
+
+    fn outbid(&mut self, now: LocalTime) {
+        let is_too_soon =
+            self.place.is_some() && self.outbid_at.is_some_and(|at| now - at < OUTBIDS_APART);
+        if self.told_era > self.era && !self.is_hidden && !is_too_soon {
+            self.era = incarnation_above(self.told_era, self.boot, self.place);
+            self.outbid_at = Some(now);
+        }
     }
 }
 
-fn incarnation_above(era: u64, boot: BootId) -> u64 {
-    ((era >> LIFE_BITS) + 1) << LIFE_BITS
-        | baton_model::fingerprint_of_bytes(&boot.0.to_le_bytes()) >> LIFE_BITS
+fn incarnation_above(era: u64, boot: BootId, place: Option<u64>) -> u64 {
+    let era = ((era >> LIFE_BITS) + 1) << LIFE_BITS
+        | baton_model::fingerprint_of_bytes(&boot.0.to_le_bytes()) >> LIFE_BITS;
+    place.map_or(era, |place| era & !1 | place)
 }
 
 #[cfg(test)]

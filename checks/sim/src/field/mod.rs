@@ -17,7 +17,10 @@ pub(crate) struct Field {
 impl Field {
     /// The readings that changed, and the devices that were lost or found, since the last scan.
     pub fn scan(&mut self, now: LocalTime) -> (Vec<(PointId, f32)>, Vec<Finding>) {
-        (self.sensors.scan(self.devices.is_lost(Device::Valves)), self.devices.scan(now))
+        let is_unread = self.devices.is_unread(now, Device::Valves);
+        let changed =
+            if self.devices.is_spare() { Vec::new() } else { self.sensors.scan(is_unread) };
+        (changed, self.devices.scan(now))
     }
 
     /// A new process knows nothing of what the last one was told.

@@ -105,7 +105,7 @@ impl Judge {
     }
 
     pub fn last_accepted(&self, gateway: GatewayId) -> Option<Accepted> {
-        self.control.accepted[gateway.index()]
+        self.control.accepted[self.line.section_of(gateway).index()]
     }
 
     /// The gateway has the last word, but a holder must also stop by itself, on its own clock.
@@ -120,7 +120,11 @@ impl Judge {
     }
 
     pub fn scan_sent(&mut self, t: Time, gateway: GatewayId, sample: &Sample) {
-        self.control.references[gateway.index()].scanned(t, sample);
+        self.control.references[self.line.section_of(gateway).index()].scanned(t, sample);
+    }
+
+    pub fn stood_down(&mut self, gateway: GatewayId, at: baton_model::Stamp) {
+        self.control.references[self.line.section_of(gateway).index()].stood_down(at);
     }
 
     pub(super) fn forget_state(&mut self, gateway: GatewayId) {

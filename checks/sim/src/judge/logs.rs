@@ -10,9 +10,14 @@ use crate::field::Devices;
 impl Judge {
     /// `devices` are as they stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
-        self.watch_outputs(t, gateway, &record, devices);
-        self.watch_doses(t, gateway, &record, devices);
-        self.watch_commands(t, gateway, &record);
+        let section = self.line.section_of(gateway);
+        // An unheard partner is cause enough for an approximate start. It must still be announced.
+        if self.line.partner(gateway).is_some() {
+            self.forget_state(section);
+        }
+        self.watch_outputs(t, section, &record, devices);
+        self.watch_doses(t, section, &record, devices);
+        self.watch_commands(t, section, &record);
         match record {
             Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
                 self.unheard_generation.take_if(|token| !epoch.is_token() && epoch > *token);
@@ -63,6 +68,7 @@ impl Judge {
             | Record::ActionExpired { .. }
             | Record::LogGap
             | Record::LogRefilled { .. }
+            | Record::StoodDown { .. }
             | Record::Uncommanded => LogEvent::Other,
             Record::SafeState => LogEvent::SafeState,
         };
@@ -83,10 +89,17 @@ impl Judge {
         }
     }
 
+    /// A gateway writes while its partner could, or has a write on its way.
+    pub fn both_may_write(&mut self, t: Time, gateway: GatewayId) {
+        if !self.may_have_unsafe_clock(t) && t < self.misled_since {
+            self.accuse(t, format!("two writers: {} and its partner", self.name(gateway)));
+        }
+    }
+
     pub(super) fn log_start(&mut self, t: Time, gateway: GatewayId, boot: BootId) {
         self.windows.remove(&gateway);
         self.forget_state(gateway);
-        self.watch_start(t, gateway);
+        self.watch_start(t, self.line.section_of(gateway));
         let event = LogEvent::Start {
             line: Name::new(&self.line.name),
             gateway: self.name(gateway),

@@ -293,6 +293,9 @@ impl Judge {
         self.check_setpoints();
         self.record_exchanges(until);
         let (roster, timing) = (self.line.roster(), self.line.timing);
+        let partners =
+            self.line.pairs().map(|[first, second]| (self.name(second), self.name(first)));
+        self.records.partners = partners.collect();
         self.records.run = Some(Run {
             from: Time(0),
             until,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_audit::Time;
 use baton_control::{Sample, Section, State};
 use baton_line::{StateId, Trace};
-use baton_model::{GatewayId, Line, PointId, PointKind};
+use baton_model::{GatewayId, Line, PointId, PointKind, Stamp};
 
 use super::prefix::Prefix;
 
@@ -23,6 +23,8 @@ pub(super) struct Reference {
     last_obeyed: Option<StateId>,
     /// Whether the gateway has restarted since.
     has_forgotten: bool,
+    /// When the gateways of its pair have stood down, on their own clocks.
+    stood_down: Vec<Stamp>,
     /// Every step that a holder took, and the state that follows from it.
     steps: BTreeMap<StateId, (Trace, State)>,
     /// What the gateway has read lately, and when.
@@ -37,6 +39,7 @@ impl Reference {
             section,
             last_obeyed: None,
             has_forgotten: false,
+            stood_down: Vec::new(),
             steps: BTreeMap::new(),
             scans: VecDeque::new(),
         }
@@ -44,6 +47,10 @@ impl Reference {
 
     pub fn restarted(&mut self) {
         self.has_forgotten = true;
+    }
+
+    pub fn stood_down(&mut self, at: Stamp) {
+        self.stood_down.push(at);
     }
 
     /// The gateway sends a scan, perhaps not for the first time.
@@ -84,7 +91,9 @@ impl Reference {
 
     /// How much older than a command's own scan is the oldest of those.
     pub fn reach_back(&self, id: StateId) -> Duration {
-        let scans: Vec<_> = self.scans_behind(id).map(|sample| sample.taken).collect();
+        let mut scans: Vec<_> = self.scans_behind(id).map(|sample| sample.taken).collect();
+        // A pair goes on from the last step that an earlier turn was sent, as a restarted gateway does.
+        scans.retain(|scan| !self.stood_down.iter().any(|&end| scan.precedes(end)));
         scans.iter().filter_map(|&scan| scans[0].since(scan)).max().unwrap_or_default()
     }
 

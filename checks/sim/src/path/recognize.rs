@@ -33,7 +33,7 @@ impl Path {
         Some(match message {
             Message::Command(command) if command.computed.is_none() => Self::OutputsHeld,
             Message::Lease(Lease::Claim(..)) => Self::Claimed,
-            Message::Lease(Lease::Promise { .. }) => Self::Promised,
+            Message::Lease(Lease::Promise { .. } | Lease::PairedPromise { .. }) => Self::Promised,
             Message::Lease(Lease::Fence(..)) => Self::FenceSent,
             Message::Lease(Lease::Vote { .. }) => Self::Voted,
             _ => return None,
@@ -94,7 +94,8 @@ impl Path {
             | Record::ActionExpired { .. }
             | Record::LogGap
             | Record::LogRefilled { .. }
-            | Record::Uncommanded => return None,
+            | Record::Uncommanded
+            | Record::StoodDown { .. } => return None,
         })
     }
 

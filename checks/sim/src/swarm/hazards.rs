@@ -10,6 +10,7 @@ use baton_model::{CopyId, GatewayId};
 use super::dice::Dice;
 use super::healthy_rate;
 use crate::agenda::Agenda;
+use crate::network::MOST_NODES;
 use crate::{Conditions, Device, Fault, FaultId, Queue, Setup, World, ms};
 
 /// About what a healthy line of the standard load sends, in bytes a second.
@@ -64,6 +65,8 @@ pub enum Hazard {
     OwnLink,
     /// Each tank has a program, which operators start, upset and reset.
     Programs,
+    /// Each gateway has a partner. Writers are asked to yield or to stop, and whole machines fail.
+    Pairs,
 }
 
 impl Hazard {
@@ -80,7 +83,7 @@ impl Hazard {
     /// A seed has these only if they are asked for, and then always. They would tell every recorded
     /// seed's story anew.
     pub const ON_REQUEST: &[Self] =
-        &[Self::Watchdogs, Self::LateWrites, Self::OwnLink, Self::Programs];
+        &[Self::Watchdogs, Self::LateWrites, Self::OwnLink, Self::Programs, Self::Pairs];
 
     /// Whether a seed has it, when it is switched on.
     pub fn is_in(self, seed: u64) -> bool {
@@ -94,7 +97,7 @@ impl Hazard {
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
-            Self::Watchdogs | Self::LateWrites | Self::OwnLink | Self::Programs => 1,
+            Self::Watchdogs | Self::LateWrites | Self::OwnLink | Self::Programs | Self::Pairs => 1,
         }
     }
 }
@@ -142,6 +145,10 @@ impl Hazards {
         }
         setup.has_logic = self.drawn.contains(&Hazard::Logic);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
+        setup.is_paired = self.drawn.contains(&Hazard::Pairs);
+        if setup.is_paired {
+            setup.gateways = setup.gateways.min((MOST_NODES as u8 - setup.copies) / 2);
+        }
         let has_journal = setup.has_logic || setup.has_programs;
         // The alarm journal alone is fifty times the points of a line without logic.
         setup.catch_up_rate =
@@ -177,6 +184,7 @@ impl Hazards {
                         Hazard::LargeBatches => self.write_recipe(world),
                         Hazard::Logic => self.give_order(world, ORDERS),
                         Hazard::Programs => self.give_order(world, PROGRAM_ORDERS),
+                        Hazard::Pairs => self.strike_a_pair(world),
                         Hazard::LateWrites => self.delay_write(world),
                         Hazard::Noise | Hazard::RealState | Hazard::Watchdogs | Hazard::OwnLink => {
                             unreachable!("it stays")
@@ -196,12 +204,16 @@ impl Hazards {
     }
 
     fn fit_watchdogs(&mut self, world: &mut World) {
-        for gateway in world.line.roster().gateway_ids() {
-            world.fit_watchdogs(gateway, ms(self.dice.pick(&[700, 1_000, 3_000])));
+        for section in world.line.clone().sections() {
+            let (time, partner) =
+                (ms(self.dice.pick(&[700, 1_000, 3_000])), world.line.partner(section));
+            // Nothing feeds a pair's during a takeover.
+            let time = if partner.is_some() { world.line.timing.hold } else { time };
+            partner.into_iter().chain([section]).for_each(|it| world.fit_watchdogs(it, time));
         }
     }
 
-    /// This and the next four return the pause before their next turn.
+    /// This and the next five return the pause before their next turn.
     fn spoil_network(&mut self, world: &mut World) -> Duration {
         let conditions = self.dice.pick(&[
             Conditions::BUSY,
@@ -223,6 +235,23 @@ impl Hazards {
             world.trip_watchdog(gateway, device);
         }
         self.dice.up_to(ms(1_500))
+    }
+
+    fn strike_a_pair(&mut self, world: &mut World) -> Duration {
+        let line = world.line.clone();
+        let gateway = self.dice.pick(&Vec::from_iter(line.roster().gateway_ids()));
+        let (kind, span) = (self.dice.between(0, 5), self.dice.any_scale(ms(5_000)));
+        let machine =
+            line.roster().node_ids().filter(|&it| line.host_of(it) == line.host_of(gateway));
+        match kind {
+            0 => machine.for_each(|node| self.inject(world, Fault::PowerCut(node), span)),
+            1 => machine.for_each(|node| self.inject(world, Fault::Stall(node, None), span)),
+            2 => self.inject(world, Fault::Relieve(gateway), span),
+            3 => self.inject(world, Fault::Stall(gateway.into(), None), span),
+            _ => world
+                .ask_to_yield(self.dice.pick(&Vec::from_iter(line.roster().copy_ids())), gateway),
+        }
+        self.dice.up_to(ms(3_000))
     }
 
     fn delay_write(&mut self, world: &mut World) -> Duration {

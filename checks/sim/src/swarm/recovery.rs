@@ -118,7 +118,7 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
 }
 
 fn follows_setpoint(world: &mut World, copy: CopyId, gateway: GatewayId, output: f64) -> Progress {
-    let station = world.tanks[gateway.index()].station;
+    let station = world.tanks[world.line.section_of(gateway).index()].station;
     let readings = world.read(copy).unwrap_or_default();
     let shown = readings.iter().find(|(point, _)| *point == station).and_then(|(_, r)| r.value);
     check(shown == Some(output), || format!("{copy:?} shows {shown:?} but {output} is driven"))
@@ -147,7 +147,7 @@ fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
     let best = statuses.iter().max_by_key(|(_, status)| (status.standing, status.loss.is_none()));
     let terms =
         best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));
-    let Some(terms) = terms.filter(|terms| terms.stamps.len() == world.tanks.len()) else {
+    let Some(terms) = terms.filter(|terms| terms.stamps.len() == world.line.gateways.len()) else {
         return false;
     };
     let token = world.grant(terms);
@@ -161,7 +161,7 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time)
     if world.has_late_writes(gateway) {
         eventually(world, |world| check(!world.has_late_writes(gateway), || "late writes".into()))?;
     }
-    let mut number = 1_000_000;
+    let (mut number, gateway) = (1_000_000, world.line.section_of(gateway));
     let mut call = world.dose(copy, gateway, number);
     let mut ask: fn(&mut World, _, _, _) -> _ = World::dose;
     eventually(world, |world| {
@@ -169,6 +169,12 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time)
         match answer {
             Some(Answer::Acted(Some(Outcome::Done))) => return Ok(()),
             Some(Answer::Acted(Some(Outcome::Refused))) => number += 1,
+            // A switch may have come between.
+            Some(Answer::Acted(Some(Outcome::Expired | Outcome::Cut { .. })))
+                if world.setup.is_paired =>
+            {
+                number += 1
+            }
             Some(Answer::Failed(baton_points::Error::Untraceable)) => ask = World::dose_afresh,
             Some(Answer::Acted(Some(Outcome::Unknown)))
                 if world.now() - storm_ended < LONGEST_STRAGGLE =>

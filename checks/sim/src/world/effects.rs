@@ -186,7 +186,9 @@ impl World {
 
     fn perform_for_gateway(&mut self, gateway: GatewayId, decided: Time, effect: GatewayEffect) {
         let (at, node) = (self.position(gateway), gateway.into());
+        self.perform_for_partner(gateway, &effect);
         match effect {
+            GatewayEffect::Duty(_) | GatewayEffect::Turn(_) | GatewayEffect::LimitRetreats(_) => {}
             GatewayEffect::Send(to, message) => {
                 if let Message::Lease(baton_lease::Message::Vote { .. }) = message {
                     self.reach(Path::Cosigned, node);

@@ -27,6 +27,9 @@ impl World {
                 self.judge.node_rebooted(self.now, node);
             }
             Fault::Terminate(copy) => self.hand(copy.index(), Plane::Lease, self.now, Input::Leave),
+            Fault::Relieve(it) => {
+                self.hand(self.position(it), Plane::Lease, self.now, Input::Leave)
+            }
             _ => {}
         }
         self.faults.insert(id, fault);
@@ -41,6 +44,7 @@ impl World {
         let mut until = self.now;
         match fault {
             Fault::Terminate(copy) => self.stop(copy.index()),
+            Fault::Relieve(gateway) => self.stop(self.position(gateway)),
             Fault::SlowQueues(node, _) => until = until.max(self.queues_empty_at(node)),
             Fault::Clog(links) if links.from.iter().any(|&node| self.is_halted(node)) => {
                 self.judge.was_only_a_delay(id);
@@ -245,7 +249,9 @@ impl World {
 fn add_fault(faults: &mut HostFaults, fault: &Fault) {
     let planes = |only| Plane::BOTH.into_iter().filter(move |plane| plane.is_within(only));
     match *fault {
-        Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) => faults.is_kept_down = true,
+        Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) | Fault::Relieve(_) => {
+            faults.is_kept_down = true
+        }
         Fault::Stall(_, only) => planes(only).for_each(|p| faults.is_stalled[p as usize] = true),
         Fault::Suspend(_) => {
             (faults.is_stalled, faults.is_suspended) = ([true; 2], true);

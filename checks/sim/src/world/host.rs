@@ -67,7 +67,11 @@ impl Host {
             NodeId::Copy(_) => None,
             NodeId::Gateway(id) => Some(Field {
                 devices: Devices::new(line, id),
-                sensors: Sensors::new(setup, &tanks[id.index()], !seed ^ u64::from(id.0)),
+                sensors: Sensors::new(
+                    setup,
+                    &tanks[line.section_of(id).index()],
+                    !seed ^ u64::from(id.0),
+                ),
             }),
         };
         Self {

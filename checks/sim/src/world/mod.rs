@@ -4,6 +4,7 @@ mod action_log;
 mod effects;
 mod faults;
 mod host;
+mod pairs;
 mod people;
 mod plant;
 mod probes;
@@ -90,7 +91,7 @@ impl World {
     pub fn new(setup: Setup, seed: u64, detail: Detail) -> Self {
         let line = Arc::new(setup.line());
         let roster = line.roster();
-        let tanks: Vec<_> = roster.gateway_ids().map(|id| setup.tank(&line, id)).collect();
+        let tanks: Vec<_> = line.sections().map(|id| setup.tank(&line, id)).collect();
         let mut world = Self {
             judge: Judge::new(Arc::clone(&line), &tanks, setup.scrutinises),
             hosts: roster
@@ -265,6 +266,7 @@ impl World {
             return;
         }
         let host = &mut self.hosts[at];
+        let sleep = sleep.into_iter().chain(host.news_of_devices(self.now, plane)).min();
         let spins = &mut host.spins[plane as usize];
         *spins = if sleep == Some(Duration::ZERO) { *spins + 1 } else { 0 };
         assert!(*spins < MOST_SPINS, "{node:?}'s {plane:?} thread never sleeps");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_audit::State;
-use baton_lease::{Notary, Signer, Terms, Token};
+use baton_lease::{GatewayView, Notary, Signer, Terms, Token};
 use baton_model::{ActionId, CopyId, Epoch, GatewayId, PointId};
 use baton_points::{Heard, Reading, Status};
 
@@ -55,7 +55,8 @@ impl World {
         );
         let batch = points.iter().copied().zip(values(call)).collect();
         let views = self.lease_status(copy).map(|status| status.gateways).unwrap_or_default();
-        let stamps = views.iter().map(|view| Some((*view)?.report.quote.stamp)).collect();
+        let writers = self.line.sections().map(|it| GatewayView::of_writer(&views, &self.line, it));
+        let stamps = writers.map(|view| Some(view?.report.quote.stamp)).collect();
         self.ask(copy, Plane::Points, Input::Write(call, batch, stamps));
         call
     }
@@ -121,10 +122,11 @@ impl World {
         let call = self.judge.asked(self.now, copy, Asked::Dose(dose.clone()));
         trace!(self, Story, Some(copy.into()), "call {}: {}", call.0, dose.id.0);
         let status = self.lease_status(copy);
-        let view = status.and_then(|status| status.gateways[gateway.index()]);
+        let view =
+            status.and_then(|status| GatewayView::of_writer(&status.gateways, &self.line, gateway));
         let heard = view.filter(|view| view.age < STAMP_AGE).map(|view| Heard {
             stamp: view.report.quote.stamp,
-            is_vouched_for: view.report.knows_its_actions || is_fresh,
+            is_vouched_for: view.report.vouches_for_ids() || is_fresh,
         });
         self.ask(copy, Plane::Points, Input::Act(call, dose, heard));
         call
@@ -141,7 +143,7 @@ impl World {
         self.read_as(copy, false)
     }
 
-    /// The last command that a gateway accepted.
+    /// The last command that a gateway accepted, or its partner.
     pub fn last_accepted(&self, gateway: GatewayId) -> Option<Accepted> {
         self.judge.last_accepted(gateway)
     }

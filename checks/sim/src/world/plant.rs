@@ -25,7 +25,10 @@ impl World {
         let point = self.point(name);
         let mut gateways = self.line.roster().gateway_ids();
         let gateway = gateways.find(|g| self.line.gateways[g.index()].sensors.contains(&point.0));
-        self.field(gateway.expect("that point is no sensor")).sensors.set(point, value);
+        let gateway = gateway.expect("that point is no sensor");
+        for gateway in self.line.partner(gateway).into_iter().chain([gateway]) {
+            self.field(gateway).sensors.set(point, value);
+        }
     }
 
     /// From now on, this many of each gateway's displayed sensors change in each scan.
@@ -90,11 +93,13 @@ impl World {
 
     /// Shows the judge what has moved behind a gateway.
     pub(super) fn judge_devices(&mut self, gateway: GatewayId) {
-        for change in std::mem::take(&mut self.field(gateway).devices.unjudged) {
+        let changes = std::mem::take(&mut self.field(gateway).devices.unjudged);
+        self.share_changes(gateway, &changes);
+        for change in changes {
             if let (position, value, mover @ (Mover::Watchdog | Mover::LateWrite)) = change {
                 trace!(self, Story, Some(gateway.into()), "{mover:?} moves {position} to {value}");
             }
-            self.judge.device_moved(self.now, gateway, change);
+            self.judge.device_moved(self.now, self.line.section_of(gateway), change);
         }
     }
 
@@ -107,7 +112,7 @@ impl World {
         }
         self.judge_devices(gateway);
         let field = self.hosts[at].field.as_ref().expect("every gateway has a field");
-        self.judge.devices_ticked(self.now, gateway, &field.devices);
+        self.judge.devices_ticked(self.now, self.line.section_of(gateway), &field.devices);
         self.agenda.push(self.now + TICK, Event::Tick(gateway));
     }
 

@@ -204,6 +204,11 @@ impl CopyClient {
         self.change(Method::POST, "/v1/handover", &json!({ "to": to }), None).await
     }
 
+    /// Makes the gateway `to` the writer of its pair.
+    pub async fn switch(&self, to: &str) -> Result<Status, Error> {
+        self.call(Method::POST, "/v1/switch", &json!({ "to": to })).await
+    }
+
     /// What the arbiter must sign to let this copy drive alone.
     pub async fn petition(&self) -> Result<Petition, Error> {
         self.get("/v1/arbiter/request").await

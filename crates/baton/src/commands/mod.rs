@@ -27,6 +27,7 @@ mod restore;
 mod rotate;
 mod set;
 mod status;
+mod switch;
 mod token;
 mod trial;
 mod up;
@@ -66,6 +67,8 @@ pub enum Command {
     Act(act::Args),
     /// Move a line to another copy without a gap
     Handover(handover::Args),
+    /// Make the other gateway of a pair its writer, without a gap
+    Switch(switch::Args),
     /// Write a line's setpoints, tuning and modes to a file
     Backup(backup::Args),
     /// Write the values that a line last knew to a file, when no majority can confirm a backup
@@ -122,6 +125,7 @@ impl Command {
             Self::Watch(args) => watch::run(args),
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
+            Self::Switch(args) => switch::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Export(args) => export::run(args),
             Self::Restore(args) => restore::run(args),

@@ -276,7 +276,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/read" | "/v1/last-known" | "/v1/watch" => continue,
             "/v1/write" => json!({ "points": { RECIPE: 1.0 } }),
             "/v1/actions/{id}" => json!(dose(100)),
-            "/v1/handover" => json!({ "to": "b" }),
+            "/v1/handover" | "/v1/switch" => json!({ "to": "b" }),
             "/v1/adapters/{kind}" => json!({ "life": 1, "ready": true }),
             "/v1/arbiter/token" => token.clone(),
             _ if calls.as_object().unwrap().keys().eq(["get"]) => continue,

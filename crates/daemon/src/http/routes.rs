@@ -8,8 +8,8 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use baton_api::{
     ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog,
-    HandoverRequest, Identity, Problem, ReadRequest, Readings, Status, TokenDelivery, TokenRequest,
-    TokensInForce, WriteRequest, Written,
+    HandoverRequest, Identity, Problem, ReadRequest, Readings, Status, SwitchRequest,
+    TokenDelivery, TokenRequest, TokensInForce, WriteRequest, Written,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -46,6 +46,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(write))
         .routes(routes!(act))
         .routes(routes!(handover))
+        .routes(routes!(switch))
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
         .routes(routes!(adapter))
@@ -165,6 +166,19 @@ async fn handover(
     FreshBody(request, terms): FreshBody<HandoverRequest>,
 ) -> Answer<Status> {
     Ok(Json(service.hand_over(&caller, &request.to, terms).await?))
+}
+
+/// Makes a gateway the writer of its pair, between doses, and answers once it is. It is safe to repeat.
+#[utoipa::path(
+    post, path = "/v1/switch", request_body = SwitchRequest,
+    responses((status = OK, body = Status, description = "The status.")),
+)]
+async fn switch(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    FreshBody(request, ..): FreshBody<SwitchRequest>,
+) -> Answer<Status> {
+    Ok(Json(service.switch_to(&caller, &request.to).await?))
 }
 
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover,
-    Timing,
+    BootId, CopyId, Duty, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp,
+    Takeover, Timing,
 };
 
 use super::Cause;
@@ -21,6 +21,7 @@ pub(super) struct Detector {
     timing: Timing,
     takeover: Takeover,
     gateways: Vec<Option<Heard>>,
+    partners: Vec<Option<GatewayId>>,
     /// The last that we heard of the life before each of those.
     earlier_lives: Vec<Option<Heard>>,
     newest_fence: Epoch,
@@ -107,6 +108,7 @@ impl Detector {
             timing: line.timing,
             takeover: line.takeover,
             gateways: vec![None; line.gateways.len()],
+            partners: line.roster().gateway_ids().map(|id| line.partner(id)).collect(),
             earlier_lives: vec![None; line.gateways.len()],
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
@@ -217,6 +219,33 @@ impl Detector {
         });
         let latest = now + timing.lease;
         by_hearing.map_or(latest, |time| time.min(latest))
+    }
+
+    /// By when a quoted stamp had surely been issued.
+    pub fn issued_by(&self, now: LocalTime, gateway: GatewayId, stamp: Stamp) -> LocalTime {
+        let by_hearing = self.last_heard(gateway).and_then(|heard| {
+            let ours = heard.report.quote.stamp;
+            let (ahead, behind) = (stamp.since(ours)?, ours.since(stamp)?);
+            Some(
+                heard.at + self.timing.on_another_clock(ahead)
+                    - self.timing.least_on_another_clock(behind),
+            )
+        });
+        by_hearing.map_or(now, |time| time.min(now))
+    }
+
+    /// Whether a gateway's complaints are the holder's to answer, with its partner. They are not if that
+    /// reaches fewer devices, or has not been made the writer within a lease.
+    fn is_covered(&self, now: LocalTime, heard: &Heard) -> bool {
+        let partner = self.partners[heard.report.quote.gateway.index()];
+        let Some(partner) = partner.and_then(|it| self.last_heard(it)) else { return false };
+        let Some((ours, theirs)) = heard.report.pair.zip(partner.report.pair) else { return false };
+        let hears_the_holder = now - partner.at < self.timing.cycle * figures::MISSED_CYCLES
+            && self.shows_service(&partner.report)
+            && partner.lateness_after(Duration::ZERO) < heard.lateness_after(Duration::ZERO) / 4;
+        let writes_or_soon_will =
+            theirs.duty == Duty::Writer || heard.lateness_after(self.timing.lease).is_zero();
+        hears_the_holder && theirs.unreached <= ours.unreached && writes_or_soon_will
     }
 
     /// The gateways heard lately, those that are still starting included.
@@ -372,9 +401,11 @@ impl Detector {
         let patience =
             figures::holders_patience(self.slowest_timeout(now), self.round_trip, gateways, cycle);
         let patience = if is_early { patience * 2 / 3 } else { patience };
-        let unserved_for = |span: Duration, patience| {
-            self.those(now, |it| it.lateness_after(span.max(self.queued)) >= patience)
+        let lateness = |heard: &Heard, span: Duration| match self.is_covered(now, heard) {
+            true => Duration::ZERO,
+            false => heard.lateness_after(span.max(self.queued)),
         };
+        let unserved_for = |span, patience| self.those(now, |it| lateness(it, span) >= patience);
         // Gateways that have obeyed nobody since they started have no holder to be patient with.
         let has_holder = self.ready(now).any(|heard| heard.report.has_obeyed());
         let least = match self.takeover {
@@ -383,8 +414,7 @@ impl Detector {
         };
         // The holder's lateness is the sum over its gateways, to which it takes most of them to add enough.
         let most_from_one = patience * gateways / (gateways / 2 + 1) + Duration::from_nanos(1);
-        let each =
-            self.ready(now).map(|it| it.lateness_after(least.max(self.queued)).min(most_from_one));
+        let each = self.ready(now).map(|it| lateness(it, least).min(most_from_one));
         let most_are_unserved = each.sum::<Duration>() >= patience * gateways;
         let unserved = unserved_for(least, patience / 2);
         let span = figures::detection_cycle(cycle) * figures::LONE_LINK_CYCLES

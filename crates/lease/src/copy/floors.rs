@@ -79,6 +79,11 @@ impl Floors {
 }
 
 impl Elector {
+    /// The newest token that we have heard of.
+    pub fn newest_token(&self) -> Epoch {
+        self.floors.newest_token
+    }
+
     /// The gateway has obeyed a command that we made at that time, in that epoch.
     pub fn handle_obeyed(&mut self, gateway: GatewayId, epoch: Epoch, made_at: LocalTime) {
         let term = self.role.term().filter(|term| term.epoch == epoch);

@@ -6,6 +6,7 @@ use super::Elector;
 use super::succession::ring_from;
 use crate::Message;
 use crate::figures;
+use crate::message::Occasion;
 use crate::outbox::Outbox;
 
 /// Why a handover was not begun.
@@ -28,13 +29,15 @@ pub(super) struct Handover {
     to: Option<CopyId>,
     /// Whether nobody ordered it, and it stands only while our points are out of touch.
     is_offer: bool,
+    /// Whether a person ordered it.
+    is_ordered: bool,
     ordered_at: LocalTime,
     next_invite: LocalTime,
 }
 
 impl Handover {
     fn new(now: LocalTime, epoch: Epoch, to: Option<CopyId>) -> Self {
-        Self { epoch, to, is_offer: false, ordered_at: now, next_invite: now }
+        Self { epoch, to, is_offer: false, is_ordered: false, ordered_at: now, next_invite: now }
     }
 
     /// Unless one is named, each copy that votes is given a few cycles, and then the next.
@@ -54,9 +57,17 @@ impl Elector {
         let member = member.ok_or(HandoverError::Starting)?;
         let epoch = epoch.ok_or(HandoverError::NoHolder)?;
         let is_there_already = to == Some(epoch.owner());
-        member.handover = (!is_there_already).then(|| Handover::new(now.local, epoch, to));
+        let handover = Handover { is_ordered: true, ..Handover::new(now.local, epoch, to) };
+        member.handover = (!is_there_already).then_some(handover);
         self.out.wake_at(now.local);
         Ok(())
+    }
+
+    /// Offers the line that we hold to its home, unless it is on its way elsewhere.
+    pub(super) fn hand_back(&mut self, now: LocalTime, epoch: Epoch, home: CopyId) {
+        if let Some(member) = self.role.member_mut() {
+            member.handover.get_or_insert(Handover::new(now, epoch, Some(home)));
+        }
     }
 
     /// Prepares to shut down: gives the line away if we have it, and stands for it no more.
@@ -96,8 +107,12 @@ impl Elector {
         if self.out.fires(now, &mut handover.next_invite, timing.retry)
             && let Some(successor) = handover.successor(now, present, &self.out)
         {
-            let if_in_touch = is_offer && handover.to.is_none();
-            self.out.send(successor, Message::Invite { epoch: handover.epoch, if_in_touch });
+            let occasion = match handover.is_ordered {
+                _ if is_offer && handover.to.is_none() => Occasion::OutOfTouch,
+                true => Occasion::Ordered,
+                false => Occasion::Leaving,
+            };
+            self.out.send(successor, Message::Invite { epoch: handover.epoch, occasion });
         }
     }
 }

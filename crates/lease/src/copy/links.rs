@@ -109,6 +109,7 @@ mod tests {
             reminded: None,
             complaint: None,
             response_timeout: Duration::ZERO,
+            pair: None,
         };
         detector.hear(now, report);
         let mut links = Links::new(at(since_ms).local);

@@ -8,9 +8,11 @@ mod detector;
 mod floors;
 mod handover;
 mod heartbeats;
+mod home;
 mod links;
 mod office;
 mod pacing;
+mod quoted;
 mod quoting;
 mod request;
 mod rivals;
@@ -38,6 +40,8 @@ use self::ceiling::Ceiling;
 use self::detector::Detector;
 use self::floors::Floors;
 pub use self::handover::HandoverError;
+use self::home::Home;
+use self::quoted::Quoted;
 use self::rivals::Rivals;
 use self::role::{Member, Role};
 use self::stand_in::StandIn;
@@ -47,7 +51,7 @@ use self::succession::Elections;
 use self::survival::{Offer, Survival};
 use self::term::Term;
 use self::voter::Voter;
-use crate::message::PreVote;
+use crate::message::{Occasion, PreVote};
 use crate::outbox::Outbox;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
 
@@ -82,6 +86,9 @@ pub struct Elector {
     /// What the gateways say of a command's time on its way. Only they see whether any is lost.
     in_flight_for: Duration,
     elections: Elections,
+    home: Home,
+    /// What the promises that we have been given say of the gateways' leases.
+    quoted: Quoted,
     is_leaving: bool,
     points_in_touch_at: LocalTime,
 
@@ -123,6 +130,8 @@ impl Elector {
             aging: vec![Aging::default(); line.gateways.len()],
             in_flight_for: Duration::ZERO,
             elections: Elections::default(),
+            home: Home::new(line.homes()),
+            quoted: Quoted::default(),
             is_leaving: false,
             points_in_touch_at: now.local,
             offer: None,
@@ -140,6 +149,7 @@ impl Elector {
             return;
         }
         self.out.wake_at(now.local);
+        let message = self.quoted.take_from(now.local, message, &self.detector, &self.out);
         self.out.hear(now.local, from, &message);
         if let NodeId::Copy(copy) = from {
             self.note_lives(copy, &message);
@@ -207,6 +217,10 @@ impl Elector {
                 self.out.probed_at = None;
                 self.elections.restarted.insert(from);
             }
+            // Nor is it a queue that swallows our probes of a whole machine's gateways, while their partners obey us.
+            let obeys_us =
+                report.quote.fence.owner() == self.me && self.detector.shows_service(&report);
+            self.out.probed_at.take_if(|_| obeys_us && report.pair.is_some());
             self.aging[from.index()].hear(now.patient, report.quote.stamp, self.out.timing.lease);
             if let Some(starting) = self.role.starting_mut() {
                 starting.witnesses.hear_report(&report, &self.out);
@@ -302,6 +316,18 @@ impl Elector {
         self.elections.last_driver
     }
 
+    /// No majority's lease from before our last election quotes a later stamp of this gateway's than one issued by
+    /// then. It is `None` if there has been no such lease. Only a paired line keeps track.
+    pub fn last_quoted(&self, gateway: GatewayId) -> Option<LocalTime> {
+        self.quoted.of(gateway)
+    }
+
+    /// Asks a pair's writer to have itself replaced, once its doses have ended. The request may be lost,
+    /// so repeat it until the gateway's reports show it.
+    pub fn ask_to_yield(&mut self, writer: GatewayId) {
+        self.out.send(writer, Message::Yield);
+    }
+
     /// The epoch that another copy has claimed, while some gateway has obeyed nobody since it started.
     pub fn heir(&self, now: LocalTime) -> Option<Epoch> {
         let is_wanted = self.detector.audible(now).any(|heard| !heard.report.has_obeyed());
@@ -359,6 +385,7 @@ impl Elector {
     }
 
     fn handle_recall(&mut self, now: Now, from: CopyId, asker: BootId) {
+        self.home.hear_start(from);
         if let Some(memory) = self.memory_for(now, from, asker) {
             self.out.send(from, Message::Memory { asker, memory });
         }
@@ -415,8 +442,9 @@ impl Elector {
         }
         let may_back = is_about_to_vote || may_vote && self.role.voter().is_some();
         self.rivals.hear(now.local, from, &message, may_back);
-        if let Message::Renew { lease, .. } = &message {
+        if let Message::Renew { lease, case, .. } = &message {
             self.floors.hear_request(lease);
+            self.speak_as_home(now.local, from, case);
         }
         let is_in_touch = self.is_in_touch(now.local);
         match message {
@@ -435,7 +463,11 @@ impl Elector {
                     self.answer_as_voter(now, from, message);
                 }
             }
-            Message::Invite { epoch, if_in_touch } if is_in_touch || !if_in_touch => {
+            Message::AtHome => self.hear_from_home(now.local, from),
+            Message::Invite { epoch, occasion }
+                if is_in_touch || occasion != Occasion::OutOfTouch =>
+            {
+                self.home.ordered_from = (occasion == Occasion::Ordered).then_some(epoch);
                 if let Some(member) = self.role.member_mut() {
                     member.invitation = Some((epoch, now.local));
                 }
@@ -455,7 +487,8 @@ impl Elector {
                 self.floors.backed = self.floors.backed.max(epoch);
                 let (signature, tenure) = (out.sign(&epoch), out.lives.ours);
                 let (rival, leased) = (epoch, epoch);
-                out.send(from, Message::Promise { epoch, signature, rival, leased, tenure });
+                let promise = Message::Promise { epoch, signature, rival, leased, tenure };
+                out.send(from, Quoted::of_all(now, out).add_to(now, promise));
             }
             Message::Renew { .. } => {
                 let starting = self.role.starting_mut().expect("it is about to vote");

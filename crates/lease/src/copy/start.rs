@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{BootId, CopyId, Epoch, LocalTime, Now, Restart, Roster};
 
 use super::Elector;
+use super::quoted::Quoted;
 use super::role::Role;
 use super::stand_in::StandIn;
 use super::witnesses::Witnesses;
@@ -72,6 +73,9 @@ impl Elector {
         let early_request = self.role.starting_mut().and_then(|it| it.early_request.take());
         let voter = self.role.advance(is_certain);
         voter.recall(promised.max(self.signed_before));
+        if voter.promised() != Epoch::NONE {
+            voter.quoted = Quoted::of_all(now.local, &self.out);
+        }
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.floors.begin_voting(voter.promised(), self.out.roster.gateway_ids().collect());
         self.begin_standing_in(now.local);

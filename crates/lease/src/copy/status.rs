@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, NodeId, Now};
+use baton_model::{Copies, CopyId, Epoch, GatewayId, Line, NodeId, Now};
 
 use super::Elector;
 use super::role::Role;
@@ -66,13 +66,26 @@ pub struct GatewayView {
     pub age: Duration,
 }
 
+impl GatewayView {
+    /// Of the views of each gateway, that of the one which writes for a section, or did last. Orders and doses
+    /// bear its stamps.
+    pub fn of_writer(views: &[Option<Self>], line: &Line, section: GatewayId) -> Option<Self> {
+        let both = line.partner(section).into_iter().chain([section]);
+        let heard = both.filter_map(|gateway| *views.get(gateway.index())?);
+        heard.max_by_key(|view| Some(view.report.pair?.obeyed?.state))
+    }
+}
+
 impl Elector {
+    /// What a gateway last said.
+    pub fn gateway_view(&self, now: Now, gateway: GatewayId) -> Option<GatewayView> {
+        let heard = self.detector.last_heard(gateway)?;
+        Some(GatewayView { report: heard.report, age: now.local - heard.at })
+    }
+
     /// What each gateway last said.
     pub fn gateway_views(&self, now: Now) -> impl Iterator<Item = Option<GatewayView>> {
-        self.out.roster.gateway_ids().map(move |gateway| {
-            let heard = self.detector.last_heard(gateway)?;
-            Some(GatewayView { report: heard.report, age: now.local - heard.at })
-        })
+        self.out.roster.gateway_ids().map(move |gateway| self.gateway_view(now, gateway))
     }
 
     /// How the line looks from here.

@@ -8,6 +8,7 @@ use baton_model::{CopyId, Epoch, Gateways, LocalTime, Now, PatientTime, Stamp};
 use super::ceiling::Ceiling;
 use super::claimant::Claimant;
 use super::detector::Detector;
+use super::quoted::Quoted;
 use crate::figures;
 use crate::grants::{Grants, Release, Remainder};
 use crate::message::{Case, PreVote};
@@ -28,6 +29,7 @@ pub(super) struct Voter {
     claimant: Option<Claimant>,
     last_renewal: Option<Renewal>,
     grants: Grants,
+    pub quoted: Quoted,
     /// When each copy last began to ask for pre-votes, on its own clock.
     pre_voted: BTreeMap<CopyId, Stamp>,
 }
@@ -50,6 +52,7 @@ impl Voter {
             claimant: None,
             last_renewal: None,
             grants: Grants::default(),
+            quoted: Quoted::default(),
             pre_voted: BTreeMap::new(),
         }
     }
@@ -157,7 +160,8 @@ impl Voter {
         if self.promise(now.local, (epoch, round_trip), detector, ceiling, out) {
             let (signature, rival, leased) = (out.sign(&epoch), self.rival, self.leased_before);
             let tenure = out.lives.ours;
-            out.send(epoch.owner(), Message::Promise { epoch, signature, rival, leased, tenure });
+            let promise = Message::Promise { epoch, signature, rival, leased, tenure };
+            out.send(epoch.owner(), self.quoted.add_to(now.local, promise));
         }
     }
 
@@ -192,6 +196,9 @@ impl Voter {
         }
         let until = |quote: &Quote| detector.closes_by(now.patient, quote.gateway, quote.stamp);
         self.grants.make(now.patient, lease, case.release, until);
+        if out.has_pairs {
+            self.quoted.note(now.local, lease, detector);
+        }
         let (epoch, asked, signature) = (lease.epoch, lease.asked, out.sign(lease));
         let (tenure, sent) = (Some(out.lives.ours), Some(sent));
         out.send(

@@ -66,6 +66,10 @@ pub enum Rejection {
     StaleInputs,
     /// An older epoch's write may still be sent to a device.
     Unsettled,
+    /// The gateway has a partner, and the command is of an earlier turn, or has no permit for this life.
+    NotWriter,
+    /// Too little is left of its permit, or its lease, for the writes.
+    PermitEnded,
 }
 
 impl Gate {
@@ -73,20 +77,7 @@ impl Gate {
     /// before the command.
     pub fn admit(&mut self, now: Now, from: CopyId, proof: &Proof) -> Result<Admission, Rejection> {
         self.expire(now.local);
-        let lease = &proof.certificate.body;
-        let until = self.check_lease(now, from, &proof.certificate)?;
-
-        // A certificate is as good as a fence, and the fence is what releases a co-signature.
-        self.raise_fence(lease.epoch);
-        if self.hides_fence() {
-            return Err(Rejection::Unsettled);
-        }
-        if self.token_stands(now, proof) {
-            // The wait is ours, and complaints would only bring a new holder, who must wait too.
-            self.owes_news |= self.pulse.relieve(false);
-            self.schedule(now);
-            return Err(Rejection::TokenStands);
-        }
+        let until = self.admit_lease(now, from, proof)?;
         // The lease is good even if the command that brought it is too late to obey.
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
         let admission = self.check_cycle(now.local, proof)?;
@@ -108,6 +99,30 @@ impl Gate {
         }
         self.schedule(now);
         Ok(admission)
+    }
+
+    /// Takes up a lease, unless an earlier one may still be in use. Returns when it ends here.
+    pub(super) fn admit_lease(
+        &mut self,
+        now: Now,
+        from: CopyId,
+        proof: &Proof,
+    ) -> Result<LocalTime, Rejection> {
+        let lease = &proof.certificate.body;
+        let until = self.check_lease(now, from, &proof.certificate)?;
+
+        // A certificate is as good as a fence, and the fence is what releases a co-signature.
+        self.raise_fence(lease.epoch);
+        if self.hides_fence() {
+            return Err(Rejection::Unsettled);
+        }
+        if self.token_stands(now, proof) {
+            // The wait is ours, and complaints would only bring a new holder, who must wait too.
+            self.owes_news |= self.pulse.relieve(false);
+            self.schedule(now);
+            return Err(Rejection::TokenStands);
+        }
+        Ok(until)
     }
 
     /// Whether `from` has the open window, in `epoch`: all that a one-shot action needs.

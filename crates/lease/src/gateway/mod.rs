@@ -5,6 +5,7 @@ mod bars;
 mod cosign;
 mod handback;
 mod pulse;
+mod spare;
 mod start;
 
 use baton_model::{
@@ -16,6 +17,7 @@ use self::bars::Bars;
 use self::cosign::HeldToken;
 use self::handback::Handback;
 use self::pulse::Pulse;
+use self::spare::Tended;
 use self::start::Inquiry;
 use crate::certificate::Voters;
 use crate::figures;
@@ -40,6 +42,7 @@ pub struct Gate {
     /// The open window, which is always the fence's epoch's.
     window: Option<Window>,
     last_command: Option<LastCommand>,
+    tended: Option<Tended>,
     obeyed_majority_at: Option<LocalTime>,
     /// When we started, or last saw a new lease of a majority's.
     renewed_at: LocalTime,
@@ -102,6 +105,7 @@ impl Gate {
             unsettled: None,
             window: None,
             last_command: None,
+            tended: None,
             obeyed_majority_at: None,
             renewed_at: now.local,
             verified: None,
@@ -139,7 +143,7 @@ impl Gate {
             }
             _ if self.is_silent(now) => {}
             (NodeId::Gateway(_), Message::Doubt(epoch))
-                if epoch == self.fence && self.window.is_some() =>
+                if epoch == self.fence && self.report(now.local).idle.is_some() =>
             {
                 self.pulse.doubt(now.local)
             }
@@ -214,7 +218,9 @@ impl Gate {
         let stamp = self.out.stamp(now.local);
         if self.is_ready() {
             self.unanswered = Some(stamp);
-            self.pulse.scanned(now.local, self.lease_is_failing(now.local));
+            let is_spare = self.since_heartbeat(now.local).is_some()
+                && self.tended.map(|it| it.at) > self.last_command.map(|it| it.at);
+            self.pulse.scanned(now.local, self.lease_is_failing(now.local) && !is_spare);
         }
         self.schedule(now);
         stamp
@@ -262,6 +268,8 @@ impl Gate {
     /// How the gateway stands now.
     pub fn report(&self, now: LocalTime) -> Report {
         let is_open = self.window.is_some_and(|window| now < window.until);
+        let since_command = self.last_command.filter(|_| is_open).map(|last| now - last.at);
+        let is_latest = |last: &LastCommand| self.tended.is_none_or(|it| it.at <= last.at);
         Report {
             quote: Quote {
                 gateway: self.me,
@@ -274,10 +282,11 @@ impl Gate {
             // The gate keeps no actions and no outputs. Whoever does may know better.
             knows_its_actions: false,
             is_controlled: false,
-            idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
+            pair: None,
+            idle: since_command.into_iter().chain(self.since_heartbeat(now)).min(),
             reminded: self
                 .last_command
-                .filter(|_| is_open)
+                .filter(|last| is_open && is_latest(last))
                 .and_then(|last| Some(now - last.repeated_at?)),
             complaint: self.pulse.complaint(),
             response_timeout: self.pulse.response_timeout(),

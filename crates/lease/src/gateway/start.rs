@@ -101,7 +101,7 @@ impl Gate {
     }
 
     pub(super) fn start(&self) -> Start {
-        match self.inquiry.as_ref().filter(|_| self.last_command.is_none()) {
+        match self.inquiry.as_ref().filter(|_| !self.has_been_driven()) {
             Some(inquiry) => {
                 Start::Undriven { token: self.newest_token, is_witnessed: inquiry.is_witnessed() }
             }
@@ -168,7 +168,7 @@ impl Gate {
     }
 
     pub(super) fn remind(&mut self, sibling: GatewayId, question: FloorQuestion) {
-        let (has_fence, is_at_work) = (self.saved_fence.is_some(), self.last_command.is_some());
+        let (has_fence, is_at_work) = (self.saved_fence.is_some(), self.has_been_driven());
         let (life, token) = (question.stamp.boot(), self.newest_token);
         self.out.send(sibling, Message::Reminder { life, has_fence, is_at_work, token });
     }

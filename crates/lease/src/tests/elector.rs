@@ -264,6 +264,7 @@ fn complaints_count_only_if_they_are_as_far_apart_as_the_slowest_gateway_expects
                     ready: true,
                     complaint: Some(Complaint { outage: 1, number }),
                     response_timeout: ms(timeout),
+                    pair: None,
                     ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0))
                         .report(at(0).local)
                 };

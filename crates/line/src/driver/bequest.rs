@@ -90,7 +90,10 @@ impl Awaiting {
             (Message::Renew { lease, .. }, _) => self.holder = Some((from, lease.asked.boot())),
             (Message::Recall { asker }, Some((_, life))) if *asker != life => self.holder = None,
             (
-                Message::PreVoteReply { .. } | Message::Promise { .. } | Message::Vote { .. },
+                Message::PreVoteReply { .. }
+                | Message::Promise { .. }
+                | Message::PairedPromise { .. }
+                | Message::Vote { .. },
                 Some(_),
             ) => self.hear_giver(now, from),
             _ => {}

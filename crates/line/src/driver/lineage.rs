@@ -17,6 +17,9 @@ use baton_model::{BootId, Epoch, LocalTime, Stamp};
 use super::chains::Moment;
 use crate::StateId;
 
+/// Boot ids are drawn at random, so no gateway has this one.
+const NO_LIFE: BootId = BootId(0);
+
 /// A state with its name. The blank one has none.
 #[derive(Clone, Debug)]
 pub(super) struct Named {
@@ -99,7 +102,20 @@ impl Lineage {
         }
     }
 
-    fn is_in_doubt(&self) -> bool {
+    /// Whatever this life has been sent may yet be dropped. What another was sent stands.
+    pub fn to_go_on_from(&self, life: BootId) -> &Named {
+        if self.life == life { &self.anchor } else { self.tip() }
+    }
+
+    /// The section passes to the gateway's partner, as if to another life. No step after the `last` was committed.
+    pub fn leave_gateway(&mut self, last: Option<StateId>) {
+        if last.and_then(|id| self.confirm(id)).is_some() {
+            (self.in_flight, self.has_lost_steps) = (Vec::new(), false);
+        }
+        self.life = NO_LIFE;
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
         self.is_approximate
             || self.is_inherited() && (self.in_flight.len() > 1 || self.has_lost_steps)
     }
@@ -144,7 +160,7 @@ impl Lineage {
     }
 
     /// The last state that we computed or learned.
-    fn tip(&self) -> &Named {
+    pub fn tip(&self) -> &Named {
         self.in_flight.last().map_or(&self.anchor, |(step, _)| step)
     }
 

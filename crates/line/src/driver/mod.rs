@@ -7,6 +7,7 @@ mod currency;
 mod halts;
 mod lineage;
 mod links;
+mod pair;
 mod pending_actions;
 mod queue_alarm;
 mod reporter;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use baton_control::{Journal, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
-    Action, BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, PointId,
+    Action, BootId, CopyId, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, PointId,
     PointKind, Reply, Stamp, Timing, Writes,
 };
 use baton_points::{Halt, Notice, Request, Standing};
@@ -32,6 +33,7 @@ use self::claim::Claim;
 use self::currency::Currency;
 use self::halts::{Asking, Taking};
 use self::lineage::Named;
+use self::pair::Pair;
 use self::pending_actions::PendingActions;
 use self::queue_alarm::QueueAlarm;
 use self::task::{Context, Followed, Task};
@@ -87,7 +89,9 @@ pub struct Driver {
     me: CopyId,
     boot: BootId,
     elector: Elector,
+    /// By section, as the pairs are. A partner's is empty.
     tasks: Vec<Task>,
+    pairs: Vec<Option<Pair>>,
     /// The gateways whose sensors the blocks of another read.
     read_remotely: BTreeSet<GatewayId>,
     /// By gateway, whether it has been asked for its history in this life.
@@ -139,6 +143,7 @@ impl Driver {
             asking: Asking::default(),
             taking: Taking::default(),
             tasks,
+            pairs: Pair::all_of(&line),
             is_asked: vec![false; line.gateways.len()],
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
@@ -189,25 +194,30 @@ impl Driver {
                 self.elector.handle_message(now, from, message);
             }
             (NodeId::Gateway(gateway), Message::Beacon(report, in_flight_for)) => {
-                self.tasks[gateway.index()].note_in_flight_for(now.local, in_flight_for);
-                let is_driven = report.idle.is_some();
-                if !std::mem::replace(&mut self.is_asked[gateway.index()], true) && is_driven {
-                    self.effects.push_back(DriverEffect::Send(from, Message::WantHistory));
-                }
-                self.handle_report(now, gateway, report);
+                self.handle_beacon(now, gateway, report, in_flight_for);
             }
             (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {
                 self.handle_report(now, gateway, scan.report);
                 if self.elector.knows_life(gateway, scan.sample.taken.boot()) {
-                    self.tasks[gateway.index()].handle_scan(now.local, scan, &self.line.timing);
+                    match self.line.partner(gateway) {
+                        Some(_) => self.hear_partner(now.local, gateway, Some(scan)),
+                        None => self.tasks[gateway.index()].handle_scan(
+                            now.local,
+                            scan,
+                            &self.line.timing,
+                        ),
+                    }
                 }
             }
+            (NodeId::Gateway(gateway), Message::Receipt(sent, report)) => {
+                self.handle_receipt(now, gateway, sent, report);
+            }
             (NodeId::Gateway(gateway), Message::Inputs { asked, age, sample })
-                if sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len() =>
+                if sample.inputs.len() == self.line.behind(gateway).inputs.len() =>
             {
                 if let Some(waited) = asked.age(self.boot, now.local) {
                     let read_at = now.local - (waited + self.line.timing.on_another_clock(age));
-                    self.tasks[gateway.index()].handle_inputs(sample.inputs, read_at);
+                    self.task_of(gateway).handle_inputs(sample.inputs, read_at);
                 }
             }
             (NodeId::Gateway(_), Message::WantTime(asked)) => {
@@ -216,7 +226,7 @@ impl Driver {
             }
             (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
                 let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
-                snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
+                snapshot.into_iter().for_each(|it| self.task_of(gateway).handle_snapshot(it));
                 self.has_work = true;
             }
             (NodeId::Copy(copy), Message::WantStates(heir, lives)) if heir.owner() == copy => {
@@ -241,7 +251,7 @@ impl Driver {
                 self.request(Request::Refill(gateway, refill));
             }
             (NodeId::Gateway(gateway), Message::HolderHistory(history)) => {
-                self.effects.push_back(DriverEffect::HolderHistory(gateway, history));
+                self.handle_history(now, gateway, history);
             }
             _ => {}
         }
@@ -316,13 +326,15 @@ impl Driver {
         self.ask_for_halts(now);
         let epoch = self.elector.leased_epoch(now.local);
         if let Some(epoch) = epoch {
+            self.choose_writers(now, epoch);
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
-            self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
+            self.line.roster().gateway_ids().for_each(|id| self.drive(now, id));
             self.ask_for_inputs(now.local);
         } else {
             self.chains.stand_by(now.local);
         }
+        self.tend_pairs(now, epoch);
         self.ask_for_states(now.local);
         if let Some(heir) = self.elector.heir(now.local) {
             self.bequeath(now.local, heir, false);
@@ -334,10 +346,12 @@ impl Driver {
         let is_free = |wait: &mut _| self.chains.frees_dose(now.local, &self.tasks, wait);
         let due = self.pending_actions.due(now.local, epoch.is_some(), least, timing, is_free);
         for (action, may_start) in due {
-            let gateway = self.line.actuators[action.actuator.index()].gateway;
             let epoch = epoch.filter(|_| may_start);
-            let message = Message::Pursue(action, epoch, Stamp::new(self.boot, now.local));
-            self.effects.push_back(DriverEffect::Send(gateway.into(), message));
+            for gateway in self.keepers_of(now, &action) {
+                let message =
+                    Message::Pursue(action.clone(), epoch, Stamp::new(self.boot, now.local));
+                self.effects.push_back(DriverEffect::Send(gateway.into(), message));
+            }
         }
     }
 
@@ -353,6 +367,7 @@ impl Driver {
         work.chain(self.transfers.deadline())
             .chain(self.awaiting.deadline())
             .chain(self.asking.deadline())
+            .chain(self.pairs_deadline())
             .fold(self.elector.deadline(), LocalTime::min)
     }
 
@@ -395,18 +410,54 @@ impl Driver {
         }
     }
 
+    fn handle_beacon(
+        &mut self,
+        now: Now,
+        gateway: GatewayId,
+        report: Report,
+        in_flight_for: Duration,
+    ) {
+        if report.pair.is_none_or(|it| it.duty == Duty::Writer) {
+            self.task_of(gateway).note_in_flight_for(now.local, in_flight_for);
+        }
+        self.hear_partner(now.local, gateway, None);
+        let is_driven = report.idle.is_some();
+        if !std::mem::replace(&mut self.is_asked[gateway.index()], true) && is_driven {
+            self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantHistory));
+        }
+        self.handle_report(now, gateway, report);
+    }
+
+    fn handle_history(&mut self, now: Now, gateway: GatewayId, history: HolderHistory) {
+        // A replaced writer's would keep its faults on show for ever.
+        let (section, views) =
+            (self.line.section_of(gateway), Vec::from_iter(self.elector.gateway_views(now)));
+        let writer = lease::GatewayView::of_writer(&views, &self.line, section);
+        if writer.is_none_or(|it| it.report.quote.gateway == gateway) {
+            self.effects.push_back(DriverEffect::HolderHistory(section, history));
+        }
+    }
+
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
-        self.tasks[gateway.index()].handle_report(&report, self.elector.newest_rival());
+        let rival = self.elector.newest_rival();
+        let task = self.task_of(gateway);
+        if task.writer == gateway {
+            task.handle_report(&report, rival);
+        }
+    }
+
+    fn task_of(&mut self, gateway: GatewayId) -> &mut Task {
+        &mut self.tasks[self.line.section_of(gateway).index()]
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
         let claimed_at = (self.claim.epoch == epoch).then_some(self.claim.announced_at);
-        let rival = self.elector.newest_rival();
+        let (rival, writer) = (self.elector.newest_rival(), self.tasks[gateway.index()].writer);
         match self.tasks[gateway.index()].follow(epoch, claimed_at, rival, &self.line.timing) {
             Some(Followed::Committed(states)) => {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {
-                    self.elector.handle_obeyed(gateway, epoch, made_at);
+                    self.elector.handle_obeyed(writer, epoch, made_at);
                 }
                 for state in &states {
                     let task = &self.tasks[gateway.index()];
@@ -417,15 +468,15 @@ impl Driver {
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }
             Some(Followed::Lacks(id, stamp)) => {
-                self.effects
-                    .push_back(DriverEffect::Send(gateway.into(), Message::Want(id, stamp)));
+                self.effects.push_back(DriverEffect::Send(writer.into(), Message::Want(id, stamp)));
             }
             None => {}
         }
     }
 
-    fn drive(&mut self, now: LocalTime, gateway: GatewayId) {
-        let Some(certificate) = self.elector.permit(now, gateway) else { return };
+    fn drive(&mut self, clocks @ Now { local: now, .. }: Now, gateway: GatewayId) {
+        let Some(writer) = self.prepare_writer(clocks, gateway) else { return };
+        let Some(certificate) = self.elector.permit(now, writer) else { return };
         let (epoch, timing) = (certificate.body.epoch, &self.line.timing);
         self.tasks[gateway.index()].take_up_bequest(epoch, self.elector.last_driver());
         let has_given_up =
@@ -449,9 +500,9 @@ impl Driver {
             task.remind(now, timing);
         }
         let cause = self.cause.filter(|_| !epoch.is_token());
-        let permit = (certificate, self.elector.aged_stamp(gateway));
+        let permit = (certificate, self.elector.aged_stamp(writer));
         if let Some(command) = task.command(now, permit, cause, in_flight_for) {
-            self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
+            self.send_command(clocks, gateway, command);
         }
     }
 
@@ -530,7 +581,8 @@ impl Driver {
         for &gateway in &self.read_remotely {
             if self.tasks[gateway.index()].wants_inputs(now, &self.line.timing) {
                 let message = Message::WantInputs(Stamp::new(self.boot, now));
-                self.effects.push_back(DriverEffect::Send(gateway.into(), message));
+                let writer = self.tasks[gateway.index()].writer;
+                self.effects.push_back(DriverEffect::Send(writer.into(), message));
             }
         }
     }
@@ -688,7 +740,7 @@ impl Driver {
     }
 
     fn fits(&self, gateway: GatewayId, scan: &Scan) -> bool {
-        scan.sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len()
+        scan.sample.inputs.len() == self.line.behind(gateway).inputs.len()
             && scan.sample.taken.boot() == scan.report.quote.stamp.boot()
     }
 }

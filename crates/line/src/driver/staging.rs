@@ -15,7 +15,7 @@ use baton_model::{Halts, Line, Setting, Writer};
 use crate::StateId;
 
 /// What is left of a datagram for a patch.
-const DATAGRAM_BYTES: usize = 1_100;
+pub(super) const DATAGRAM_BYTES: usize = 1_100;
 /// So many new settings take about that.
 const DATAGRAM_SETTINGS: usize = 64;
 /// The most that a patch may exceed an ordinary cycle's, as when many motors trip. With 10% loss, so

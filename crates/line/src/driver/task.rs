@@ -1,5 +1,7 @@
 //! The holder's work for one gateway: one command for each scan.
 
+mod relief;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +42,9 @@ const MISSED_SCANS: u32 = 3;
 #[derive(Debug)]
 pub(super) struct Task {
     gateway: GatewayId,
+    /// The gateway that is commanded: that one, or its partner.
+    pub writer: GatewayId,
+    is_paired: bool,
     pub section: Section,
     pub settings: Settings,
     /// The newest scan, and when it came.
@@ -116,6 +121,8 @@ impl Task {
         let section = Section::new(line, gateway);
         Self {
             gateway,
+            writer: gateway,
+            is_paired: line.partner(gateway).is_some(),
             settings: Settings::new(&section),
             section,
             scan: None,
@@ -145,12 +152,7 @@ impl Task {
     pub fn handle_scan(&mut self, now: LocalTime, scan: Scan, timing: &Timing) {
         self.clock_bound.check(scan.report.quote.stamp, now, timing);
         self.note_in_flight_for(now, scan.in_flight_for);
-        // Two scans can be sent in one instant, as a gateway wakes.
-        let is_overtaken = |(newest, _): &(Scan, _)| {
-            scan.report.quote.stamp.precedes(newest.report.quote.stamp)
-                || scan.sample.taken.precedes(newest.sample.taken)
-        };
-        if !self.scan.as_ref().is_some_and(is_overtaken) {
+        if !self.scan.as_ref().is_some_and(|(newest, _)| scan.is_behind(newest)) {
             (self.scan, self.is_followed, self.is_answered) = (Some((scan, now)), false, false);
         }
     }
@@ -207,6 +209,10 @@ impl Task {
     }
 
     pub fn bequeath(&self, now: LocalTime, giving: &Giving) -> Option<Bequest> {
+        // We may yet go on at a restarted gateway's partner.
+        if self.is_paired {
+            return None;
+        }
         let (lineage, life) = (self.lineage.as_ref().or(self.ended.as_ref())?, self.life?);
         let named = lineage.to_bequeath(life)?;
         Some(Bequest {
@@ -376,6 +382,7 @@ impl Task {
             interlocked: stepped.interlocked,
             forced: stepped.forced,
             faulted: stepped.faulted,
+            permit: None,
         };
         let read = scan.earlier_by(input_lag);
         let moment = step.through.and(Some(moment)).filter(|_| is_refreshed);
@@ -496,7 +503,7 @@ impl Task {
         };
         step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
-        let to = (self.gateway.into(), epoch);
+        let to = (self.writer.into(), epoch);
         let (timeout, is_lossy) = (scan.report.response_timeout, scan.in_flight_for.is_zero());
         let outlook = transfer::outlook(timeout, is_lossy, timeout >= timing.cycle);
         let is_given_up = self.staging.look(|id| transfers.has_arrived(to, id));

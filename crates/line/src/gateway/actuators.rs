@@ -1,6 +1,8 @@
 //! Where a gateway's actuators stand, and the three things that move them: commands, one-shot
 //! actions and the safe state.
 
+mod paired;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -32,6 +32,10 @@ pub(super) struct Dose {
     pub timekeepers: Timekeepers,
     /// What the log says of its end so far. It then waits for nothing but the copies' word.
     logged: Option<(Duration, Option<Cut>, bool)>,
+    /// If the gateway has a partner: until when its permits show that the partner has not closed the dose.
+    pub covered_until: Option<LocalTime>,
+    /// Why no permit will show any more.
+    pub given_up: Option<Cut>,
 }
 
 /// The gateway has ordered the actuator back.
@@ -74,6 +78,8 @@ impl Dose {
             has_stray: false,
             timekeepers,
             logged: None,
+            covered_until: None,
+            given_up: None,
         }
     }
 
@@ -157,6 +163,13 @@ impl Dose {
             (Some(opened), Some(closed)) => self.judge(opened, closed, ending),
             (Some(opened), None) if self.is_lost => (now - opened.earliest, Some(Cut::DeviceLost)),
             (Some(_), None) => return None,
+        };
+        let uncovered = self.covered_until.filter(|&until| until < ending.at).zip(self.opened);
+        let (ran, cut) = match uncovered {
+            Some(_) if cut == Some(Cut::Late) => (ran, cut),
+            // Without a later permit, which is at most a cycle away, nobody knows what ended it.
+            Some((until, opened)) => (ran.min(until - opened.latest), Some(self.given_up?)),
+            None => (ran, cut),
         };
         let is_unconfirmed = cut.is_none() && !self.timekeepers.have_vouched();
         let is_logged = self.logged == Some((ran, cut, is_unconfirmed));

@@ -17,7 +17,7 @@ pub struct Inputs {
 impl Inputs {
     /// Every reading is bad until it has been taken.
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
-        let points = line.gateways[gateway.index()].inputs.clone();
+        let points = line.behind(gateway).inputs.clone();
         assert!(points.is_sorted(), "the configuration lists inputs by id");
         Self { readings: vec![f32::NAN; points.len()], points, oldest: None }
     }

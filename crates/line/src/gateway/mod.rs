@@ -5,6 +5,7 @@ mod dose;
 mod history;
 mod inputs;
 mod leeway;
+mod pair;
 mod recent;
 mod record;
 mod refill;
@@ -20,9 +21,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Latches, Sample, Section};
-use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report};
+use baton_lease::{
+    self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report, Turn,
+};
 use baton_model::{
-    Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, Move,
+    Action, ActionId, BootId, CopyId, Cut, Duty, Epoch, Finding, GatewayId, Line, LocalTime, Move,
     NodeId, Now, Outcome, Stamp,
 };
 use baton_points::{ACTION_RETENTION, Refill};
@@ -33,6 +36,8 @@ use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
 use self::leeway::Leeway;
+use self::pair::Pair;
+pub use self::pair::{LONGEST_LEAVE, Reach};
 pub use self::recent::{LoggedAction, LoggedActions, RecentActions};
 pub use self::record::Record;
 use self::record::Rejections;
@@ -67,6 +72,12 @@ pub enum GatewayEffect {
     Retreat(Vec<(usize, f32)>),
     /// The gateway has learned the newest epoch, and takes commands from now on.
     Ready(Epoch),
+    /// A paired gateway has a new duty to its devices.
+    Duty(Duty),
+    /// Its next moves are of this turn.
+    Turn(Turn),
+    /// Its retreats must have ended by this time.
+    LimitRetreats(LocalTime),
 }
 
 /// A gateway, apart from its sockets, clock, disk and devices.
@@ -74,6 +85,8 @@ pub struct Gateway {
     line: Arc<Line>,
     me: GatewayId,
     gate: Gate,
+    /// Present if it has a partner.
+    pair: Option<Pair>,
     scan_timer: ScanTimer,
     /// When the latest scan was taken, and what it read. It is sent until its command comes.
     scanned: Option<Stamp>,
@@ -109,12 +122,13 @@ impl Gateway {
         now: Now,
     ) -> Self {
         let in_flight = line.timing.max_input_age.div_duration_f64(line.timing.cycle) as usize;
-        let actuators = Actuators::new(&line, me, outputs, now.local);
+        let actuators = Actuators::new(&line, line.section_of(me), outputs, now.local);
         let moves = actuators.first_moves();
-        let section = Section::new(&line, me);
+        let section = Section::new(&line, line.section_of(me));
         let mut gateway = Self {
             me,
             gate: Gate::new(&line, me, boot, fence, notary, now),
+            pair: line.partner(me).map(|partner| Pair::new(partner, now.local)),
             scan_timer: ScanTimer::new(&line, now.local),
             scanned: None,
             inputs: Vec::new(),
@@ -135,6 +149,10 @@ impl Gateway {
             effects: VecDeque::new(),
             line,
         };
+        if gateway.pair.is_some() {
+            gateway.actuators.stand_down();
+            gateway.effects.push_back(GatewayEffect::Duty(Duty::Called));
+        }
         gateway.retreat(now.local, moves);
         gateway
     }
@@ -150,7 +168,8 @@ impl Gateway {
         // A scan has room for all that are ours, whatever the log says.
         let is_ours = |&(at, _): &(u16, _)| self.line.alarms[usize::from(at)].gateway == self.me;
         latches.alarms.iter_mut().for_each(|alarms| alarms.retain(is_ours));
-        self.actuators.latches = Some(latches);
+        // A partner may have obeyed later ones.
+        self.actuators.latches = self.pair.is_none().then_some(latches);
     }
 
     /// The log of earlier lives shows these actions.
@@ -179,14 +198,18 @@ impl Gateway {
 
     /// Whether it is time to scan the I/O and call [`Self::handle_scan`].
     pub fn scan_is_due(&self, now: Now) -> bool {
-        now.local >= self.scan_timer.due
+        now.local >= self.scan_timer.due || self.pair.as_ref().is_some_and(Pair::wants_scan)
     }
 
     /// Takes a scan. `wall` is the time since 1970, and only sets the phase.
     pub fn handle_scan(&mut self, now: Now, wall: Duration, inputs: &Inputs) {
         self.inputs.clone_from(&inputs.readings);
         self.input_lag = inputs.oldest.map(|at| now.local - at).unwrap_or_default();
-        self.scan_timer.tick(now.local, wall, !self.gate.is_silent(now));
+        if self.pair.is_none() || now.local >= self.scan_timer.due {
+            self.scan_timer.tick(now.local, wall, !self.gate.is_silent(now));
+        }
+        self.pair.iter_mut().for_each(Pair::note_scan);
+        self.claim_the_sensors(now.local);
         self.round_trip.note_scan(*self.scanned.insert(self.gate.handle_scan(now)));
         self.leeway.look(now.local, &self.round_trip, &self.line.timing);
         self.catch_up(now.local);
@@ -201,7 +224,7 @@ impl Gateway {
 
     /// Whether, as of the last scan, the displays must leave the network to the leases.
     pub fn needs_room(&self) -> bool {
-        self.leeway.is_short()
+        self.leeway.is_short() && self.is_writer()
     }
 
     /// Takes a message from a node of this line.
@@ -209,6 +232,9 @@ impl Gateway {
         // Readings commit it to nothing, so they need not wait for its silence to end.
         if let Message::WantInputs(asked) = message {
             return self.send_inputs(now.local, from, asked);
+        }
+        if let (NodeId::Gateway(partner), Message::WouldShow(state)) = (from, &message) {
+            return self.hear_claim(now.local, partner, *state);
         }
         if self.gate.is_silent(now) {
             // Nor do the questions of its start. The gate ignores the rest.
@@ -220,13 +246,17 @@ impl Gateway {
         }
         self.catch_up(now.local);
         match (from, message) {
+            (NodeId::Copy(_), Message::Lease(lease::Message::Yield)) => self.handle_yield(now),
+            (NodeId::Copy(copy), Message::Heartbeat(it)) => self.handle_heartbeat(now, copy, *it),
+            (NodeId::Copy(copy), Message::Check(sent)) => self.handle_check(now.local, copy, sent),
             (_, Message::Lease(message)) => {
                 let is_fence = matches!(message, lease::Message::Fence(..));
                 let fence = self.fence(now.local);
                 self.gate.handle_message(now, from, message);
                 self.drain_gate(now.local);
                 // The successor need not ask: its state is there before the scan that names it.
-                if let Some(id) = self.states.current().filter(|_| self.fence(now.local) > fence) {
+                let is_wanted = self.fence(now.local) > fence && self.is_writer();
+                if let Some(id) = self.states.current().filter(|_| is_wanted) {
                     self.hand_over(now.local, id);
                 }
                 if is_fence && !self.send_scan(now.local, from) {
@@ -248,7 +278,8 @@ impl Gateway {
                     self.transfers.handle_packet::<Snapshot>(now.local, (from, life), packet);
                 let fence = self.fence(now.local);
                 let snapshot = snapshot.filter(|it| it.id.epoch == fence && copy == fence.owner());
-                snapshot.into_iter().for_each(|snapshot| self.states.stage(snapshot));
+                let keep = if self.is_writer() { States::stage } else { States::cache_snapshot };
+                snapshot.into_iter().for_each(|snapshot| keep(&mut self.states, snapshot));
                 self.send_packets(now.local);
             }
             (NodeId::Copy(copy), Message::Command(command)) => {
@@ -278,11 +309,13 @@ impl Gateway {
         self.is_settled = is_settled;
         self.gate.handle_settled(now, is_settled);
         self.drain_gate(now.local);
+        self.settle_turn(now.local);
     }
 
     /// Takes the I/O's word on each actuator's last move, by position. Call this before every other
     /// input but that, and when an actuator that takes actions has moved.
     pub fn handle_moves(&mut self, now: Now, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
+        self.note_closings(now.local, &last_move);
         if !self.actuators.begin_sweep(now.local) {
             return;
         }
@@ -302,6 +335,7 @@ impl Gateway {
     pub fn handle_finding(&mut self, now: Now, finding: Finding) {
         match finding {
             Finding::Lost(positions) => self.actuators.lose(&positions),
+            Finding::Found(found) if !self.is_writer() => self.actuators.observe(&found),
             Finding::Found(found) => {
                 let moves = self.actuators.find(now.local, &found);
                 self.retreat(now.local, moves);
@@ -329,8 +363,12 @@ impl Gateway {
 
     /// When next to scan, or to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> LocalTime {
-        let others =
-            [self.actuators.deadline(), self.rejections.deadline, self.transfers.deadline()];
+        let others = [
+            self.actuators.deadline(),
+            self.rejections.deadline,
+            self.transfers.deadline(),
+            self.pair.as_ref().and_then(Pair::deadline),
+        ];
         others
             .into_iter()
             .flatten()
@@ -345,10 +383,11 @@ impl Gateway {
         if let Some(stale) = self.stale_reading(now.local, &command) {
             command.proof.scan = stale;
         }
-        let admission = self.gate.admit(now, from, &command.proof);
+        let admission = (self.check_permit(now.local, from, &command))
+            .and_then(|()| self.gate.admit(now, from, &command.proof));
         self.drain_gate(now.local);
         match admission {
-            Ok(Admission::Obey(input_age)) => self.obey(now.local, command, input_age),
+            Ok(Admission::Obey(input_age)) => self.obey(now, command, input_age),
             Ok(Admission::Repeat) => {}
             Err(why) => {
                 let record = self.rejections.count(now.local, epoch, from, why);
@@ -362,6 +401,7 @@ impl Gateway {
                 }
             }
         }
+        self.settle_turn(now.local);
     }
 
     /// A command is as old as the oldest reading behind any step that it would commit.
@@ -375,8 +415,14 @@ impl Gateway {
     }
 
     /// Commits the outputs and the state together, or neither.
-    fn obey(&mut self, now: LocalTime, command: Command, input_age: Duration) {
+    fn obey(
+        &mut self,
+        clocks @ Now { local: now, .. }: Now,
+        command: Command,
+        input_age: Duration,
+    ) {
         let id @ StateId { epoch, cycle } = command.id();
+        let (is_alone, was_writer) = (self.is_alone_under(&command), self.is_writer());
         let Command { cause, computed, .. } = command;
         // A command that has not seen the safe state would start again what that has stopped.
         let computed = computed.filter(|computed| computed.upsets == self.actuators.upsets());
@@ -387,9 +433,18 @@ impl Gateway {
         });
         let Some((computed, state, outputs)) = next else {
             let values = self.actuators.outputs();
-            return self.log_and_move(Record::Hold { epoch, cycle, input_age, values }, None);
+            let record = Record::Hold { epoch, cycle, input_age, values };
+            // Behind a pair only the watchdog gives the safe state, and a hold must not put that off.
+            return match self.pair {
+                Some(_) => self.effects.push_back(GatewayEffect::Log(record)),
+                None => self.log_and_move(record, None),
+            };
         };
-        let is_approximate = computed.is_approximate && self.states.current().is_none();
+        computed
+            .permit
+            .into_iter()
+            .for_each(|permit| self.take_permit(clocks, id, permit, is_alone));
+        let is_approximate = computed.is_approximate && self.states.may_begin_anew();
         self.history_keeper.obeyed(now, epoch, cause);
         let since_lost_s = if is_approximate { Some(0) } else { computed.since_lost_s };
         self.history_keeper.note_control(now, since_lost_s, computed.faulted);
@@ -405,6 +460,11 @@ impl Gateway {
         let record = Record::Cycle { epoch, cycle, input_age, values, latches, is_approximate };
         self.log_and_move(record, None);
         self.retreat(now, moves);
+        self.take_waiting_actions(clocks);
+        if !was_writer {
+            // Orders and doses are to bear our stamps from now on.
+            self.tell_all_copies(clocks);
+        }
     }
 
     /// Sends a state to the owner of the fence.
@@ -435,11 +495,19 @@ impl Gateway {
         action: Action,
         epoch: Option<Epoch>,
     ) {
-        let ours = &self.line.gateways[self.me.index()].actuators;
-        if !ours.contains(&action.actuator.0) {
+        if !self.line.behind(self.me).actuators.contains(&action.actuator.0) {
             return;
         }
-        let position = usize::from(action.actuator.0 - ours.start);
+        if self.pair.is_none() {
+            self.take_action(now, from, action, epoch);
+        } else if let Some(outcome) = self.outcome_between_commands(now, from, &action, epoch) {
+            self.log_verdicts();
+            self.send(from, Message::Outcome(action.id, outcome));
+        }
+    }
+
+    fn take_action(&mut self, now: LocalTime, from: CopyId, action: Action, epoch: Option<Epoch>) {
+        let position = usize::from(action.actuator.0 - self.line.behind(self.me).actuators.start);
         if let Some(outcome) = self.verdicts.outcome(now, &action) {
             self.log_verdicts();
             return self.send(from, Message::Outcome(action.id, outcome));
@@ -455,6 +523,7 @@ impl Gateway {
         self.verdicts.decide(now, &action, outcome);
         if outcome == Outcome::Running {
             self.actuators.start_action(now, position, action.clone());
+            self.note_opened(position);
             self.log_and_move(Record::Action { epoch, action: action.clone() }, Some(position));
         }
         self.log_verdicts();
@@ -533,6 +602,7 @@ impl Gateway {
         self.drain_gate(now);
         let moves = self.actuators.end_actions(now);
         self.retreat(now, moves);
+        self.give_up_doses_if_due(now);
         if let Some(moves) = self.actuators.fall_safe(now) {
             self.effects.push_back(GatewayEffect::Log(Record::SafeState));
             self.retreat(now, moves);
@@ -599,7 +669,9 @@ impl Gateway {
         let knows_its_actions = self.verdicts.are_complete(now) && (report.ready || !self.is_blank);
         let last_cycle = self.history_keeper.last_cycle();
         let is_controlled = last_cycle.is_some_and(|at| now - at < self.line.timing.lease);
-        Report { knows_its_actions, is_controlled, ..report }
+        let is_controlled = is_controlled || !self.is_writer() && report.idle.is_some();
+        let pair = self.pair_report();
+        Report { knows_its_actions, is_controlled, pair, ..report }
     }
 
     /// A blank disk in a line that has long been running may be an image from before its first life.
@@ -611,6 +683,9 @@ impl Gateway {
     }
 
     fn scan(&self, now: LocalTime) -> Option<Scan> {
+        if self.pair.as_ref().is_some_and(Pair::lacks_readings) {
+            return None;
+        }
         Some(Scan {
             report: self.report(now),
             sample: Sample {
@@ -660,12 +735,16 @@ impl Gateway {
 
     fn log_and_move(&mut self, record: Record, only: Option<usize>) {
         self.effects.push_back(GatewayEffect::Log(record));
-        self.effects.push_back(GatewayEffect::Permit(self.gate.open_until()));
+        let until = self.pair.as_ref().map(Pair::permit_ends).or(self.gate.open_until());
+        self.effects.push_back(GatewayEffect::Permit(until));
+        // Only the I/O's next word can say that this write has ended.
+        self.is_settled &= self.pair.is_none();
         self.effects.push_back(GatewayEffect::Move(self.actuators.outputs(), only));
     }
 
     /// Only these actuators move: the others' values may be a command that never left.
-    fn retreat(&mut self, now: LocalTime, moves: Vec<(usize, f32)>) {
+    fn retreat(&mut self, now: LocalTime, mut moves: Vec<(usize, f32)>) {
+        self.keep_closings(now, &mut moves);
         self.report_ended_actions(now);
         self.effects.extend((!moves.is_empty()).then_some(GatewayEffect::Retreat(moves)));
     }

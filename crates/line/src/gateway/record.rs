@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::Latches;
-use baton_lease::{Closure, Rejection};
+use baton_lease::{Closure, Rejection, Turn};
 use baton_model::{Action, ActionId, CopyId, Cut, Epoch, LocalTime};
 
 /// One line of the log. The holder is always the epoch's owner, except in a rejection.
@@ -45,6 +45,8 @@ pub enum Record {
     Uncommanded,
     /// Commands have stopped for so long that the outputs go to their safe state.
     SafeState,
+    /// A pair's writer has heard of a later turn, and writes no more.
+    StoodDown { turn: Turn },
 }
 
 const SUMMED_OVER: Duration = Duration::from_secs(1);

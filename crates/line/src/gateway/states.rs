@@ -4,7 +4,10 @@ use baton_control::State;
 use baton_model::Stamp;
 
 use crate::transfer::Snapshot;
-use crate::{Computed, StateId};
+use crate::{CachePatch, Computed, StateId};
+
+/// A spare keeps so many states that its holder may yet patch.
+const MOST_CACHED: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct States {
@@ -16,16 +19,57 @@ pub(super) struct States {
     most_kept: usize,
     /// The last snapshot from a holder. Until a command refers to it, it changes nothing.
     staged: Option<(StateId, State)>,
+    /// Those that a pair's spare has been sent, oldest first.
+    cached: Vec<(StateId, State)>,
+    /// Whether the partner may have committed states since the current one.
+    has_stood_down: bool,
 }
 
 impl States {
     /// A holder has at most `in_flight` steps that it has not heard of.
     pub fn new(blank: State, in_flight: usize) -> Self {
-        Self { blank, current: None, kept: Vec::new(), most_kept: in_flight + 3, staged: None }
+        Self {
+            blank,
+            current: None,
+            kept: Vec::new(),
+            most_kept: in_flight + 3,
+            staged: None,
+            cached: Vec::new(),
+            has_stood_down: false,
+        }
     }
 
     pub fn current(&self) -> Option<StateId> {
         self.current
+    }
+
+    /// Whether a command may bring a state that does not descend from any of ours.
+    pub fn may_begin_anew(&self) -> bool {
+        self.current.is_none() || self.has_stood_down
+    }
+
+    pub fn stand_down(&mut self) {
+        self.has_stood_down = true;
+    }
+
+    pub fn newest_cached(&self) -> Option<StateId> {
+        self.cached.last().map(|&(id, _)| id)
+    }
+
+    pub fn cache_snapshot(&mut self, Snapshot { id, patch }: Snapshot) {
+        self.cache(id, self.blank.patched(&patch));
+    }
+
+    pub fn cache_patch(&mut self, CachePatch { id, base, patch }: CachePatch) {
+        let state = self.get(Some(base)).and_then(|base| base.patched(&patch));
+        self.cached.retain(|&(kept, _)| kept >= base || state.is_none());
+        self.cache(id, state);
+    }
+
+    fn cache(&mut self, id: StateId, state: Option<State>) {
+        let state = state.filter(|_| Some(id) > self.newest_cached());
+        self.cached.extend(state.map(|state| (id, state)));
+        self.cached.drain(..self.cached.len().saturating_sub(MOST_CACHED));
     }
 
     /// The steps before its own that a command would commit, if it descends from the current state.
@@ -33,6 +77,9 @@ impl States {
         let is_current = |&(cycle, _): &(u64, Stamp)| self.current == Some(StateId { cycle, ..id });
         match computed.by_way_of.iter().position(is_current) {
             Some(at) => Some(&computed.by_way_of[at + 1..]),
+            None if computed.origin.is_none() => {
+                self.may_begin_anew().then_some(&computed.by_way_of)
+            }
             None => (self.current == computed.origin).then_some(&computed.by_way_of),
         }
     }
@@ -46,10 +93,11 @@ impl States {
     /// No later command needs a state from before this one's base, unless that is a snapshot.
     pub fn commit(&mut self, id: StateId, state: State, base: Option<StateId>) {
         self.kept.splice(..0, self.staged.take_if(|&mut (staged, _)| Some(staged) == base));
+        self.kept.splice(..0, self.cached.drain(..).filter(|&(cached, _)| Some(cached) == base));
         self.kept.retain(|&(kept, _)| Some(kept) >= base);
         self.kept.push((id, state));
         self.kept.drain(..self.kept.len().saturating_sub(self.most_kept));
-        self.current = Some(id);
+        (self.current, self.has_stood_down) = (Some(id), false);
     }
 
     pub fn stage(&mut self, Snapshot { id, patch }: Snapshot) {
@@ -63,7 +111,7 @@ impl States {
     }
 
     fn get(&self, id: Option<StateId>) -> Option<&State> {
-        let mut all = self.kept.iter().chain(&self.staged);
+        let mut all = self.kept.iter().chain(&self.staged).chain(&self.cached);
         id.map_or(Some(&self.blank), |id| Some(&all.find(|(kept, _)| *kept == id)?.1))
     }
 }

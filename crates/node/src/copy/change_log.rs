@@ -45,6 +45,9 @@ pub enum Change<'a> {
         #[serde(flatten)]
         request: &'a ActionRequest,
     },
+    Switch {
+        to: &'a str,
+    },
     Handover {
         to: &'a str,
     },

@@ -6,13 +6,14 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use baton_files::disk::{DataDir, EpochSaver};
-use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Record};
+use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Reach, Record};
 use baton_model::{BootId, Epoch, GatewayId, Io, Move, Now, PointId};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
 use baton_os::threads::Waker;
 use baton_points::Scanned;
 
+use super::leaving::Leaving;
 use super::log::{self, Log};
 use super::meter::Meter;
 use super::siblings::Siblings;
@@ -34,6 +35,7 @@ pub struct DriveThread {
     pub log_dir: PathBuf,
     pub scans: queue::Sender<Scanned>,
     pub siblings: Siblings,
+    pub leaving: Leaving,
     pub meter: Meter,
     pub telemetry: queue::Sender<Box<Telemetry>>,
 }
@@ -65,10 +67,15 @@ impl DriveThread {
                 );
             }
             self.io.permit(None);
-            self.io.retreat(&self.node.line.safe_state(self.me));
+            // A partner may be driving them.
+            let is_paired = self.node.line.partner(self.me).is_some();
+            if !is_paired {
+                self.io.retreat(&self.node.line.safe_state(self.me));
+            }
+            self.leaving.allow();
             std::thread::sleep(self.node.line.timing.cycle);
             let changed = self.read_sensors(&mut inputs);
-            self.publish(Scanned { changed, needs_room: false });
+            self.publish(Scanned { changed, needs_room: false, is_hidden: is_paired });
         }
     }
 
@@ -112,12 +119,19 @@ impl DriveThread {
                     gateway.handle_scan(now, wall, inputs);
                 })?;
                 self.siblings.ping(self.clock.now().local, &mut self.transport);
-                self.publish(Scanned { changed, needs_room: life.gateway.needs_room() });
+                let is_hidden = !life.gateway.shows_sensors(self.clock.now());
+                self.publish(Scanned { changed, needs_room: life.gateway.needs_room(), is_hidden });
             }
             // The I/O may have settled, if only because a closing window withdrew its writes.
             self.decide(life, |_, _| {})?;
             if life.gateway.deadline() <= self.clock.now().local {
                 self.decide(life, Gateway::handle_timeout)?;
+            }
+            if self.leaving.is_asked() {
+                self.decide(life, Gateway::leave)?;
+                if life.gateway.may_stop(self.clock.now()) {
+                    self.leaving.allow();
+                }
             }
             let patience = self.transport.patience(self.clock.now().local, life.gateway.deadline());
             self.waker.wait(self.transport.as_fd(), patience);
@@ -128,7 +142,14 @@ impl DriveThread {
     fn decide(&mut self, life: &mut Life, input: impl FnOnce(&mut Gateway, Now)) -> io::Result<()> {
         // In this order, a stall between the two cannot make a timely command look late.
         let (t, now) = (host_time(), self.clock.now());
-        life.gateway.handle_settled(now, self.io.is_settled());
+        // A write that has failed is settled, and its receipt must say that the device is lost.
+        let is_settled = self.io.is_settled();
+        if self.node.line.partner(self.me).is_some() {
+            let (is_fresh, unreached) = (self.io.is_fresh(), self.io.unreached());
+            life.gateway
+                .handle_reach(now, Reach { is_fresh, unreached, write_time: self.io.write_time() });
+        }
+        life.gateway.handle_settled(now, is_settled);
         life.gateway.handle_moves(now, |position| {
             let Move { value, earliest, latest, stray } = self.io.last_move(position)?;
             let [earliest, latest] = [earliest, latest].map(|at| self.clock.time_of(at));
@@ -151,6 +172,11 @@ impl DriveThread {
                 GatewayEffect::Move(outputs, None) => self.io.write(&outputs),
                 GatewayEffect::Move(outputs, Some(only)) => self.io.write_one(&outputs, only),
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
+                GatewayEffect::Duty(duty) => self.io.set_duty(duty),
+                GatewayEffect::Turn(turn) => self.io.set_turn(turn.epoch, turn.number),
+                GatewayEffect::LimitRetreats(until) => {
+                    self.io.limit_retreats(self.clock.deadline(until))
+                }
                 GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
                 GatewayEffect::Ready(floor) => tracing::info!(%floor, "taking commands"),
@@ -172,7 +198,7 @@ impl DriveThread {
         self.node.heartbeat.beat();
         let (now, keys) = (self.clock.now().local, self.transport.editions());
         if let Some(telemetry) = self.meter.report(now, keys, self.siblings.blocked(now)) {
-            let is_simulated = self.node.line.gateways[self.me.index()].devices.is_empty();
+            let is_simulated = self.node.line.behind(self.me).devices.is_empty();
             self.telemetry.post(Box::new(Telemetry {
                 is_simulated,
                 faulty_devices: self.io.faults(),

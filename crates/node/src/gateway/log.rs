@@ -195,6 +195,8 @@ enum Entry<'a> {
         #[serde(skip_serializing_if = "Option::is_none")]
         identity: Option<Identity>,
         gateway: &'a str,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        partner_of: Option<&'a str>,
         boot: String,
         #[serde(flatten)]
         follows: Follows,
@@ -265,6 +267,11 @@ enum Entry<'a> {
     },
     Uncommanded,
     SafeState,
+    StoodDown {
+        epoch: Epoch,
+        holder: &'a str,
+        turn: u32,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -279,10 +286,15 @@ impl<'a> Entry<'a> {
             line: &line.name,
             identity: line.identity,
             gateway: line.name_of(me),
+            partner_of: line.gateways[me.index()].partner_of.map(|first| line.name_of(first)),
             // As text, because JSON's numbers are exact only below 2^53.
             boot: format!("{:016x}", boot.0),
             follows,
-            actuators: line.actuators_of(me).iter().map(|actuator| &*actuator.name).collect(),
+            actuators: line
+                .actuators_of(line.section_of(me))
+                .iter()
+                .map(|actuator| &*actuator.name)
+                .collect(),
             actions,
         }
     }
@@ -349,6 +361,9 @@ impl<'a> Entry<'a> {
             Record::LogRefilled { ref ids } => Self::LogRefilled { ids },
             Record::Uncommanded => Self::Uncommanded,
             Record::SafeState => Self::SafeState,
+            Record::StoodDown { turn } => {
+                Self::StoodDown { epoch: turn.epoch, holder: owner(turn.epoch), turn: turn.number }
+            }
         }
     }
 }

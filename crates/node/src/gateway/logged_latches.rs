@@ -27,8 +27,9 @@ pub struct Writer {
 
 impl Writer {
     pub fn fields(&mut self, latches: &Latches, line: &Line, me: GatewayId) -> Fields {
-        let motor =
-            |&(at, trip): &(u16, u8)| (line.actuators_of(me)[usize::from(at)].name.clone(), trip);
+        let motor = |&(at, trip): &(u16, u8)| {
+            (line.actuators_of(line.section_of(me))[usize::from(at)].name.clone(), trip)
+        };
         let alarm = |(at, taken): (u16, f32)| (line.alarms[usize::from(at)].name.clone(), taken);
         let changes = self.changes(latches.alarms.as_deref().unwrap_or_default());
         Fields {
@@ -74,7 +75,7 @@ fn of_file(file: &[u8], line: &Line, me: GatewayId) -> Option<Latches> {
         Fields { tripped: next.tripped, taken: so_far.taken }
     })?;
     taken.retain(|_, taken| *taken != 0.0);
-    let motors = line.actuators_of(me).iter().map(|actuator| &actuator.name);
+    let motors = line.actuators_of(line.section_of(me)).iter().map(|actuator| &actuator.name);
     let alarms = line.alarms.iter().map(|alarm| &alarm.name);
     Some(Latches {
         trips: by_position(motors, &tripped),

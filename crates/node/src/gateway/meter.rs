@@ -40,6 +40,8 @@ impl Meter {
             }
             Record::Rejected { why, count, .. } => self.telemetry.rejections[why as usize] += count,
             Record::SafeState => self.telemetry.safe_states += 1,
+            // The partner's turn is no gap.
+            Record::StoodDown { .. } => self.last_command = None,
             Record::Hold { .. }
             | Record::ActionEnded { .. }
             | Record::ActionUnconfirmed { .. }

@@ -2,6 +2,7 @@
 
 mod devices;
 mod drive_thread;
+mod leaving;
 mod log;
 mod logged_actions;
 mod logged_latches;
@@ -24,6 +25,7 @@ use baton_points::Publisher;
 use baton_wire::Plane;
 
 use self::drive_thread::DriveThread;
+pub use self::leaving::Leaving;
 pub use self::log::{check_log_owner, last_epoch_obeyed};
 pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
@@ -34,8 +36,8 @@ use crate::node::{Node, NodeOptions};
 use crate::queue;
 use crate::transport::{TrafficMetrics, Transport};
 
-/// Starts the drive thread, and gives what the calling thread is to run.
-pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
+/// Starts the drive thread, and gives what the calling thread is to run, and the way to stop.
+pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)> {
     let NodeId::Gateway(me) = node.id else {
         bail!("{} is a copy; start it with `baton copy`", node.name());
     };
@@ -65,7 +67,9 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         waker,
     };
     let mut clock = SystemClock::start();
+    let leaving = Leaving::new(node.line.partner(me).is_some(), drive_waker.clone());
     let drive_thread = DriveThread {
+        leaving: leaving.clone(),
         me,
         io: open_io(&node, me, &data.path, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &traffic)?,
@@ -81,7 +85,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         node,
     };
     threads::spawn_urgent("drive", options.realtime_priority, move || drive_thread.run())?;
-    Ok(point_thread)
+    Ok((point_thread, leaving))
 }
 
 fn open_io(

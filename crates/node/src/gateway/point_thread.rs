@@ -15,7 +15,7 @@ use crate::transport::{Payload, Telemetry, Transport};
 
 impl queue::Merge for Scanned {
     fn merge(&mut self, next: Self) -> Option<Self> {
-        self.needs_room = next.needs_room;
+        (self.needs_room, self.is_hidden) = (next.needs_room, next.is_hidden);
         self.changed.merge(next.changed).map(|changed| Self { changed, ..next })
     }
 }

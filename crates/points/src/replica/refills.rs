@@ -43,7 +43,10 @@ impl Refills {
         let (reader, state) = (&mut self.readers[from.index()], cx.log.state());
         let Some(mut ids) = reader.take(refill) else { return };
         ids.retain(|id| !state.is_used(id) && state.action(id).is_none());
-        let completes = reader.is_done().then(|| cx.line.name_of(from).to_owned());
+        // An id is new only if both gateways of a pair say so.
+        let mut both = cx.line.partner(from).into_iter().chain([from]);
+        let is_done = both.all(|gateway| self.readers[gateway.index()].is_done());
+        let completes = is_done.then(|| cx.line.name_of(cx.line.section_of(from)).to_owned());
         if completes.is_some() || !ids.is_empty() {
             cx.chores.add(Operation::Refill(UsedIds { reseed, ids, completes }));
         }
@@ -68,7 +71,7 @@ pub(super) fn may_be_used(cx: &Context, gateway: GatewayId, id: &ActionId) -> bo
 
 fn has_gap(cx: &Context, gateway: GatewayId) -> bool {
     let state = cx.log.state();
-    state.has_gap(cx.line.name_of(gateway))
+    state.has_gap(cx.line.name_of(cx.line.section_of(gateway)))
         || cx.log.status().joined.reseed() > state.mark().position.view.reseed()
 }
 
@@ -80,7 +83,7 @@ fn answer(cx: &mut Context, to: GatewayId, asked: Stamp, after: &ActionId) {
     let is_earlier = |id: &ActionId| {
         record(cx, id).is_some_and(|(action, _)| {
             action.stamp.boot() != asked.boot()
-                && cx.line.actuators[action.actuator.index()].gateway == to
+                && cx.line.actuators[action.actuator.index()].gateway == cx.line.section_of(to)
         })
     };
     let later = |id: &str| (id > after.0.as_str()).then(|| ActionId(id.into()));

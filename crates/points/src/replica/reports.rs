@@ -109,7 +109,7 @@ impl Reports {
     fn report_for(&self, cx: &Context, (eras, disk): Sources<'_>, gateway: GatewayId) -> Part {
         Part::Report {
             remembered: disk.remembered().into(),
-            era: eras.era_of(gateway.index()),
+            era: eras.era_of(cx.line.section_of(gateway).index()),
             wants_answer: self.answers[gateway.index()].is_none(),
             is_caught_up: cx.is_caught_up(),
             landmarks: self.landmarks,

@@ -28,6 +28,8 @@ const CONGESTED_SHARE: u32 = 10;
 pub(super) struct Streams {
     streams: Vec<Stream>,
     gateways: usize,
+    /// By section. A partner's eras are the odd ones.
+    partners: Vec<Option<GatewayId>>,
     /// Whether this life has caught up, so that no block is older than one shown in an earlier life.
     is_open: bool,
     ticks_since_receipts: u32,
@@ -69,7 +71,14 @@ impl Streams {
             carousels: vec![Carousel::new(index, rate, TICK); line.copies.len()],
         });
         let gateways = line.gateways.len();
-        Self { streams: streams.collect(), gateways, is_open: false, ticks_since_receipts: 0 }
+        let partners = line.roster().gateway_ids().map(|id| line.partner(id)).collect();
+        Self {
+            streams: streams.collect(),
+            gateways,
+            partners,
+            is_open: false,
+            ticks_since_receipts: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -117,10 +126,13 @@ impl Streams {
         held.max_by_key(|(_, sample)| sample.version)
     }
 
-    fn origin_of(&self, eras: &Eras, stream: usize) -> NodeId {
+    fn origin_of(&self, stream: usize, era: u64) -> NodeId {
         match stream < self.gateways {
-            true => GatewayId(stream as u8).into(),
-            false => Epoch(eras.era_of(stream)).owner().into(),
+            true => {
+                let partner = self.partners[stream].filter(|_| era & 1 == 1);
+                partner.unwrap_or(GatewayId(stream as u8)).into()
+            }
+            false => Epoch(era).owner().into(),
         }
     }
 
@@ -134,7 +146,7 @@ impl Streams {
     ) -> Option<GatewayId> {
         if mark.era == eras.era_of(index) {
             self.streams[index].shown.hear_era(cx.now.local, mark.era);
-        } else if let NodeId::Gateway(gateway) = self.origin_of(eras, index) {
+        } else if let NodeId::Gateway(gateway) = self.origin_of(index, mark.era) {
             return (mark.tick > 0).then_some(gateway);
         }
         None
@@ -169,7 +181,7 @@ impl Streams {
             return;
         }
         let (now, era) = (cx.now.local, eras.era_of(index));
-        let (origin, may_show) = (self.origin_of(eras, index), may_show(cx, eras, index, era));
+        let (origin, may_show) = (self.origin_of(index, era), may_show(cx, eras, index, era));
         let peers = cx.peers.in_reach(now).map(|(peer, _)| peer).filter(|_| self.is_open);
         let peers: Vec<_> = peers.collect();
         let silence = cx.line.timing.cycle.max(TICK) * SILENT_CYCLES;

@@ -1,6 +1,7 @@
 //! Devices that take time to answer, and come and go.
 
 mod requests;
+mod shared;
 mod ticks;
 mod watchdog;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 use baton_model::{Finding, Found, GatewayId, Line, LocalTime, Move};
 
 use self::requests::{Request, TIMEOUT};
+use self::shared::Shared;
 pub(crate) use self::ticks::TICK;
 use self::watchdog::Watchdog;
 use crate::setup::PUMP;
@@ -81,11 +83,13 @@ pub(crate) struct Devices {
     /// after a late write, so only then is it done.
     standing_retreats: BTreeMap<usize, f32>,
     repeats_retreats: bool,
+    /// Present if the gateway has a partner.
+    shared: Option<Shared>,
 }
 
 impl Devices {
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
-        let actuators = line.actuators_of(gateway);
+        let actuators = line.actuators_of(line.section_of(gateway));
         let outputs: Vec<_> = actuators.iter().map(|actuator| actuator.rest).collect();
         Self {
             known: outputs.clone(),
@@ -109,6 +113,7 @@ impl Devices {
             retreats: Vec::new(),
             standing_retreats: BTreeMap::new(),
             repeats_retreats: false,
+            shared: line.partner(gateway).map(|_| Shared::default()),
         }
     }
 
@@ -135,23 +140,28 @@ impl Devices {
     /// Does what the device's own watchdog does when it hears no gateway.
     pub fn trip_watchdog(&mut self, device: Device) {
         self.has_tripped[device as usize] = true;
+        let changes = self.unjudged.len();
         for position in self.positions(device) {
             let value = self.safe[position].unwrap_or(self.outputs[position]);
             self.set(position, value, Mover::Watchdog);
         }
+        // A paired gateway feeds it with its next command, and then looks whether it was too late.
+        self.was_away[device as usize] |= self.shared.is_some() && self.unjudged.len() > changes;
     }
 
     /// Moves the actuators for the holder, while it is permitted. A device that is away or busy misses it.
     pub fn write(&mut self, now: LocalTime, outputs: Vec<f32>) {
-        if self.is_stalled || self.permit.is_none_or(|until| now >= until) {
+        let room = if self.shared.is_some() { shared::TIMEOUT } else { Duration::ZERO };
+        if self.is_stalled || self.permit.is_none_or(|until| now + room >= until) {
             return;
         }
         self.standing_retreats.retain(|&position, value| outputs[position] == *value);
         // A retreat that only waits its turn is overruled as well. One that is owed is not.
         let is_busy = |position| self.awaited[Device::of(position) as usize].is_some();
         self.retreats.retain(|&(at, value)| outputs[at] == value || !is_busy(at));
-        let has_time = self.permit.is_some_and(|until| now + TIMEOUT < until);
+        let has_time = self.permit.is_some_and(|until| now + self.timeout() < until);
         for device in Device::BOTH {
+            self.note_command(now, device);
             // A write leaves only if its whole timeout fits in the permit, unless it takes no time.
             if self.is_ready(device) && (has_time || self.delays[device as usize].is_none()) {
                 let due = self.positions(device).filter(|&at| !self.stays_on(at, outputs[at]));
@@ -187,6 +197,7 @@ impl Devices {
         (self.permit, self.is_known_lost) = (None, [false; 2]);
         self.known.clone_from(&self.outputs);
         Device::BOTH.into_iter().for_each(|device| self.give_up(device));
+        self.shared.iter_mut().for_each(|shared| *shared = Shared::default());
         self.attempted.clear();
         self.retreats.clear();
         self.standing_retreats.clear();
@@ -207,7 +218,12 @@ impl Devices {
         !self.was_away[device as usize] && self.awaited[device as usize].is_none()
     }
 
+    fn timeout(&self) -> Duration {
+        if self.shared.is_some() { shared::TIMEOUT } else { TIMEOUT }
+    }
+
     fn send_waiting_retreats(&mut self, now: LocalTime) {
+        self.drop_late_retreats(now);
         for device in Device::BOTH {
             let is_ready = self.is_ready(device);
             let is_its_own = |&mut (at, _): &mut _| is_ready && Device::of(at) == device;
@@ -220,7 +236,14 @@ impl Devices {
 
     fn send(&mut self, now: LocalTime, device: Device, moves: Vec<(usize, f32)>, is_retreat: bool) {
         if let Some(takes) = self.delays[device as usize].take() {
-            let request = Request { moves, is_retreat, sent: now, age: Duration::ZERO, takes };
+            let request = Request {
+                moves,
+                is_retreat,
+                sent: now,
+                age: Duration::ZERO,
+                takes,
+                timeout: self.timeout(),
+            };
             self.awaited[device as usize] = Some(request);
         } else {
             moves.into_iter().for_each(|(position, value)| self.put(now, position, value));
@@ -263,11 +286,16 @@ impl Devices {
 
     fn look_at(&mut self, now: LocalTime, device: Device) -> Option<Finding> {
         let (at, positions) = (device as usize, self.positions(device));
+        if !self.poll(now, device) {
+            return None;
+        }
         let was_known_lost = std::mem::replace(&mut self.is_known_lost[at], self.is_lost[at]);
         if self.is_lost[at] {
             return (!was_known_lost).then(|| Finding::Lost(positions.collect()));
         }
-        self.feed_watchdog(device);
+        if self.shared.is_none() {
+            self.feed_watchdog(device);
+        }
         if !self.was_away[at] {
             return None;
         }

@@ -19,6 +19,7 @@ pub(super) struct Request {
     pub age: Duration,
     /// At what age the device applies it.
     pub takes: Duration,
+    pub timeout: Duration,
 }
 
 impl Request {
@@ -27,6 +28,6 @@ impl Request {
     }
 
     pub fn has_timed_out(&self) -> bool {
-        self.age >= TIMEOUT
+        self.age >= self.timeout
     }
 }

@@ -81,7 +81,7 @@ impl Devices {
     fn starve_watchdog(&mut self, device: Device) {
         let Some(watchdog) = &mut self.watchdogs[device as usize] else { return };
         let trips = watchdog.starve(TICK);
-        self.was_away[device as usize] |= watchdog.is_hungry() || trips;
+        self.was_away[device as usize] |= (watchdog.is_hungry() || trips) && self.shared.is_none();
         if trips {
             self.trip_watchdog(device);
         }

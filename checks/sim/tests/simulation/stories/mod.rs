@@ -42,6 +42,7 @@ mod old_readings;
 mod orders;
 mod outages;
 mod overtaking;
+mod pairs;
 mod point_files;
 mod points;
 mod previews;

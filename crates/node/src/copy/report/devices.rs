@@ -1,16 +1,20 @@
 //! What is amiss with the gateways' devices, in plain words.
 
-use baton_api::{Status, Wait};
+use baton_api::{Neighbour, Status, Wait};
 use baton_model::DeviceFault;
 
 /// Each faulty device's name, with what is wrong and what to do.
 pub fn troubles(status: &Status) -> impl Iterator<Item = (&str, Wait)> {
-    status.gateways.iter().flat_map(|gateway| {
-        gateway.faulty_devices.iter().map(|(device, &fault)| {
-            let (trouble, remedy) = explain(fault);
-            let reason = format!("device {device} behind {} {trouble}", gateway.name);
-            (device.as_str(), Wait { reason, remedy: remedy.into() })
-        })
+    status.gateways.iter().flat_map(troubles_behind)
+}
+
+pub fn troubles_behind(gateway: &Neighbour) -> impl Iterator<Item = (&str, Wait)> {
+    gateway.faulty_devices.iter().map(|(device, &fault)| {
+        let (trouble, remedy) = explain(fault);
+        // What follows from the fault is not so while the partner writes.
+        let trouble = trouble.split_once(", ").filter(|_| gateway.spare).map_or(trouble, |it| it.0);
+        let reason = format!("device {device} behind {} {trouble}", gateway.name);
+        (device.as_str(), Wait { reason, remedy: remedy.into() })
     })
 }
 

@@ -10,6 +10,7 @@ mod history;
 mod impairment;
 mod metrics;
 mod networks;
+mod pairs;
 mod status;
 mod waits;
 

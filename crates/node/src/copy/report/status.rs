@@ -75,7 +75,8 @@ impl PointThread {
                 NodeId::Copy(_) => (&mut status.peers, heard.map(|at| now.local - at)),
                 NodeId::Gateway(id) => (&mut status.gateways, self.gateway(id, now).map(|g| g.age)),
             };
-            list.push(self.neighbour(node, link, silence));
+            let spare = matches!(node, NodeId::Gateway(id) if self.is_spare(id, now));
+            list.push(Neighbour { spare, ..self.neighbour(node, link, silence) });
         }
         // A new holder learns who votes for it from one renewal, and says so with the next.
         let is_uncounted = self.viewed_at - self.counted_at > line.timing.renewal_interval() * 2;
@@ -117,6 +118,12 @@ impl PointThread {
         Some(GatewayView { age: view.age + (now.local - self.viewed_at), ..view })
     }
 
+    /// The same from the gateway that writes for a section.
+    pub fn writer(&self, section: GatewayId, now: Now) -> Option<GatewayView> {
+        let view = GatewayView::of_writer(&self.view.lease.gateways, &self.line, section)?;
+        self.gateway(view.report.quote.gateway, now)
+    }
+
     fn is_driven(&self, gateway: GatewayId, now: Now) -> bool {
         self.gateway(gateway, now).is_some_and(|GatewayView { report, age }| {
             let is_recent = |idle| idle + age < self.line.timing.lease;
@@ -137,6 +144,7 @@ impl PointThread {
             name: self.line.name_of(node).to_owned(),
             link,
             silent_ms,
+            spare: false,
             keys: telemetry.as_ref().map(|telemetry| telemetry.keys),
             simulated: telemetry.as_ref().is_some_and(|telemetry| telemetry.is_simulated),
             other_file: link == Link::Up && self.files.differs(node),

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use baton_api::{Link, Overview, State, SystemAlarm, Wait};
-use baton_model::{Line, LocalTime, Loop, Priority};
+use baton_model::{GatewayId, Line, LocalTime, Loop, Priority};
 
 use super::adapters::troubles;
 use super::history::{History, Lateness};
@@ -26,6 +26,7 @@ pub fn all(
     history: &History,
     impairment: Option<&Wait>,
     points: &baton_points::Status,
+    spares: impl Iterator<Item = (GatewayId, Wait)>,
     now: LocalTime,
 ) -> Vec<SystemAlarm> {
     let late = history.lateness(now).filter(|late| late.ago < LATE_FOR).max_by_key(|late| late.gap);
@@ -36,17 +37,23 @@ pub fn all(
         impairment.map(|wait| impaired(&seen.status.copy, wait)),
         waits::for_other_files(&seen.status).map(|wait| of_copy("FILES", &seen.status.copy, &wait)),
         waits::for_full_ledger(points).map(|wait| of_copy("ACTIONS", &seen.status.copy, &wait)),
+        away_from_home(line, seen),
         approximate(line, history, now),
         late.map(|late| late_cycle(line, &late)),
     ];
     let mut alarms: Vec<_> = of_line.into_iter().flatten().chain(gateways(seen)).collect();
-    alarms.extend(devices::troubles(&seen.status).map(|(device, trouble)| {
+    let writers = seen.status.gateways.iter().filter(|gateway| !gateway.spare);
+    alarms.extend(writers.flat_map(devices::troubles_behind).map(|(device, trouble)| {
         let text = format!("The {}", trouble.reason);
         alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
     }));
     alarms.extend(super::networks::troubles(&seen.status).map(|(number, trouble)| {
         let text = format!("Redundancy is lost: {}", trouble.reason);
         alarm(&format!("NETWORK-{number}"), Priority::Medium, text, &trouble.remedy)
+    }));
+    alarms.extend(spares.map(|(section, Wait { reason, remedy })| {
+        let name = format!("SPARE-{}", line.name_of(section));
+        alarm(&name, Priority::Medium, format!("Redundancy is lost: {reason}"), &remedy)
     }));
     alarms.extend(adapters(seen));
     alarms.extend(history.faulted_loops(line).map(faulted));
@@ -96,6 +103,18 @@ fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<
     };
     let remedy = "start or reconnect any copy that is silent, and stop no other meanwhile";
     Some(alarm("REDUNDANCY", priority, format!("{loss}: {trouble}"), remedy))
+}
+
+fn away_from_home(line: &Line, Overview { status, .. }: &Overview) -> Option<SystemAlarm> {
+    let (holder, homes) = (status.holder.as_ref()?, line.homes());
+    let homes = Vec::from_iter(homes.iter().map(|home| line.name_of(home)));
+    let home = homes.first().filter(|_| !homes.contains(&holder.as_str()))?;
+    let text = format!(
+        "Copy {holder} drives from a gateway's machine, whose loss would cost over a second"
+    );
+    let remedy =
+        format!("unless it returns by itself once {home} serves, hand the line over to {home}");
+    Some(alarm("AWAY", Priority::Low, text, &remedy))
 }
 
 fn impaired(copy: &str, wait: &Wait) -> SystemAlarm {

@@ -53,6 +53,7 @@ impl Service {
                 &thread.history,
                 thread.impairment.lasting(),
                 &points,
+                thread.spares_in_trouble(now),
                 now.local,
             );
             overview

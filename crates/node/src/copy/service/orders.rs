@@ -1,5 +1,7 @@
 //! An operator's orders, which change who drives.
 
+mod switch;
+
 use std::time::Duration;
 
 use baton_api::{Link, State, Status, TokenDelivery, TokenRequest};

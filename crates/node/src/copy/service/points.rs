@@ -104,11 +104,11 @@ impl Service {
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
             // Taken before the id is looked up. An old stamp would only make the action expire.
-            let gateway = thread.gateway(line.actuators[actuator.index()].gateway, now);
+            let gateway = thread.writer(line.actuators[actuator.index()].gateway, now);
             let heard = gateway.filter(|gateway| gateway.age < line.timing.lease);
             let heard = heard.map(|gateway| Heard {
                 stamp: gateway.report.quote.stamp,
-                is_vouched_for: gateway.report.knows_its_actions || request.fresh,
+                is_vouched_for: gateway.report.vouches_for_ids() || request.fresh,
             });
             let deadline = terms.deadline.map(|deadline| thread.clock.time_of(deadline));
             let command = Command { actuator, value, duration };

@@ -144,7 +144,7 @@ impl Service {
         let line = self.line();
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
         let heard = |gateway| {
-            let view = thread.gateway(gateway, now).filter(|view| view.age < deadline)?;
+            let view = thread.writer(gateway, now).filter(|view| view.age < deadline)?;
             Some(view.report.quote.stamp)
         };
         let heard: Vec<_> = line.roster().gateway_ids().map(heard).collect();

@@ -1,0 +1,71 @@
+//! Two gateways in front of the same devices.
+
+use std::time::Duration;
+
+use baton_audit::Time;
+use baton_line::{GatewayEffect, Record};
+use baton_model::{CopyId, GatewayId, Stamp};
+
+use super::host::Host;
+use super::{World, trace};
+use crate::Plane;
+use crate::field::Mover;
+use crate::thread::Input;
+
+impl World {
+    /// Has a copy ask a pair's writer to make way for its partner.
+    pub fn ask_to_yield(&mut self, copy: CopyId, writer: GatewayId) {
+        trace!(self, Story, Some(copy.into()), "asks {writer:?} to yield");
+        self.ask(copy, Plane::Lease, Input::AskToYield(writer));
+    }
+
+    pub(super) fn perform_for_partner(&mut self, gateway: GatewayId, effect: &GatewayEffect) {
+        let Some(partner) = self.line.partner(gateway) else { return };
+        let (at, theirs) = (self.position(gateway), &self.hosts[self.position(partner)]);
+        let their_time = theirs.process.is_some().then(|| theirs.drive_time(self.now));
+        let now = self.hosts[at].drive_time(self.now);
+        match *effect {
+            GatewayEffect::Duty(duty) => {
+                trace!(self, Story, Some(gateway.into()), "is {duty:?}");
+                self.field(gateway).devices.set_duty(now, duty);
+            }
+            GatewayEffect::LimitRetreats(until) => {
+                self.field(gateway).devices.limit_retreats(until)
+            }
+            GatewayEffect::Log(Record::StoodDown { .. }) => {
+                let life = self.hosts[at].boot().expect("it runs");
+                self.judge.stood_down(gateway, Stamp::new(life, now));
+            }
+            GatewayEffect::Move(..) => {
+                if self.field(gateway).devices.may_write(Some(now))
+                    && self.field(partner).devices.may_write(their_time)
+                {
+                    self.judge.both_may_write(self.now, gateway);
+                }
+                // As real I/O does when the write has ended.
+                self.wake_after(at, Plane::Lease, Duration::ZERO);
+            }
+            _ => {}
+        }
+    }
+
+    /// What has happened to the devices behind a gateway has happened behind its partner.
+    pub(super) fn share_changes(&mut self, gateway: GatewayId, changes: &[(usize, f32, Mover)]) {
+        let Some(partner) = self.line.partner(gateway) else { return };
+        let (fed, section) =
+            (self.field(gateway).devices.take_feeds(), self.line.section_of(gateway));
+        self.field(partner).devices.follow(changes, fed);
+        self.history
+            .moves
+            .extend(changes.iter().map(|&(at, value, _)| (self.now, section, at, value)));
+        self.history.heartbeats.extend((fed == [true; 2]).then_some((self.now, gateway)));
+    }
+}
+
+impl Host {
+    /// How long until a paired gateway's devices wake its drive thread.
+    pub(super) fn news_of_devices(&self, t: Time, plane: Plane) -> Option<Duration> {
+        let field = self.field.as_ref().filter(|_| plane == Plane::Lease)?;
+        field.devices.next_news(self.drive_time(t))
+    }
+}

@@ -1,0 +1,136 @@
+//! A paired line changes hands: which state the next holder takes, tokens, and the way home.
+
+use super::*;
+
+fn line(seed: u64) -> Story {
+    Story::of_pairs(paired(), Conditions::HEALTHY, seed)
+}
+
+#[test]
+fn a_successor_takes_the_later_state_though_both_gateways_think_that_they_write() {
+    let mut story = line(0);
+    story.part(&[A], &[story.writer(G1)]);
+    story.wait(600);
+    story.kill(&[A]);
+    story.wait(2_000);
+    assert_eq!(story.switches(), 1);
+    story.end_undisturbed(());
+}
+
+#[test]
+fn a_holder_that_dies_at_any_moment_of_a_switch_loses_no_state() {
+    over_seeds(60, |seed| {
+        let mut story = line(seed);
+        story.cut(&[story.writer(G1)], &[A]);
+        story.wait(50 + seed * 3);
+        story.kill(&[A]);
+        story.wait(3_000);
+        assert!(story.gap_at_devices() < ms(600), "{seed}: {:?}", story.gap_at_devices());
+        story.end_undisturbed(seed);
+    });
+}
+
+#[test]
+fn a_takeover_is_exact_beside_a_partner_that_has_long_been_dead() {
+    for blow in [Blow::WriterKilled, Blow::WriterFrozen] {
+        let mut story = line(0);
+        story.deal(blow);
+        story.wait(2_500);
+        story.kill(&[A]);
+        story.wait(2_000);
+        assert!(story.gap_at_devices() < ms(200));
+        story.end_undisturbed(blow);
+    }
+}
+
+#[test]
+fn a_successor_that_hears_only_the_replaced_writer_starts_approximately() {
+    for restarts in [false, true] {
+        let mut story = line(0);
+        story.part(&[A], &[story.writer(G1)]);
+        story.wait(400);
+        let dead = story.deal(Blow::WriterKilled);
+        story.kill(&[A]);
+        if restarts {
+            story.heal(dead);
+        }
+        story.wait(3_000);
+        assert_eq!((story.approximate_starts(), story.outputs(G1)[MOTOR]), (1, 100.0));
+        assert!(story.gap_at_devices() < ms(2_000));
+        story.end();
+    }
+}
+
+#[test]
+fn a_token_drives_a_pair_through_the_one_gateway_that_it_names_and_a_majority_goes_on_from_there() {
+    let mut story = line(0);
+    let dead = story.inject_at(&story.all_but(&story.machine_of(C)), Fault::PowerCut);
+    story.wait(4_000);
+    for _ in 0..2 {
+        let token = story.token_for(C, ms(60_000));
+        story.world.present(copy(C), token);
+        story.wait(2_000);
+        assert!(story.epoch_at(G1).is_some_and(Epoch::is_token));
+    }
+    story.heal(dead);
+    story.within(15_000, |story| story.holder() == Some(A));
+    assert_eq!(story.approximate_starts(), 2, "once for each pair, under the first token");
+    story.end();
+}
+
+#[test]
+fn a_survivor_switches_between_partners_that_its_token_names() {
+    let mut story = line(0);
+    story.kill(&[A, B]);
+    story.wait(2_000);
+    let token = story.token_for(C, ms(60_000));
+    story.world.present(copy(C), token);
+    story.wait(3_000);
+    assert_eq!(story.approximate_starts(), 0);
+    story.forget();
+    story.wait(300);
+    story.deal(Blow::WriterLosesDevices);
+    story.wait(3_000);
+    assert!(story.switches() == 1 && story.gap_at_devices() < ms(200));
+    story.end();
+}
+
+#[test]
+fn a_home_that_relapses_waits_twice_as_long_each_time() {
+    let mut story = line(0);
+    for wait in [5_000, 10_000, 20_000] {
+        let dead = story.kill(&[A]);
+        story.wait(1_000);
+        story.heal(dead);
+        let took = story.within(wait + 3_000, |story| story.holder() == Some(A));
+        assert!(took > ms(wait));
+        story.wait(1_000);
+    }
+    assert!(story.gap_at_devices() < ms(200));
+    story.end_undisturbed(());
+}
+
+#[test]
+fn a_home_that_lacks_a_gateway_is_not_handed_the_line() {
+    let mut story = line(0);
+    let cut = story.cut(&[A], &[story.spare(G1)]);
+    story.respawn(A);
+    story.wait(15_000);
+    assert!(!story.was_elected(A));
+    story.heal(cut);
+    story.within(7_000, |story| story.holder() == Some(A));
+    story.end_undisturbed(());
+}
+
+#[test]
+fn a_persons_handover_away_from_home_stands_until_home_restarts() {
+    let mut story = line(0);
+    story.world.hand_over(copy(A), Some(copy(C)));
+    story.wait(1_000);
+    story.respawn(story.spare(G1));
+    story.wait(15_000);
+    assert_eq!(story.holder(), Some(C));
+    story.respawn(A);
+    story.within(10_000, |story| story.holder() == Some(A));
+    story.end_undisturbed(());
+}

@@ -1,0 +1,46 @@
+//! A paired section's time, when its scans begin to come from the other gateway.
+
+use std::time::Duration;
+
+use baton_model::{BootId, Issued, LocalTime, Stamp, Timing};
+
+use super::{Cell, Layout, Millis, Scan, State};
+
+/// The last scan of the gateway that wrote before this one: the two halves of its stamp, and our clock then.
+#[derive(Debug)]
+pub(super) struct Relief {
+    life: Cell<u64>,
+    taken: Cell<u64>,
+    clock: Cell<Millis>,
+}
+
+impl Relief {
+    pub fn new(layout: &mut Layout<'_>) -> Self {
+        Self { life: layout.cell(), taken: layout.cell(), clock: layout.cell() }
+    }
+
+    /// A called spare scans between two cycles, and its next scan counts the one that has begun.
+    pub fn elapsed(downtime: Duration, timing: &Timing) -> Duration {
+        let cycles = (downtime.saturating_add(timing.cycle / 4)).div_duration_f64(timing.cycle);
+        timing.cycle.saturating_mul(cycles as u32).max(Duration::from_millis(1))
+    }
+
+    pub fn note(&self, state: &mut State, scanned: Stamp, clock: Millis) {
+        state.set(self.life, scanned.boot().0);
+        state.set(self.taken, scanned.millis());
+        state.set(self.clock, clock);
+    }
+
+    /// How old an order is, whichever of the last two writers has dated it.
+    pub fn age_of(&self, scan: &Scan<'_>, issued: Issued) -> Option<Duration> {
+        // The state that was lost may have carried it out, and no restart has made its date void.
+        if scan.is_start && !scan.step.sample.is_new {
+            return None;
+        }
+        issued.age_at(scan.step.sample.taken).or_else(|| {
+            let since = scan.now.saturating_sub(scan.get(self.clock));
+            let theirs = Duration::from_millis(scan.get(self.taken).saturating_add(since));
+            issued.age_at(Stamp::new(BootId(scan.get(self.life)), LocalTime::default() + theirs))
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! What a gateway that has a partner adds to its reports.
+//!
+//! Leases keep epochs apart, and quote both partners. Within an epoch it is the holder that chooses which of
+//! them writes, in [turns](Turn), and no voter has a say in that.
+
+use baton_model::{Duty, Epoch, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// A stretch of an epoch in which one gateway of a pair may write. A later one has a higher number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Turn {
+    /// The holder's epoch.
+    pub epoch: Epoch,
+    /// It rises at each switch.
+    pub number: u32,
+}
+
+/// Names a section's state by the command that brought it. A later state has a higher name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StateId {
+    /// The command's epoch.
+    pub epoch: Epoch,
+    /// Its number within the epoch.
+    pub cycle: u64,
+}
+
+/// How a gateway stands in its pair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PairReport {
+    /// What it takes its duty to be. A writer that has been replaced may not have heard.
+    pub duty: Duty,
+    /// Nothing of an earlier turn can reach a device from this life.
+    pub turn: Turn,
+    /// The first epoch in which this life has had a command or a heartbeat.
+    pub first_epoch: Option<Epoch>,
+    /// The last computed command that this life has obeyed.
+    pub obeyed: Option<Obeyed>,
+    /// The newest state that it keeps in case it is made the writer.
+    pub cached: Option<StateId>,
+    /// How many devices it does not reach.
+    pub unreached: u16,
+    /// How much of a permit its writes need, in milliseconds.
+    pub write_ms: u16,
+    /// Counts the commands that came with less than that.
+    pub too_late: u8,
+    /// Whether it has a dose, or may yet write to close one.
+    pub is_dosing: bool,
+    /// Whether it is the writer, and asks to be replaced.
+    pub is_yielding: bool,
+    /// Whether it has been told that it will be, has no dose, and will begin none.
+    pub has_given_way: bool,
+    /// Whether it is about to stop.
+    pub is_leaving: bool,
+    /// Whether no life of it has ever been driven.
+    pub is_new: bool,
+}
+
+/// A command that was obeyed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Obeyed {
+    /// The state that it brought.
+    pub state: StateId,
+    /// When.
+    pub at: Stamp,
+    /// Whether that was under a token which left the partner out.
+    pub is_alone: bool,
+}

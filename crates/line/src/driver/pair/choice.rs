@@ -1,0 +1,121 @@
+//! When the holder calls a pair's spare to scan, and when it makes that the writer.
+
+use baton_model::{Duty, LocalTime};
+use baton_wire::{HEARTBEAT, Health, MOST_PATIENCE};
+
+use super::{Context, Heard, Pair, Stage};
+use crate::Spare;
+use crate::driver::task::Task;
+
+/// A network that has just slowed down has yet to teach the writer's link any patience, but the spare's answer shows it.
+const SPARES_ROUND_TRIPS: u32 = 5;
+
+/// Why the spare might do better than the writer, from the weakest reason to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    None,
+    ToCall,
+    ToSwitch,
+}
+
+impl Reason {
+    fn of(to_call: bool, to_switch: bool) -> Self {
+        match (to_call, to_switch) {
+            (false, _) => Self::None,
+            (true, false) => Self::ToCall,
+            (true, true) => Self::ToSwitch,
+        }
+    }
+}
+
+impl Pair {
+    pub(super) fn consider_a_switch(&mut self, cx: &Context<'_>, writer: usize, task: &Task) {
+        self.spare = Spare::Unable;
+        let (now, ours) = (cx.now.local, cx.heard(self.partners[writer].id));
+        let Some((ours, spare)) = ours.zip(self.able_spare(cx, writer)) else { return };
+        let does_as_well = spare.pair.unreached <= ours.pair.unreached && !spare.pair.is_leaving;
+        let has_scanned = self.has_scanned(cx, 1 - writer, &spare);
+        let is_waiting = ours.pair.is_yielding
+            && has_scanned
+            && self.cache.get(spare.pair.cached).is_some()
+            && self.partners[1 - writer].watch.health(now) == Health::Up;
+        if does_as_well {
+            self.spare = if is_waiting { Spare::Waiting } else { Spare::Able };
+        }
+        let is_stuck = self.unobeyed_since.is_some_and(|(since, _)| now - since >= cx.timing.lease)
+            || cx.elector.permit(now, ours.report.quote.gateway).is_none()
+                && ours.report.quote.fence <= cx.epoch
+                && now - self.leased_at >= cx.timing.max_input_age;
+        // A writer that lives must first hand us its state.
+        let has_state = task.has_state(cx.epoch);
+        let reason = [
+            self.has_failed(now, writer),
+            Reason::of(is_stuck, true),
+            Reason::of(spare.pair.unreached < ours.pair.unreached, has_state),
+            Reason::of(
+                ours.pair.is_yielding && does_as_well,
+                is_waiting && has_state && ours.pair.has_given_way,
+            ),
+        ];
+        let reason = reason.into_iter().fold(Reason::None, Ord::max);
+        if reason == Reason::ToSwitch && has_scanned {
+            self.switch(now, writer);
+        } else if reason != Reason::None {
+            self.partners[1 - writer].awaits_heartbeat |= now >= self.called_until;
+            self.called_until = now + HEARTBEAT;
+        }
+    }
+
+    /// Control hears of a lost device only once the spare has failed too, or is down.
+    pub(super) fn spare_may_reach_more(&self, cx: &Context<'_>, writer: usize) -> bool {
+        let Some((ours, spare)) =
+            cx.heard(self.partners[writer].id).zip(self.able_spare(cx, writer))
+        else {
+            return false;
+        };
+        let is_driven = ours.pair.obeyed.is_some_and(|it| {
+            let ago = ours.report.quote.stamp.since(it.at).unwrap_or_default();
+            it.state.epoch == cx.epoch && ago < cx.timing.lease
+        });
+        spare.pair.unreached < ours.pair.unreached && is_driven
+    }
+
+    /// The spare, if it hears us and could be commanded.
+    fn able_spare(&self, cx: &Context<'_>, writer: usize) -> Option<Heard> {
+        let (now, spare) = (cx.now.local, &self.partners[1 - writer]);
+        cx.elector.permit(now, spare.id)?;
+        cx.fenced(spare.id).filter(|heard| {
+            heard.age < cx.timing.max_input_age
+                && heard.pair.turn.epoch == cx.epoch
+                && spare.watch.health(now) != Health::Down
+        })
+    }
+
+    fn has_scanned(&self, cx: &Context<'_>, place: usize, heard: &Heard) -> bool {
+        let scan = self.partners[place].scan.as_ref();
+        heard.pair.duty == Duty::Called
+            && scan.is_some_and(|(scan, came)| {
+                scan.report.pair.is_some_and(|it| it.duty == Duty::Called)
+                    && cx.now.local - *came < cx.timing.max_input_age
+            })
+    }
+
+    /// Silence says as much about the listener. So the writer's counts only once the spare has been answering
+    /// for a while, as after a blackout of the whole network, when either may be heard first.
+    fn has_failed(&self, now: LocalTime, writer: usize) -> Reason {
+        let (watch, spare) = (&self.partners[writer].watch, &self.partners[1 - writer]);
+        let is_witnessed = watch.late_since().is_some_and(|it| spare.watch.has_answered_since(it))
+            && spare.called_since.is_some_and(|since| now - since >= watch.patience(now) / 4)
+            && watch.lateness(now)
+                >= (spare.watch.last_round_trip * SPARES_ROUND_TRIPS).min(MOST_PATIENCE);
+        let health = watch.health(now);
+        Reason::of(health != Health::Up, health == Health::Down && is_witnessed)
+    }
+
+    fn switch(&mut self, now: LocalTime, writer: usize) {
+        self.turn.number += 1;
+        (self.writer, self.stage, self.spare) = (Some(1 - writer), Stage::Waiting, Spare::Able);
+        (self.unanswered_since, self.unobeyed_since, self.called_until) = (None, None, now);
+        self.partners[writer].awaits_heartbeat = true;
+    }
+}

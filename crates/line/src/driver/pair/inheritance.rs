@@ -1,0 +1,94 @@
+//! Which gateway of a pair a new holder begins with, and from which state.
+//!
+//! Each keeps the last state that it obeyed, and the later of the two is the section's. If one is unheard or
+//! has restarted, the other's is exact only if the first cannot have been commanded since. Otherwise control
+//! begins again from the saved settings and the outputs, and says so.
+//!
+//! Times are ages here, since a copy's clock does not reach back beyond its start.
+
+use std::time::Duration;
+
+use baton_lease::Obeyed;
+use baton_model::{Duty, Epoch, GatewayId, LocalTime};
+
+use super::{Context, Heard, Outputs, Pair, Stage};
+use crate::StateId;
+use crate::driver::task::Task;
+use crate::turns::oldest_quote_for_a_switch;
+
+impl Pair {
+    /// Chooses the epoch's first writer, unless a word that is on its way may yet make its start exact.
+    pub(super) fn inherit(&mut self, cx: &Context<'_>, task: &mut Task) {
+        let fenced =
+            [1, 0].into_iter().filter_map(|at| Some((at, cx.fenced(self.partners[at].id)?)));
+        let Some((writer, heard)) = fenced.max_by_key(|(_, it)| it.last_state()) else { return };
+        let (now, other) = (cx.now.local, self.partners[1 - writer].id);
+        let age = heard.pair.obeyed.and_then(|it| self.most_age(cx, writer, &heard, it));
+        let clear_for = heard.pair.obeyed.map(|it| self.clear_for(cx, other, it));
+        let is_exact = clear_for == Some(Duration::MAX) || age.is_some() && age < clear_for;
+
+        let is_coming = cx.fenced(other).is_none()
+            && cx
+                .heard(other)
+                .is_some_and(|it| it.report.ready && it.age < cx.timing.max_input_age);
+        let least_age = heard.pair.obeyed.and_then(|it| heard.report.quote.stamp.since(it.at));
+        let may_be_dated = least_age.is_some_and(|it| Some(it + heard.age) < clear_for)
+            && !self.partners[writer].watch.has_answered_since(self.leased_at - cx.timing.retry);
+        let has_time = now - self.leased_at < cx.timing.max_input_age;
+        if !is_exact && has_time && (is_coming || may_be_dated) {
+            return;
+        }
+        let goes_on = is_exact && heard.pair.duty == Duty::Writer;
+        self.stage = if goes_on { Stage::Writing } else { Stage::Relieving };
+        self.outdated = (!is_exact).then_some(StateId { epoch: cx.epoch, cycle: 0 });
+        let lived = now - LocalTime::default();
+        self.outputs =
+            Outputs::last_written_at(age.filter(|&it| is_exact && it < lived).map(|it| now - it));
+        let was_never_leased = unleased_for(cx, other, Epoch::NONE) == Duration::MAX;
+        self.is_new =
+            heard.pair.is_new && cx.fenced(other).map_or(was_never_leased, |it| it.pair.is_new);
+        self.writer = Some(writer);
+        task.begin_with(self.partners[writer].id);
+    }
+
+    /// The longest ago that a command can have been obeyed. A report that shows our fence is from after our claim.
+    fn most_age(&self, cx: &Context<'_>, at: usize, heard: &Heard, it: Obeyed) -> Option<Duration> {
+        let by_claim = cx.claimed_at.map(|then| (heard.report.quote.stamp, then));
+        let known = by_claim.into_iter().chain(self.partners[at].watch.last_receipt());
+        let ages = known.filter_map(|(stamp, earliest)| {
+            Some(cx.now.local - earliest + cx.timing.on_another_clock(stamp.since(it.at)?))
+        });
+        ages.min()
+    }
+
+    /// For how long a gateway has surely begun no turn that we know nothing of, given what its partner obeyed last.
+    fn clear_for(&self, cx: &Context<'_>, gateway: GatewayId, last: Obeyed) -> Duration {
+        if cx.heard(gateway).is_some_and(|it| it.last_state() > Some(last.state)) {
+            return Duration::ZERO;
+        }
+        // No life obeys an epoch that an earlier one did, so this rests on no clock.
+        let (epoch, fenced) = (last.state.epoch, cx.fenced(gateway));
+        let has_told_all =
+            fenced.is_some_and(|it| it.pair.first_epoch.is_some_and(|it| it <= epoch));
+        // A token left it out, and no other is known to have followed that but one of ours.
+        let is_renewal = cx.epoch.is_token() && self.permits.earlier_epoch == epoch;
+        if has_told_all || last.is_alone && (is_renewal || cx.elector.last_driver() <= epoch) {
+            return Duration::MAX;
+        }
+        let lived = fenced.map(|it| {
+            let lived = Duration::from_millis(it.report.quote.stamp.millis());
+            it.age + cx.timing.least_on_another_clock(lived)
+        });
+        unleased_for(cx, gateway, epoch).max(lived.unwrap_or_default())
+    }
+}
+
+/// For how long no lease of that epoch or a later one has let a gateway begin a turn.
+fn unleased_for(cx: &Context<'_>, gateway: GatewayId, epoch: Epoch) -> Duration {
+    // The voters know nothing of a token's leases, and a survivor has no voters to ask.
+    if cx.epoch.is_token() || epoch.is_token() || cx.elector.newest_token() > epoch {
+        return Duration::ZERO;
+    }
+    let usable = cx.timing.on_another_clock(oldest_quote_for_a_switch(cx.timing));
+    cx.elector.last_quoted(gateway).map_or(Duration::MAX, |at| cx.now.local - (at + usable))
+}

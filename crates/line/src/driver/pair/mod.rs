@@ -1,0 +1,462 @@
+//! The holder's work for a pair: it chooses which gateway writes, and keeps the other ready.
+//!
+//! The section's [`Task`] sees only the writer, and takes a switch much as it takes a gateway's restart.
+//!
+//! | Part | Decides |
+//! |---|---|
+//! | [`permits`] | when the next writer may begin. Only this bears on safety |
+//! | [`inheritance`] | which gateway a new epoch begins with, and whether its state is the last |
+//! | [`watch`] | whether a gateway has failed |
+//! | [`choice`] | when to call the spare, and when to switch |
+//! | [`cache`] | which state the spare keeps |
+//! | [`outputs`] | whether a new writer finds the actuators where its partner put them |
+
+mod cache;
+mod choice;
+mod inheritance;
+mod outputs;
+mod permits;
+mod watch;
+
+use std::time::Duration;
+
+use baton_lease::{Elector, GatewayView, PairReport, Proof, Report, Turn};
+use baton_model::{Action, BootId, Duty, Epoch, GatewayId, Line, LocalTime, Now, Stamp, Timing};
+
+use self::cache::Cache;
+use self::outputs::Outputs;
+use self::permits::Permits;
+use self::watch::Watch;
+use super::task::Task;
+use super::{Driver, DriverEffect};
+use crate::transfer::{self, Transfers};
+use crate::{Command, Heartbeat, Message, Permit, Scan, Spare, StateId};
+
+#[derive(Debug)]
+pub(super) struct Pair {
+    partners: [Partner; 2],
+    turn: Turn,
+    /// When we first had a lease in that turn's epoch.
+    leased_at: LocalTime,
+    /// The place of the turn's writer among the partners, once the epoch has one.
+    writer: Option<usize>,
+    stage: Stage,
+    /// Unless the writer goes on from its own state: any that it holds up to this one is from an earlier turn.
+    outdated: Option<StateId>,
+    /// Whether neither partner has ever been driven.
+    is_new: bool,
+    permits: Permits,
+    cache: Cache,
+    outputs: Outputs,
+    spare: Spare,
+    /// How many devices the spare does not reach. A writer that has lost more has not written all that it obeyed.
+    unreached: u16,
+    called_until: LocalTime,
+    /// Since when the writer's scans have had no command, and since when its commands have not been obeyed.
+    unanswered_since: Option<LocalTime>,
+    unobeyed_since: Option<(LocalTime, StateId)>,
+    deadline: Option<LocalTime>,
+}
+
+/// How far a turn has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// The last turn's permit may still be in use.
+    Waiting,
+    /// Its writer has yet to obey a command.
+    Relieving,
+    Writing,
+}
+
+#[derive(Debug)]
+struct Partner {
+    id: GatewayId,
+    watch: Watch,
+    /// Its newest scan and when that came, until the section's task has it.
+    scan: Option<(Scan, LocalTime)>,
+    /// Whether it has spoken since its last heartbeat.
+    awaits_heartbeat: bool,
+    /// Since when it has said that it is called.
+    called_since: Option<LocalTime>,
+}
+
+/// What a pair needs from the rest of the copy.
+struct Context<'a> {
+    now: Now,
+    boot: BootId,
+    epoch: Epoch,
+    /// When we made that epoch known.
+    claimed_at: Option<LocalTime>,
+    timing: &'a Timing,
+    elector: &'a Elector,
+}
+
+/// A paired gateway's newest report.
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    report: Report,
+    pair: PairReport,
+    age: Duration,
+}
+
+impl Heard {
+    fn last_state(&self) -> Option<StateId> {
+        Some(self.pair.obeyed?.state)
+    }
+}
+
+impl Context<'_> {
+    fn heard(&self, gateway: GatewayId) -> Option<Heard> {
+        let GatewayView { report, age } = self.elector.gateway_view(self.now, gateway)?;
+        Some(Heard { report, pair: report.pair?, age })
+    }
+
+    /// The same, if it shows our epoch, and so all that the gateway did for earlier ones.
+    fn fenced(&self, gateway: GatewayId) -> Option<Heard> {
+        self.heard(gateway).filter(|heard| heard.report.quote.fence == self.epoch)
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp::new(self.boot, self.now.local)
+    }
+}
+
+impl Pair {
+    /// By section.
+    pub fn all_of(line: &Line) -> Vec<Option<Self>> {
+        let pair_of = |section| line.pairs().find(|&[first, _]| first == section).map(Self::new);
+        line.roster().gateway_ids().map(pair_of).collect()
+    }
+
+    fn new(both: [GatewayId; 2]) -> Self {
+        let partner = |id| Partner {
+            id,
+            watch: Watch::default(),
+            scan: None,
+            awaits_heartbeat: false,
+            called_since: None,
+        };
+        Self {
+            partners: both.map(partner),
+            turn: Turn::default(),
+            leased_at: LocalTime::default(),
+            writer: None,
+            stage: Stage::Writing,
+            outdated: None,
+            is_new: false,
+            permits: Permits::default(),
+            cache: Cache::default(),
+            outputs: Outputs::default(),
+            spare: Spare::Unable,
+            unreached: 0,
+            called_until: LocalTime::default(),
+            unanswered_since: None,
+            unobeyed_since: None,
+            deadline: None,
+        }
+    }
+
+    fn partner(&mut self, gateway: GatewayId) -> &mut Partner {
+        &mut self.partners[usize::from(self.partners[1].id == gateway)]
+    }
+
+    /// Settles who writes, and gives the task that gateway's newest scan.
+    fn choose(&mut self, cx: &Context<'_>, task: &mut Task) {
+        if cx.epoch > self.turn.epoch {
+            self.begin_epoch(cx);
+        }
+        if self.writer.is_none() {
+            self.inherit(cx, task);
+        }
+        if let Some(writer) = self.writer {
+            self.take_note(cx, writer);
+            self.consider_a_switch(cx, writer, task);
+        }
+        let Some(writer) = self.writer else { return };
+        self.advance(cx, writer, task);
+        if self.stage != Stage::Waiting && !self.spare_may_reach_more(cx, writer) {
+            self.pass_on_scan(cx, writer, task);
+        }
+    }
+
+    /// Its lease shows that every permit of earlier epochs has ended.
+    fn begin_epoch(&mut self, cx: &Context<'_>) {
+        // Whoever else has been elected meanwhile may have chosen the other gateway.
+        self.writer.take_if(|_| cx.elector.newest_rival() > self.turn.epoch);
+        self.permits.begin_epoch(self.turn.epoch);
+        (self.turn, self.leased_at) = (Turn { epoch: cx.epoch, number: 1 }, cx.now.local);
+        (self.unanswered_since, self.unobeyed_since) = (None, None);
+        self.partners.iter_mut().for_each(|partner| partner.watch.forget_questions());
+    }
+
+    fn take_note(&mut self, cx: &Context<'_>, writer: usize) {
+        for (place, partner) in self.partners.iter_mut().enumerate() {
+            let Some(Heard { report, pair, .. }) = cx.fenced(partner.id) else { continue };
+            partner.watch.hear_report(&report, cx.timing);
+            self.permits.hear(report.quote.stamp.boot(), pair.turn);
+            partner.called_since =
+                partner.called_since.or(Some(cx.now.local)).filter(|_| pair.duty == Duty::Called);
+            if place != writer {
+                self.unreached = pair.unreached;
+            }
+            let obeyed = pair.obeyed.map(|it| it.state).filter(|_| place == writer);
+            self.unobeyed_since.take_if(|&mut (_, first)| obeyed >= Some(first));
+        }
+    }
+
+    fn advance(&mut self, cx: &Context<'_>, writer: usize, task: &mut Task) {
+        let [new, old] = [writer, 1 - writer].map(|place| self.partners[place].id);
+        let shows_turn = |heard: &Heard| heard.pair.turn == self.turn;
+        if self.stage == Stage::Waiting && self.permits.wait(cx.now.patient).is_zero() {
+            let obeyed = [old, new].map(|it| cx.fenced(it)?.last_state());
+            let last = cx.fenced(old).filter(shows_turn).and(obeyed[0].max(obeyed[1]));
+            (self.stage, self.outdated) = (Stage::Relieving, Some(task.last_name(cx.epoch)));
+            task.pass_to(new, last);
+        }
+        if self.stage == Stage::Relieving
+            && cx.fenced(new).is_some_and(|it| shows_turn(&it) && it.pair.duty == Duty::Writer)
+        {
+            (self.stage, self.cache) = (Stage::Writing, Cache::default());
+        }
+    }
+
+    fn pass_on_scan(&mut self, cx: &Context<'_>, writer: usize, task: &mut Task) {
+        let Partner { watch, scan, .. } = &mut self.partners[writer];
+        let Some((mut scan, came)) = scan.take() else { return };
+        let is_called = scan.report.pair.is_some_and(|it| it.duty == Duty::Called);
+        scan.state.take_if(|&mut state| Some(state) <= self.outdated);
+        // It has yet to hear that its last turn is over, and to look where its partner has put the outputs.
+        if !is_called && scan.state.is_none() {
+            return;
+        }
+        task.learn_clock(watch.last_receipt(), cx.timing);
+        // A step from the blank state has nothing else to go by.
+        let goes_on = is_called && !task.would_begin_afresh(scan.state);
+        if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
+            let last = task.relieved_at(scan.sample.taken.boot());
+            let read_at = watch.earliest(scan.sample.taken.earlier_by(scan.input_lag), cx.timing);
+            self.outputs.explain(
+                cx.now.local,
+                readback,
+                (read_at.unwrap_or_default(), last),
+                cx.timing,
+            );
+        }
+        // A heartbeat may have answered it.
+        scan.awaits_command |= is_called;
+        scan.sample.is_new &= self.is_new;
+        if scan.awaits_command {
+            self.unanswered_since.get_or_insert(cx.now.local);
+        }
+        task.handle_report(&scan.report, cx.elector.newest_rival());
+        task.handle_scan(came, scan, cx.timing);
+    }
+
+    /// The permit for a command that is about to be sent.
+    fn permit(&mut self, cx: &Context<'_>, id: StateId, task: &Task) -> Option<Permit> {
+        let (now, writer) = (cx.now.local, self.writer?);
+        let (heard, spare) = (cx.heard(task.writer)?, cx.fenced(self.partners[1 - writer].id));
+        let watch = &mut self.partners[writer].watch;
+        watch.ask(now);
+        let allowance = watch.allowance(self.spare != Spare::Unable);
+        let until = self.permits.give(cx, (self.turn, id), &heard, allowance);
+        if let Some(outputs) = task.outputs_of(id) {
+            self.unobeyed_since.get_or_insert((now, id));
+            self.outputs.note_sent(id, outputs);
+        }
+        let is_clear = spare.is_some_and(|it| it.pair.turn == self.turn && !it.pair.is_dosing);
+        let (turn, sent) = (self.turn.number, cx.stamp());
+        Some(Permit { turn, until, sent, spare: self.spare, is_clear })
+    }
+
+    /// What a gateway is to be sent besides commands.
+    fn tend(
+        &mut self,
+        cx: &Context<'_>,
+        place: usize,
+        task: &Task,
+        transfers: &mut Transfers,
+    ) -> Option<Message> {
+        let (now, is_writer) = (cx.now.local, Some(place) == self.writer);
+        let is_lossy = cx.elector.network_is_lossy(now);
+        let Partner { id, watch, scan, awaits_heartbeat, .. } = &mut self.partners[place];
+        let (certificate, heard) = (cx.elector.permit(now, *id)?, cx.heard(*id)?);
+        if self.writer.is_none() || is_writer && self.stage == Stage::Writing {
+            let is_wanted = self.writer.is_none() || watch.is_idle(now, cx.timing);
+            let is_due = (self.writer.is_none() || self.spare != Spare::Unable)
+                && watch.is_due(now, is_wanted, is_lossy);
+            return is_due.then(|| Message::Check(cx.stamp())).inspect(|_| watch.ask(now));
+        }
+        // A holder that has fallen silent at the writer, so that another copy may try, does so at the spare too.
+        let is_silent = self.unanswered_since.is_some_and(|it| now - it > cx.timing.max_input_age);
+        let is_called = is_writer || now < self.called_until;
+        if is_silent && (is_writer || !is_called) {
+            return None;
+        }
+        let has_scan = if is_writer && self.stage == Stage::Relieving {
+            task.has_scan_of(heard.report.quote.stamp.boot())
+        } else {
+            scan.as_ref().is_some_and(|&(_, came)| now - came < cx.timing.cycle * 2)
+        };
+        let wants_scan = is_called && !has_scan;
+        let is_wanted = wants_scan || heard.pair.turn != self.turn;
+        let is_due = watch.is_due(now, is_wanted, is_lossy);
+        if !(std::mem::take(awaits_heartbeat) || is_due) {
+            return None;
+        }
+        let is_tended = heard.report.quote.fence == cx.epoch && heard.pair.turn.epoch == cx.epoch;
+        let timeout = heard.report.response_timeout;
+        let outlook = transfer::outlook(timeout, is_lossy, false);
+        let state = task.committed().filter(|_| is_tended && !is_writer).and_then(|state| {
+            self.cache.refresh(cx, (*id, heard.pair.cached), state, (task, transfers, outlook))
+        });
+        let wants_receipt = is_wanted || state.is_some() || watch.wants_timing(now);
+        if wants_receipt {
+            watch.ask(now);
+        }
+        let (turn, sent, answers) = (self.turn, cx.stamp(), heard.report.quote.stamp);
+        let proof = (!is_tended).then(|| Proof {
+            certificate: certificate.clone(),
+            cycle: 0,
+            scan: answers,
+            sending: answers,
+            aged: cx.elector.aged_stamp(*id),
+        });
+        let heartbeat =
+            Heartbeat { turn, is_called, sent, answers, wants_receipt, wants_scan, proof, state };
+        Some(Message::Heartbeat(heartbeat.into()))
+    }
+
+    fn schedule(&mut self, cx: &Context<'_>) {
+        let (now, is_lossy) = (cx.now.local, cx.elector.network_is_lossy(cx.now.local));
+        let permit_ends =
+            (self.stage == Stage::Waiting).then(|| now + self.permits.wait(cx.now.patient));
+        let idle = self.writer.map(|writer| self.partners[writer].watch.idle_at(cx.timing));
+        let looks = self.partners.iter().filter_map(|it| it.watch.next_look(now, is_lossy));
+        let is_busy =
+            self.stage != Stage::Writing || self.writer.is_none() || now < self.called_until;
+        let repeats = self.partners.iter().filter(|_| is_busy);
+        let repeats = repeats.map(|it| it.watch.repeats_at(is_lossy));
+        let times = looks.chain(repeats).chain(idle).chain(permit_ends);
+        self.deadline = times.filter(|&time| time > now).min();
+    }
+}
+
+/// Where the driver meets its pairs.
+impl Driver {
+    /// Takes a paired gateway's scan or beacon, which is a spare's way to ask for a heartbeat.
+    pub(super) fn hear_partner(&mut self, now: LocalTime, gateway: GatewayId, scan: Option<Scan>) {
+        let Some(pair) = &mut self.pairs[self.line.section_of(gateway).index()] else { return };
+        let partner = pair.partner(gateway);
+        partner.awaits_heartbeat = true;
+        let is_news = |scan: &Scan| !partner.scan.as_ref().is_some_and(|it| scan.is_behind(&it.0));
+        if let Some(scan) = scan.filter(is_news) {
+            partner.scan = Some((scan, now));
+        }
+    }
+
+    pub(super) fn handle_receipt(
+        &mut self,
+        now: Now,
+        from: GatewayId,
+        sent: Stamp,
+        report: Report,
+    ) {
+        self.handle_report(now, from, report);
+        let section = self.line.section_of(from).index();
+        let (Some(pair), Some(took)) = (&mut self.pairs[section], sent.age(self.boot, now.local))
+        else {
+            return;
+        };
+        pair.partner(from).watch.hear_receipt(now.local, now.local - took, report.quote.stamp);
+        let obeyed = report.pair.and_then(|it| it.obeyed).map(|it| it.state);
+        let written =
+            obeyed.filter(|_| report.pair.is_some_and(|it| it.unreached <= pair.unreached));
+        written.into_iter().for_each(|state| pair.outputs.note_written(now.local, state));
+        if from == self.tasks[section].writer {
+            let was_late = report.pair.is_some_and(|it| pair.permits.was_late(it.too_late));
+            self.tasks[section].repeat_if_lost(now.local - took, obeyed, was_late);
+        }
+    }
+
+    /// Comes before the sections are followed and driven.
+    pub(super) fn choose_writers(&mut self, now: Now, epoch: Epoch) {
+        self.with_pairs(now, epoch, |pair, cx, task, _, _| pair.choose(cx, task));
+    }
+
+    /// Comes after that, so that commands leave first.
+    pub(super) fn tend_pairs(&mut self, now: Now, epoch: Option<Epoch>) {
+        self.pairs.iter_mut().flatten().for_each(|pair| pair.deadline = None);
+        let Some(epoch) = epoch else { return };
+        self.with_pairs(now, epoch, |pair, cx, task, transfers, effects| {
+            for place in 0..2 {
+                let (message, to) =
+                    (pair.tend(cx, place, task, transfers), pair.partners[place].id);
+                effects.extend(message.map(|message| DriverEffect::Send(to.into(), message)));
+            }
+            pair.schedule(cx);
+        });
+    }
+
+    pub(super) fn pairs_deadline(&self) -> Option<LocalTime> {
+        self.pairs.iter().flatten().filter_map(|pair| pair.deadline).min()
+    }
+
+    /// The gateway that may be sent a section's commands now. A new writer's first are patches to what it has kept.
+    pub(super) fn prepare_writer(&mut self, now: Now, section: GatewayId) -> Option<GatewayId> {
+        let task = &mut self.tasks[section.index()];
+        let Some(pair) = &self.pairs[section.index()] else {
+            return (self.line.section_of(section) == section).then_some(section);
+        };
+        let is_current = self.elector.leased_epoch(now.local) == Some(pair.turn.epoch);
+        pair.writer.filter(|_| is_current && pair.stage != Stage::Waiting)?;
+        if pair.stage == Stage::Relieving {
+            let cached = self.elector.gateway_view(now, task.writer)?.report.pair?.cached;
+            pair.cache.get(cached).into_iter().for_each(|(id, state)| task.build_on(id, state));
+        }
+        Some(task.writer)
+    }
+
+    pub(super) fn send_command(&mut self, now: Now, section: GatewayId, mut command: Command) {
+        let task = &self.tasks[section.index()];
+        if let Some(pair) = &mut self.pairs[section.index()] {
+            let (epoch, timing, elector) = (command.id().epoch, &self.line.timing, &self.elector);
+            let cx = Context { now, boot: self.boot, epoch, claimed_at: None, timing, elector };
+            let id = command.id();
+            command.computed.iter_mut().for_each(|it| it.permit = pair.permit(&cx, id, task));
+            pair.unanswered_since = None;
+        }
+        self.effects.push_back(DriverEffect::Send(task.writer.into(), Message::Command(command)));
+    }
+
+    /// Whom to ask after an action: the life whose stamp it bears, or while that is unheard, both of a pair.
+    pub(super) fn keepers_of(&self, now: Now, action: &Action) -> Vec<GatewayId> {
+        let section = self.line.actuators[action.actuator.index()].gateway;
+        let both = Vec::from_iter([section].into_iter().chain(self.line.partner(section)));
+        let is_its_life = |view: GatewayView| {
+            view.report.quote.stamp.boot() == action.stamp.boot()
+                && view.age < self.line.timing.lease
+        };
+        let own =
+            both.iter().find(|&&it| self.elector.gateway_view(now, it).is_some_and(is_its_life));
+        own.map(|&own| vec![own]).unwrap_or(both)
+    }
+
+    fn with_pairs(
+        &mut self,
+        now: Now,
+        epoch: Epoch,
+        mut work: impl FnMut(&mut Pair, &Context<'_>, &mut Task, &mut Transfers, &mut Vec<DriverEffect>),
+    ) {
+        let claimed_at = (self.claim.epoch == epoch).then_some(self.claim.announced_at);
+        let (timing, elector) = (&self.line.timing, &self.elector);
+        let cx = Context { now, boot: self.boot, epoch, claimed_at, timing, elector };
+        let mut effects = Vec::new();
+        for (pair, task) in self.pairs.iter_mut().zip(&mut self.tasks) {
+            if let Some(pair) = pair.as_mut().filter(|pair| pair.turn.epoch <= epoch) {
+                work(pair, &cx, task, &mut self.transfers, &mut effects);
+            }
+        }
+        self.effects.extend(effects);
+    }
+}

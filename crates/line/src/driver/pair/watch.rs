@@ -1,0 +1,139 @@
+//! The holder's link to one gateway of a pair. Commands, and some heartbeats, are questions that it must answer.
+//!
+//! Nothing here bears on safety: it decides how soon a pair switches, and whether it does so needlessly.
+
+use std::time::Duration;
+
+use baton_lease::Report;
+use baton_model::{LocalTime, Stamp, Timing};
+use baton_wire::{HEARTBEAT, Health, MOST_PATIENCE, PeerLink};
+
+use crate::clock_bound::ClockBound;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A command has two of its link's timeouts to arrive, but at least and at most so long. All of it is added
+/// to the gap if the writer then dies.
+const ALLOWANCE: (Duration, Duration) = (ms(20), ms(500));
+/// A question is repeated no sooner than the first, and on a network that loses no later than the second.
+const REPEATS: (Duration, Duration) = (ms(10), ms(50));
+/// A link that has been late for so long is asked again only when it speaks.
+const GIVEN_UP_AFTER: Duration = MOST_PATIENCE.saturating_mul(3);
+/// A new holder has yet to time its links, but the gateways have timed the network. Where that is not quiet,
+/// the link's timeout and its patience are at least so many of theirs.
+const TIMEOUTS: (u32, u32) = (2, 8);
+
+#[derive(Debug, Default)]
+pub(super) struct Watch {
+    link: PeerLink,
+    asked_at: LocalTime,
+    /// The gateway's own timeout, unless its network is quiet.
+    slowness: Duration,
+    /// The stamp of its newest receipt, and when we sent what that answered.
+    last_receipt: Option<(Stamp, LocalTime)>,
+    /// What that took.
+    pub last_round_trip: Duration,
+}
+
+impl Watch {
+    pub fn ask(&mut self, now: LocalTime) {
+        self.link.note_question(now);
+        self.asked_at = now;
+    }
+
+    pub fn forget_questions(&mut self) {
+        self.link.forget_questions();
+    }
+
+    pub fn hear_report(&mut self, report: &Report, timing: &Timing) {
+        let is_quiet = report.is_quiet(timing.cycle);
+        self.slowness = if is_quiet { Duration::ZERO } else { report.response_timeout };
+    }
+
+    pub fn hear_receipt(&mut self, now: LocalTime, sent: LocalTime, stamp: Stamp) {
+        if self.link.answered() < Some(sent) {
+            (self.last_receipt, self.last_round_trip) = (Some((stamp, sent)), now - sent);
+        }
+        self.link.note_answer(now, sent);
+    }
+
+    pub fn last_receipt(&self) -> Option<(Stamp, LocalTime)> {
+        self.last_receipt
+    }
+
+    /// The earliest that the gateway can have issued a stamp.
+    pub fn earliest(&self, stamp: Stamp, timing: &Timing) -> Option<LocalTime> {
+        let (known, earliest) = self.last_receipt?;
+        ClockBound::new(known, earliest).earliest(stamp, timing)
+    }
+
+    pub fn late_since(&self) -> Option<LocalTime> {
+        self.link.late_since()
+    }
+
+    pub fn has_answered_since(&self, time: LocalTime) -> bool {
+        self.link.answered() >= Some(time)
+    }
+
+    pub fn patience(&self, now: LocalTime) -> Duration {
+        self.link.patience(now).max(self.slowness * TIMEOUTS.1).min(MOST_PATIENCE)
+    }
+
+    pub fn health(&self, now: LocalTime) -> Health {
+        Health::of(self.lateness(now), self.patience(now))
+    }
+
+    /// How long a command may take to arrive. Haste gains nothing unless the writer `has_spare`.
+    pub fn allowance(&self, has_spare: bool) -> Duration {
+        let (least, most) = ALLOWANCE;
+        if has_spare { (self.timeout() * 2).clamp(least, most) } else { most }
+    }
+
+    /// When a writer that has been asked nothing has missed a scan.
+    pub fn idle_at(&self, timing: &Timing) -> LocalTime {
+        self.asked_at + timing.cycle.min(HEARTBEAT) + self.timeout().min(timing.cycle / 4)
+    }
+
+    pub fn is_idle(&self, now: LocalTime, timing: &Timing) -> bool {
+        now >= self.idle_at(timing)
+    }
+
+    /// A spare's link is timed now and then, so that its first permits fit it.
+    pub fn wants_timing(&self, now: LocalTime) -> bool {
+        self.late_since().is_some() || now - self.asked_at >= HEARTBEAT * 2
+    }
+
+    /// Whether to ask now: an answer is overdue, or something `is_wanted` that the last one did not bring.
+    pub fn is_due(&self, now: LocalTime, is_wanted: bool, is_lossy: bool) -> bool {
+        let lateness = self.lateness(now);
+        let is_first = is_wanted && self.late_since().is_none() && now - self.asked_at >= REPEATS.0;
+        is_first
+            || (is_wanted || lateness >= self.timeout())
+                && lateness < GIVEN_UP_AFTER
+                && now >= self.repeats_at(is_lossy)
+    }
+
+    pub fn repeats_at(&self, is_lossy: bool) -> LocalTime {
+        let is_lossy = is_lossy || self.link.is_lossy(self.asked_at);
+        let most = if is_lossy { REPEATS.1 } else { MOST_PATIENCE };
+        self.asked_at + self.timeout().clamp(REPEATS.0, most)
+    }
+
+    /// While an answer is owed: when to repeat the question, or to judge the link again.
+    pub fn next_look(&self, now: LocalTime, is_lossy: bool) -> Option<LocalTime> {
+        let since = self.late_since().filter(|&since| now - since < GIVEN_UP_AFTER)?;
+        let patience = self.patience(now);
+        let repeat = self.repeats_at(is_lossy).max(since + self.timeout());
+        [repeat, since + patience / 2, since + patience].into_iter().filter(|&it| it > now).min()
+    }
+
+    pub fn lateness(&self, now: LocalTime) -> Duration {
+        self.late_since().map(|since| now - since).unwrap_or_default()
+    }
+
+    fn timeout(&self) -> Duration {
+        self.link.timeout().max(self.slowness * TIMEOUTS.0)
+    }
+}

@@ -1,0 +1,298 @@
+//! What a gateway with a partner does differently: it writes only under a [permit](crate::Permit), and stands
+//! down when the holder begins another turn.
+
+mod doses;
+mod showing;
+
+use std::time::Duration;
+
+use baton_lease::{Obeyed, PairReport, Rejection, Turn};
+use baton_model::{CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp};
+
+use self::doses::Doses;
+use self::showing::Showing;
+use super::history::HistoryKeeper;
+use super::{Gateway, GatewayEffect, Record};
+use crate::turns::oldest_quote_for_a_switch;
+use crate::{Command, Heartbeat, Message, Permit, Spare, StateId};
+
+/// A gateway that has been asked to stop waits at most so long for its doses to end, and its partner to take over.
+pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
+
+/// What a paired gateway's [`Io`](baton_model::Io) says of its devices just now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reach {
+    /// Whether each has been read, or has failed, since the gateway was called.
+    pub is_fresh: bool,
+    /// How many failed their last request.
+    pub unreached: usize,
+    /// How much of its permit a command needs.
+    pub write_time: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Pair {
+    partner: GatewayId,
+    duty: Duty,
+    /// The newest turn that we have heard of, and the newest that we may show.
+    turn: Turn,
+    shown_turn: Turn,
+    first_epoch: Option<Epoch>,
+    /// The holder's stamp on its newest heartbeat.
+    heartbeat: Option<Stamp>,
+    /// The last command that we obeyed, when its permit ends, and what it said of the partner.
+    obeyed: Option<Obeyed>,
+    permit_ends: LocalTime,
+    spare: Spare,
+    /// The receipt that is owed once the devices have settled.
+    receipt: Option<(CopyId, Stamp)>,
+    too_late: u8,
+    reach: Reach,
+    /// Whether our last scan is from before the devices answered a call.
+    lacks_readings: bool,
+    is_yielding: bool,
+    leaving_since: Option<LocalTime>,
+    doses: Doses,
+    showing: Showing,
+}
+
+impl Pair {
+    /// Until it hears a holder it reads its devices, since nobody else may be showing their sensors.
+    pub fn new(partner: GatewayId, now: LocalTime) -> Self {
+        Self {
+            partner,
+            duty: Duty::Called,
+            turn: Turn::default(),
+            shown_turn: Turn::default(),
+            first_epoch: None,
+            heartbeat: None,
+            obeyed: None,
+            permit_ends: now,
+            spare: Spare::Unable,
+            receipt: None,
+            too_late: 0,
+            reach: Reach::default(),
+            lacks_readings: true,
+            is_yielding: false,
+            leaving_since: None,
+            doses: Doses::default(),
+            showing: Showing::new(now),
+        }
+    }
+
+    pub fn is_writer(&self) -> bool {
+        self.duty == Duty::Writer
+    }
+
+    pub fn lacks_readings(&self) -> bool {
+        self.lacks_readings
+    }
+
+    /// A gateway that is called does not wait for its next cycle.
+    pub fn wants_scan(&self) -> bool {
+        self.lacks_readings && self.duty != Duty::Spare && self.reach.is_fresh
+    }
+
+    pub fn note_scan(&mut self) {
+        self.lacks_readings &= !self.wants_scan();
+    }
+
+    pub fn permit_ends(&self) -> LocalTime {
+        self.permit_ends
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.wants_scan().then(LocalTime::default).or(self.doses.deadline())
+    }
+}
+
+impl Gateway {
+    /// Takes the I/O's word on its devices. With a partner, call this before every other input, and when it changes.
+    pub fn handle_reach(&mut self, now: Now, reach: Reach) {
+        let Some(pair) = &mut self.pair else { return };
+        let is_news = std::mem::replace(&mut pair.reach, reach).unreached != reach.unreached;
+        if is_news && self.gate.report(now.local).idle.is_some() {
+            self.send_beacon(now.local, self.fence(now.local).owner().into());
+        }
+    }
+
+    /// Prepares to shut down. A pair's writer asks to be replaced.
+    pub fn leave(&mut self, now: Now) {
+        if let Some(pair) = self.pair.as_mut().filter(|pair| pair.leaving_since.is_none()) {
+            pair.leaving_since = Some(now.local);
+            self.tell_all_copies(now);
+        }
+    }
+
+    /// Whether it has been asked to [leave](Self::leave), and stopping now would cost nothing that waiting could save.
+    pub fn may_stop(&self, now: Now) -> bool {
+        let Some(pair @ Pair { leaving_since: Some(since), .. }) = &self.pair else { return false };
+        let is_driven = self.gate.report(now.local).idle.is_some();
+        let can_be_replaced = pair.is_writer() && pair.spare != Spare::Unable;
+        // The holder and the copies need our word that we have stood down, and how our doses ended.
+        let has_just_written = now.local - pair.permit_ends < self.line.timing.renew;
+        !(is_driven && (can_be_replaced || !pair.is_writer() && has_just_written))
+            || now.local - *since >= LONGEST_LEAVE
+    }
+
+    pub(super) fn pair_report(&self) -> Option<PairReport> {
+        let pair = self.pair.as_ref()?;
+        let Reach { unreached, write_time, .. } = pair.reach;
+        Some(PairReport {
+            duty: pair.duty,
+            turn: pair.shown_turn,
+            first_epoch: pair.first_epoch,
+            obeyed: pair.obeyed,
+            cached: self.states.newest_cached(),
+            unreached: unreached.try_into().unwrap_or(u16::MAX),
+            write_ms: write_time.as_micros().div_ceil(1_000).try_into().unwrap_or(u16::MAX),
+            too_late: pair.too_late,
+            is_dosing: self.actuators.has_doses() || pair.doses.may_close(),
+            is_yielding: pair.is_writer() && (pair.is_yielding || pair.leaving_since.is_some()),
+            has_given_way: pair.doses.has_given_way,
+            is_leaving: pair.leaving_since.is_some(),
+            is_new: self.is_new(),
+        })
+    }
+
+    pub(super) fn handle_check(&mut self, now: LocalTime, from: CopyId, sent: Stamp) {
+        self.send(from, Message::Receipt(sent, self.report(now)));
+    }
+
+    pub(super) fn is_writer(&self) -> bool {
+        self.pair.as_ref().is_none_or(Pair::is_writer)
+    }
+
+    pub(super) fn handle_yield(&mut self, now: Now) {
+        if let Some(pair) = self.pair.as_mut().filter(|pair| pair.is_writer()) {
+            pair.is_yielding = true;
+            self.tell_all_copies(now);
+        }
+    }
+
+    /// Showing a turn ends the holder's wait for our permit, so it waits until no write is in flight.
+    pub(super) fn settle_turn(&mut self, now: LocalTime) {
+        let Some(pair) = self.pair.as_mut().filter(|_| self.is_settled) else { return };
+        pair.shown_turn = pair.turn;
+        pair.first_epoch =
+            pair.first_epoch.or(Some(pair.turn.epoch).filter(|&it| it != Epoch::NONE));
+        if let Some((holder, sent)) = pair.receipt.take() {
+            self.send(holder, Message::Receipt(sent, self.report(now)));
+        }
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, now: Now, from: CopyId, heartbeat: Heartbeat) {
+        let Heartbeat { turn, is_called, sent, answers, proof, state, .. } = heartbeat;
+        let is_admitted = self.pair.is_some()
+            && self.gate.admit_heartbeat(now, (from, turn.epoch), answers, proof.as_ref());
+        self.drain_gate(now.local);
+        let Some(pair) = self.pair.as_mut().filter(|_| is_admitted) else { return };
+        let is_overtaken = pair.is_writer() || pair.heartbeat.is_some_and(|it| sent.precedes(it));
+        if turn < pair.turn || turn == pair.turn && is_overtaken {
+            return;
+        }
+        (pair.turn, pair.heartbeat) = (turn, Some(sent));
+        pair.receipt = heartbeat.wants_receipt.then_some((from, sent)).or(pair.receipt);
+        if pair.is_writer() {
+            self.stand_down(now.local, turn);
+        }
+        self.take_up(if is_called { Duty::Called } else { Duty::Spare });
+        // The partner is being driven, so control has a past.
+        self.began_with_the_line &= is_called;
+        state.into_iter().for_each(|state| self.states.cache_patch(state));
+        self.settle_turn(now.local);
+        if heartbeat.wants_scan {
+            self.send_scan(now.local, from.into());
+        }
+    }
+
+    /// Refuses a command that is not of our turn, or whose writes would not fit. All else is for the gate to judge.
+    pub(super) fn check_permit(
+        &mut self,
+        now: LocalTime,
+        from: CopyId,
+        command: &Command,
+    ) -> Result<(), Rejection> {
+        let (id, quote) = (command.id(), self.gate.report(now).quote);
+        let Some(pair) = self.pair.as_mut().filter(|_| id.epoch >= quote.fence) else {
+            return Ok(());
+        };
+        // A hold moves nothing.
+        let Some(computed) = &command.computed else { return Ok(()) };
+        let permit = computed.permit.ok_or(Rejection::NotWriter)?;
+        let left = permit.until.since(quote.stamp).ok_or(Rejection::NotWriter)?;
+        if (Turn { epoch: id.epoch, number: permit.turn }) < pair.turn {
+            return Err(Rejection::NotWriter);
+        }
+        pair.receipt = Some((from, permit.sent));
+        let is_obeyed = pair.obeyed.is_some_and(|it| it.state >= id);
+        let quoted = command.proof.certificate.body.quote_of(self.me);
+        let Some(age) = quoted.and_then(|it| quote.stamp.since(it.stamp)) else { return Ok(()) };
+        if is_obeyed {
+            return Ok(());
+        }
+        let timing = &self.line.timing;
+        let window = self.gate.open_until().filter(|_| id.epoch == quote.fence).map(|it| it - now);
+        let leased = timing.usable_lease().saturating_sub(age).max(window.unwrap_or_default());
+        let may_switch =
+            pair.is_writer() || !pair.lacks_readings && age < oldest_quote_for_a_switch(timing);
+        let is_late = left <= pair.reach.write_time;
+        pair.too_late = pair.too_late.wrapping_add(is_late.into());
+        match !is_late && may_switch && leased > pair.reach.write_time {
+            true => Ok(()),
+            false => Err(Rejection::PermitEnded),
+        }
+    }
+
+    /// A computed command is being obeyed. It `is_alone` under a token that has left the partner out.
+    pub(super) fn take_permit(&mut self, now: Now, state: StateId, permit: Permit, is_alone: bool) {
+        let (at, window) = (self.gate.report(now.local).quote.stamp, self.gate.open_until());
+        let Some(pair) = &mut self.pair else { return };
+        let ends = now.local + permit.until.since(at).expect("the permit is for this life");
+        pair.permit_ends = ends.min(window.expect("a command opens a window"));
+        pair.turn = Turn { epoch: state.epoch, number: permit.turn };
+        (pair.obeyed, pair.spare) = (Some(Obeyed { state, at, is_alone }), permit.spare);
+        if !pair.is_writer() {
+            pair.doses.begin_turn(now, at, &self.line.timing);
+        }
+        pair.doses.take_permit(now.local, &permit, &self.line.timing);
+        self.actuators.cover_doses(pair.permit_ends);
+        self.effects.push_back(GatewayEffect::Turn(pair.turn));
+        self.take_up(Duty::Writer);
+    }
+
+    pub(super) fn is_alone_under(&self, command: &Command) -> bool {
+        let lease = &command.proof.certificate.body;
+        let is_left_out = |pair: &Pair| lease.quote_of(pair.partner).is_none();
+        lease.epoch.is_token() && self.pair.as_ref().is_some_and(is_left_out)
+    }
+
+    pub(super) fn tell_all_copies(&mut self, now: Now) {
+        if !self.gate.is_silent(now) {
+            self.line.roster().copy_ids().for_each(|copy| self.send_beacon(now.local, copy.into()));
+        }
+    }
+
+    /// We keep our state for a successor, in case the partner never commits another.
+    fn stand_down(&mut self, now: LocalTime, turn: Turn) {
+        self.effects.push_back(GatewayEffect::Permit(None));
+        self.effects.push_back(GatewayEffect::Log(Record::StoodDown { turn }));
+        self.give_up_doses(now, Cut::Switch);
+        self.actuators.stand_down();
+        self.states.stand_down();
+        self.history_keeper = HistoryKeeper::new(self.line.timing.cycle);
+        if let Some(pair) = &mut self.pair {
+            (pair.permit_ends, pair.is_yielding) = (now, false);
+            pair.doses.end_turn();
+        }
+    }
+
+    fn take_up(&mut self, duty: Duty) {
+        let Some(pair) = self.pair.as_mut().filter(|pair| pair.duty != duty) else { return };
+        if pair.duty == Duty::Spare || duty == Duty::Spare {
+            (pair.lacks_readings, pair.reach.is_fresh) = (true, false);
+        }
+        pair.duty = duty;
+        self.effects.push_back(GatewayEffect::Duty(duty));
+    }
+}
