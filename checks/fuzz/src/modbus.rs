@@ -38,11 +38,17 @@ static DEVICE: LazyLock<Device> = LazyLock::new(|| {
     }
 });
 
-/// Runs one case.
+/// Runs one case, with reads that leave one by one and with reads that leave together.
 pub fn run(bytes: &[u8]) {
+    for reads_at_once in [1, 4] {
+        answer(&Device { reads_at_once, ..DEVICE.clone() }, bytes);
+    }
+}
+
+fn answer(device: &Device, bytes: &[u8]) {
     let answers = Answers(bytes.split(|&byte| byte == PAUSE).map(Vec::from).collect());
     let stream = tokio::io::join(answers, tokio::io::sink());
-    let readings = RUNTIME.block_on(baton_devices::read_device(stream, &DEVICE));
+    let readings = RUNTIME.block_on(baton_devices::read_device(stream, device));
     // Tokio frees a timer's registration only when it next looks for events.
     RUNTIME.block_on(tokio::task::yield_now());
     let is_sound = |reading: &f32| reading.is_nan() || (-10.0..=110.0).contains(reading);

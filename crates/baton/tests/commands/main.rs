@@ -41,6 +41,7 @@ mod operate;
 mod output;
 mod own_files;
 mod programs;
+mod racks;
 mod reactor;
 mod repeated_orders;
 mod replays;
