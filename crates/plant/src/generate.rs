@@ -83,6 +83,11 @@ impl Default for Options {
     }
 }
 
+/// How many points a line may have, so that the sensors of each of its gateways fit in one rack.
+pub fn most_points_on_racks(gateways: u8) -> u32 {
+    u32::from(u16::MAX) / TRAINS.div_ceil(gateways.into()) * TRAINS
+}
+
 /// The text of a line's file. The options are not checked here: [`Line::parse`] does that.
 pub fn generate(options: &Options) -> String {
     let smallest = Line::parse("resin.toml", &render(&Options::default(), 0));

@@ -7,5 +7,5 @@ mod racks;
 mod reactor;
 mod simulator;
 
-pub use generate::{BURST, FEWEST_POINTS, FIRST_PORT, Options, generate};
+pub use generate::{BURST, FEWEST_POINTS, FIRST_PORT, Options, generate, most_points_on_racks};
 pub use simulator::Simulator;

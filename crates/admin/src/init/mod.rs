@@ -52,6 +52,11 @@ pub fn init_on_hosts(
     hosts: &Hosts,
     binary: &Path,
 ) -> Result<Manifest> {
+    let most = baton_plant::most_points_on_racks(options.gateways);
+    ensure!(
+        !options.has_racks() || options.points <= most,
+        "these racks hold {most} points at most: add more --gateways, or lower --points"
+    );
     let places = placement::place(options, hosts)?;
     let lines = places.into_par_iter().map(|place| generate(options, hosts, place));
     let lines = lines.collect::<Result<Vec<_>>>()?;

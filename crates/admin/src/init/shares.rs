@@ -49,7 +49,7 @@ pub(crate) fn move_to_share(dir: &Path, process: &mut Process, binary: &Path) ->
     if process.is_node() {
         move_node(dir, &share, process)?;
     } else if process.kind == Kind::Device {
-        copy_config(&PlantDir::new(dir).line(&process.line), &share.line(&process.line))?;
+        copy_line_files(&PlantDir::new(dir).line(&process.line), &share.line(&process.line))?;
     } else {
         let adapter = |plant: &PlantDir| plant.adapter(&process.line, &process.id);
         rename(&adapter(&PlantDir::new(dir)), &adapter(&share))?;
@@ -93,15 +93,16 @@ fn move_node(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
     let (from, to) = (PlantDir::new(dir).line(&process.line), share.line(&process.line));
     rename(&process.data, &first_disk(&first_start_dir(dir, process.address), process))?;
     rename(from.node(&process.id).path(), to.node(&process.id).path())?;
-    copy_config(&from, &to)?;
+    copy_line_files(&from, &to)
+}
+
+fn copy_line_files(from: &LineDir, to: &LineDir) -> Result<()> {
+    fs::create_dir_all(to.path())?;
+    fs::copy(from.config(), to.config())?;
+    files::write_sources(to, &Line::load(from.config())?)?;
     fs::copy(from.public_keys(), to.public_keys())?;
     fs::copy(from.api_tokens(), to.api_tokens())?;
     Ok(())
-}
-
-fn copy_config(from: &LineDir, to: &LineDir) -> Result<()> {
-    files::write_public(&to.config(), &fs::read(from.config())?)?;
-    files::write_sources(to, &Line::load(from.config())?)
 }
 
 /// Moves new disks from `source` to the nodes of a share, and removes `source`.

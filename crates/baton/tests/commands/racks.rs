@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{SMALL, Site};
+use crate::harness::{SMALL, Site, files_under};
 
 #[test]
 fn a_paired_plant_lists_its_machines_and_racks_and_check_warns_only_of_four_copies() {
@@ -39,9 +39,9 @@ fn a_racks_host_gets_a_share_with_its_lines_file_and_no_key() {
     let site = Site::new();
     let hosts = "--hosts 127.0.1.1,127.0.1.2,127.0.1.3 --rack-hosts 127.0.1.9";
     site.ok(&format!("init plant {SMALL} --paired {hosts}"));
-    let line = site.path("plant/hosts/127.0.1.9/lines/line-01");
-    let files = fs::read_dir(line).unwrap().map(|file| file.unwrap().file_name());
-    assert_eq!(Vec::from_iter(files), ["line.toml"]);
+    let files = files_under(&site.path("plant/hosts/127.0.1.9"));
+    assert!(files.iter().any(|file| file.ends_with("line-01/line.toml")));
+    assert!(files.iter().all(|file| file.extension().is_none_or(|it| it != "key")));
     site.ok("check plant");
     site.ok("check plant/hosts/127.0.1.9");
 }
