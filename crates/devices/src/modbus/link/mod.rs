@@ -306,7 +306,7 @@ impl Link {
         if self.uncontrolled_since.take_if(|began| since(*began) >= self.timing.hold).is_some() {
             self.stand_in_for_the_watchdog();
         }
-        self.pair.call = self.polled_for.call;
+        (self.pair.call, self.pair.has_just_failed) = (self.polled_for.call, false);
         self.report();
     }
 
@@ -338,8 +338,10 @@ impl Link {
         let has_moved = |at| before.outputs.get(at).map(told) != outputs.get(at).map(told);
         let concerns_a_dose = self.dosed.iter().any(has_moved);
         let (read_backs, lost, fault) = (self.knowledge.read_backs, self.lost(), self.fault());
-        let is_reached = matches!(self.reach, Reach::Good | Reach::Refusing) && !self.is_cut_off;
-        let paired::Memory { call, command_takes, .. } = self.pair;
+        let paired::Memory { call, command_takes, has_just_failed, .. } = self.pair;
+        let is_reached = matches!(self.reach, Reach::Good | Reach::Refusing)
+            && !self.is_cut_off
+            && !has_just_failed;
         let concerns_the_pair =
             (is_reached, call) != (before.is_reached, before.call) && self.pairing().is_some();
         self.mailbox.file(Report {

@@ -37,7 +37,12 @@ impl Link {
     pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
         let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
         let given_at = self.mailbox.orders().command.as_ref().map(|command| command.given_at);
-        self.carry_out_command(connection).await.inspect_err(|_| self.note_voided())?;
+        self.carry_out_command(connection).await.inspect_err(|_| {
+            self.note_voided();
+            // Once the command has settled, a pair's holder is told whether it reached its devices.
+            self.pair.has_just_failed = true;
+            self.report();
+        })?;
         self.note_time_of_command(given_at.map(since).unwrap_or_default());
         Ok(())
     }
