@@ -65,6 +65,11 @@ pub struct Command {
 }
 
 impl Pairing {
+    /// While this stays the same, the partner cannot have written.
+    pub fn tenure(self) -> ((Epoch, u32), u64) {
+        (self.turn, self.dismissals)
+    }
+
     pub fn of_a_spare() -> Self {
         let (duty, turn) = (Duty::Spare, (Epoch::NONE, 0));
         Self { duty, calls: 0, dismissals: 0, turn, retreats_until: moment() }

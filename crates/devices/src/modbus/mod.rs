@@ -164,8 +164,11 @@ impl Modbus {
 
     fn change_pairing(&mut self, change: impl FnOnce(&mut Pairing)) {
         let Some(pairing) = &mut self.pairing else { return };
+        let before = pairing.tenure();
         change(pairing);
+        let is_over = pairing.tenure() != before;
         for Remote { mailbox, orders, .. } in &mut self.devices {
+            orders.command.take_if(|_| is_over);
             orders.pairing = self.pairing;
             mailbox.order(orders);
         }
@@ -266,9 +269,12 @@ impl Io for Modbus {
         }
     }
 
+    /// A pair's command in hand is finished, within the short permit that it came with. A fence waits for that
+    /// as for any write in flight, and a command that is torn off after its heartbeat would cost a cycle.
     fn permit(&mut self, until: Option<Deadline>) {
         self.permit = until;
-        for device in self.devices.iter_mut().filter(|_| until.is_none()) {
+        let withdraws = until.is_none() && self.pairing.is_none();
+        for device in self.devices.iter_mut().filter(|_| withdraws) {
             device.orders.command = None;
             device.mailbox.order(&device.orders);
         }

@@ -148,6 +148,23 @@ fn no_write_leaves_whose_timeout_would_outlast_its_permit() {
 }
 
 #[test]
+fn a_fence_waits_for_the_whole_command_in_hand_and_a_dismissal_cuts_it_short() {
+    for (duty, moves) in [(Duty::Writer, &[4000][..]), (Duty::Spare, &[])] {
+        let (rack, [mut writer, _]) = pair("");
+        writer.call();
+        writer.command([0.0; 3]);
+        // The rack answers nothing meanwhile.
+        let state = rack.state();
+        writer.io.write(&RUNNING);
+        writer.io.permit(None);
+        writer.io.set_duty(duty);
+        drop(state);
+        writer.idle_until(|it| it.io.is_settled());
+        assert_eq!(rack.moves(Holding, 0), moves);
+    }
+}
+
+#[test]
 fn a_stop_that_the_device_refuses_ends_the_heartbeat() {
     let (rack, [mut writer, _]) = pair("");
     writer.call();

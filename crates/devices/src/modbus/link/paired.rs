@@ -49,7 +49,7 @@ impl Link {
 
     /// Whether the command in hand is of an earlier turn than the gateway's.
     pub(super) fn has_another_turn(&self) -> bool {
-        self.pairing().map(|pairing| (pairing.turn, pairing.dismissals)) != self.pair.turn
+        self.pairing().map(Pairing::tenure) != self.pair.turn
     }
 
     pub(super) fn leaves_the_device_alone(&self) -> bool {
@@ -130,7 +130,7 @@ impl Link {
         let Some((orders, until)) = self.prepare_request(connection).await? else {
             return Ok(false);
         };
-        let turn = orders.pairing.map(|pairing| (pairing.turn, pairing.dismissals));
+        let turn = orders.pairing.map(Pairing::tenure);
         self.pair.has_taken_over &= std::mem::replace(&mut self.pair.turn, turn) == turn;
         if !self.name_the_turn(connection, Purpose::Command(until)).await? {
             return Ok(false);
