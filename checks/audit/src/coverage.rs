@@ -38,6 +38,11 @@ pub(crate) fn early_ends(records: &Records) -> Vec<EarlyEnd> {
         let is_halted = halts.any(|fault| fault.overlaps(at, at + LONGEST_SILENCE));
         // A later file may have been lost, unless its directory or a record of every fault says not.
         let is_idle = ends_undriven(log) && (log.has_its_newest_file || records.run.is_some());
+        // A spare has nothing to log, and its rack would show if it wrote.
+        let section = records.section_of(gateway);
+        if is_idle && section.gateways.len() > 1 && section.devices().next().is_some() {
+            return None;
+        }
         let is_explained = is_halted || is_idle;
         let end = EarlyEnd { gateway: gateway.clone(), at, others_end, is_explained };
         (others_end - at > LONGEST_SILENCE).then_some(end)

@@ -161,7 +161,15 @@ impl<'a> Output<'a> {
                     && fault.overlaps(old.last - AFTERMATH, new.first)
             })
         };
-        let needless = takeovers(&self.tenures).filter(|(old, new)| !was_provoked(old, new));
+        // A paired line goes back to the home that a fault took it from.
+        let goes_home = |new: &Tenure| {
+            let earlier = takeovers(&self.tenures).take_while(|(_, next)| next.epoch < new.epoch);
+            let left = earlier.filter(|(old, _)| old.holder == new.holder).last();
+            !self.records.partners.is_empty()
+                && left.is_some_and(|(old, next)| was_provoked(old, next))
+        };
+        let needless = takeovers(&self.tenures)
+            .filter(|(old, new)| !was_provoked(old, new) && !goes_home(new));
         needless.map(|(_, new)| new.first).filter(|t| (run.from..run.until).contains(t)).collect()
     }
 

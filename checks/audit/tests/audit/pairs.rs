@@ -154,3 +154,11 @@ fn a_dose_opens_once_and_its_partner_does_not_run_it() {
         story.lands(sender, ms, DOSE, &[80.0]).breaks(&[G8]);
     }
 }
+
+#[test]
+fn a_paired_lines_return_to_its_home_is_no_needless_takeover() {
+    let mut story = Story::paired(30_000);
+    story.fault(4050..7000, FaultKind::Down("a".into())).drive_at("g1", "b", 2, 4120..15_000);
+    story.drive_at("g1", "a", 3, 15_020..20_000).drive_at("g1", "b", 4, 20_020..30_000);
+    assert_eq!(story.0.judge().lines[0].needless_takeovers, [at(20_020)]);
+}
