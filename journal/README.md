@@ -36,6 +36,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Old images after a blackout](decisions/old-images-after-a-blackout.md): gateways save how far each copy's log has come, so that an old image is found out. *Current.*
 - [Why the lease is not kept in etcd](decisions/why-not-etcd.md): the lease protocol is our own, because a gateway cannot check etcd's lease, and its defaults break the 2 s promise. *Current.*
 - [A fence and a write in flight](decisions/a-fence-and-a-write-in-flight.md): a gateway shows a new fence only once its Modbus writes have settled, and the safe state needs no permit. *Current.*
+- [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Current.*
 
 ## What is true
 
@@ -103,7 +104,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A share for each token](decisions/a-share-for-each-token.md): each token has an account of time, memory and watches, which is charged before the work begins. *Current.*
 - [Signing in without a token in the address](decisions/signing-in.md): the link carries a one-time code that only one copy can open, and the plant's authority can vouch for nobody else. *Current.*
 - [Numbers that only rise](decisions/numbers-that-only-rise.md): a node limits how fast epochs and versions may rise, since no fixed limit can save it. *Current.*
-- [A whole line over Modbus](decisions/a-whole-line-over-modbus.md): the benchmark puts every sensor on a device, whose process steps when it is polled. *Current.*
+- [A whole line over Modbus](decisions/a-whole-line-over-modbus.md): the benchmark puts every sensor on a device, whose process steps when it is polled. *Replaced by [racks as processes](decisions/racks-as-processes.md).*
+- [Racks as processes](decisions/racks-as-processes.md): simulated racks log each write, gaps go by those logs, and a poll's reads leave together. *Current.*
 - [One connection for each address](decisions/one-connection-for-each-address.md): units take turns on it, and a write is checked at the last moment before each sending. *Current.*
 - [What a read-back may be believed](decisions/what-a-read-back-may-be-believed.md): a fault code is no position, and an output that did not show its last write is not believed. *Current.*
 - [Doors of their own](decisions/doors-of-their-own.md): OPC UA and Sparkplug are programs of their own, and we speak OPC UA's secure channel ourselves. *Current.*
