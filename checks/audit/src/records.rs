@@ -7,8 +7,8 @@ use crate::checks::{self, Verdicts};
 use crate::conditions::Conditions;
 use crate::output::{self, AFTERMATH, Output};
 use crate::{
-    Action, Call, DeviceLog, Fault, Gap, LogEvent, LogRecord, Name, Read, Record, Report, Run,
-    State, Time, Write,
+    Action, Call, DeviceLog, Fault, Gap, LogEvent, LogRecord, Name, Promise, Read, Record, Report,
+    Run, State, Time, Write,
 };
 
 /// The records of one line. They may be added in any order, except within one gateway's log.
@@ -85,8 +85,10 @@ impl Records {
         let output = Output::of(self);
         let mut verdicts = Verdicts::new(&self.line, &conditions);
         checks::all(self, &output, &mut verdicts);
+        let mut verdicts = verdicts.into_map();
+        verdicts.retain(|&promise, _| promise != Promise::Writers || !self.devices.is_empty());
         Report {
-            verdicts: verdicts.into_map(),
+            verdicts,
             lines: vec![output.report(&conditions)],
             flaws: self.flaws(),
             torn_files: 0,

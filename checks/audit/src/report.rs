@@ -107,7 +107,7 @@ impl Verdict {
 /// The findings for one line or many.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
-    /// A verdict for every promise.
+    /// A verdict for every promise, but for `Writers` only if some device keeps a log.
     pub verdicts: BTreeMap<Promise, Verdict>,
     /// What each line's output looked like.
     pub lines: Vec<LineReport>,

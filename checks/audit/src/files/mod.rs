@@ -97,7 +97,8 @@ pub fn audit_paths_with<T: Send>(
     });
     audited.sort_by_key(|(line, ..)| *line);
 
-    let verdicts = Promise::ALL.map(|promise| (promise, Default::default())).into();
+    let always = Promise::ALL.into_iter().filter(|&promise| promise != Promise::Writers);
+    let verdicts = always.map(|promise| (promise, Default::default())).collect();
     let mut total = Report { verdicts, flaws: found.flaws, ..Report::default() };
     let mut measurements = Vec::new();
     for (_, report, measurement) in audited {
