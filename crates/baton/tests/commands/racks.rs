@@ -9,9 +9,9 @@ use crate::harness::{SMALL, Site, files_under};
 #[test]
 fn a_paired_plant_lists_its_machines_and_racks_and_check_warns_only_of_four_copies() {
     let site = Site::new();
-    site.ok(&format!(
-        "init plant --points 12000 --paired --networks 2 --gateways 1 --lines 3 --copies mixed"
-    ));
+    site.ok(
+        "init plant --points 12000 --paired --networks 2 --gateways 1 --lines 3 --copies mixed",
+    );
     let manifest: Value =
         serde_json::from_slice(&fs::read(site.path("plant/processes.json")).unwrap()).unwrap();
     let processes = manifest["processes"].as_array().unwrap().iter();
