@@ -14,7 +14,7 @@ const RUNNING: [f32; 3] = [40.0, 100.0, 0.0];
 
 /// The two gateways of a pair, as uncalled spares of a [`SKID`] with these further keys.
 fn pair(keys: &str) -> (Rack, [Gateway; 2]) {
-    let rack = Rack::at("127.0.0.1");
+    let rack = if keys.contains("one_connection") { Rack::bridge() } else { Rack::at("127.0.0.1") };
     let keys =
         format!("heartbeat = {HEARTBEAT}\ntimeout_ms = {}\n{keys}\n{SKID}", TIMEOUT.as_millis());
     let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
@@ -236,4 +236,18 @@ fn a_spare_leaves_a_device_with_one_connection_alone_until_it_is_called() {
     assert!(rack.state().requests.is_empty());
     spare.call();
     assert_eq!(spare.found.len(), 3);
+}
+
+#[test]
+fn a_writer_that_gets_no_commands_gives_up_a_devices_one_connection() {
+    let (rack, [mut old, mut new]) = pair("one_connection = true");
+    old.call();
+    old.command(RUNNING);
+    new.io.set_duty(Duty::Called);
+    new.idle_until(|it| {
+        old.scan();
+        !it.found.is_empty()
+    });
+    new.command([41.0, 100.0, 0.0]);
+    assert_eq!(rack.moves(Holding, 0), [4000, 4100]);
 }

@@ -158,7 +158,7 @@ impl Link {
 
     async fn make_round(&mut self, connection: &mut Connection) -> Result<()> {
         self.take_retreats();
-        if self.is_out_of_turn() {
+        if self.is_out_of_turn() || self.leaves_the_device_alone() {
             return self.make_round_out_of_turn(connection).await;
         }
         if self.knowledge.is_sure() {

@@ -52,8 +52,13 @@ impl Link {
         self.pairing().map(Pairing::tenure) != self.pair.turn
     }
 
+    /// A writer that is cut off from the copies is never dismissed, and must not keep its partner out.
     pub(super) fn leaves_the_device_alone(&self) -> bool {
-        self.device.has_one_connection && self.is_idle()
+        let last_command = self.mailbox.orders().command.as_ref().map(|it| since(it.given_at));
+        let is_forsaken = self.pairing().is_some()
+            && last_command > Some(self.timing.lease)
+            && self.owed.is_empty();
+        self.device.has_one_connection && (self.is_idle() || is_forsaken)
     }
 
     fn is_idle(&self) -> bool {
@@ -69,7 +74,7 @@ impl Link {
             (self.misses_commands, self.dropping_since, self.voided) = (false, None, None);
             self.refusals.forget_writes();
         }
-        if self.is_idle() {
+        if self.is_idle() || self.leaves_the_device_alone() {
             return self.probe(connection).await;
         }
         let began = moment();
