@@ -1,15 +1,16 @@
 //! Catching up. Any copy hands out its log, and whoever asked may take the committed part of it from anyone.
 //! The rest counts only from a leader, or from the voter whose log an election has chosen.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{CopyId, LocalTime};
 
 use crate::history::Run;
-use crate::message::{Body, Entries, News};
+use crate::message::{Body, Entries, Fetch, News};
 use crate::node::{CYCLE, Node};
-use crate::timer::Repeat;
-use crate::{Mark, View};
+use crate::timer::{Repeat, Timer};
+use crate::{Mark, Request, View};
 
 /// What a role needs beyond the committed entries: that copy's whole log, for this view.
 pub(crate) type Need = (CopyId, View);
@@ -32,12 +33,16 @@ struct Asking {
     tip: Mark,
     /// When we began, or last had a piece from it.
     advanced_at: LocalTime,
+    has_begun: bool,
     repeat: Repeat,
 }
 
 impl Fetcher {
-    pub fn note_piece(&mut self, now: LocalTime, from: CopyId) {
-        self.asking.iter_mut().filter(|it| it.source == from).for_each(|it| it.advanced_at = now);
+    pub fn note_piece(&mut self, timer: &Timer, from: CopyId) {
+        if let Some(it) = self.asking.as_mut().filter(|it| it.source == from) {
+            (it.advanced_at, it.has_begun) = (timer.now.local, true);
+            it.repeat = Repeat::begun(timer);
+        }
     }
 
     /// Unless it `is_urgent`, the leader first gets the time to bring what we lack.
@@ -58,13 +63,22 @@ impl Fetcher {
             for_view,
             tip,
             advanced_at,
+            has_begun: false,
             repeat: Repeat::default(),
         });
         if std::mem::replace(&mut asking.tip, tip) != tip {
             asking.advanced_at = advanced_at;
+            if std::mem::take(&mut asking.has_begun) {
+                asking.repeat = Repeat::default();
+            }
         }
-        if asking.repeat.poll(&node.timer, node.peers.timeout(source)).is_some() {
-            node.peers.ask(source, Body::Fetch { tip, for_view });
+        // The transport sees to the rest of an answer that has begun.
+        let timeout =
+            node.peers.timeout(source) + if asking.has_begun { CYCLE * 2 } else { Duration::ZERO };
+        if asking.repeat.poll(&node.timer, timeout).is_some() {
+            let (held, is_holder) =
+                (node.large.newest(node.now()), node.holder == Some(node.me.copy));
+            node.peers.ask(source, Body::Fetch(Fetch { tip, for_view, held, is_holder }));
         }
     }
 
@@ -92,9 +106,9 @@ impl Fetcher {
     }
 }
 
-/// Answers a [`Body::Fetch`], given the asker's tip and last commit. With `for_view`, ours is the log that it must take.
-pub(crate) fn serve(node: &mut Node, to: CopyId, theirs: (Mark, Mark), for_view: Option<View>) {
-    let (history, (tip, committed)) = (&node.history, theirs);
+/// Answers a [`Body::Fetch`], given the asker's last commit. With a view, ours is the log that it must take.
+pub(crate) fn serve(node: &mut Node, to: CopyId, committed: Mark, fetch: &Fetch) {
+    let (history, &Fetch { tip, for_view, ref held, .. }) = (&node.history, fetch);
     let shared = [tip, committed].into_iter().find(|&mark| history.contains(mark));
     let shared = shared.filter(|it| !history.is_far_behind(it.index()));
     let is_ahead = history.committed().index() > committed.index();
@@ -102,11 +116,18 @@ pub(crate) fn serve(node: &mut Node, to: CopyId, theirs: (Mark, Mark), for_view:
         return;
     }
     let after = shared.unwrap_or(history.committed());
+    // An answer counts only when it is whole, so what is saved does not wait for a recipe that is not.
+    let is_cut_short =
+        after.index() < history.committed().index() && history.uncommitted().any(|it| it.is_large);
+    let end = if is_cut_short { history.committed() } else { history.tip() };
+    let entries = history.after(after.index()).take_while(|it| it.mark.index() <= end.index());
+    let unless_held =
+        |id, request: &Arc<Request>| Some((!held.contains(&id)).then(|| request.clone()));
     let entries = Entries {
         for_view,
         snapshot: shared.is_none().then(|| (committed, history.state().clone())),
         after,
-        entries: history.after(after.index()).map(|it| it.entry.clone()).collect(),
+        entries: entries.filter_map(|it| it.entry.map(unless_held)).collect(),
     };
     node.peers.send(to, Body::Entries(entries));
 }
@@ -134,7 +155,7 @@ pub(crate) fn take(node: &mut Node, news: News, entries: Entries, is_needed: boo
             node.replace(state);
         }
     }
-    let run = Run::new(entries.after, entries.entries);
+    let run = node.large.fill_in(entries.after, &entries.entries);
     if let Some(committed) = run.until(news.committed) {
         node.history.splice(committed);
     }

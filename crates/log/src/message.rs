@@ -81,11 +81,7 @@ pub(crate) enum Body {
     Ack(Ack),
 
     /// Send me what follows the tip of my log, or else what I know to be committed.
-    Fetch {
-        tip: Mark,
-        /// The view for which I need your very log, even if it contradicts what I took for committed.
-        for_view: Option<View>,
-    },
+    Fetch(Fetch),
     /// The rest of a log.
     Entries(Entries),
 
@@ -179,9 +175,21 @@ pub(crate) enum Membership {
     /// It may join, and is fetching the log for that.
     Joining,
     /// It has so many entries, and that much of them on its disk, once its joining is there.
-    Joined { held: u64, synced: Option<Mark> },
+    /// If it has later ones too, it lacks so many before those.
+    Joined { held: u64, synced: Option<Mark>, gap: u64 },
     /// It has restarted since the election, or has promised this later view. It may be ready for another.
     Barred { promised: View, wants_view: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub tip: Mark,
+    /// The view for which I need your very log, even if it contradicts what I took for committed.
+    pub for_view: Option<View>,
+    /// The large requests that you may leave out.
+    pub held: Vec<RequestId>,
+    /// Whether I drive the line.
+    pub is_holder: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,7 +199,7 @@ pub(crate) struct Entries {
     /// If the author's log lacks what the asker took for committed: that mark, and the author's state.
     pub snapshot: Option<(Mark, Arc<State>)>,
     pub after: Mark,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<Entry<Option<Arc<Request>>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -287,7 +295,7 @@ impl fmt::Display for Body {
             }
             Self::Ack(Ack { view, membership }) => match *membership {
                 Membership::Joining => write!(f, "Ack {view} joining"),
-                Membership::Joined { held, synced } => {
+                Membership::Joined { held, synced, .. } => {
                     let synced = synced.map_or("none".into(), |it| it.index().to_string());
                     write!(f, "Ack {view} held={held} synced={synced}")
                 }
@@ -295,7 +303,7 @@ impl fmt::Display for Body {
                     write!(f, "Ack {view} barred{}", if wants_view { ", wants a view" } else { "" })
                 }
             },
-            Self::Fetch { tip, .. } => write!(f, "Fetch tip={}", tip.position),
+            Self::Fetch(Fetch { tip, .. }) => write!(f, "Fetch tip={}", tip.position),
             Self::Entries(it) => {
                 let snapshot = if it.snapshot.is_some() { "snapshot " } else { "" };
                 write!(f, "Entries {snapshot}[{}]", positions(it.after, &it.entries))

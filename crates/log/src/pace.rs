@@ -70,6 +70,11 @@ impl Pace {
         self.round_trips.iter().any(|&it| it > QUICK)
     }
 
+    /// Whether most answers take as long as on a link that a cycle's own messages nearly fill.
+    pub fn is_slow(&self) -> bool {
+        self.round_trips.iter().filter(|&&it| it > QUICK * 2).count() > SAMPLES / 2
+    }
+
     /// What the network itself takes.
     pub fn round_trip(&self) -> Duration {
         self.round_trips.iter().min().copied().filter(|&it| it > QUICK).unwrap_or_default()

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_model::{BootId, Copies, CopyId, LocalTime, Roster, Stamp};
-use baton_wire::{HEARTBEAT, Health, LinkTable};
+use baton_wire::{HEARTBEAT, Health, LinkTable, PeerLink};
 
 use crate::entry::size_of;
 use crate::message::{Body, Message, News, ROOM, Route, Topic};
@@ -127,8 +127,15 @@ impl Peers {
             .asked_at()
             .zip(unanswered_since)
             .map(|(last, first)| (last - first).min(HEARTBEAT));
-        let usual = link.prompt_timeout().max(link.latest_round_trip() * 9 / 8);
-        usual.max(silence.unwrap_or_default()).min(LONGEST_TIMEOUT)
+        let usual = link.prompt_timeout();
+        let least = if self.only_delays() { (usual * 2).max(CYCLE) } else { usual };
+        least.max(silence.unwrap_or_default()).min(LONGEST_TIMEOUT)
+    }
+
+    /// Whether the network is slow and loses nothing, so that a late answer is almost surely in a queue.
+    fn only_delays(&self) -> bool {
+        let is_lossy = |link: &PeerLink| link.heard_at().is_some_and(|at| link.is_lossy(at));
+        self.pace.is_slow() && !self.links.links().any(|(_, link)| is_lossy(link))
     }
 
     pub fn least_timeout(&self) -> Duration {
@@ -137,7 +144,12 @@ impl Peers {
 
     /// An election's messages are small and everything waits for them, so they are repeated sooner, but not into a queue.
     pub fn election_timeout(&self) -> Duration {
-        self.least_timeout().min(ELECTION_TIMEOUT.max(self.pace.round_trip()))
+        let most = if self.only_delays() {
+            LONGEST_TIMEOUT
+        } else {
+            ELECTION_TIMEOUT.max(self.pace.round_trip())
+        };
+        self.least_timeout().min(most)
     }
 
     /// How long a rival of that copy leaves it, when it may be about to show itself as a candidate or a leader.
@@ -338,9 +350,15 @@ impl Peers {
         if !self.is_suspect(timer.now.local, copy) {
             return timeout;
         }
-        let is_in_doubt =
-            self.peers[copy.index()].silent_since.is_some() && !self.is_lost(timer, copy);
-        if is_in_doubt { timeout * 2 } else { (timeout * 4).clamp(CYCLE, HEARTBEAT).max(timeout) }
+        match self.peers[copy.index()].silent_since {
+            None => HEARTBEAT * 2,
+            Some(_) if self.is_lost(timer, copy) => {
+                (timeout * 4).clamp(CYCLE, HEARTBEAT).max(timeout)
+            }
+            // What was asked last has taken the detour too.
+            Some(since) if !timer.has_come(since + self.least_timeout() * 5 / 2) => HEARTBEAT * 2,
+            Some(_) => self.least_timeout() * 2,
+        }
     }
 
     /// Each hop is a question that may itself be lost. Through all at once, they would breed on a lossy network.

@@ -17,10 +17,10 @@ const TICKS_TO_DRAIN: u32 = 10;
 /// slow they begin to wake their readers, and so many ticks later we know.
 const TICKS_TO_BE_SURE: u32 = 3;
 
-/// For how many ticks we still make room afterwards. The lines that were stopped are electing
+/// For how many ticks we still make room once a survey has shown its end. The lines that were stopped are electing
 /// holders, which takes four times the leases' usual traffic. Then writes return. For twice as long
 /// the displays keep strictly to their budget.
-const AFTER_QUEUE: u32 = 20;
+const AFTER_QUEUE: u32 = 17;
 
 /// The lease plane's word that it is in a queue counts for so many ticks, and for this round trip at most.
 const LEASES_QUEUE: (u32, Duration) = (3, Duration::from_millis(500));

@@ -88,9 +88,6 @@ pub enum Request {
     Halted(Stamp),
     /// The leases are in a queue, and take this long to be answered. It is said again while that lasts.
     MakeRoom(Duration),
-    /// The network loses nothing, and commands are so long on their way that it may be narrow. It is said again
-    /// while that lasts.
-    Narrow(Duration),
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
     /// A gateway has sent this.

@@ -121,6 +121,11 @@ impl Pacer {
         latest.filter(|&&(at, _)| now - at < SAMPLES.1).map(|it| it.1.min(LONGEST_REST)).max()
     }
 
+    /// What the shortest path takes without our load.
+    pub(crate) fn distance(&self) -> Duration {
+        self.paths.values().filter_map(|path| path.unloaded).min().unwrap_or_default()
+    }
+
     /// Whether one more datagram may join so many that are on their way to peers that answer.
     pub fn has_room(&self, in_flight: usize) -> bool {
         self.rests_until.is_none() && in_flight < self.window()

@@ -605,9 +605,6 @@ impl Driver {
         // A gateway allows for twice its round trip.
         let in_flight_for = spans.max().unwrap_or_default();
         let round_trip = self.elector.round_trip(now).max(in_flight_for / 2);
-        let narrow =
-            self.queue_alarm.look_at_width(now, in_flight_for, self.elector.network_is_lossy(now));
-        self.effects.extend(narrow.map(DriverEffect::Points));
         let alarm = self.queue_alarm.look(now, round_trip, self.elector.network_is_lossy(now));
         self.effects.extend(alarm.map(DriverEffect::Points));
     }

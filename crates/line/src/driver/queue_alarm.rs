@@ -11,18 +11,10 @@ use baton_wire::QueueWatch;
 /// The point plane believes it for a few ticks, so it is said again this often.
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
 
-/// A gateway allows this long for a command if its round trip is 20 ms. A burst may fill such a link.
-const NARROW: Duration = Duration::from_millis(40);
-
-/// A busy machine is slow for less long than this, and a network that loses has shown it by then.
-const STEADY: Duration = Duration::from_secs(5);
-
 #[derive(Debug, Default)]
 pub(super) struct QueueAlarm {
     watch: QueueWatch,
     told_at: LocalTime,
-    narrow_since: Option<LocalTime>,
-    told_of_width_at: LocalTime,
 }
 
 impl QueueAlarm {
@@ -38,24 +30,6 @@ impl QueueAlarm {
         (self.watch.has_queue() && !is_lossy && now - self.told_at >= REPEAT_AFTER).then(|| {
             self.told_at = now;
             Request::MakeRoom(round_trip)
-        })
-    }
-
-    /// The same for a link that may be narrow, by the longest that a gateway allows for a command.
-    pub fn look_at_width(
-        &mut self,
-        now: LocalTime,
-        in_flight_for: Duration,
-        is_lossy: bool,
-    ) -> Option<Request> {
-        if in_flight_for < NARROW || is_lossy {
-            self.narrow_since = None;
-            return None;
-        }
-        let is_steady = now - *self.narrow_since.get_or_insert(now) >= STEADY;
-        (is_steady && now - self.told_of_width_at >= REPEAT_AFTER).then(|| {
-            self.told_of_width_at = now;
-            Request::Narrow(in_flight_for)
         })
     }
 }

@@ -125,7 +125,7 @@ impl Follower {
             && node.peers.is_near(node.now(), view.leader());
         let tip = node.saver.only_appends().filter(|_| is_awaited)?;
         following.delegated = Some(tip);
-        let membership = Membership::Joined { held: tip.index(), synced: Some(tip) };
+        let membership = Membership::Joined { held: tip.index(), synced: Some(tip), gap: 0 };
         Some((view.leader(), Body::Ack(Ack { view: *view, membership })))
     }
 
@@ -318,8 +318,7 @@ impl Following {
                 heard_at: node.now(),
             });
         }
-        let whole = entries.iter().map_while(|it| it.map(|id, sent| node.large.fill(id, sent)));
-        let run = Run::new(after, whole);
+        let run = node.large.fill_in(after, &entries);
         if run.end().index() - after.index() < entries.len() as u64 {
             self.hollow = self.hollow.max(run.end().index() + 1);
         }
@@ -361,7 +360,14 @@ impl Following {
             let synced = node.saver.synced_in(view);
             has_news = std::mem::replace(&mut self.acknowledged, synced) != synced
                 && self.delegated != synced;
-            Membership::Joined { held: node.history.tip().index(), synced }
+            let held = node.history.tip().index();
+            let gap = self
+                .early
+                .iter()
+                .map(|it| it.after().index().saturating_sub(held))
+                .min()
+                .unwrap_or(0);
+            Membership::Joined { held, synced, gap }
         } else if self.start(node).is_some() {
             Membership::Joining
         } else {

@@ -27,7 +27,7 @@ use self::follower::Follower;
 use self::leader::{End, Leader};
 use crate::belief::Belief;
 use crate::fetch::{self, Fetcher, Need};
-use crate::message::{Body, Entries, News, Question};
+use crate::message::{Body, Entries, Fetch, News, Question};
 use crate::node::Node;
 use crate::peers::{Life, Peers};
 use crate::saver::{Contents, Saver};
@@ -48,6 +48,7 @@ pub struct Replica {
     requests: Requests,
     unsaved: Unsaved,
     fetcher: Fetcher,
+    fetching_holder: Option<CopyId>,
     surveys: Surveys,
     was_serving: bool,
     /// Whether there has been an input since every part last looked at its work.
@@ -119,6 +120,7 @@ impl Replica {
             requests: Requests::default(),
             unsaved: Unsaved::new(unsaved),
             fetcher: Fetcher::default(),
+            fetching_holder: None,
             surveys: Surveys::default(),
             was_serving: false,
             has_input: true,
@@ -205,7 +207,7 @@ impl Replica {
 
             (Body::Append(append), Role::Follower(it)) => it.take_append(node, from, news, append),
             (Body::Ack(ack), Role::Leader(it)) => it.take_ack(node, from, ack),
-            (Body::Fetch { tip, for_view }, _) => self.serve(from, (tip, news.committed), for_view),
+            (Body::Fetch(fetch), _) => self.serve(from, news.committed, fetch),
             (Body::Entries(entries), _) => self.take_entries(from.copy, news, entries),
 
             (Body::Forward { view, serials, proposals }, Role::Leader(it)) if view == it.view => {
@@ -240,13 +242,15 @@ impl Replica {
         }
     }
 
-    fn serve(&mut self, to: Life, theirs: (Mark, Mark), for_view: Option<View>) {
-        let for_view = for_view.filter(|&view| match &mut self.role {
+    fn serve(&mut self, to: Life, committed: Mark, fetch: Fetch) {
+        self.fetching_holder =
+            fetch.is_holder.then_some(to.copy).or(self.fetching_holder.filter(|&it| it != to.copy));
+        let for_view = fetch.for_view.filter(|&view| match &mut self.role {
             Role::Follower(follower) => follower.lends_log(&self.node, to, view),
             Role::Candidate(_) => false,
             Role::Leader(leader) => leader.view == view,
         });
-        fetch::serve(&mut self.node, to.copy, theirs, for_view);
+        fetch::serve(&mut self.node, to.copy, committed, &Fetch { for_view, ..fetch });
     }
 
     fn take_entries(&mut self, from: CopyId, news: News, entries: Entries) {
@@ -271,7 +275,8 @@ impl Replica {
 
     /// A piece of a large message has come from that copy, so the rest is probably on its way.
     pub fn note_piece(&mut self, now: Now, from: CopyId) {
-        self.fetcher.note_piece(now.local, from);
+        self.node.timer.now = now;
+        self.fetcher.note_piece(&self.node.timer, from);
     }
 
     /// A message to send if and when the last [`Effect::Save`] has succeeded. Whoever has synced it is awake, and
@@ -346,6 +351,11 @@ impl Replica {
     /// Names the copy that drives, which is then sent every commit at once.
     pub fn set_holder(&mut self, holder: Option<CopyId>) {
         self.node.holder = holder;
+    }
+
+    /// The copy that said it drives when it last fetched from us. What is carried to that one should go first.
+    pub fn fetching_holder(&self) -> Option<CopyId> {
+        self.fetching_holder
     }
 
     /// The leases need the network for so long. On a link that may be narrow, only one datagram of requests or

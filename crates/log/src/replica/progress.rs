@@ -44,8 +44,8 @@ pub(super) struct Progress {
     held: u64,
     synced: Option<u64>,
     sent: u64,
-    /// How many had been sent when we last repeated only the first datagram of them.
-    in_doubt: u64,
+    /// The last of some entries that later ones have overtaken, and when to send those again, unless we have.
+    gap: Option<(u64, Option<LocalTime>)>,
     /// The last commit that was sent to it.
     told: u64,
     sent_at: LocalTime,
@@ -67,7 +67,7 @@ impl Progress {
             held: 0,
             synced: None,
             sent: 0,
-            in_doubt: 0,
+            gap: None,
             told: 0,
             sent_at: node.now(),
             heard_at: node.now(),
@@ -109,7 +109,7 @@ impl Progress {
     }
 
     pub fn take_ack(&mut self, node: &mut Node, boot: BootId, membership: Membership) {
-        let Membership::Joined { held, synced } = membership else {
+        let Membership::Joined { held, synced, gap } = membership else {
             self.needs_reminder |= self.member.take_if(|member| *member != boot).is_some();
             self.is_barred = membership != Membership::Joining;
             if self.is_barred {
@@ -125,6 +125,11 @@ impl Progress {
         self.needs_reminder |= before.0.is_none() && node.peers.news(self.copy).open < node.open;
         self.held = self.held.max(held.min(node.history.tip().index()));
         self.sent = self.sent.max(self.held);
+        self.gap.take_if(|it| it.0 <= self.held);
+        if gap > 0 && held == self.held {
+            let lost_at = node.now() + node.peers.timeout(self.copy) / 4;
+            self.gap.get_or_insert((held.saturating_add(gap), Some(lost_at)));
+        }
         let arrived = node.history.after(before.1).take((self.held - before.1) as usize);
         node.peers.pace.note_arrival(self.copy, arrived.map(size_as_sent).sum());
         // An acknowledgement counts for good, even if its copy has since lost its disk.
@@ -157,12 +162,17 @@ impl Progress {
             && (self.told < node.history.committed().index() || self.has_more(node, urgency));
         let is_due = || urgency != Urgency::EachCycle || node.timer.has_come(self.sent_at + CYCLE);
         if is_late || is_idle {
-            // One datagram is probably lost, and the later ones wait there. If that is not enough, all go again.
-            let sent = std::mem::replace(&mut self.sent, self.held);
+            self.sent = self.held;
             self.send(node, view, moment, urgency, true);
-            if self.held >= self.in_doubt && self.member.is_some() {
-                (self.sent, self.in_doubt) = (self.sent.max(sent), sent);
+        } else if let Some((end, _)) =
+            self.gap.filter(|it| it.1.is_some_and(|at| node.timer.has_come(at)))
+        {
+            self.gap = Some((end, None));
+            let sent = std::mem::replace(&mut self.sent, self.held);
+            while self.sent < end.min(sent) && self.has_more(node, urgency) {
+                self.send(node, view, moment, urgency, true);
             }
+            self.sent = self.sent.max(sent);
         } else if self.needs_reminder
             || has_news
                 && is_due()

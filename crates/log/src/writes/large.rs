@@ -7,14 +7,17 @@ use std::sync::Arc;
 use baton_model::{Copies, CopyId, LocalTime};
 
 use super::LONGEST_WAIT;
-use crate::Request;
-use crate::entry::RequestId;
+use crate::entry::{Entry, RequestId};
+use crate::history::Run;
 use crate::message::Body;
 use crate::node::Node;
 use crate::timer::Sending;
+use crate::{Mark, Request};
 
 /// Beyond so many the oldest is dropped. A copy that lacks one fetches its whole entry.
 const MOST_KEPT: usize = 128;
+/// A fetch names so many of them.
+const MOST_NAMED: usize = 16;
 
 /// The large requests that may soon have entries, oldest first.
 #[derive(Clone, Debug, Default)]
@@ -23,7 +26,7 @@ pub(crate) struct Large(VecDeque<(RequestId, Arc<Request>, LocalTime)>);
 impl Large {
     /// Keeps the request, if one is given. Returns whether we hold it.
     pub fn keep(&mut self, now: LocalTime, id: RequestId, request: Option<Arc<Request>>) -> bool {
-        self.0.retain(|&(.., kept_at)| now - kept_at < LONGEST_WAIT * 2);
+        self.0.retain(|&(.., kept_at)| now - kept_at < LONGEST_WAIT * 4);
         if let Some(request) = request.filter(|_| self.fill(id, &None).is_none()) {
             if self.0.len() == MOST_KEPT {
                 self.0.pop_front();
@@ -31,6 +34,17 @@ impl Large {
             self.0.push_back((id, request, now));
         }
         self.fill(id, &None).is_some()
+    }
+
+    /// Those that we are sure to hold for a while yet.
+    pub fn newest(&self, now: LocalTime) -> Vec<RequestId> {
+        let fresh = self.0.iter().rev().take_while(|it| now - it.2 < LONGEST_WAIT * 2);
+        fresh.map(|it| it.0).take(MOST_NAMED).collect()
+    }
+
+    /// These entries, as far as we have their requests.
+    pub fn fill_in(&self, after: Mark, entries: &[Entry<Option<Arc<Request>>>]) -> Run {
+        Run::new(after, entries.iter().map_while(|it| it.map(|id, sent| self.fill(id, sent))))
     }
 
     /// The request that was `sent`, or else the one that has come ahead.

@@ -374,6 +374,9 @@ impl Open {
         let is_large = self.size > LARGE;
         let sending = match attempt.is_in_our_log {
             true => self.repeat.poll_patiently(&node.timer, timeout + node.saver.allowance())?,
+            false if is_large && attempt.flight == Flight::Waiting => {
+                self.repeat.poll_patiently(&node.timer, timeout)?
+            }
             // Its entry may be waiting for the leader's window.
             false if node.peers.pace.is_limiting(leader) => {
                 self.repeat.poll(&node.timer, timeout * 2)?

@@ -67,6 +67,10 @@ impl Control {
         cx.log.survey(cx.now);
     }
 
+    pub fn is_refreshing(&self) -> bool {
+        self.refresh.is_some()
+    }
+
     pub fn list_sources(&mut self, cx: &mut Context) {
         let Some((epoch, since)) = self.refresh else { return };
         let sources = cx.log.covered_since(since);

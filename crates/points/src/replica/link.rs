@@ -82,6 +82,10 @@ impl Link {
         }
     }
 
+    pub fn prefer(&mut self, copy: Option<CopyId>) {
+        self.reliable.prefer(copy.map(NodeId::from));
+    }
+
     /// Returns the message that a packet completes.
     pub fn take_packet(
         &mut self,

@@ -151,7 +151,7 @@ impl Replica {
                 survivor.stop(cx);
                 self.reseed.stop(cx);
             }
-            Request::Narrow(_) | Request::CountOnFrom(_) => {}
+            Request::CountOnFrom(_) => {}
         }
     }
 
@@ -204,7 +204,8 @@ impl Replica {
             let cx = &mut self.cx;
             cx.chores.submit(cx.now, &mut cx.log);
             cx.log.set_present(super::start::present(cx));
-            cx.log.set_holder(self.eras.holder());
+            cx.log.set_holder(self.control.is_refreshing().then_some(cx.me).or(self.eras.holder()));
+            cx.link.prefer(cx.log.fetching_holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));
             let log = cx.log.status();
             if !cx.registers.undeclared.is_empty() && !cx.registers.are_all_of(cx.log.state()) {

@@ -224,10 +224,13 @@ impl PeerLink {
         self.usual_answer().unwrap_or(FIRST_TIMEOUT).max(LEAST_TIMEOUT)
     }
 
-    /// The same for a link that is seldom timed, whose means would remember a stall for seconds.
+    /// The same for a link that is seldom timed, whose means would remember a stall, or miss a queue, for seconds.
     pub fn prompt_timeout(&self) -> Duration {
         let lately = self.latest.map(|_| self.latest_round_trip() * MOST_JITTER);
-        self.timeout().min(lately.unwrap_or(Duration::MAX)).max(LEAST_TIMEOUT)
+        self.timeout()
+            .min(lately.unwrap_or(Duration::MAX))
+            .max(self.latest_round_trip() * 9 / 8)
+            .max(LEAST_TIMEOUT)
     }
 
     /// The timeout without its floor, once there has been an answer.

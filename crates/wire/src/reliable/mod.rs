@@ -31,6 +31,10 @@ pub const MAX_CARRIED: usize = 32 << 20;
 /// With their headers these are 9 kB. One line's queue on the congested network holds 14.
 const WINDOW: usize = 8;
 
+/// A long path takes one window for each so much of its round trip, up to so many.
+const TIME_FOR_A_WINDOW: Duration = Duration::from_millis(25);
+const MOST_WINDOWS: usize = 4;
+
 /// How long a receipt is taken to need until one has been timed: as on the congested network.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -115,6 +119,7 @@ pub struct ReliableTransport<Subject> {
     messages: u64,
     outlook: Outlook,
     pacer: Option<Pacer>,
+    preferred: Option<NodeId>,
 }
 
 impl<Subject> Default for ReliableTransport<Subject> {
@@ -125,6 +130,7 @@ impl<Subject> Default for ReliableTransport<Subject> {
             messages: 0,
             outlook: Outlook { timeout: FIRST_TIMEOUT, blind_bytes: 0 },
             pacer: None,
+            preferred: None,
         }
     }
 }
@@ -166,6 +172,11 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     /// A peer that has had something which was sent at this time, after any piece of that time, still lacks a message.
     pub fn note_lack(&mut self, to: NodeId, subject: &Subject, sent: LocalTime) {
         self.outgoing.get_mut(&to).into_iter().for_each(|it| it.note_lack(subject, sent));
+    }
+
+    /// Names the peer that gets the window before any other, since output waits for what it lacks.
+    pub fn prefer(&mut self, peer: Option<NodeId>) {
+        self.preferred = peer;
     }
 
     /// Says what is known of the link for the messages that begin from now on.
@@ -243,7 +254,8 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
             }
             Content::Receipt(receipt) => {
                 let (round_trip, is_news) = self.outgoing.get_mut(&from)?.take(now, &receipt)?;
-                let (pacer, most) = (self.pacer.as_mut()?, WINDOW + self.outgoing.len());
+                let most = self.window() + self.outgoing.len();
+                let pacer = self.pacer.as_mut()?;
                 match is_news {
                     true => pacer.note_arrival(now, from, round_trip, most),
                     false => pacer.note_round_trip(now, from, round_trip),
@@ -281,6 +293,14 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         outgoing.find_map(|(&to, outgoing)| Some((to, Packet(outgoing.next_poll(now)?))))
     }
 
+    /// Distance holds pieces as a queue does not. So while nothing is lost, a paced sender may have more on a long path.
+    fn window(&self) -> usize {
+        let is_clean = !self.outgoing.values().any(Outgoing::has_lost_any);
+        let distance =
+            self.pacer.as_ref().filter(|_| is_clean).map(Pacer::distance).unwrap_or_default();
+        WINDOW * (distance.div_duration_f64(TIME_FOR_A_WINDOW) as usize).clamp(1, MOST_WINDOWS)
+    }
+
     /// Each peer's oldest message comes first, so that none starves. The window goes to whichever
     /// has least left, so that a short message does not wait for a long one, and so that a message to
     /// several peers reaches the first of them as soon as it can.
@@ -293,11 +313,13 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         }
         let idle = peers().filter_map(|(&to, it)| Some((it.last_sent(), it.oldest_if_idle()?, to)));
         idle.min().map(|(_, message, to)| (to, message)).or_else(|| {
-            if in_flight.map(|pieces| pieces.saturating_sub(1)).sum::<usize>() >= WINDOW {
+            if in_flight.map(|pieces| pieces.saturating_sub(1)).sum::<usize>() >= self.window() {
                 return None;
             }
-            let shortest = peers().filter_map(|(&to, peer)| Some((peer.shortest()?, to))).min();
-            shortest.map(|((_, message), to)| (to, message))
+            let shortest = peers()
+                .filter_map(|(&to, peer)| Some((self.preferred != Some(to), peer.shortest()?, to)))
+                .min();
+            shortest.map(|(_, (_, message), to)| (to, message))
         })
     }
 }

@@ -37,6 +37,7 @@ pub(super) struct Outgoing<Subject> {
     fruitless_rounds: u32,
     last_sent: LocalTime,
     is_silent: bool,
+    has_lost_any: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -68,6 +69,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
             fruitless_rounds: 0,
             last_sent: LocalTime::default(),
             is_silent: false,
+            has_lost_any: false,
         }
     }
 
@@ -160,6 +162,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
             lost.for_each(|(index, _)| has_lost |= unsent.insert(index));
         }
         self.fruitless_rounds += u32::from(has_lost);
+        self.has_lost_any |= has_lost;
         let timeout = self.timeout();
         self.messages.values_mut().for_each(|message| message.ask_again(now, timeout));
         if now - self.advanced >= GIVE_UP_AFTER {
@@ -195,6 +198,10 @@ impl<Subject: PartialEq> Outgoing<Subject> {
 
     pub fn last_sent(&self) -> LocalTime {
         self.last_sent
+    }
+
+    pub fn has_lost_any(&self) -> bool {
+        self.has_lost_any
     }
 
     pub fn is_silent(&self) -> bool {

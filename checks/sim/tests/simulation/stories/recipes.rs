@@ -55,6 +55,14 @@ impl Story {
         self.world.answer(write).and_then(Answer::saved).map(|_| self.world.now() - began)
     }
 
+    /// The point plane's bytes in so long, once its messages have found their way round any cut.
+    fn usual_traffic_in(&mut self, millis: u64) -> usize {
+        self.wait(1_000);
+        self.world.take_traffic(Plane::Points);
+        self.wait(millis);
+        self.world.take_traffic(Plane::Points).bytes
+    }
+
     fn all_show(&mut self, write: CallId) -> bool {
         self.copies().into_iter().all(|node| self.shown_at(node) == Some(write.value()))
     }
@@ -168,12 +176,12 @@ fn survey_of_recipes() {
 #[test]
 fn a_copy_that_pulls_a_recipe_before_its_first_piece_has_come_gets_it_only_once() {
     let mut story = line(Conditions::HEALTHY, 0);
-    story.wait(2_000);
-    let usual = story.world.take_traffic(Plane::Points).bytes;
-    // C hears that it is behind, and nothing of the recipe itself.
-    let to_c = Links { from: vec![A, B], to: vec![C], only: Some(Plane::Points) };
-    let narrow = story.inject(Fault::Narrow(to_c, 1_000));
-    story.cut(&[C], &[A]);
+    story.cut(&[A], &[C]);
+    let usual = story.usual_traffic_in(2_000);
+    // A hears that it is behind, and nothing of the recipe itself.
+    assert_eq!(story.status(A).leader, Some(copy(C)));
+    let to_a = Links { from: vec![B, C], to: vec![A], only: Some(Plane::Points) };
+    let narrow = story.inject(Fault::Narrow(to_a, 1_000));
     let write = story.write_recipe_at(B, RECIPE);
     story.wait(600);
     story.heal(narrow);
@@ -189,10 +197,9 @@ fn a_copy_that_pulls_a_recipe_before_its_first_piece_has_come_gets_it_only_once(
 fn a_copy_that_lags_every_peer_pulls_a_recipe_from_only_one() {
     let mut story = line(Conditions { latency: ms(30), ..QUIET }, 2);
     story.plane = Some(Plane::Points);
-    story.wait(3_000);
-    let usual = story.world.take_traffic(Plane::Points).bytes;
-    let cut = story.cut(&[A, B, D, E], &[C]);
     story.cut(&[B], &[C]);
+    let usual = story.usual_traffic_in(3_000);
+    let cut = story.cut(&[A, B, D, E], &[C]);
     let write = story.write_recipe_at(B, RECIPE);
     story.wait(1_500);
     story.heal(cut);
