@@ -190,6 +190,8 @@ pub(crate) struct Fetch {
     pub held: Vec<RequestId>,
     /// Whether I drive the line.
     pub is_holder: bool,
+    /// Whether I have long had no piece from you, so that you should send it through another copy.
+    pub is_stalled: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

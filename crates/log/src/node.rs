@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime, Roster};
 
+use crate::fetch::HolderFetch;
 use crate::history::History;
 use crate::message::{News, Promise, Rank};
 use crate::peers::{Life, Peers};
@@ -54,6 +55,7 @@ pub(crate) struct Node {
     pub holder: Option<CopyId>,
     /// The last word of any leader, even one that is lost.
     pub last_moment: Option<Moment>,
+    pub holder_fetch: Option<HolderFetch>,
     pub large: Large,
     pub saver: Saver,
     pub peers: Peers,

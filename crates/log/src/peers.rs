@@ -12,7 +12,7 @@ use baton_wire::{HEARTBEAT, Health, LinkTable, PeerLink};
 
 use crate::entry::size_of;
 use crate::message::{Body, Message, News, ROOM, Route, Topic};
-use crate::node::{CYCLE, TERM_OF_GRACE};
+use crate::node::CYCLE;
 use crate::pace::Pace;
 use crate::timer::{Repeat, Timer};
 use crate::{Effect, Subject};
@@ -57,6 +57,7 @@ struct Letter {
     body: Body,
     is_question: bool,
     is_probe: bool,
+    goes_round: bool,
     is_quiet: bool,
 }
 
@@ -177,13 +178,21 @@ impl Peers {
             body,
             is_question: false,
             is_probe: false,
+            goes_round: false,
             is_quiet: false,
         });
     }
 
     /// Sends something that is not worth waking its recipient.
     pub fn post(&mut self, to: CopyId, body: Body) {
-        self.letters.push(Letter { to, body, is_question: false, is_probe: false, is_quiet: true });
+        self.letters.push(Letter {
+            to,
+            body,
+            is_question: false,
+            is_probe: false,
+            goes_round: false,
+            is_quiet: true,
+        });
     }
 
     /// Whether its link is so quick and sound that a datagram costs less than a wake-up, and needs no detour.
@@ -206,9 +215,22 @@ impl Peers {
         }
     }
 
+    /// The same for something that may be large, and then takes only one way: through another copy if it `goes_round`.
+    pub fn carry(&mut self, to: CopyId, body: Body, goes_round: bool) {
+        self.send(to, body);
+        self.letters.last_mut().expect("it has just been written").goes_round = goes_round;
+    }
+
     /// Sends something that is answered at once, if only by a [`Body::Ping`].
     pub fn ask(&mut self, to: CopyId, body: Body) {
-        self.letters.push(Letter { to, body, is_question: true, is_probe: false, is_quiet: false });
+        self.letters.push(Letter {
+            to,
+            body,
+            is_question: true,
+            is_probe: false,
+            goes_round: false,
+            is_quiet: false,
+        });
     }
 
     /// Takes a message. Returns it with its author, unless it is for another copy or makes no sense.
@@ -339,6 +361,7 @@ impl Peers {
                 body: Body::Ping,
                 is_question: true,
                 is_probe: true,
+                goes_round: false,
                 is_quiet: false,
             });
         }
@@ -368,10 +391,10 @@ impl Peers {
             return peer.asked_through;
         }
         let link = self.links.link(letter.to);
-        // A large message would begin again, so it outwaits a spell of loss.
-        let is_cut = self.is_suspect(now, letter.to)
-            && !self.is_lost(timer, letter.to)
-            && (subject(&letter.body).is_none() || self.links.lateness(letter.to) >= TERM_OF_GRACE);
+        let is_cut = match subject(&letter.body) {
+            Some(_) => letter.goes_round,
+            None => self.is_suspect(now, letter.to) && !self.is_lost(timer, letter.to),
+        };
         let is_unusually_late =
             link.late_since().is_some_and(|it| now - it >= link.patience(now) / 3);
         if !(is_cut || letter.is_probe && is_unusually_late) {

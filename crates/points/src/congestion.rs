@@ -76,10 +76,6 @@ impl Congestion {
         self.after_queue > 0
     }
 
-    pub fn has_queue(self) -> bool {
-        self.queue.is_some()
-    }
-
     /// Whether a queue stands, or has only just gone.
     pub fn had_queue(self) -> bool {
         self.after_queue > AFTER_QUEUE

@@ -48,7 +48,6 @@ pub struct Replica {
     requests: Requests,
     unsaved: Unsaved,
     fetcher: Fetcher,
-    fetching_holder: Option<CopyId>,
     surveys: Surveys,
     was_serving: bool,
     /// Whether there has been an input since every part last looked at its work.
@@ -107,6 +106,7 @@ impl Replica {
             present: Copies::default(),
             elections: 0,
             holder: None,
+            holder_fetch: None,
             last_moment: None,
             large: Large::default(),
             saver: Saver::default(),
@@ -120,7 +120,6 @@ impl Replica {
             requests: Requests::default(),
             unsaved: Unsaved::new(unsaved),
             fetcher: Fetcher::default(),
-            fetching_holder: None,
             surveys: Surveys::default(),
             was_serving: false,
             has_input: true,
@@ -243,8 +242,6 @@ impl Replica {
     }
 
     fn serve(&mut self, to: Life, committed: Mark, fetch: Fetch) {
-        self.fetching_holder =
-            fetch.is_holder.then_some(to.copy).or(self.fetching_holder.filter(|&it| it != to.copy));
         let for_view = fetch.for_view.filter(|&view| match &mut self.role {
             Role::Follower(follower) => follower.lends_log(&self.node, to, view),
             Role::Candidate(_) => false,
@@ -355,7 +352,7 @@ impl Replica {
 
     /// The copy that said it drives when it last fetched from us. What is carried to that one should go first.
     pub fn fetching_holder(&self) -> Option<CopyId> {
-        self.fetching_holder
+        self.node.holder_fetch.map(|it| it.holder)
     }
 
     /// The leases need the network for so long. On a link that may be narrow, only one datagram of requests or

@@ -10,7 +10,7 @@ use super::LONGEST_WAIT;
 use crate::entry::{Entry, RequestId};
 use crate::history::Run;
 use crate::message::Body;
-use crate::node::Node;
+use crate::node::{Node, TERM_OF_GRACE};
 use crate::timer::Sending;
 use crate::{Mark, Request};
 
@@ -73,7 +73,10 @@ pub(super) fn spread(
         }
     }
     for copy in chosen.without(holders).iter() {
-        node.peers.send(copy, Body::Large(id, Some(request.clone())));
+        // It would begin again by another way, so it outwaits a spell of loss.
+        let is_cut = node.peers.links().lateness(copy) >= TERM_OF_GRACE
+            && !node.peers.is_lost(&node.timer, copy);
+        node.peers.carry(copy, Body::Large(id, Some(request.clone())), is_cut);
         if sending == Sending::Again {
             node.peers.ask(copy, Body::Large(id, None));
         }

@@ -19,8 +19,6 @@ pub(super) struct Link {
     outbox: Outbox,
     reliable: ReliableTransport<Subject>,
     congestion: Congestion,
-    /// From a tick until its messages have been taken.
-    has_just_ticked: bool,
 }
 
 impl Link {
@@ -29,7 +27,6 @@ impl Link {
             outbox: Outbox::new(roster, boot),
             reliable: ReliableTransport::paced(),
             congestion: Congestion::default(),
-            has_just_ticked: false,
         }
     }
 
@@ -96,17 +93,11 @@ impl Link {
         self.reliable.handle_packet(now, from.into(), packet).map(|all| postcard::from_bytes(&all))
     }
 
-    /// Behind a queue, messages leave only at a tick and so share their headers, which outweigh them.
     pub fn poll(&mut self, now: LocalTime) -> Option<(NodeId, Message)> {
-        if self.congestion.has_queue() && !self.has_just_ticked {
-            return None;
-        }
         while let Some((to, packet)) = self.reliable.poll_packet(now) {
             self.outbox.send(to, Part::Packet(packet));
         }
-        let next = self.outbox.poll();
-        self.has_just_ticked &= next.is_some();
-        next
+        self.outbox.poll()
     }
 
     pub fn note_leases_queue(&mut self, round_trip: Duration) {
@@ -125,7 +116,6 @@ impl Link {
 
     /// `links` are the log's, whose questions time the network.
     pub fn tick(&mut self, now: LocalTime, links: &LinkTable) {
-        self.has_just_ticked = true;
         let round_trip = links.present_round_trip(now - OUT_OF_REACH);
         self.congestion.note_round_trip(round_trip);
         let answered = links.links().filter_map(|(_, link)| link.answered()).max();

@@ -79,7 +79,8 @@ impl Opening {
     ) {
         let is_level = match self.stage {
             Stage::Filling(progressed)
-                if cx.is_caught_up() && self.has_sensors(cx, eras, streams, progressed) =>
+                // A survivor has been answering without them.
+if cx.is_caught_up() && (cx.is_surviving() || self.has_sensors(cx, eras, streams, progressed)) =>
             {
                 self.stage = Stage::Levelling(cx.now.local);
                 freshness.survey(cx);
