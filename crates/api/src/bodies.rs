@@ -51,6 +51,9 @@ pub struct Status {
     pub epoch: u64,
     /// The copy that it believes is driving.
     pub holder: Option<String>,
+    /// Where it stands in the line's log of writes.
+    #[serde(default)]
+    pub log: LogStatus,
     /// The edition of keys that it has `used` for signing, and one that it trusts `also`.
     #[schema(value_type = Object)]
     pub keys: Editions,
@@ -99,6 +102,17 @@ impl Status {
         let waits = self.waiting.iter().map(|wait| wait.reason.clone());
         holder.chain(waits).fold(state, |text, more| format!("{text}; {more}"))
     }
+}
+
+/// A copy's place in its line's log of writes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct LogStatus {
+    /// The copy that orders the writes, if it hears one. That need not be the holder.
+    pub leader: Option<String>,
+    /// The last leader's term that it joined.
+    pub view: u64,
+    /// How many entries it knows to be committed.
+    pub position: u64,
 }
 
 /// Something that a copy is waiting for.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use std::time::Instant;
 
-use baton_api::{CopyState, Link, Neighbour, State, Status, Wait};
+use baton_api::{CopyState, Link, LogStatus, Neighbour, State, Status, Wait};
 use baton_lease::{GatewayView, Readiness};
 use baton_model::{GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
@@ -60,6 +60,11 @@ impl PointThread {
             state: self.state_given(&points),
             epoch: self.view.lease.epoch.0,
             holder: holder.map(|holder| line.name_of(holder).to_owned()),
+            log: LogStatus {
+                leader: points.leader.map(|leader| line.name_of(leader).to_owned()),
+                view: points.view.0,
+                position: points.position,
+            },
             keys: self.transport.editions(),
             waiting: Vec::new(),
             adapters: self.adapters.statuses(now.local),

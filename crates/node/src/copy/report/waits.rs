@@ -123,6 +123,12 @@ fn for_serving(
     if status.state != State::Serving || points.cut_off {
         return Vec::new();
     }
+    let leaderless = points.leader.is_none().then(|| {
+        wait(
+            "it hears no leader of the log, so writes wait",
+            "if this lasts, check the copies' disks, and that they reach each other's points ports",
+        )
+    });
     let uncounted = is_uncounted.then(|| {
         wait(
             "the holder does not count its vote",
@@ -146,7 +152,7 @@ fn for_serving(
             "check that datagrams pass between their lease ports, both ways, or a takeover may fail",
         )
     });
-    [for_stale_values(points), uncounted, unheard, unheard_by, blocked]
+    [for_stale_values(points), leaderless, uncounted, unheard, unheard_by, blocked]
         .into_iter()
         .flatten()
         .collect()
@@ -489,6 +495,7 @@ mod tests {
             state,
             epoch: 9,
             holder: (readiness == Readiness::Voting).then(|| "b".into()),
+            log: Default::default(),
             keys: Default::default(),
             waiting: Vec::new(),
             peers: Vec::new(),
@@ -512,7 +519,7 @@ mod tests {
             loss: None,
             disk_error: None,
             is_disk_stalled: false,
-            leader: None,
+            leader: Some(CopyId(1)),
             view: Default::default(),
             position: 0,
             pending: 0,
@@ -541,6 +548,12 @@ mod tests {
     fn a_serving_copy_that_lacks_saved_writes_says_so() {
         let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.is_stale = true);
         assert!(waits.iter().any(|wait| wait.reason.contains("may lack saved writes")));
+    }
+
+    #[test]
+    fn a_serving_copy_without_a_leader_says_so() {
+        let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.leader = None);
+        assert!(waits.iter().any(|wait| wait.reason.contains("no leader")));
     }
 
     #[test]

@@ -83,6 +83,9 @@ pub struct Metrics {
     adapter_starts: By<Counter>,
     key_edition: Gauge,
     sensor_lag: By<Seconds>,
+    log_leader: Gauge,
+    log_view: Gauge,
+    log_position: Gauge,
     pending: Gauge,
     unsaved: Gauge,
     disk_failing: Gauge,
@@ -142,6 +145,9 @@ impl Metrics {
             adapter_starts: add(r, "adapter_starts", "Times that an adapter has started"),
             key_edition: add(r, "key_edition", "The edition of keys with which this copy signs"),
             sensor_lag: add(r, "sensor_lag_seconds", "The age of a gateway's readings here"),
+            log_leader: add(r, "log_leader", "1 while this copy orders the line's writes"),
+            log_view: add(r, "log_view", "The last view of the log that this copy joined"),
+            log_position: add(r, "log_position", "Entries that this copy knows to be committed"),
             pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
             unsaved: add(r, "unsaved_points", "Points written to this copy as a survivor"),
             disk_failing: add(r, "disk_failing", "1 while the point log takes no writes"),
@@ -224,6 +230,9 @@ impl Metrics {
 
     fn show_points(&self, thread: &PointThread, now: Now) {
         let points = thread.replica.status(now);
+        self.log_leader.set((points.leader == Some(thread.me)).into());
+        self.log_view.set(points.view.0 as i64);
+        self.log_position.set(points.position as i64);
         self.pending.set(points.pending as i64);
         self.unsaved.set(points.unsaved as i64);
         self.disk_failing.set(points.disk_error.is_some().into());
