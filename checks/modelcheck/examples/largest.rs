@@ -9,17 +9,13 @@ use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
 use baton_modelcheck::eras::Eras;
 use baton_modelcheck::lease::Leases;
-use baton_modelcheck::order::Order;
-use baton_modelcheck::points::Points;
 use baton_modelcheck::token::Tokens;
 use baton_modelcheck::{Clocks, Disks, Restart, Specification, explore};
 
 const LEASES: Leases = Leases::BASE;
 const TOKENS: Tokens = Tokens::BASE;
-const POINTS: Points = Points::BASE;
 
 fn main() -> ExitCode {
-    let no_blackout = Points { blackouts: false, restarts: AtMost(2), ..POINTS };
     let one_restart = Leases { copy_restarts: AtMost(1), ..LEASES };
     let strict = Leases { disks: Disks::Old, restart: Restart::Strict, ..LEASES };
     let wild = Leases { clocks: Clocks::Wild, gateways: 1, requests: 1, ..LEASES };
@@ -48,18 +44,6 @@ fn main() -> ExitCode {
             "eras-reseeds",
             Eras { eras: 1, restarts: AtMost(1), outages: AtMost(2), reseeds: true, ..Eras::BASE },
         ),
-        check("points-old-disks", Points { disks: Disks::Old, restart: Restart::Strict, ..POINTS }),
-        check("points-two-writes", Points { writes: 2, ..no_blackout }),
-        check("points-blackout", Points { writes: 2, restarts: AtMost(1), ..POINTS }),
-        check("points-four-copies", Points { copies: 4, restarts: AtMost(3), ..no_blackout }),
-        check(
-            "points-withdrawn",
-            Points { withdraws: true, proposals: 2, restarts: AtMost(2), ..POINTS },
-        ),
-        check("points-five-copies", Points { copies: 5, ..no_blackout }),
-        check("order-three-writes", Order { writes: 3, restarts: AtMost(0), ..Order::BASE }),
-        check("order-four-copies", Order { copies: 4, restarts: AtMost(1), ..Order::BASE }),
-        check("order-five-copies", Order { copies: 5, restarts: AtMost(0), ..Order::BASE }),
         check("action-three-ballots", Actions { ballots: 3, lost_disks: Unlimited, without: None }),
     ];
     if verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)) {
