@@ -176,3 +176,31 @@ impl Candidate {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{Now, Owner, Roster};
+
+    use super::*;
+    use crate::disk::MemoryDisk;
+    use crate::{Options, Replica, State, Store};
+
+    #[test]
+    fn voters_count_together_only_once_each_has_answered_after_the_others_promised() {
+        let (roster, owner) = (Roster { copies: 5, gateways: 0 }, Owner::named("line", "a", None));
+        let mut disk = MemoryDisk::default();
+        Store::init(&mut disk, &owner, State::first(roster, [])).unwrap();
+        let (_, recovered) = Store::open(disk, owner, roster).unwrap();
+        let options = Options { roster, removes_after: None };
+        let node = &mut Replica::new(options, CopyId(0), BootId(1), recovered, Now::default()).node;
+        let mut candidate = Candidate::new(node, &[], (View::default(), Trust::Strict));
+        let promise = Promise { is_synced: true, standing: Standing::Running, ..node.promise() };
+        for is_second_round in [false, true] {
+            let serial = candidate.serial;
+            for copy in (1..=3).map(CopyId) {
+                candidate.take_promise(Life { copy, boot: BootId(2) }, serial, promise);
+            }
+            assert_eq!(candidate.advance(node).is_some(), is_second_round);
+        }
+    }
+}
