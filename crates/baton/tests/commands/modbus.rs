@@ -203,3 +203,58 @@ fn a_device_that_refuses_writes_degrades_its_line_until_it_takes_them() {
     wait_for_writes(&device, 5);
     assert!(writes(&device, "pump").iter().all(|is_on| is_on == true), "its neighbour was upset");
 }
+
+/// The same tank behind a pair. The device is in Python, on a busy machine, so it keeps the longer timeout.
+fn paired_tank() -> (Plant, Running) {
+    let site = Site::new();
+    let device = start_device(&site);
+    let partner = format!("{{ name = 'g1b', address = '{}', partner_of = 'g1' }}", site.address(6));
+    let file = guide::line_file(GUIDE, &site)
+        .replacen(" }]\n", &format!(" }}, {partner}]\n"), 1)
+        .replace("heartbeat =", "timeout_ms = 200\nheartbeat =");
+    fs::write(site.path("tank.toml"), file).unwrap();
+    site.ok("init plant --from tank.toml");
+    (Plant::run(site), device)
+}
+
+fn writer(plant: &Plant) -> &'static str {
+    let counts = ["g1", "g1b"].map(|gateway| (gateway, plant.cycles(gateway).len()));
+    let goes_on = |&(gateway, before): &(&str, usize)| plant.cycles(gateway).len() > before + 2;
+    eventually(|| counts.into_iter().find(goes_on).ok_or("a writer".into())).0
+}
+
+#[test]
+fn partners_take_a_real_device_from_each_other_with_no_bump_and_no_stop() {
+    let (plant, device) = paired_tank();
+    for _ in 0..2 {
+        let old = writer(&plant);
+        plant.kill(&[old]);
+        assert_ne!(writer(&plant), old);
+        wait_for_writes(&device, 5);
+        plant.restart(&[old]);
+        plant.site.wait_for_health("healthy");
+    }
+    assert!(heater(&device).iter().all(|value| (value - BALANCE).abs() < 0.1), "a bump");
+    assert!(writes(&device, "pump").iter().all(|is_on| is_on == true));
+    assert!(writes(&device, "watchdog").is_empty());
+
+    plant.site.ok("set T1-TIC.SP=62");
+    wait_for_value(&plant.site, "T1-TEMP", 62.0);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn without_a_holder_a_pair_leaves_the_safe_state_to_the_watchdog_and_the_pump_then_stays_off() {
+    let (plant, device) = paired_tank();
+    wait_for_writes(&device, 5);
+    plant.kill(&["a", "b", "c"]);
+    device.wait_for("watchdog");
+    assert!(heater(&device).iter().all(|&value| value > 0.0), "a gateway gave the safe state");
+
+    let before = writes(&device, "pump").len();
+    plant.restart(&["a", "b", "c"]);
+    wait_for_writes(&device, 10);
+    let shown = || plant.site.value("T1-PUMP.TRIP").as_f64().and_then(Trip::of);
+    assert_eq!(eventually(|| shown().ok_or("a trip".into())), Trip::SafeState);
+    assert!(writes(&device, "pump")[before..].iter().all(|is_on| is_on == false));
+}
