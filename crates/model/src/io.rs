@@ -89,6 +89,11 @@ pub trait Io {
         Duration::ZERO
     }
 
+    /// How often a permit has run out before a device had its whole command. This rises before that command settles.
+    fn cut_short(&self) -> u64 {
+        0
+    }
+
     /// Says by when a paired gateway's retreats must have ended, timeout included. Those that have not
     /// left by then are dropped, since the partner may have begun a dose.
     fn limit_retreats(&mut self, _until: Deadline) {}

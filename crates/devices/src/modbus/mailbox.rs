@@ -107,6 +107,8 @@ pub struct Report {
     pub call: u64,
     /// How long its commands have lately taken.
     pub command_takes: Duration,
+    /// How many ran out of their permits.
+    pub cut_short: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -186,6 +188,7 @@ impl Mailbox {
             is_reached: false,
             call: 0,
             command_takes: Duration::ZERO,
+            cut_short: 0,
         };
         Self {
             orders: ArcSwap::default(),

@@ -351,6 +351,10 @@ impl Io for Modbus {
             .unwrap_or_default()
     }
 
+    fn cut_short(&self) -> u64 {
+        self.devices.iter().map(|device| device.mailbox.report().cut_short).sum()
+    }
+
     fn limit_retreats(&mut self, until: Deadline) {
         self.change_pairing(|pairing| pairing.retreats_until = until);
     }

@@ -145,6 +145,7 @@ fn no_write_leaves_whose_timeout_would_outlast_its_permit() {
     writer.call();
     writer.command_within(TIMEOUT, RUNNING);
     assert!(writes(&rack).is_empty());
+    assert_eq!(writer.io.cut_short(), 1);
 }
 
 #[test]

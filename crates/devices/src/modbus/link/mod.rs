@@ -338,7 +338,7 @@ impl Link {
         let has_moved = |at| before.outputs.get(at).map(told) != outputs.get(at).map(told);
         let concerns_a_dose = self.dosed.iter().any(has_moved);
         let (read_backs, lost, fault) = (self.knowledge.read_backs, self.lost(), self.fault());
-        let paired::Memory { call, command_takes, has_just_failed, .. } = self.pair;
+        let paired::Memory { call, command_takes, cut_short, has_just_failed, .. } = self.pair;
         let is_reached = matches!(self.reach, Reach::Good | Reach::Refusing)
             && !self.is_cut_off
             && !has_just_failed;
@@ -352,6 +352,7 @@ impl Link {
             is_reached,
             call,
             command_takes,
+            cut_short,
         });
         // The gateway times a dose from its opening, and gives its verdict at its closing.
         if concerns_a_dose || concerns_the_pair {

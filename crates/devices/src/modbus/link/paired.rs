@@ -24,6 +24,7 @@ pub(super) struct Memory {
     /// The last call for which the device has been read, or has failed.
     pub call: u64,
     pub command_takes: Duration,
+    pub cut_short: u64,
     /// Whether a command has lost the connection, until the end of that round.
     pub has_just_failed: bool,
     /// The positions of the doses that it may have opened, and has not seen to end.
