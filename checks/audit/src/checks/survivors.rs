@@ -42,7 +42,10 @@ fn keeps_what_it_showed(
     if conditions.was_damaged(copy, since, until) || conditions.may_be_given_up(since, until) {
         return;
     }
-    let is_replaced = own.is_some() && Some(latest) == before.value.or(before.last_known);
+    // Its own write rightly gives way to one that a majority has saved since.
+    let is_newer = only_write_of(writes, latest).is_some_and(|it| it.write.call.ended > since);
+    let is_replaced =
+        own.is_some() && !is_newer && Some(latest) == before.value.or(before.last_known);
     let is_older = saved.is_some_and(|saved| match only_write_of(writes, latest) {
         Some(write) => write.version.is_some_and(|version| Some(version) < saved.version),
         None => writes.with_value(latest).next().is_none(),

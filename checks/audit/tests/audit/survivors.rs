@@ -39,3 +39,15 @@ fn unless_its_disk_was_damaged() {
     let lost = FaultKind::DiskLost("a".into());
     restarted_with(0.0, true).fault(550..551, lost).has(G6, Status::NotExercised);
 }
+
+#[test]
+fn its_own_write_may_give_way_to_one_that_was_saved_later() {
+    let mut story = Story::watched(9_000);
+    story.drive("a", 1, 0..9_000).write(100..110, Unsaved, &[("p", 3.0, "")]);
+    story.write(200..210, Saved, &[("p", 2.0, "v2")]);
+    for (span, unsaved) in [(400..401, Some(3.0)), (700..701, None)] {
+        story.read("a", span, &[("p", 2.0, "v2")]);
+        story.but(|read| (read.state, read.points[0].unsaved) = (State::Survivor, unsaved));
+    }
+    story.keeps(G6);
+}

@@ -81,7 +81,8 @@ impl Claimant {
 
     /// Whether it is heard from, and hears its voters. It has nothing new to say until they have answered.
     fn is_at_work(&self, now: LocalTime, timing: &Timing) -> bool {
-        let answered_within = self.round_trip * 3 / 2;
+        // A longer round trip is that of a queue, which may have gone. It could use no answer that took so long.
+        let answered_within = (self.round_trip * 3 / 2).min(timing.usable_lease());
         let is_alive =
             now - self.heard_at < figures::current_for(timing.cycle).max(answered_within);
         let longest = figures::longest_repetition(timing.cycle).max(timing.cycle + answered_within);

@@ -218,7 +218,14 @@ impl Follower {
         if let Some(Chief { trusted_until, office: Office::Leader(following), .. }) =
             &mut self.chief
         {
-            *trusted_until = node.now() + TERM_OF_GRACE;
+            // One whose clock stands still goes on answering, but does nothing that waits for a timer.
+            let stands_still = append
+                .moment
+                .zip(following.moment)
+                .is_some_and(|(new, known)| new.1 == known.stamp);
+            if !stands_still {
+                *trusted_until = node.now() + TERM_OF_GRACE;
+            }
             following.take_append(node, news, append);
         }
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_log::Merge;
+use baton_log::{Merge, Position, Request};
 use baton_model::{Issued, LogPosition, PointId, Serial, Setting, Writer, Writes};
 
 use super::context::Context;
@@ -121,7 +121,7 @@ impl Survivor {
     pub fn refresh(&mut self, cx: &mut Context) {
         // Nobody can tell us whether these were saved, so they are the best that we have. They have no dates, and so start nothing.
         let uncommitted =
-            cx.log.uncommitted().filter(|_| cx.is_surviving()).flat_map(|(position, request)| {
+            in_doubt(cx).filter(|_| cx.is_surviving()).flat_map(|(position, request)| {
                 let values = request.operation.written().unwrap_or_default().iter();
                 values.map(move |&(register, value)| {
                     (register, Setting::new(value, position.into(), Writer::Client(None)))
@@ -146,10 +146,8 @@ impl Survivor {
         self.overlay = latest(uncommitted.into_iter().chain(inherited).chain(unsaved));
 
         // What a merge writes is known only once it is committed, so control's position must not pass one before that.
-        let known = cx
-            .log
-            .uncommitted()
-            .take_while(|it| !matches!(it.1.operation, baton_log::Operation::Merge(_)));
+        let known =
+            in_doubt(cx).take_while(|it| !matches!(it.1.operation, baton_log::Operation::Merge(_)));
         let through = known.last().map_or(cx.log.status().committed, |it| it.0).into();
         let is_told =
             self.term.told.as_ref().is_some_and(|it| (it.0, &it.1) == (through, &self.overlay));
@@ -195,6 +193,13 @@ impl Survivor {
             })
         })
     }
+}
+
+/// The entries that may have been committed without our knowing. A leader knows of its own, and drops them if it resigns.
+fn in_doubt(cx: &Context) -> impl Iterator<Item = (Position, &Request)> {
+    let log = cx.log.status();
+    let led = (log.leader == Some(cx.me)).then_some(log.joined);
+    cx.log.uncommitted().filter(move |it| Some(it.0.view) != led)
 }
 
 fn write_alone(

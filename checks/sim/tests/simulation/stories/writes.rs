@@ -197,3 +197,18 @@ fn a_disk_that_hangs_costs_a_write_a_few_milliseconds_whichever_it_is() {
         story.end();
     }
 }
+
+#[test]
+fn a_leader_whose_clock_stands_still_is_replaced() {
+    let mut story = Story::serving(small(3));
+    story.inject(Fault::Network(Conditions { latency: ms(20), ..QUIET }));
+    story.wait(3_000);
+    assert_eq!(story.status(A).leader, Some(copy(C)));
+    story.inject(Fault::ClockRate(C, -100));
+    for writer in [A, B].repeat(3) {
+        story.write_at(writer);
+        story.wait(400);
+    }
+    assert_ne!(story.status(A).leader, Some(copy(C)));
+    story.save(A);
+}
