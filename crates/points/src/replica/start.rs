@@ -159,9 +159,14 @@ fn has_witnesses(cx: &Context) -> bool {
 /// The peers that are still waited for. One that has spoken in this life may be a holder that has since died, and
 /// the line cannot wait a whole lease for that one.
 pub(super) fn present(cx: &Context) -> Copies {
-    cx.others()
-        .filter(|&it| !cx.peers.has_had(cx.now.local, it, cx.line.timing.lease / 3))
-        .collect()
+    let (now, patience) = (cx.now.local, cx.line.timing.lease / 3);
+    // A starting copy's log may only have yet to begin.
+    let is_deaf = |copy| {
+        cx.is_caught_up()
+            && cx.peers.in_reach(now).any(|it| it.0 == copy && it.1.standing > Standing::CatchingUp)
+            && cx.log.links().link(copy).late_since().is_some_and(|since| now - since >= patience)
+    };
+    cx.others().filter(|&it| !cx.peers.has_had(now, it, patience) && !is_deaf(it)).collect()
 }
 
 fn absent(cx: &Context) -> impl Iterator<Item = CopyId> {
