@@ -210,10 +210,9 @@ impl State {
 
     /// Whether every value of this merge has been judged, or that of a later one.
     pub fn has_judged(&self, merge: &Merge) -> bool {
-        merge
-            .values
-            .iter()
-            .all(|(name, ..)| self.register(name).is_some_and(|it| self.has_judged_at(it, merge)))
+        merge.values.iter().all(|(name, ..)| {
+            self.register(name).is_some_and(|it| self.has_judged_at(it, merge.serial))
+        })
     }
 
     /// The number of the latest token whose writes have been judged, or zero.
@@ -424,7 +423,7 @@ impl State {
         change.is_merge = true;
         for &(ref name, value, replaced) in &merge.values {
             let register = self.declare(name, Cell::default());
-            if self.has_judged_at(register, merge) {
+            if self.has_judged_at(register, merge.serial) {
                 continue;
             }
             let mut merged = self.merges.get(&register).and_then(|&(_, merged)| merged);
@@ -450,8 +449,9 @@ impl State {
         self.register(name).filter(|&it| self.beats(it, *replaced))
     }
 
-    fn has_judged_at(&self, register: Register, merge: &Merge) -> bool {
-        self.merges.get(&register).is_some_and(|&(judged, _)| judged >= merge.serial)
+    /// Whether a survivor's write of this register has been judged, or a later one.
+    pub fn has_judged_at(&self, register: Register, serial: (u32, u64)) -> bool {
+        self.merges.get(&register).is_some_and(|&(judged, _)| judged >= serial)
     }
 
     /// Returns whether the action is new.

@@ -8,6 +8,7 @@ use baton_log::{Merge, Position, Request};
 use baton_model::{Issued, LogPosition, PointId, Serial, Setting, Writer, Writes};
 
 use super::context::Context;
+use crate::registers::Purpose;
 use crate::{Effect, Error, Notice, Ticket, Version, Written};
 
 /// In a survivor's version, the token's number lies above so many bits of count.
@@ -133,6 +134,11 @@ impl Survivor {
         let mut inherited = inherited(cx);
         inherited
             .retain(|&point, it| cx.is_surviving() && it.position > cx.setting(point).position);
+        // A survivor's write that came in a gateway's state is over once it has been merged, or has lost.
+        inherited.retain(|&point, Setting { serial, .. }| {
+            let is_judged = |it| cx.log.state().has_judged_at(it, (serial.token, serial.count));
+            serial.token == 0 || !cx.registers.of(Purpose::Point(point)).is_some_and(is_judged)
+        });
         // A write gives way to an entry that has come since, as its merge would.
         let stands = |(point, setting, replaced): (_, Setting, Version)| {
             let is_earlier = Some(setting.serial.token) != cx.token;
