@@ -14,7 +14,7 @@ use crate::{InSync, Mark, Position, Request, State, View};
 pub(crate) const ROOM: usize = 1_060;
 
 /// A request of more bytes than this travels ahead of its entry.
-pub(crate) const LARGE: usize = ROOM - 56;
+pub(crate) const LARGE: usize = ROOM - 76;
 
 /// What one copy says to another, on one hop of its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

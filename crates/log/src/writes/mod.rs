@@ -33,6 +33,7 @@ const SMALL: usize = 160;
 
 /// What a proposal adds to its request, at most.
 const PROPOSAL_BYTES: usize = 56 + RECOUNT_BYTES;
+const _: () = assert!(LARGE + PROPOSAL_BYTES <= ROOM, "any proposal fits in a datagram by itself");
 
 /// What [`Terms::recounted`](crate::Terms::recounted) adds to a request, at most.
 const RECOUNT_BYTES: usize = 20;

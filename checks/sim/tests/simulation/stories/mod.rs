@@ -4,6 +4,7 @@ mod after_a_token;
 mod alarm_floods;
 mod bad_networks;
 mod bare_majorities;
+mod batch_sizes;
 mod behind_a_recipe;
 mod cannot_be_closed;
 mod catching_up;
