@@ -27,6 +27,19 @@ between the heartbeat and the first output. Those were the only gaps over 185 ms
 A pair's command in hand is now finished, within its own permit, and the fence waits as it does for one write in flight. The alternative was a second scan at once, which adds a step to control. A new turn or a dismissal still cuts a command short.
 A single gateway keeps the old rule, since its permit is a whole lease and a slow device could hold up a takeover for that long.
 
+## A permit that runs out in the middle of a command
+
+A permit leaves about 20 ms for a command's requests to begin. A device that pauses for 30 ms is within its timeout, yet gets only the heartbeat, and the holder does not repeat a command that was obeyed.
+We froze four racks for 32 ms, 80 times.
+
+| Option | Times between writes over 180 ms | Longest |
+|---|---|---|
+| Wait for the next cycle | 38 | 202 |
+| **Scan again at once, but only once a cycle** | 0 | 144 |
+| Longer permits | Not tried: each millisecond adds 1.2 to every switch | |
+
+The rescan is in the drive thread, so the simulator does not exercise it.
+
 ## A writer that freezes
 
 Two timers are armed before each write's last look at the clock. The first signals the Modbus thread at the permit's end, and its handler disconnects the socket, so a thread that wakes before `send` sends nothing.

@@ -89,7 +89,7 @@ pub trait Io {
         Duration::ZERO
     }
 
-    /// How often a permit has run out before a device had its whole command. This rises before that command settles.
+    /// How often a pair's permit has run out before a device had its whole command. This rises before that command settles.
     fn cut_short(&self) -> u64 {
         0
     }

@@ -16,6 +16,7 @@ use baton_points::Scanned;
 use super::leaving::Leaving;
 use super::log::{self, Log};
 use super::meter::Meter;
+use super::rescans::Rescans;
 use super::siblings::Siblings;
 use super::uncommanded::{Note, uncommanded_for};
 use super::{logged_actions, logged_latches};
@@ -103,6 +104,7 @@ impl DriveThread {
     }
 
     fn live(&mut self, life: &mut Life, inputs: &mut Inputs) -> io::Result<Infallible> {
+        let mut rescans = Rescans::default();
         loop {
             if let Some(fence) = self.fence_saver.take_saved() {
                 life.gateway.handle_fence_saved(fence);
@@ -111,7 +113,7 @@ impl DriveThread {
                 self.siblings.hear(self.clock.now().local, from, &message);
                 self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
             }
-            if life.gateway.scan_is_due(self.clock.now()) {
+            if rescans.wants_scan(life.gateway.scan_is_due(self.clock.now()), self.io.cut_short()) {
                 let changed = self.read_sensors(inputs);
                 let (findings, wall) = (self.io.take_findings(), time_of_day());
                 self.decide(life, |gateway, now| {

@@ -8,6 +8,7 @@ mod logged_actions;
 mod logged_latches;
 mod meter;
 mod point_thread;
+mod rescans;
 mod siblings;
 mod simulated;
 mod uncommanded;

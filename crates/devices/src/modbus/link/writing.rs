@@ -465,7 +465,7 @@ impl Link {
     }
 
     fn note_dropped(&mut self) {
-        self.pair.cut_short += 1;
+        self.pair.cut_short += u64::from(self.pairing().is_some());
         let began = *self.dropping_since.get_or_insert_with(moment);
         let longest = self.device.timeout + self.timing.cycle * MOST_MISSED_CYCLES;
         self.misses_commands |= since(began) > longest;
