@@ -42,3 +42,22 @@ at a moment when the gateway's log showed 100 ms and the rack had been sent a he
 ## Four copies on three machines
 
 One machine must have two of the four, and the other two are no majority. `init --paired` lays them out all the same, with the two at home, so that both gateways' machines are left for a token, and `baton check` warns.
+
+## What the racks saw
+
+`baton bench --paired`, in test builds, on a machine with no idle core. Gaps are the median and the worst, in milliseconds. Every audit was clean, with no motor stopped and no watchdog tripped.
+
+| Lines | A sleeping thread woke up to | A writer | A machine | A network |
+|---|---|---|---|---|
+| 3 | 29 ms late | 166, 171 | 171 to 176, 207 | 131 to 137, 154 |
+| 18 | 94 ms late | 174, 204 | 114 to 210, 394 | 133, 202 |
+| 3 | 107 ms late | 130 to 259, 286 | 171 to 188, 304 | 125 to 140, 154 |
+| 3, in a burst | 102 ms late | | 185, 235 | |
+| 3, in a burst | 270 ms late | | 340, 663 | |
+| 3, congested | 476 ms late | 397 to 974, 1,054 | 823 to 855, 1,098 | |
+
+Patience follows the last minute's lateness, so a starved machine lengthens the gaps for a minute after. These say that the mechanism works, and not how fast it is. All were before the rescan of [a torn command](a-pairs-devices.md).
+One more run is left out: another plant used up the machine's memory, and everything stood for 3 s.
+
+Two drills failed once each on that machine. In `pair-networks` the holder answered 87 ms late and was replaced, with a gap of 191 ms. In a random one, a pair that had to start approximately got only `hold`s for 2 s;
+that was before the ordered log, and the same seed has passed since. Neither cause was proved.

@@ -60,3 +60,17 @@ fn a_line_is_driven_over_modbus_and_scraped_through_a_takeover_and_its_audit_is_
         assert!(report.pointer(count).and_then(Value::as_u64) > Some(0), "{count}");
     }
 }
+
+#[test]
+fn a_killed_writer_is_measured_at_its_rack_until_the_line_is_redundant_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (is_clean, report) = baton(
+        "bench --paired --case writer-kill --rounds 1 --points 12000 --json --base-address 127.44.0.0",
+        dir.path(),
+    );
+    assert!(is_clean, "{report:#}");
+    assert_eq!(report["audit"]["verdicts"]["Writers"]["status"], "held");
+    let case = &report["cases"][0];
+    assert_eq!([&case["gap_ms"]["count"], &case["back_to_redundant_ms"]["count"]], [1, 1]);
+    assert_eq!([&case["motor_stops"], &case["watchdog_trips"]], [0, 0]);
+}
