@@ -80,6 +80,14 @@ pub enum GatewayEffect {
     LimitRetreats(LocalTime),
 }
 
+/// A copy asks after an action. With the holder's epoch, that is an order to run it.
+#[derive(Clone, Debug)]
+struct Question {
+    action: Action,
+    epoch: Option<Epoch>,
+    said: Testimony,
+}
+
 /// A gateway, apart from its sockets, clock, disk and devices.
 pub struct Gateway {
     line: Arc<Line>,
@@ -286,9 +294,9 @@ impl Gateway {
                 self.handle_command(now, copy, command)
             }
             (NodeId::Copy(copy), Message::Pursue(action, epoch, theirs)) => {
-                let ours = action.stamp;
-                self.handle_action(now.local, copy, action, epoch);
-                self.hear_the_time(now.local, Testimony { copy, theirs, ours, is_answer: false });
+                let said = Testimony { copy, theirs, ours: action.stamp, is_answer: false };
+                self.handle_action(now.local, Question { action, epoch, said });
+                self.hear_the_time(now.local, said);
             }
             (NodeId::Copy(copy), Message::Refill(it)) => self.handle_refill(now.local, copy, it),
             (NodeId::Copy(copy), Message::Time { asked: ours, at: theirs }) => {
@@ -488,21 +496,16 @@ impl Gateway {
         self.gate.report(now).quote.fence
     }
 
-    fn handle_action(
-        &mut self,
-        now: LocalTime,
-        from: CopyId,
-        action: Action,
-        epoch: Option<Epoch>,
-    ) {
+    fn handle_action(&mut self, now: LocalTime, question: Question) {
+        let Question { ref action, epoch, said: Testimony { copy: from, .. } } = question;
         if !self.line.behind(self.me).actuators.contains(&action.actuator.0) {
             return;
         }
         if self.pair.is_none() {
-            self.take_action(now, from, action, epoch);
-        } else if let Some(outcome) = self.outcome_between_commands(now, from, &action, epoch) {
+            self.take_action(now, from, question.action, epoch);
+        } else if let Some(outcome) = self.outcome_between_commands(now, &question) {
             self.log_verdicts();
-            self.send(from, Message::Outcome(action.id, outcome));
+            self.send(from, Message::Outcome(question.action.id, outcome));
         }
     }
 

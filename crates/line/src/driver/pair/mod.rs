@@ -282,9 +282,9 @@ impl Pair {
         let Partner { id, watch, scan, awaits_heartbeat, .. } = &mut self.partners[place];
         let (certificate, heard) = (cx.elector.permit(now, *id)?, cx.heard(*id)?);
         if self.writer.is_none() || is_writer && self.stage == Stage::Writing {
-            let is_wanted = self.writer.is_none() || watch.is_idle(now, cx.timing);
-            let is_due = (self.writer.is_none() || self.spare != Spare::Unable)
-                && watch.is_due(now, is_wanted, is_lossy);
+            let has_spare = self.spare != Spare::Unable;
+            let is_wanted = self.writer.is_none() || has_spare && watch.is_idle(now, cx.timing);
+            let is_due = watch.is_due(now, is_wanted, is_lossy);
             return is_due.then(|| Message::Check(cx.stamp())).inspect(|_| watch.ask(now));
         }
         // A holder that has fallen silent at the writer, so that another copy may try, does so at the spare too.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_lease::Report;
 use baton_model::{LocalTime, Stamp, Timing};
-use baton_wire::{HEARTBEAT, Health, MOST_PATIENCE, PeerLink};
+use baton_wire::{HEARTBEAT, Health, LEAST_TIMEOUT, MOST_PATIENCE, PeerLink};
 
 use crate::clock_bound::ClockBound;
 
@@ -17,7 +17,7 @@ const fn ms(millis: u64) -> Duration {
 /// A command has two of its link's timeouts to arrive, but at least and at most so long. All of it is added
 /// to the gap if the writer then dies.
 const ALLOWANCE: (Duration, Duration) = (ms(20), ms(500));
-/// A question is repeated no sooner than the first, and on a network that loses no later than the second.
+/// A question is repeated no sooner than the first, or on a network that loses, no later than the second.
 const REPEATS: (Duration, Duration) = (ms(10), ms(50));
 /// A link that has been late for so long is asked again only when it speaks.
 const GIVEN_UP_AFTER: Duration = MOST_PATIENCE.saturating_mul(3);
@@ -117,8 +117,9 @@ impl Watch {
 
     pub fn repeats_at(&self, is_lossy: bool) -> LocalTime {
         let is_lossy = is_lossy || self.link.is_lossy(self.asked_at);
-        let most = if is_lossy { REPEATS.1 } else { MOST_PATIENCE };
-        self.asked_at + self.timeout().clamp(REPEATS.0, most)
+        let (least, most) =
+            if is_lossy { (LEAST_TIMEOUT, REPEATS.1) } else { (REPEATS.0, MOST_PATIENCE) };
+        self.asked_at + self.timeout().clamp(least, most)
     }
 
     /// While an answer is owed: when to repeat the question, or to judge the link again.

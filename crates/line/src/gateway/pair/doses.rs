@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{
-    Action, ActionId, CopyId, Cut, Epoch, LocalTime, Move, Now, Outcome, PatientTime, Stamp, Timing,
+    ActionId, CopyId, Cut, LocalTime, Move, Now, Outcome, PatientTime, Stamp, Timing,
 };
 
-use crate::gateway::{Gateway, GatewayEffect};
+use crate::gateway::{Gateway, GatewayEffect, Question};
 use crate::turns::closing_time;
 use crate::{Permit, Spare};
 
@@ -23,8 +23,8 @@ pub(super) struct Doses {
     writing_since: Option<Stamp>,
     /// Until then the partner may still close a dose of its own.
     barred_until: PatientTime,
-    /// The questions that wait for the next command, with the holder's epoch if they are orders.
-    asked: BTreeMap<(ActionId, CopyId), (Action, Option<Epoch>)>,
+    /// The questions that wait for the next command.
+    asked: BTreeMap<(ActionId, CopyId), Question>,
     /// The positions that we have opened, and have yet to order back.
     open: BTreeSet<usize>,
     /// Those that we have, and where to, until their devices have shown it.
@@ -73,9 +73,7 @@ impl Gateway {
     pub(in crate::gateway) fn outcome_between_commands(
         &mut self,
         now: LocalTime,
-        from: CopyId,
-        action: &Action,
-        epoch: Option<Epoch>,
+        question @ Question { action, said, .. }: &Question,
     ) -> Option<Outcome> {
         let is_ours = action.stamp.boot() == self.gate.report(now).quote.stamp.boot();
         let doses = &mut self.pair.as_mut()?.doses;
@@ -88,7 +86,7 @@ impl Gateway {
             None => return Some(self.verdicts.decide(now, action, Outcome::Expired)),
         }
         if doses.writing_since.is_some() && doses.gives_up_at.is_some() {
-            doses.asked.insert((action.id.clone(), from), (action.clone(), epoch));
+            doses.asked.insert((action.id.clone(), said.copy), question.clone());
         }
         None
     }
@@ -104,9 +102,12 @@ impl Gateway {
         // By then a partner that has only restarted has told from its log how its dose ended.
         let may_disown =
             doses.writing_since.and_then(|since| stamp.since(since)) >= Some(closing_time(&timing));
-        for ((_, from), (action, epoch)) in std::mem::take(&mut doses.asked) {
-            if if action.stamp.boot() == stamp.boot() { may_begin } else { may_disown } {
-                self.take_action(now.local, from, action, epoch);
+        for Question { action, epoch, said } in std::mem::take(&mut doses.asked).into_values() {
+            let is_ours = action.stamp.boot() == stamp.boot();
+            if is_ours && may_begin || !is_ours && may_disown {
+                self.take_action(now.local, said.copy, action, epoch);
+                // A dose's first word on our clock is the request that starts it.
+                self.hear_the_time(now.local, said);
             }
         }
         if let Some(doses) = self.pair.as_mut().map(|pair| &mut pair.doses) {

@@ -40,6 +40,8 @@ pub(super) struct Pair {
     first_epoch: Option<Epoch>,
     /// The holder's stamp on its newest heartbeat.
     heartbeat: Option<Stamp>,
+    /// When we last took a command or a heartbeat.
+    driven_at: Option<LocalTime>,
     /// The last command that we obeyed, when its permit ends, and what it said of the partner.
     obeyed: Option<Obeyed>,
     permit_ends: LocalTime,
@@ -66,6 +68,7 @@ impl Pair {
             shown_turn: Turn::default(),
             first_epoch: None,
             heartbeat: None,
+            driven_at: None,
             obeyed: None,
             permit_ends: now,
             spare: Spare::Unable,
@@ -127,12 +130,20 @@ impl Gateway {
     /// Whether it has been asked to [leave](Self::leave), and stopping now would cost nothing that waiting could save.
     pub fn may_stop(&self, now: Now) -> bool {
         let Some(pair @ Pair { leaving_since: Some(since), .. }) = &self.pair else { return false };
-        let is_driven = self.gate.report(now.local).idle.is_some();
+        let (line, waited) = (&self.line, now.local - *since);
+        if self.gate.report(now.local).idle.is_none() {
+            // A new holder may be about to ask for our promise or our state.
+            return pair.driven_at.is_none_or(|at| now.local - at >= line.timing.lease);
+        }
         let can_be_replaced = pair.is_writer() && pair.spare != Spare::Unable;
         // The holder and the copies need our word that we have stood down, and how our doses ended.
-        let has_just_written = now.local - pair.permit_ends < self.line.timing.renew;
-        !(is_driven && (can_be_replaced || !pair.is_writer() && has_just_written))
-            || now.local - *since >= LONGEST_LEAVE
+        let has_just_written =
+            !pair.is_writer() && now.local - pair.permit_ends < line.timing.renew;
+        // A holder on our machine may be stopping too, and its successor would have to wait out our lease.
+        let is_beside_holder = line.host_of(self.fence(now.local).owner()) == line.host_of(self.me);
+        let is_needed =
+            can_be_replaced || has_just_written || is_beside_holder && waited < line.timing.lease;
+        !is_needed || waited >= LONGEST_LEAVE
     }
 
     pub(super) fn pair_report(&self) -> Option<PairReport> {
@@ -191,7 +202,7 @@ impl Gateway {
         if turn < pair.turn || turn == pair.turn && is_overtaken {
             return;
         }
-        (pair.turn, pair.heartbeat) = (turn, Some(sent));
+        (pair.turn, pair.heartbeat, pair.driven_at) = (turn, Some(sent), Some(now.local));
         pair.receipt = heartbeat.wants_receipt.then_some((from, sent)).or(pair.receipt);
         if pair.is_writer() {
             self.stand_down(now.local, turn);
@@ -252,6 +263,7 @@ impl Gateway {
         pair.permit_ends = ends.min(window.expect("a command opens a window"));
         pair.turn = Turn { epoch: state.epoch, number: permit.turn };
         (pair.obeyed, pair.spare) = (Some(Obeyed { state, at, is_alone }), permit.spare);
+        pair.driven_at = Some(now.local);
         if !pair.is_writer() {
             pair.doses.begin_turn(now, at, &self.line.timing);
         }

@@ -59,6 +59,18 @@ fn a_dose_runs_its_time_through_the_loss_of_the_holder() {
 }
 
 #[test]
+fn a_pairs_dose_is_done_though_the_copies_miss_its_first_question_of_the_time() {
+    let mut story = one_pair(0);
+    story.world.dose_for(copy(A), gateway(G1), 1, ms(120));
+    let writer = story.until(Path::ActionRun);
+    let lost = story.cut(&[writer], &story.copies());
+    story.wait(20);
+    story.heal(lost);
+    assert_eq!(story.paired_verdict(A, 1, 120), Outcome::Done);
+    story.end();
+}
+
+#[test]
 fn a_switch_cuts_a_dose_and_its_writer_does_not_go_on_with_it_when_it_returns() {
     for blow in [Blow::WriterFrozen, Blow::WriterCutOff, Blow::WriterMute] {
         let mut story = one_pair(0);

@@ -131,11 +131,15 @@ impl Story {
             Blow::SparesMachineDies => self.inject_at(&spares, Fault::PowerCut),
             Blow::HoldersMachineDies => self.inject(Fault::PowerCut(A)),
             Blow::HoldersMachineFreezes => self.inject(freeze(A)),
-            Blow::WritersMachineIsDrained => self.inject_at(&writers, |node| match node {
-                NodeId::Copy(copy) => Fault::Terminate(copy),
-                NodeId::Gateway(gateway) => Fault::Relieve(gateway),
-            }),
+            Blow::WritersMachineIsDrained => self.drain(&writers),
         }
+    }
+
+    fn drain(&mut self, machine: &[NodeId]) -> Vec<FaultId> {
+        self.inject_at(machine, |node| match node {
+            NodeId::Copy(copy) => Fault::Terminate(copy),
+            NodeId::Gateway(gateway) => Fault::Relieve(gateway),
+        })
     }
 
     /// No valve has bumped, no motor has stopped, no watchdog has tripped, and control has lost nothing.

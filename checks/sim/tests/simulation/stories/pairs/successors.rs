@@ -96,6 +96,37 @@ fn a_survivor_switches_between_partners_that_its_token_names() {
 }
 
 #[test]
+fn draining_a_machine_that_has_the_holder_and_gateways_costs_no_time() {
+    over_seeds(12, |seed| {
+        let (mut story, holder) = (line(seed), [B, C][seed as usize % 2]);
+        story.world.hand_over(copy(A), Some(copy(holder)));
+        story.wait(2_000);
+        story.drain(&story.machine_of(holder));
+        story.wait(4_000);
+        assert!(story.gap_at_devices() <= ms(120), "{seed}: {:?}", story.gap_at_devices());
+        story.end_undisturbed(seed);
+    });
+}
+
+#[test]
+fn a_blackout_of_the_copies_loses_no_state_of_a_pair_unless_its_last_writer_restarts_too() {
+    for restarts in [false, true] {
+        let mut story = line(0);
+        story.world.ask_to_yield(copy(A), gateway(story.writer(G1)));
+        story.wait(1_000);
+        let dead = story.kill(&[A, B, C]);
+        if restarts {
+            story.respawn(story.writer(G1));
+        }
+        story.wait(30_000);
+        story.heal(dead);
+        story.wait(4_000);
+        assert_eq!(story.approximate_starts(), usize::from(restarts));
+        story.end();
+    }
+}
+
+#[test]
 fn a_home_that_relapses_waits_twice_as_long_each_time() {
     let mut story = line(0);
     for wait in [5_000, 10_000, 20_000] {
