@@ -39,13 +39,13 @@ The 2 s do not run from that restart ([note 3](../../docs/promises.md#where-they
 before that, and its states came after the heir's first order to hold. Now the heir remembers what the gateway said when it was ready
 (`nor_if_a_survivor_has_and_they_come_only_after_the_gateway_has_obeyed_a_hold`). The model `bequest` checks that rule and five others.
 
-**Still open** as `restarted-gateways-lose-a-living-state`: 7 of 720 congested runs are approximate, where 4 in 10 were. If nothing of the last holder's gets through as the gateways come back, the others hear just what they would
-if it had died. Then the state is gone and output is owed, so they cannot wait (`the_states_are_kept_though_nobody_hears_the_last_holder_just_then` runs both, and is expected to fail).
+**[A limit](../../docs/limits.md#two-faults-at-once) is left,** `restarted-gateways-lose-a-living-state`: 7 of 720 congested runs are approximate, where 4 in 10 were. If nothing of the last holder's gets through as the gateways come back, the others hear just what they would
+if it had died. Then the state is gone and output is owed, so they cannot wait (`the_start_is_approximate_if_nobody_hears_the_last_holder_just_then` runs both).
 
 **A last holder that never heard the restarted gateways** sent nothing, since a bequest names a life. A link that was cut either way before the restart was enough, because no session begins.
 Now a claimant that gets a promise from the same process that last asked it for a lease, with no sign of a bequest, asks it for the states and names the lives itself. It then waits as for any bequest.
 The rules for using one are unchanged, and the model already lets a holder send at any time. That costs one message in protocol 9
-(`so_are_they_if_it_never_hears_the_restarted_gateways` and the three after it). Of 100 runs with that holder cut off both ways, so many were approximate:
+(`the_states_are_kept_if_it_never_hears_the_restarted_gateways` and the three after it). Of 100 runs with that holder cut off both ways, so many were approximate:
 
 | Network | Before | Asked, but not waited for | Now | Output after the restart: mean before, and now | Worst |
 |---|--:|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
 # A spell of loss after a lease is waited out makes output late
 
-**Still open, for a spell that takes all that the wait leaves.**
+**What is left is [a limit](../../docs/limits.md#two-faults-at-once):** a spell that takes all that the wait leaves. With [a home](../decisions/gateways-in-pairs.md), no one machine's loss brings that wait.
 
 **Showed.** A holder is lost together with a gateway, so that its lease must be waited out. About 1 in 2,000 such takeovers passed 2 s [on the saturated network](a-state-is-handed-over-one-piece-at-a-time.md),
 and 1 in 1,000 on the congested one if the two [only went deaf](a-deaf-holder-with-a-gateway-is-replaced-late.md). A [restarting standby's silence](a-restarting-standby-is-late-under-congestion.md) is the same wait, for a lease that it may have signed.
@@ -17,9 +17,9 @@ No other node can tell them apart, so in neither may another copy drive before t
 One cannot be sent ahead, to be obeyed later: only that gateway's clock could time it, and [a gateway's clock may be fast](a-fast-gateway-lets-two-copies-drive.md). Stopping is no way out, since output has stopped already.
 A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy holder's lease.
 
-**Test.** Three are expected to fail. `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late` has a spell of 350 ms on the saturated network, which still makes about one run in 60 late.
-`nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional` has the congested network's own spells after a restarting standby's silence, and one that is placed there. Neither allows a late run.
-`nor_does_a_spell_that_takes_all_that_the_wait_leaves` is the case that no design closes, and
+**Test.** Three show the limit. `a_spell_of_loss_just_after_a_lease_is_waited_out_can_make_output_late` has a spell of 350 ms on the saturated network, which still makes about one run in 60 late.
+`a_spell_after_a_restarting_standbys_silence_can_make_output_late` has the congested network's own spells after a restarting standby's silence, and one that is placed there.
+`a_spell_that_takes_all_that_the_wait_leaves_puts_output_off_until_it_ends` is the case that no design closes, and
 `a_holder_that_is_only_cut_off_with_a_gateway_drives_it_for_as_long_as_a_dead_one_is_waited_for` shows its two runs.
 
 The first of these has a flaw, which `STORY_DRAWS=6` shows. It kills the copy whose command was obeyed last. With seed 40 another had got the lease 20 ms before, so no further lease comes, and the story stops with "Leased never came".

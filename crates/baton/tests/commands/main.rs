@@ -40,6 +40,7 @@ mod opc_ua_subscriptions;
 mod operate;
 mod output;
 mod own_files;
+mod pairs;
 mod programs;
 mod racks;
 mod reactor;

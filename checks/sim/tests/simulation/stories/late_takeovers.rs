@@ -60,8 +60,9 @@ fn a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gatew
 
 /// This is the spell that the stories above meet now and then. It makes about one run in 60 late, so if 120
 /// seeds happen to have none, more are tried.
+// Limit: loss-after-a-waited-lease
 #[test]
-fn a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late() {
+fn a_spell_of_loss_just_after_a_lease_is_waited_out_can_make_output_late() {
     let wait_with = |seed| {
         let mut story =
             line(Conditions::SATURATED, Setup { gateways: 4, ..Setup::default() }, seed);
@@ -74,17 +75,15 @@ fn a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late() 
         story.wait(1_000);
         story.longest_wait_at(G1)
     };
-    baton_known::still_fails("loss-after-a-waited-lease", "late: ", || {
-        for first in (0..2_400).step_by(120) {
-            let late = late_of(120, |seed| wait_with(first + seed));
-            assert!(late.is_empty(), "late: {late:?}, counting seeds from {first}");
-        }
-    });
+    let mut batches = (0..2_400).step_by(120).map(|first| late_of(120, |it| wait_with(first + it)));
+    let late = batches.find(|late| !late.is_empty()).expect("the limit is gone");
+    assert!(late.iter().all(|&(gap, _)| gap < G4_LIMIT + ms(1_000)), "it stayed dark: {late:?}");
 }
 
 /// The spell begins before any command may be sent, and lasts until the 2 s are over, wherever the last one fell.
+// Limit: loss-after-a-waited-lease
 #[test]
-fn nor_does_a_spell_that_takes_all_that_the_wait_leaves() {
+fn a_spell_that_takes_all_that_the_wait_leaves_puts_output_off_until_it_ends() {
     let mut story = line(Conditions::SATURATED, Setup { gateways: 4, ..Setup::default() }, 0);
     story.inject_at(&[story.owner(), G4], Fault::PowerCut);
     story.forget();
@@ -93,9 +92,8 @@ fn nor_does_a_spell_that_takes_all_that_the_wait_leaves() {
     story.wait(1_300);
     story.heal(spell);
     story.wait(1_000);
-    baton_known::still_fails("loss-after-a-waited-lease", "it is late", || {
-        assert!(story.longest_wait_at(G1) < G4_LIMIT, "it is late");
-    });
+    let wait = story.longest_wait_at(G1);
+    assert!((G4_LIMIT..ms(3_200)).contains(&wait), "{wait:?}");
 }
 
 /// Why no design can drive before that spell. The rest of the line hears the same from a holder and a
@@ -254,8 +252,9 @@ fn a_long_spell_of_loss_as_a_standby_restarts_does_not_make_a_takeover_late() {
 
 /// The standby's silence leaves a fifth of the 2 s, which a long spell of loss uses up once in 400 runs.
 /// One more run is given such a spell, so that no draws can hide it.
+// Limit: loss-after-a-waited-lease
 #[test]
-fn nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional() {
+fn a_spell_after_a_restarting_standbys_silence_can_make_output_late() {
     let late = late_of(120, |seed| holder_dies_beside_a_restart(Restart::Provisional, &[G4], seed));
     assert!(late.len() <= 2, "{late:?} are more than spells of loss explain");
 
@@ -266,10 +265,9 @@ fn nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional() {
     story.wait(550);
     story.heal(spell);
     story.wait(1_000);
-    baton_known::still_fails("loss-after-a-waited-lease", "are late", || {
-        assert!(late.is_empty(), "{late:?} are late");
-        assert!(story.longest_wait_at(G1) < G4_LIMIT, "commands are late after the spell");
-    });
+    let wait = story.longest_wait_at(G1);
+    assert!(!late.is_empty() || wait >= G4_LIMIT, "the limit is gone");
+    assert!(wait < G4_LIMIT + ms(1_000), "it stayed dark: {wait:?}");
 }
 
 /// After a blackout only A votes, C has an empty disk, and the gateways wait for a majority. Then B starts.

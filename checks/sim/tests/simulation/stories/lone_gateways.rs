@@ -135,20 +135,18 @@ fn nor_if_a_survivor_has_and_they_come_only_after_the_gateway_has_obeyed_a_hold(
 }
 
 /// No other node can tell this from its death, after which output is owed and the state is gone.
+// Limit: restarted-gateways-lose-a-living-state
 #[test]
-fn the_states_are_kept_though_nobody_hears_the_last_holder_just_then() {
+fn the_start_is_approximate_if_nobody_hears_the_last_holder_just_then() {
     let (story, took) = after_a_restart_and(|story| _ = story.cut(&[A], &[B, C, G1, G2]));
     let (dead, if_dead) = after_a_restart_and(|story| _ = story.kill(&[A]));
     assert!(dead.is_approximate(G1) && took.abs_diff(if_dead) <= ms(5));
-    let is_approximate = story.is_approximate(G1);
+    assert!(story.is_approximate(G1));
     story.end();
-    baton_known::still_fails("restarted-gateways-lose-a-living-state", "it is approximate", || {
-        assert!(!is_approximate, "it is approximate");
-    });
 }
 
 #[test]
-fn so_are_they_if_it_never_hears_the_restarted_gateways() {
+fn the_states_are_kept_if_it_never_hears_the_restarted_gateways() {
     let (story, _) = after_a_restart_and(|story| _ = story.cut(&[G1, G2], &[A]));
     assert!(!story.is_approximate(G1) && !story.is_approximate(G2), "it is approximate");
     story.end();

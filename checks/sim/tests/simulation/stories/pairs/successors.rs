@@ -127,6 +127,21 @@ fn a_blackout_of_the_copies_loses_no_state_of_a_pair_unless_its_last_writer_rest
 }
 
 #[test]
+fn a_holder_keeps_the_state_of_a_pair_whose_gateways_restart_together() {
+    over_seeds(24, |seed| {
+        let mut story = Story::steady(paired(), seed);
+        story.wait(2_000);
+        let both = vec![story.writer(G1), story.spare(G1)];
+        let all = story.nodes().into_iter().filter(|it| matches!(it, NodeId::Gateway(_)));
+        let dead = story.kill(&if seed % 2 == 0 { both } else { all.collect() });
+        story.heal(dead);
+        story.wait(5_000);
+        assert_eq!(story.approximate_starts(), 0, "{seed}");
+        story.end();
+    });
+}
+
+#[test]
 fn a_home_that_relapses_waits_twice_as_long_each_time() {
     let mut story = line(0);
     for wait in [5_000, 10_000, 20_000] {
