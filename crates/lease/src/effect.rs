@@ -36,8 +36,6 @@ pub enum Event {
         number: u32,
         /// Whether the token allows reseeding.
         reseed: bool,
-        /// That of the newest write that this or any earlier survivor held when it asked.
-        counter: u64,
     },
     /// A gateway has refused our token.
     TokenRefused(TokenError),

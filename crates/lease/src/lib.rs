@@ -43,4 +43,4 @@ pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;
 pub use message::{Complaint, Message, Report, Start};
 pub use pair::{Obeyed, PairReport, StateId, Turn};
-pub use token::{NewestWrite, Petition, Tally, Terms, Token, TokenError};
+pub use token::{Petition, Tally, Terms, Token, TokenError};

@@ -22,43 +22,6 @@ pub struct Tally {
     pub number: u32,
     /// An epoch that is not below any of them.
     pub epoch: Epoch,
-    /// The newest write that any of their survivors held when it asked.
-    pub write: Option<NewestWrite>,
-}
-
-/// A copy's word for the counter of the newest write that it holds. The lease plane only carries it.
-///
-/// A survivor that counted on from a number which its line had never reached would outrank writes that are
-/// saved later. The arbiter cannot tell, since it has no node's key. So the copy signs, and the survivor checks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NewestWrite {
-    /// Its counter.
-    pub counter: u64,
-    /// The copy that says so.
-    pub copy: CopyId,
-    /// That copy's signature.
-    pub signature: Signature,
-}
-
-#[derive(Serialize)]
-struct Counter(u64);
-
-impl Statement for Counter {
-    const PURPOSE: &str = "baton counter 1";
-}
-
-impl NewestWrite {
-    pub(crate) fn sign(counter: u64, copy: CopyId, notary: &dyn Notary) -> Self {
-        Self { counter, copy, signature: notary.sign(&Counter(counter).text()) }
-    }
-
-    pub(crate) fn is_signed(&self, notary: &dyn Notary) -> bool {
-        notary.verify(
-            Signer::Node(self.copy.into()),
-            &Counter(self.counter).text(),
-            &self.signature,
-        )
-    }
 }
 
 /// What a copy hands the arbiter when it asks for a token.
@@ -78,8 +41,6 @@ pub struct Petition {
     pub fence: Epoch,
     /// Whether any gateway that it hears has been driven since it started. If not, the fence rests on their disks.
     pub is_any_driven: bool,
-    /// The newest write that it holds.
-    pub write: NewestWrite,
 }
 
 impl Petition {
@@ -109,7 +70,6 @@ impl Petition {
             stamps: self.stamps.clone(),
             duration,
             reseed,
-            write: tally.write.into_iter().chain([self.write]).max_by_key(|write| write.counter),
         })
     }
 
@@ -136,18 +96,16 @@ pub struct Terms {
     pub duration: Duration,
     /// Whether copies with lost disks may start from the survivor's points.
     pub reseed: bool,
-    /// The newest in this or any earlier [`Petition`]. The survivor counts on from it.
-    pub write: Option<NewestWrite>,
 }
 
 impl Statement for Terms {
-    const PURPOSE: &str = "baton token 2";
+    const PURPOSE: &str = "baton token 3";
 }
 
 impl Terms {
     /// What the arbiter is to remember once it has signed them.
     pub fn tally(&self) -> Tally {
-        Tally { number: self.number, epoch: self.epoch, write: self.write }
+        Tally { number: self.number, epoch: self.epoch }
     }
 
     /// Makes the token, given a function that signs with the arbiter's key.

@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use baton_model::LocalTime;
+use baton_wire::LEAST_TIMEOUT;
 
 use crate::entry::size_of;
 use crate::history::History;
@@ -127,6 +128,8 @@ impl Saver {
             Ok(()) => {
                 self.synced = Some(contents);
                 let most = if self.is_unawaited { self.usual_sync } else { LONGEST_USUAL_SYNC };
+                // One sync that has hung says nothing of the next.
+                let most = (self.usual_sync * 2 + LEAST_TIMEOUT).min(most);
                 self.usual_sync = (self.usual_sync * 7 + (now - begun).min(most)) / 8;
                 self.failed_at.take().map(|_| Event::DiskRecovered)
             }

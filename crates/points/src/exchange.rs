@@ -92,8 +92,6 @@ pub enum Request {
     Outcome(ActionId, Outcome),
     /// A gateway has sent this.
     Refill(GatewayId, Refill),
-    /// The arbiter says that an earlier survivor held a write with this counter.
-    CountOnFrom(u64),
     /// A token has made this copy the survivor.
     Survive {
         /// Its place among the line's tokens. One that reseeds opens the generation of that number.

@@ -167,10 +167,8 @@ impl World {
 
     /// The terms that the arbiter would sign for a copy now, if the copy answers.
     pub fn petition(&mut self, copy: CopyId, duration: Duration, reseed: bool) -> Option<Terms> {
-        let replica = self.hosts[copy.index()].replica(self.now);
-        let counter = replica.map_or(0, |(replica, _)| replica.newest_counter());
         let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
-        elector.petition(now, counter).terms(self.tokens, duration, reseed)
+        elector.petition(now).terms(self.tokens, duration, reseed)
     }
 
     /// Whether this token would be below an era that nobody who takes part knows of: one that a gateway's disk

@@ -193,8 +193,7 @@ fn tally(grants: &Path) -> Result<Tally> {
     let record: serde_json::Value = serde_json::from_slice(&record).unwrap_or_default();
     // If the record is damaged, no token of that number can have been higher than its generation.
     let epoch = record["terms"]["epoch"].as_u64().map_or(Epoch::of_generation(number), Epoch);
-    let write = serde_json::from_value(record["terms"]["write"].clone()).ok();
-    Ok(Tally { number, epoch, write })
+    Ok(Tally { number, epoch })
 }
 
 #[cfg(test)]
@@ -202,7 +201,6 @@ mod tests {
     use std::collections::BTreeSet;
     use std::thread;
 
-    use baton_lease::NewestWrite;
     use baton_model::{BootId, CopyId, LocalTime, Stamp};
     use tempfile::TempDir;
 
@@ -219,20 +217,7 @@ mod tests {
         let asked = Stamp::new(BootId(1), LocalTime::default());
         let stamps = heard.iter().map(|&gateway| (GatewayId(gateway), asked)).collect();
         let (line, survivor) = ("line-01".into(), CopyId(1));
-        Petition {
-            line,
-            survivor,
-            asked,
-            newest,
-            stamps,
-            fence: Epoch::NONE,
-            is_any_driven: false,
-            write: write(0),
-        }
-    }
-
-    fn write(counter: u64) -> NewestWrite {
-        NewestWrite { counter, copy: CopyId(1), signature: [counter as u8; 64].into() }
+        Petition { line, survivor, asked, newest, stamps, fence: Epoch::NONE, is_any_driven: false }
     }
 
     fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {
@@ -301,17 +286,6 @@ mod tests {
             let Terms { number, epoch, .. } = grant(&dir, in_an_era(false), &[]).unwrap().terms;
             assert!(number == 4 && epoch > last && epoch.is_token());
         }
-    }
-
-    #[test]
-    fn a_token_carries_the_newest_write_that_any_earlier_survivor_held() {
-        let dir = plant();
-        let told = [7, 3, 9, 0].map(|counter| {
-            let petition =
-                Petition { write: write(counter), ..petition(&[0, 1, 2, 3], Epoch::NONE) };
-            grant(&dir, petition, &[]).unwrap().terms.write
-        });
-        assert_eq!(told, [7, 7, 9, 9].map(|counter| Some(write(counter))));
     }
 
     #[test]

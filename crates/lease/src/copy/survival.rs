@@ -7,7 +7,7 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, Now};
 use super::Elector;
 use super::term::Term;
 use crate::message::Memory;
-use crate::{Closure, Event, Message, NewestWrite, Petition, Terms, Token, TokenError};
+use crate::{Closure, Event, Message, Petition, Terms, Token, TokenError};
 
 /// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
 #[derive(Debug)]
@@ -27,8 +27,8 @@ pub(super) struct Offer {
 }
 
 impl Elector {
-    /// What the arbiter needs in order to name this copy the survivor. `counter` is the point plane's.
-    pub fn petition(&self, now: Now, counter: u64) -> Petition {
+    /// What the arbiter needs in order to name this copy the survivor.
+    pub fn petition(&self, now: Now) -> Petition {
         let reports = self.detector.audible(now.local).map(|heard| heard.report);
         Petition {
             line: self.out.line_name.clone(),
@@ -38,7 +38,6 @@ impl Elector {
             stamps: reports.clone().map(|it| (it.quote.gateway, it.quote.stamp)).collect(),
             fence: self.detector.newest_fence(),
             is_any_driven: reports.clone().any(|report| report.has_obeyed()),
-            write: NewestWrite::sign(counter, self.me, &*self.out.notary),
         }
     }
 
@@ -154,10 +153,8 @@ impl Elector {
         }
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
             self.token_used = Some(token.epoch);
-            let Terms { epoch, number, reseed, write, .. } = *token;
-            let write = write.filter(|write| write.is_signed(&*self.out.notary));
-            let counter = write.map_or(0, |write| write.counter);
-            self.out.tell(Event::Surviving { epoch, number, reseed, counter });
+            let Terms { epoch, number, reseed, .. } = *token;
+            self.out.tell(Event::Surviving { epoch, number, reseed });
         }
     }
 

@@ -710,8 +710,7 @@ impl Driver {
                 self.giving.elected = (epoch, self.elector.newest_rival());
                 self.refresh(epoch);
             }
-            Event::Surviving { epoch, number, reseed, counter } => {
-                self.request(Request::CountOnFrom(counter));
+            Event::Surviving { epoch, number, reseed } => {
                 self.request(Request::Survive { number, reseed });
                 self.refresh(epoch);
             }

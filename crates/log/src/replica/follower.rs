@@ -333,7 +333,7 @@ impl Following {
         node.learn(news);
         self.is_lazy = is_lazy && node.history.tip() == node.history.committed();
         self.has_the_bulk |= node.history.contains(news.committed);
-        if !node.is_in(view) {
+        if !node.is_in(view) || !self.early.is_empty() {
             self.tell.insert(view.leader());
         }
     }

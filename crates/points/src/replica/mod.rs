@@ -282,11 +282,6 @@ impl Replica {
         self.freshness.is_level_since(time)
     }
 
-    /// How many entries its log has.
-    pub fn newest_counter(&self) -> u64 {
-        self.cx.log.status().tip.index
-    }
-
     /// Whether a majority that has caught up hears us, so that a survey can end.
     pub fn is_in_touch(&self, now: Now) -> bool {
         self.freshness.is_in_touch(&self.cx, now.local)

@@ -151,7 +151,6 @@ impl Replica {
                 survivor.stop(cx);
                 self.reseed.stop(cx);
             }
-            Request::CountOnFrom(_) => {}
         }
     }
 

@@ -369,23 +369,6 @@ fn a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_i
     line(3, Restart::Strict).end_with_two_survivors(Story::restart_b_beside_empty_gateways);
 }
 
-/// The request was altered, or came from another plant's line of the same name. Its token is never used.
-#[test]
-fn a_counter_that_the_line_never_reached_lets_no_later_survivor_beat_a_saved_write() {
-    for counter in [1 << 40, (1 << 40) - 1, u64::MAX] {
-        let mut story = line(3, Restart::Strict);
-        story.part(&[A, B], &[C, G1, G2]);
-        let mut terms = story.world.petition(copy(C), ms(60_000), false).unwrap();
-        terms.write.as_mut().unwrap().counter = counter;
-        story.world.grant(terms);
-        story.survive(C, false);
-        story.write_as_survivor(C);
-        let saved = story.save(A);
-        story.reconnect();
-        story.end_with_all_on(saved);
-    }
-}
-
 /// C has asked for a token, and the arbiter has signed it. A and C could still save a write, but not drive.
 fn with_a_token_for_c() -> (Story, Token) {
     let mut story = line(3, Restart::Strict);

@@ -68,7 +68,10 @@ fn survivor_dies_as_the_majority_elects_it() -> Story {
     story.wait(500);
     story.kill(&[G2]);
     story.heal(away);
+    // Otherwise all three stand at the same scan.
+    let unheard = story.cut(&[A, B], &[G1]);
     assert_eq!(story.until(Path::ElectedAfterToken), C);
+    story.heal(unheard);
     story.kill(&[C]);
     story.wait(1);
     story.forget();

@@ -66,9 +66,8 @@ impl Service {
             return Err(Refusal::Conflict(format!("{words}; give it their line.toml first")));
         }
         let timer = &mut new_timer()?;
-        let counter = self.look(|thread, _| thread.replica.newest_counter());
         Ok(TokenRequest {
-            petition: self.order(timer, move |elector, now| elector.petition(now, counter)).await?,
+            petition: self.order(timer, move |elector, now| elector.petition(now)).await?,
         })
     }
 
