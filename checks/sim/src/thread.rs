@@ -21,6 +21,7 @@ use crate::{Answer, CallId};
 const LONGEST_LEAVE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most inputs are of the largest kind")]
 pub(crate) enum Input {
     Lease(NodeId, baton_line::Message),
     Points(NodeId, baton_points::Message),

@@ -37,21 +37,6 @@ struct Asking {
     repeat: Repeat,
 }
 
-/// The copy that drives has been asking us for entries. Its output may wait for them.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct HolderFetch {
-    pub holder: CopyId,
-    first: LocalTime,
-    last: LocalTime,
-}
-
-impl HolderFetch {
-    /// Whether further large requests should wait, lest it never catch up. A takeover is over in 2 s.
-    pub fn needs_room(self, now: LocalTime) -> bool {
-        now - self.first < Duration::from_secs(2) && now - self.last < CYCLE * 5
-    }
-}
-
 impl Fetcher {
     pub fn note_piece(&mut self, timer: &Timer, from: CopyId) {
         if let Some(it) = self.asking.as_mut().filter(|it| it.source == from) {
@@ -131,13 +116,8 @@ impl Fetcher {
 
 /// Answers a [`Body::Fetch`], given the asker's last commit. With a view, ours is the log that it must take.
 pub(crate) fn serve(node: &mut Node, to: CopyId, committed: Mark, fetch: &Fetch) {
-    let now = node.now();
-    let earlier =
-        node.holder_fetch.take_if(|it| it.holder == to).filter(|it| now - it.last < STALLED_AFTER);
-    if fetch.is_holder {
-        node.holder_fetch =
-            Some(HolderFetch { holder: to, first: earlier.map_or(now, |it| it.first), last: now });
-    }
+    node.fetching_holder =
+        fetch.is_holder.then_some(to).or(node.fetching_holder.filter(|&it| it != to));
     let (history, &Fetch { tip, for_view, ref held, .. }) = (&node.history, fetch);
     let shared = [tip, committed].into_iter().find(|&mark| history.contains(mark));
     let shared = shared.filter(|it| !history.is_far_behind(it.index()));

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime, Roster};
 
-use crate::fetch::HolderFetch;
 use crate::history::History;
 use crate::message::{News, Promise, Rank};
 use crate::peers::{Life, Peers};
@@ -55,7 +54,8 @@ pub(crate) struct Node {
     pub holder: Option<CopyId>,
     /// The last word of any leader, even one that is lost.
     pub last_moment: Option<Moment>,
-    pub holder_fetch: Option<HolderFetch>,
+    /// The copy that said it drives when it last fetched from us.
+    pub fetching_holder: Option<CopyId>,
     pub large: Large,
     pub saver: Saver,
     pub peers: Peers,

@@ -26,6 +26,13 @@ const QUICK_WINDOW: usize = 32;
 /// No window has more datagrams.
 const MOST: usize = 60;
 
+/// While a queue stands, each peer has a turn only this often.
+const REST: Duration = Duration::from_millis(200);
+
+/// A cut that heals shows as one loss. A network is lossy if it has had so many, in so long.
+const LOSSES: usize = 4;
+const LOSSES_WITHIN: Duration = Duration::from_secs(10);
+
 /// All peers together get so many turns in a round trip.
 const TURNS: u32 = 4;
 
@@ -37,6 +44,10 @@ pub(crate) struct Pace {
     round_trips: VecDeque<Duration>,
     /// Until then every window is one datagram.
     yields_until: LocalTime,
+    /// When the last answer came.
+    heard_at: LocalTime,
+    /// When the last few separate losses showed, newest first.
+    losses: VecDeque<LocalTime>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -49,16 +60,35 @@ struct Lane {
 
 impl Pace {
     pub fn new(me: CopyId, roster: Roster) -> Self {
-        let (round_trips, yields_until) = Default::default();
-        Self { me, lanes: vec![Lane::default(); roster.copies.into()], round_trips, yields_until }
+        let (round_trips, yields_until, heard_at, losses) = Default::default();
+        Self {
+            me,
+            lanes: vec![Lane::default(); roster.copies.into()],
+            round_trips,
+            yields_until,
+            heard_at,
+            losses,
+        }
     }
 
     pub fn note_answer(&mut self, now: LocalTime, from: CopyId, round_trip: Duration) {
+        self.heard_at = now;
         self.round_trips.truncate(SAMPLES - 1);
         self.round_trips.push_front(round_trip);
         for lane in [from, self.me] {
             self.lanes[lane.index()].pacer.note_round_trip(now, from.into(), round_trip);
         }
+    }
+
+    pub fn note_loss(&mut self, now: LocalTime) {
+        if self.losses.front().is_none_or(|&last| now - last >= CYCLE * 5) {
+            self.losses.truncate(LOSSES - 1);
+            self.losses.push_front(now);
+        }
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.losses.get(LOSSES - 1).is_some_and(|&first| self.heard_at - first < LOSSES_WITHIN)
     }
 
     pub fn make_room(&mut self, until: LocalTime) {
@@ -75,6 +105,12 @@ impl Pace {
         self.round_trips.iter().filter(|&&it| it > QUICK * 2).count() > SAMPLES / 2
     }
 
+    /// Whether a queue stands, or the leases have met one.
+    pub fn has_queue(&self) -> bool {
+        self.heard_at < self.yields_until && self.is_slow()
+            || self.lanes[self.me.index()].pacer.has_queue(self.heard_at)
+    }
+
     /// What the network itself takes.
     pub fn round_trip(&self) -> Duration {
         self.round_trips.iter().min().copied().filter(|&it| it > QUICK).unwrap_or_default()
@@ -84,6 +120,9 @@ impl Pace {
     /// more than fill a datagram would save nothing.
     pub fn has_turn(&self, timer: &Timer, to: CopyId, waiting: usize) -> bool {
         let spacing = (self.round_trip() * (self.lanes.len() as u32 - 1) / TURNS).min(CYCLE);
+        if self.has_queue() {
+            return timer.has_come(self.lanes[to.index()].turn + REST);
+        }
         waiting >= ROOM || timer.has_come(self.lanes[to.index()].turn + spacing)
     }
 

@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_model::{BootId, Copies, CopyId, LocalTime, Roster, Stamp};
-use baton_wire::{HEARTBEAT, Health, LinkTable, PeerLink};
+use baton_wire::{HEARTBEAT, Health, LinkTable, MOST_PATIENCE};
 
 use crate::entry::size_of;
 use crate::message::{Body, Message, News, ROOM, Route, Topic};
-use crate::node::CYCLE;
+use crate::node::{CYCLE, TERM_OF_GRACE};
 use crate::pace::Pace;
 use crate::timer::{Repeat, Timer};
 use crate::{Effect, Subject};
@@ -129,14 +129,14 @@ impl Peers {
             .zip(unanswered_since)
             .map(|(last, first)| (last - first).min(HEARTBEAT));
         let usual = link.prompt_timeout();
+        let most = (self.pace.round_trip() * 2).clamp(LONGEST_TIMEOUT, TERM_OF_GRACE);
         let least = if self.only_delays() { (usual * 2).max(CYCLE) } else { usual };
-        least.max(silence.unwrap_or_default()).min(LONGEST_TIMEOUT)
+        least.max(silence.unwrap_or_default()).min(most)
     }
 
     /// Whether the network is slow and loses nothing, so that a late answer is almost surely in a queue.
-    fn only_delays(&self) -> bool {
-        let is_lossy = |link: &PeerLink| link.heard_at().is_some_and(|at| link.is_lossy(at));
-        self.pace.is_slow() && !self.links.links().any(|(_, link)| is_lossy(link))
+    pub fn only_delays(&self) -> bool {
+        self.pace.has_queue() || self.pace.is_slow() && !self.pace.is_lossy()
     }
 
     pub fn least_timeout(&self) -> Duration {
@@ -146,7 +146,7 @@ impl Peers {
     /// An election's messages are small and everything waits for them, so they are repeated sooner, but not into a queue.
     pub fn election_timeout(&self) -> Duration {
         let most = if self.only_delays() {
-            LONGEST_TIMEOUT
+            TERM_OF_GRACE
         } else {
             ELECTION_TIMEOUT.max(self.pace.round_trip())
         };
@@ -160,6 +160,7 @@ impl Peers {
 
     pub fn is_suspect(&self, now: LocalTime, copy: CopyId) -> bool {
         self.links.health(now, copy) >= Health::Suspect
+            && (!self.only_delays() || self.links.lateness(copy) >= MOST_PATIENCE / 2)
     }
 
     /// Whether its link is suspect, and it has not been heard by a detour either.
@@ -255,6 +256,9 @@ impl Peers {
             Some(age) => {
                 link.note_answer(now, now - age);
                 self.pace.note_answer(now, from, age);
+                if link.lost_at() == Some(now) {
+                    self.pace.note_loss(now);
+                }
                 let known = &mut self.peers[from.index()].answered_by;
                 *known = known.filter(|it| it.1 > now - age).or(Some((hop.boot, now - age)));
             }
@@ -397,7 +401,12 @@ impl Peers {
         };
         let is_unusually_late =
             link.late_since().is_some_and(|it| now - it >= link.patience(now) / 3);
-        if !(is_cut || letter.is_probe && is_unusually_late) {
+        // Behind a queue every link is late, and a detour passes that queue twice.
+        let may_be_queued = self.pace.has_queue()
+            || self.only_delays()
+                && link.late_since().is_none_or(|it| now - it < MOST_PATIENCE / 2);
+        if may_be_queued && !letter.goes_round || !(is_cut || letter.is_probe && is_unusually_late)
+        {
             return Copies::default();
         }
         let usable = self.others().filter(|&it| it != letter.to && !self.is_suspect(now, it));

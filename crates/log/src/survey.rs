@@ -9,7 +9,7 @@ use baton_model::{Copies, CopyId, LocalTime};
 use crate::Effect;
 use crate::message::{Body, News, Question};
 use crate::node::Node;
-use crate::timer::Repeat;
+use crate::timer::{Repeat, Sending};
 
 /// Older surveys give way to newer ones, which answer them too.
 const MOST_OPEN: usize = 8;
@@ -37,7 +37,7 @@ impl Surveys {
         self.begun += 1;
         let answers = vec![None; node.roster().copies.into()];
         self.open.push_back(Survey { number: self.begun, begun: node.now(), answers });
-        self.repeat = Repeat::default();
+        if self.open.len() == 1 { self.repeat = Repeat::default() } else { self.repeat.hasten() }
     }
 
     pub fn take_answer(&mut self, node: &Node, from: CopyId, question: Question, news: News) {
@@ -78,9 +78,14 @@ impl Surveys {
         let Some(newest) = self.open.back() else { return };
         let silent = node.peers.others().filter(|copy| newest.answers[copy.index()].is_none());
         let timeout = silent.clone().map(|copy| node.peers.timeout(copy)).min();
-        if timeout.and_then(|it| self.repeat.poll(&node.timer, it)).is_some() {
+        if let Some(sending) = timeout.and_then(|it| self.repeat.poll(&node.timer, it)) {
             let question = Question(node.me.boot, newest.number);
-            silent.for_each(|copy| node.peers.ask(copy, Body::Ask(question)));
+            // The copies that need no detour are usually enough.
+            let silent =
+                Vec::from_iter(silent.filter(|&it| {
+                    sending == Sending::Again || !node.peers.is_suspect(node.now(), it)
+                }));
+            silent.into_iter().for_each(|copy| node.peers.ask(copy, Body::Ask(question)));
         }
     }
 }

@@ -41,6 +41,7 @@ impl Timer {
 pub(crate) struct Repeat {
     /// When it was first sent, and last.
     sent: Option<(LocalTime, LocalTime)>,
+    is_due: bool,
 }
 
 /// Whether something has been sent before.
@@ -56,7 +57,12 @@ impl Repeat {
 
     /// One that has just been sent.
     pub fn begun(timer: &Timer) -> Self {
-        Self { sent: Some((timer.now.local, timer.now.local)) }
+        Self { sent: Some((timer.now.local, timer.now.local)), is_due: false }
+    }
+
+    /// Makes it due at once, and no quicker afterwards than it had become.
+    pub fn hasten(&mut self) {
+        self.is_due = true;
     }
 
     /// Says whether to send it now, and takes it that we do.
@@ -75,6 +81,7 @@ impl Repeat {
         };
         let (first, sending) = match self.sent {
             None => (timer.now.local, Sending::First),
+            Some(sent) if std::mem::take(&mut self.is_due) => (sent.0, Sending::Again),
             Some(sent) if timer.has_come(next(sent)) => (sent.0, Sending::Again),
             Some(_) => return None,
         };

@@ -121,6 +121,13 @@ impl Pacer {
         latest.filter(|&&(at, _)| now - at < SAMPLES.1).map(|it| it.1.min(LONGEST_REST)).max()
     }
 
+    /// Whether every path that has just been timed shows a queue. One slow peer is none.
+    pub fn has_queue(&self, now: LocalTime) -> bool {
+        let is_fresh =
+            |path: &&Path| path.samples.front().is_some_and(|it| now - it.0 < LONGEST_REST);
+        self.paths.values().filter(is_fresh).map(|path| path.watch.has_queue()).min() == Some(true)
+    }
+
     /// What the shortest path takes without our load.
     pub(crate) fn distance(&self) -> Duration {
         self.paths.values().filter_map(|path| path.unloaded).min().unwrap_or_default()

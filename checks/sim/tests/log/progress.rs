@@ -184,3 +184,28 @@ fn a_copy_that_must_fetch_entries_on_a_lossy_network_serves_soon_after_the_last_
         baton_sim::log::run(seed, false);
     }
 }
+
+#[test]
+fn a_leader_whose_clock_has_stopped_is_replaced() {
+    for network in networks() {
+        let (mut plant, mut load) = loaded(Setup::default(), network);
+        let stopped = follower(&plant, 0, 3);
+        plant.set_clock(stopped, -100);
+        let end = plant.now() + ms(3_000);
+        while plant.now() < end {
+            plant.write(CopyId((stopped.0 + 1) % 3), [0]);
+            plant.run_for(load.next(1).0);
+        }
+        assert_ne!(follower(&plant, 0, 3), stopped);
+    }
+}
+
+/// Their writes alone would take more than the queue has to spare.
+#[test]
+fn sixty_lines_of_five_back_off_behind_a_full_queue_and_come_through_their_leaders_deaths() {
+    let setup = Setup { lines: 60, copies: 5, ..Setup::default() };
+    let (mut plant, mut load) = loaded(setup, networks()[2]);
+    let leaders: Vec<At> = (0..60).map(|line| plant.leader(line).unwrap()).collect();
+    leaders.into_iter().for_each(|leader| plant.kill(leader, true));
+    assert_that_writes_are_saved(&mut plant, &mut load, ms(1_000));
+}

@@ -306,6 +306,12 @@ impl Detector {
         self.ready(now).all(|heard| heard.report.idle.is_none_or(|idle| idle >= figures::OVERDUE))
     }
 
+    /// Whether some gateway in reach has missed a cycle, so lately that a takeover may be under way.
+    pub fn has_just_missed_output(&self, now: LocalTime) -> bool {
+        let missed = self.timing.cycle * 3 / 2..Duration::from_secs(2);
+        self.ready(now).any(|heard| heard.uncommanded_for.is_some_and(|it| missed.contains(&it)))
+    }
+
     /// Whether every gateway in reach had missed its commands by `then`, and has had none since.
     pub fn had_output_stopped(&self, now: LocalTime, then: LocalTime) -> bool {
         let missed = self.timing.cycle * figures::MISSED_CYCLES;

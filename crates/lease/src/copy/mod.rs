@@ -258,6 +258,11 @@ impl Elector {
         self.out.wake_at(now.local);
     }
 
+    /// Whether a gateway has just gone without its commands.
+    pub fn has_just_missed_output(&self, now: LocalTime) -> bool {
+        self.detector.has_just_missed_output(now)
+    }
+
     /// The copy's point plane is working. A holder that goes long without this would miss new
     /// setpoints, so it offers the line to the others; and only a copy that has it accepts.
     pub fn handle_points_in_touch(&mut self, now: Now) {

@@ -605,7 +605,12 @@ impl Driver {
         // A gateway allows for twice its round trip.
         let in_flight_for = spans.max().unwrap_or_default();
         let round_trip = self.elector.round_trip(now).max(in_flight_for / 2);
-        let alarm = self.queue_alarm.look(now, round_trip, self.elector.network_is_lossy(now));
+        let alarm = self.queue_alarm.look(
+            now,
+            round_trip,
+            self.elector.network_is_lossy(now),
+            self.elector.has_just_missed_output(now),
+        );
         self.effects.extend(alarm.map(DriverEffect::Points));
     }
 

@@ -25,12 +25,16 @@ impl QueueAlarm {
         now: LocalTime,
         round_trip: Duration,
         is_lossy: bool,
+        has_missed_output: bool,
     ) -> Option<Request> {
         self.watch.note(now, round_trip);
-        (self.watch.has_queue() && !is_lossy && now - self.told_at >= REPEAT_AFTER).then(|| {
-            self.told_at = now;
-            Request::MakeRoom(round_trip)
-        })
+        ((self.watch.has_queue() || has_missed_output)
+            && !is_lossy
+            && now - self.told_at >= REPEAT_AFTER)
+            .then(|| {
+                self.told_at = now;
+                Request::MakeRoom(round_trip)
+            })
     }
 }
 
@@ -43,7 +47,7 @@ mod tests {
         let mut alarm = QueueAlarm::default();
         for tenths in 0..100 {
             let now = LocalTime::default() + Duration::from_millis(100) * tenths;
-            assert_eq!(alarm.look(now, Duration::from_millis(340), tenths < 50), None);
+            assert_eq!(alarm.look(now, Duration::from_millis(340), tenths < 50, false), None);
         }
     }
 }

@@ -71,6 +71,7 @@ struct Following {
 struct Canvass {
     question: Question,
     begun: LocalTime,
+    asked_all_at: LocalTime,
     supporters: Vec<(Voter, View)>,
     repeat: Repeat,
 }
@@ -405,7 +406,13 @@ impl Canvass {
     fn new(node: &Node) -> Self {
         let question =
             Question(node.me.boot, (node.now() - LocalTime::default()).as_millis() as u64);
-        Self { question, begun: node.now(), supporters: Vec::new(), repeat: Repeat::default() }
+        Self {
+            question,
+            begun: node.now(),
+            asked_all_at: node.now(),
+            supporters: Vec::new(),
+            repeat: Repeat::default(),
+        }
     }
 
     fn advance(&mut self, node: &mut Node) -> Option<(View, Trust)> {
@@ -429,7 +436,15 @@ impl Canvass {
             promised: node.label.promised,
             rank: node.rank(),
         };
-        node.peers.others().for_each(|copy| node.peers.ask(copy, pre_vote.clone()));
+        // A supporter's standing may change, so it too is asked again now and then.
+        let asks_all = node.now() - self.asked_all_at >= TERM_OF_GRACE / 2;
+        self.asked_all_at = if asks_all { node.now() } else { self.asked_all_at };
+        let is_asked =
+            |&copy: &CopyId| asks_all || self.supporters.iter().all(|it| it.0.copy != copy);
+        node.peers
+            .others()
+            .filter(is_asked)
+            .for_each(|copy| node.peers.ask(copy, pre_vote.clone()));
         None
     }
 }

@@ -130,10 +130,6 @@ impl Leader {
         }
         let is_full =
             node.history.uncommitted().map(|it| it.size).sum::<usize>() >= MOST_UNCOMMITTED;
-        let is_lagging =
-            |copy| node.peers.news(copy).committed.index() < node.history.committed().index();
-        let makes_room =
-            node.holder_fetch.is_some_and(|it| it.needs_room(node.now()) && is_lagging(it.holder));
         let mut numbers = Vec::new();
         for Proposal { id, request, seen, deadline } in proposals {
             let is_known = node.history.state().is_over(id) || self.sequencer.has_appended(id);
@@ -142,7 +138,9 @@ impl Leader {
                 self.remind(from);
                 continue;
             }
-            let is_full = is_full || makes_room && request.is_none();
+            let is_full = is_full
+                || request.is_none()
+                    && self.followers.iter().any(|it| it.lags(node, self.time(node)));
             let Some(request) =
                 node.large.fill(id, &request).filter(|_| id.copy == from && !is_full)
             else {

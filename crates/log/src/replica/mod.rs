@@ -106,7 +106,7 @@ impl Replica {
             present: Copies::default(),
             elections: 0,
             holder: None,
-            holder_fetch: None,
+            fetching_holder: None,
             last_moment: None,
             large: Large::default(),
             saver: Saver::default(),
@@ -352,7 +352,12 @@ impl Replica {
 
     /// The copy that said it drives when it last fetched from us. What is carried to that one should go first.
     pub fn fetching_holder(&self) -> Option<CopyId> {
-        self.node.holder_fetch.map(|it| it.holder)
+        self.node.fetching_holder
+    }
+
+    /// Whether the network is slow and loses nothing, or has a queue. To repeat anything there only lengthens that.
+    pub fn is_sparing(&self) -> bool {
+        self.node.peers.only_delays()
     }
 
     /// The leases need the network for so long. On a link that may be narrow, only one datagram of requests or

@@ -3,12 +3,15 @@
 use baton_model::{BootId, Copies, CopyId, LocalTime};
 use baton_wire::HEARTBEAT;
 
-use crate::View;
 use crate::history::Chained;
 use crate::message::{Append, Body, Invitation, Membership, ROOM};
 use crate::node::{CYCLE, Node};
 use crate::timer::Repeat;
-use crate::writes::Moment;
+use crate::writes::{LONGEST_WAIT, Moment};
+use crate::{Operation, View};
+
+/// That is the largest recipe, and a little more.
+const MOST_LACKED: usize = 64 << 10;
 
 /// What an entry takes in a message, if its request has gone ahead.
 const HOLLOW: usize = 40;
@@ -21,6 +24,8 @@ pub(super) enum Urgency {
     OnceCommitted,
     /// On a poor link, fewer datagrams matter more.
     EachCycle,
+    /// It is only asked how far it has come.
+    Never,
 }
 
 impl Urgency {
@@ -104,6 +109,15 @@ impl Progress {
             && node.now() - self.heard_at < HEARTBEAT
     }
 
+    /// Whether large requests should wait for it. Any copy may have to take the line over, and fetch all that it lacks
+    /// before it drives. Only recent entries count, so one that cannot keep up slows recipes down and never stops them.
+    pub fn lags(&self, node: &Node, time: u64) -> bool {
+        let is_recent =
+            |it: &&Chained| time.saturating_sub(it.entry.time) < LONGEST_WAIT.as_millis() as u64;
+        let lacked = node.history.after(self.held).rev().take_while(is_recent).map(|it| it.size);
+        self.member.is_some() && self.takes_entries(node) && lacked.sum::<usize>() > MOST_LACKED
+    }
+
     pub fn remind(&mut self) {
         self.needs_reminder = true;
     }
@@ -161,7 +175,10 @@ impl Progress {
         let has_news = self.member.is_some()
             && (self.told < node.history.committed().index() || self.has_more(node, urgency));
         let is_due = || urgency != Urgency::EachCycle || node.timer.has_come(self.sent_at + CYCLE);
-        if is_late || is_idle {
+        if (is_late || is_idle) && node.peers.only_delays() {
+            self.gap = None;
+            self.send(node, view, moment, Urgency::Never, true);
+        } else if is_late || is_idle {
             self.sent = self.held;
             self.send(node, view, moment, urgency, true);
         } else if let Some((end, _)) =
@@ -234,8 +251,15 @@ impl Progress {
             from + sums.take_while(|&sum| sum <= ROOM).count() as u64
         };
         let is_lazy = urgency == Urgency::OnceCommitted && !is_question && !self.needs_reminder;
-        let last = if is_lazy { urgency.last_due(node) } else { history.tip().index() };
-        let from = if !is_lazy && reach(self.held) == last { self.held } else { self.sent };
+        // Where nothing is lost, a repeat only asks. If entries are missing after all, the answer names the gap.
+        let is_sparing = node.peers.only_delays();
+        let last = match urgency {
+            Urgency::Never => self.sent,
+            _ if is_lazy => urgency.last_due(node),
+            _ => history.tip().index(),
+        };
+        let from =
+            if !is_lazy && !is_sparing && reach(self.held) == last { self.held } else { self.sent };
         // One that is further behind than we keep entries, or that cannot join, fetches what it needs.
         let (after, end) = match history.mark_at(from).filter(|_| self.takes_entries(node)) {
             Some(after) => (after, reach(from).min(last).max(from)),
@@ -261,8 +285,16 @@ impl Progress {
             tell,
             is_lazy,
         };
+        // A copy pursues an action until it hears of its end.
+        let is_of_action = |it: &Chained| {
+            it.entry.request().is_some_and(|it| {
+                matches!(it.operation, Operation::Act(..) | Operation::Report(..))
+            })
+        };
+        let has_action = history.after(after.index()).take(append.entries.len()).any(is_of_action);
         // One that sleeps through a burst would fill its window.
-        let is_quiet = is_lazy && node.holder != Some(self.copy) && reach(self.held) >= end;
+        let is_quiet =
+            is_lazy && !has_action && node.holder != Some(self.copy) && reach(self.held) >= end;
         if !self.is_barred
             && !is_lazy
             && (!append.entries.is_empty() || is_question || self.synced.is_none())

@@ -14,6 +14,8 @@ use crate::{ACTION_RETENTION, Acted, Effect, Error, Heard, MAX_ACTION_ID, Notice
 /// How long a client waits for a saved action's outcome before it is told "pending".
 const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(1);
 
+const LEADERS_HEAD_START: Duration = Duration::from_millis(300);
+
 /// Ids grow older only with the log's entries, so even an idle line that remembers any gets one this often.
 const AGE_EVERY: Duration = Duration::from_secs(60);
 
@@ -121,6 +123,8 @@ impl Actions {
 
     /// Tells control whether to pursue the action of this id.
     pub fn follow(&mut self, cx: &mut Context, id: ActionId) {
+        let logged = cx.log.state().action(&id).and_then(|it| it.1).map(Outcome::rank);
+        cx.chores.retain(|it| !matches!(it, Operation::Report(of, ours) if *of == id && Some(ours.rank()) <= logged));
         match record(cx, &id).filter(|it| !it.1.is_some_and(Outcome::is_final)) {
             Some((action, _)) if self.pursued.insert(id.clone()) => {
                 cx.effects.notify(Notice::Action(action))
@@ -152,7 +156,13 @@ impl Actions {
     pub fn take_outcome(&mut self, cx: &mut Context, id: ActionId, outcome: Outcome) {
         if record(cx, &id).is_some_and(|(_, known)| known.map(Outcome::rank) < Some(outcome.rank()))
         {
-            cx.chores.add(Operation::Report(id.clone(), outcome));
+            // Every copy hears the gateway, and the leader's report is usually enough.
+            let wait = if cx.log.status().leader == Some(cx.me) {
+                Duration::ZERO
+            } else {
+                LEADERS_HEAD_START
+            };
+            cx.chores.add_from(cx.now.local + wait, Operation::Report(id.clone(), outcome));
             self.follow(cx, id);
         }
     }

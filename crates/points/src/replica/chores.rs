@@ -1,15 +1,20 @@
 //! Operations of our own, which are submitted until they are saved. To save one twice changes nothing.
 
 use baton_log::{LONGEST_WAIT, Operation, Replica, Ticket};
-use baton_model::Now;
+use baton_model::{LocalTime, Now};
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Chores(Vec<(Operation, Option<Ticket>)>);
+pub(super) struct Chores(Vec<(Operation, Option<Ticket>, LocalTime)>);
 
 impl Chores {
     pub fn add(&mut self, operation: Operation) {
+        self.add_from(LocalTime::default(), operation);
+    }
+
+    /// One that is not submitted before this time.
+    pub fn add_from(&mut self, due: LocalTime, operation: Operation) {
         if !self.operations().any(|it| *it == operation) {
-            self.0.push((operation, None));
+            self.0.push((operation, None, due));
         }
     }
 
@@ -22,7 +27,9 @@ impl Chores {
     }
 
     pub fn submit(&mut self, now: Now, log: &mut Replica) {
-        for (operation, ticket) in self.0.iter_mut().filter(|it| it.1.is_none()) {
+        for (operation, ticket, _) in
+            self.0.iter_mut().filter(|it| it.1.is_none() && it.2 <= now.local)
+        {
             if log.status().is_serving {
                 *ticket = log.submit(now, operation.clone().into(), now.local + LONGEST_WAIT).ok();
             }
@@ -30,6 +37,6 @@ impl Chores {
     }
 
     pub fn take_answer(&mut self, ticket: Ticket, is_saved: bool) {
-        self.0.retain_mut(|(_, ours)| ours.take_if(|it| *it == ticket).is_none() || !is_saved);
+        self.0.retain_mut(|(_, ours, _)| ours.take_if(|it| *it == ticket).is_none() || !is_saved);
     }
 }

@@ -87,8 +87,8 @@ impl Reports {
 
     pub fn tick(&mut self, cx: &mut Context, sources: Sources<'_>) {
         let position = sources.1.remembered()[cx.me.index()];
-        if cx.standing < Standing::Serving
-            || position != self.position
+        let has_news = cx.standing < Standing::Serving || position != self.position;
+        if has_news && (!cx.log.is_sparing() || cx.now.local - self.at >= TICK * 3)
             || cx.now.local - self.at >= REPORT_AGAIN
         {
             (self.at, self.position) = (cx.now.local, position);

@@ -171,7 +171,8 @@ impl Replica {
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
         }
-        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || !cx.is_caught_up() {
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || !(cx.is_caught_up() || cx.log.is_sparing())
+        {
             cx.others().for_each(|peer| self.send_heartbeat(peer, !self.cx.link.has_met(peer)));
         }
         self.survivor.refresh(&mut self.cx);

@@ -243,6 +243,11 @@ impl PeerLink {
         self.lost_at.is_some_and(|at| now - at < LOSS_MEMORY)
     }
 
+    /// When an answer last showed that an earlier sending had been lost, or overtaken.
+    pub fn lost_at(&self) -> Option<LocalTime> {
+        self.lost_at
+    }
+
     /// The oldest sending for which an answer is owed.
     pub fn late_since(&self) -> Option<LocalTime> {
         self.unanswered.front().copied()

@@ -49,7 +49,7 @@ fn a_saved_action_is_pursued_everywhere_until_its_outcome_is_known() {
     let answer = story.await_answer(call);
     assert!(matches!(answer, Answer::Acted(Some(Outcome::Running | Outcome::Done))), "{answer:?}");
     story.the_moment(200, |story| !story.is_pending(C));
-    story.wait(1);
+    story.wait(5);
     assert_eq!(story.pursuers(), []);
     assert_eq!(story.act(A, "dose", G1), Ok(Some(Outcome::Done)));
     story.end();
