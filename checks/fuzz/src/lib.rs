@@ -7,6 +7,7 @@ pub mod disks;
 pub mod gateway_logs;
 pub mod http;
 pub mod keys;
+pub mod log_messages;
 pub mod messages;
 pub mod modbus;
 pub mod mqtt;

@@ -17,6 +17,7 @@ const TARGETS: &[(&str, Target)] = &[
     ("http", http::run),
     ("keys", keys::run),
     ("lease_messages", messages::on_the_lease_plane),
+    ("log_messages", log_messages::run),
     ("modbus", modbus::run),
     ("mqtt", mqtt::run),
     ("opc_ua_channel", opc_ua_channel::run),

@@ -25,12 +25,22 @@ struct Arguments {
     /// Run only this seed, and print all that happens.
     #[arg(long)]
     trace: Option<u64>,
+    /// Have survivors, reseeds and provisional elections too. No history is then checked.
+    #[arg(long)]
+    tokens: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, threads, trace } = Arguments::parse();
+    let Arguments { seeds, from, threads, trace, tokens } = Arguments::parse();
+    let run = |seed, is_traced| {
+        if !tokens {
+            return baton_sim::log::run(seed, is_traced);
+        }
+        baton_sim::log::run_with_tokens(seed, is_traced);
+        Vec::new()
+    };
     if let Some(seed) = trace {
-        let is_sound = linearizable::is_linearizable(&baton_sim::log::run(seed, true));
+        let is_sound = linearizable::is_linearizable(&run(seed, true));
         return ExitCode::from(u8::from(!is_sound));
     }
     panic::set_hook(Box::new(|_| {}));
@@ -41,7 +51,7 @@ fn main() -> ExitCode {
             .take_while(|&it| it < from + seeds)
         {
             let result = panic::catch_unwind(|| {
-                let history = baton_sim::log::run(seed, false);
+                let history = run(seed, false);
                 calls.fetch_add(history.len() as u64, Relaxed);
                 saved.fetch_add(
                     history.iter().filter_map(|it| it.saved_after()).count() as u64,

@@ -46,6 +46,11 @@ impl Fetcher {
 
     /// Unless it `is_urgent`, the leader first gets the time to bring what we lack.
     pub fn advance(&mut self, node: &mut Node, need: Option<Need>, is_urgent: bool) {
+        // An answer has come, so the source is chosen afresh. Under load it would otherwise stay ahead of us for ever.
+        self.asking.take_if(|it| {
+            it.tip != node.history.tip()
+                && (it.has_begun || need.is_some_and(|need| need.0 != it.source))
+        });
         // What is committed need not take a detour, or a link that does not carry it.
         let best = self.source(node, need.map(|it| it.0), is_urgent || need.is_some());
         let wanted = match need {
@@ -67,9 +72,6 @@ impl Fetcher {
         });
         if std::mem::replace(&mut asking.tip, tip) != tip {
             asking.advanced_at = advanced_at;
-            if std::mem::take(&mut asking.has_begun) {
-                asking.repeat = Repeat::default();
-            }
         }
         // The transport sees to the rest of an answer that has begun.
         let timeout =

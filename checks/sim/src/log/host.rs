@@ -1,7 +1,7 @@
 //! One copy's machine, and what its process does around the replica.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub enum DiskFault {
 pub(super) enum Input {
     Datagram(CopyId, Vec<u8>),
     Timer,
+    /// The thread has taken all that was waiting, and now looks at its work.
+    EndOfBatch,
     /// The save of this life has ended.
     Synced(BootId),
     Submit(usize, Request, Duration),
@@ -77,6 +79,7 @@ struct Process {
     /// The latest life of each peer that has sent a piece or a receipt.
     lives: BTreeMap<CopyId, u32>,
     calls: BTreeMap<Ticket, usize>,
+    alone: BTreeSet<Ticket>,
     /// Calls whose clients have gone, which the thread has yet to see.
     hung_up: Vec<usize>,
     surveys: BTreeMap<LocalTime, Time>,
@@ -152,6 +155,7 @@ impl Host {
             life: self.lives,
             lives: BTreeMap::new(),
             calls: BTreeMap::new(),
+            alone: BTreeSet::new(),
             hung_up: Vec::new(),
             surveys: BTreeMap::new(),
         });
@@ -233,13 +237,16 @@ impl Host {
                 }
             }
             Input::Submit(..) => return false,
+            Input::EndOfBatch => it.replica.handle_timeout(it.now),
             Input::Survey => {
                 it.surveys.insert(it.now.local, time);
                 it.replica.survey(it.now);
             }
             Input::Relax(trust) => it.replica.relax(it.now, trust),
             Input::OldDisk => it.replica.handle_old_disk(it.now),
-            Input::WriteAlone(token, values) => _ = it.replica.write_alone(it.now, token, &values),
+            Input::WriteAlone(token, values) => {
+                it.alone.extend(it.replica.write_alone(it.now, token, &values))
+            }
         }
         for (ticket, _) in it.calls.extract_if(.., |_, call| it.hung_up.contains(call)) {
             it.replica.handle_hang_up(ticket);
@@ -287,9 +294,13 @@ impl Host {
         Input::Synced(it.boot)
     }
 
-    pub fn answered(&mut self, ticket: Ticket) -> (usize, &Replica) {
+    /// Its call, unless it was a survivor's write.
+    pub fn answered(&mut self, ticket: Ticket) -> Option<(usize, &Replica)> {
         let it = self.process();
-        (it.calls.remove(&ticket).expect("a request has one answer"), &it.replica)
+        if it.alone.remove(&ticket) {
+            return None;
+        }
+        Some((it.calls.remove(&ticket).expect("a request has one answer"), &it.replica))
     }
 
     /// The true time at which a survey began.
@@ -312,8 +323,14 @@ impl Process {
                 // A receipt for an earlier life of ours names other messages than this life's. Nothing else does, and a peer learns
                 // of this life only from our answers.
                 let is_current = *latest == theirs && (!packet.is_receipt() || ours == self.life);
+                if packet.is_full_piece() {
+                    self.replica.note_piece(self.now, from);
+                }
                 let whole = is_current
                     .then(|| self.transport.handle_packet(self.now.local, from.into(), packet));
+                if self.transport.has_headway(from.into()) {
+                    self.replica.note_headway(self.now, from);
+                }
                 whole.flatten().map(|bytes| decode(&bytes))
             }
         };

@@ -206,9 +206,11 @@ impl Judge {
     /// Whether a write of this register follows a write or a confirmed read that began after it was given up.
     fn check_order(&self, change: &Change, register: Register) {
         let Some(&(_, value)) = change.values.iter().find(|it| it.0 == register) else { return };
-        let ends = self.attempts[&value.to_bits()]
-            .iter()
-            .map(|&it| self.calls[it].ended.unwrap_or(Time::NEVER));
+        let Some(attempts) = self.attempts.get(&value.to_bits()).filter(|_| !change.is_merge)
+        else {
+            return;
+        };
+        let ends = attempts.iter().map(|&it| self.calls[it].ended.unwrap_or(Time::NEVER));
         let (ended, earlier) = (ends.max(), self.touches.get(&register));
         // Whatever began after it ended is among the last few.
         let mut earlier =

@@ -21,7 +21,7 @@ use self::host::{Host, Input};
 pub use self::judge::Call;
 use self::judge::Judge;
 pub use self::load::Load;
-pub use self::swarm::{CONTENDED, run};
+pub use self::swarm::{CONTENDED, run, run_with_tokens};
 use self::wires::Wires;
 use crate::agenda::Agenda;
 use crate::network::up_to;
@@ -43,11 +43,20 @@ pub struct Setup {
     pub sync_time: Duration,
     /// As in [`Options`].
     pub removes_after: Option<Duration>,
+    /// For up to how long a copy goes on taking inputs before it polls.
+    pub batches: Duration,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        Self { lines: 1, copies: 3, registers: 300, sync_time: ms(2), removes_after: None }
+        Self {
+            lines: 1,
+            copies: 3,
+            registers: 300,
+            sync_time: ms(2),
+            removes_after: None,
+            batches: Duration::ZERO,
+        }
     }
 }
 
@@ -363,8 +372,14 @@ impl Plant {
         if matches!(input, Input::Synced(_)) && host.has_hung_disk() {
             return self.agenda.push(self.now + SYNC_RETRY, (at, input));
         }
+        let polls = self.setup.batches.is_zero() || matches!(input, Input::EndOfBatch);
         if !host.take(self.now, input, judge) {
             return;
+        }
+        if !polls {
+            judge.look(self.now, at.copy, host.replica().expect("it has taken an input"));
+            let end = self.now + up_to(self.setup.batches, &mut self.rng);
+            return self.agenda.push(end, (at, Input::EndOfBatch));
         }
         while let Some(effect) = self.hosts[at.line][at.copy.index()].poll() {
             self.perform(at, effect);
@@ -413,7 +428,7 @@ impl Plant {
                 self.agenda.push(done, (at, host.begin_save(save)));
             }
             Effect::Answer(ticket, answer) => {
-                let (call, replica) = host.answered(ticket);
+                let Some((call, replica)) = host.answered(ticket) else { return };
                 judge.answer(self.now, call, answer, Some(replica.state()));
             }
             Effect::Level(begun) => {
@@ -424,6 +439,7 @@ impl Plant {
             Effect::Replaced => judge.compare(host.replica().expect("it runs").state()),
             Effect::Event(event) => {
                 judge.hear(&event);
+                host.is_damaged |= event == Event::Forked;
                 self.events.push((at, event));
             }
             Effect::Kept(_) => {}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_log::{Operation, Register, Request, Version};
+use baton_log::{Operation, Register, Request, Trust, Verdict, Version};
 use baton_model::CopyId;
 use fastrand::Rng;
 
@@ -32,6 +32,9 @@ enum Strike {
     Isolate,
     Network,
     Clock,
+    Survivor,
+    Provisional,
+    Reseed,
 }
 
 const STRIKES: [Strike; 9] = {
@@ -47,16 +50,53 @@ struct Swarm {
     strikes: Vec<Strike>,
     /// One step in so many is a fault, and one in so many a repair.
     odds: (u32, u32),
+    tokens: u32,
 }
 
 /// Runs one seed, and returns what its clients saw. It panics if a promise is broken.
 pub fn run(seed: u64, is_traced: bool) -> Vec<Call> {
+    let mut swarm = swarm(seed, is_traced);
+    swarm.storm();
+    swarm.calm();
+    swarm.leave_one_fault();
+    swarm.plant.calls(0).to_vec()
+}
+
+/// The same with survivors, reseeds and provisional elections. Those may give up saved writes, so this asks only
+/// that the copies come to one state, which has every write of its own branch and has judged every survivor's.
+pub fn run_with_tokens(seed: u64, is_traced: bool) {
+    let mut swarm = swarm(seed, is_traced);
+    swarm.strikes.extend([
+        Strike::Kill,
+        Strike::Survivor,
+        [Strike::Provisional, Strike::Reseed][seed as usize / 4 % 2],
+    ]);
+    swarm.plant.judges[0].excuse();
+    swarm.storm();
+    swarm.calm();
+    let replicas = Vec::from_iter(swarm.plant.everyone().filter_map(|at| swarm.plant.replica(at)));
+    assert!(replicas.iter().all(|it| it.unsaved().is_empty()), "broken: every merge is judged");
+    let (state, branch) = (replicas[0].state(), replicas[0].status().joined.branch());
+    for call in swarm.plant.calls(0) {
+        let Some(Ok(Verdict { position, refusal: None, .. })) = call.answer else { continue };
+        let mut written = call.request.operation.written().unwrap_or_default().iter();
+        let is_kept = written
+            .all(|it| state.cell(it.0).is_some_and(|it| it.version >= Version::of(position)));
+        assert!(
+            is_kept || position.view.branch() != branch,
+            "broken: a branch keeps its own writes"
+        );
+    }
+}
+
+fn swarm(seed: u64, is_traced: bool) -> Swarm {
     let mut rng = Rng::with_seed(seed);
     let copies = [3, 3, 3, 4, 5, 5][rng.usize(..6)];
     let removes_after = rng.bool().then(|| ms(rng.u64(1_500..3_000)));
     let sync_time = ms([1, 2, 10, 60][rng.usize(..4)]);
+    let batches = ms(if seed % 4 == 1 { 2 } else { 0 });
     let mut plant =
-        Plant::new(Setup { copies, sync_time, removes_after, ..Setup::default() }, seed);
+        Plant::new(Setup { copies, sync_time, removes_after, batches, ..Setup::default() }, seed);
     if is_traced {
         println!("{:?}", plant.setup);
         plant.trace();
@@ -64,11 +104,7 @@ pub fn run(seed: u64, is_traced: bool) -> Vec<Call> {
     let mut strikes: Vec<_> = STRIKES.into_iter().filter(|_| rng.bool()).collect();
     strikes.push(STRIKES[rng.usize(..STRIKES.len())]);
     let odds = ([4, 12, 40][rng.usize(..3)], [3, 8, 20][rng.usize(..3)]);
-    let mut swarm = Swarm { plant, rng, copies, strikes, odds };
-    swarm.storm();
-    swarm.calm();
-    swarm.leave_one_fault();
-    swarm.plant.calls(0).to_vec()
+    Swarm { plant, rng, copies, strikes, odds, tokens: 0 }
 }
 
 impl Swarm {
@@ -172,6 +208,16 @@ impl Swarm {
                 let conditions = self.any_network();
                 self.plant.set_conditions(conditions);
             }
+            Strike::Survivor => {
+                self.tokens += 1;
+                let value = (Register(self.rng.u32(..CONTENDED * 2)), -f64::from(self.tokens));
+                self.plant.write_alone(copy, self.tokens, &[value]);
+            }
+            Strike::Provisional => self.plant.relax(other, Trust::Provisional),
+            Strike::Reseed => {
+                self.tokens += 1;
+                self.plant.relax(other, Trust::Reseed(self.tokens));
+            }
             Strike::Clock => self.plant.set_clock(copy, self.rng.i32(-10..=10)),
         }
     }
@@ -226,6 +272,7 @@ impl Swarm {
         // Datagrams from the storm may still come, and each may cost an election.
         let stalls = self.plant.hosts[0].iter().map(|it| it.stalled_until - self.plant.now());
         self.plant.run_for(stalls.max().unwrap_or_default() + RECOVERY);
+        self.reseed_if_most_disks_are_bad();
         self.expect_writes(&[], "after the last fault");
         self.plant.run_for(LONGEST_STRAGGLE - RECOVERY);
         let is_whole = |plant: &Plant| {
@@ -244,6 +291,19 @@ impl Swarm {
             })
         };
         assert!(self.plant.run_until(RECOVERY, is_whole).is_some(), "broken: the copies converge");
+    }
+
+    /// A copy that has set a fork aside counts as a bad disk too, and the line then waits for its operator.
+    fn reseed_if_most_disks_are_bad(&mut self) {
+        let is_sound =
+            |&at: &_| self.plant.replica(at).is_some_and(|it| it.status().loss.is_none());
+        let sound = self.plant.everyone().filter(is_sound).count();
+        if self.strikes.contains(&Strike::Survivor) && sound <= usize::from(self.copies) / 2 {
+            self.plant
+                .everyone()
+                .for_each(|at| self.plant.relax(at, Trust::Reseed(self.tokens + 1)));
+            self.plant.run_for(RECOVERY);
+        }
     }
 
     fn leave_one_fault(&mut self) {

@@ -72,3 +72,22 @@ fn no_message_with_one_field_garbled_makes_a_copy_panic() {
     assert!(taken > 1_000, "only {taken} garbled messages decode");
     assert!(panics.is_empty(), "{} messages make a copy panic, as {:?}", panics.len(), panics[0]);
 }
+
+#[test]
+fn no_message_makes_a_copy_promise_a_view_that_leaves_no_room_for_the_next() {
+    let highest = (0..8).map(|leader| postcard::to_stdvec(&((1_u64 << 62) - 8 + leader)).unwrap());
+    for (Sent { from, message, .. }, recipient) in samples() {
+        let bytes = postcard::to_stdvec(&message).unwrap();
+        for (at, view) in (0..bytes.len()).flat_map(|at| highest.clone().map(move |it| (at, it))) {
+            let lie = [&bytes[..at], &view, &bytes[at + 1..]].concat();
+            let Ok(lie) = postcard::from_bytes::<Message>(&lie) else { continue };
+            let mut replica = recipient.clone();
+            replica.handle_message(
+                Now { local: replica.deadline(), ..Now::default() },
+                from.copy,
+                lie,
+            );
+            assert!(replica.status().promised.0 < 3 << 60, "{message}, at byte {at}");
+        }
+    }
+}

@@ -261,6 +261,16 @@ pub(super) fn support(node: &mut Node, candidate: CopyId, question: Question) {
     node.peers.send(candidate, Body::Support { question, promised, standing });
 }
 
+/// A leader's pre-vote tells its followers that its view is over. Nobody waits for this one's answers.
+pub(super) fn announce_resignation(node: &mut Node) {
+    let pre_vote = pre_vote(node, Question(node.me.boot, 0));
+    node.peers.others().for_each(|copy| node.peers.send(copy, pre_vote.clone()));
+}
+
+fn pre_vote(node: &Node, question: Question) -> Body {
+    Body::PreVote { question, promised: node.label.promised, rank: node.rank() }
+}
+
 pub(super) fn refuse(node: &mut Node, candidate: Life, view: View, serial: u64) {
     node.peers.send(
         candidate.copy,
@@ -431,11 +441,7 @@ impl Canvass {
         }
 
         self.repeat.poll(&node.timer, node.peers.election_timeout())?;
-        let pre_vote = Body::PreVote {
-            question: self.question,
-            promised: node.label.promised,
-            rank: node.rank(),
-        };
+        let pre_vote = pre_vote(node, self.question);
         // A supporter's standing may change, so it too is asked again now and then.
         let asks_all = node.now() - self.asked_all_at >= TERM_OF_GRACE / 2;
         self.asked_all_at = if asks_all { node.now() } else { self.asked_all_at };

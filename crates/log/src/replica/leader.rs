@@ -7,11 +7,11 @@ use baton_model::{Copies, CopyId, LocalTime, PatientTime, Stamp};
 use super::candidate::Mandate;
 use super::progress::{Progress, Urgency};
 use super::sequencer::{Admission, Arrival, Sequencer};
-use crate::entry::{Content, Entry};
+use crate::entry::{Content, Entry, size_of};
 use crate::message::{Ack, Body, Ending, Invitation, LARGE, Membership, Proposal, Serials};
-use crate::node::{Node, TERM_OF_GRACE};
+use crate::node::{CYCLE, Node, TERM_OF_GRACE};
 use crate::peers::Life;
-use crate::writes::Moment;
+use crate::writes::{LONG, Moment};
 use crate::{Event, InSync, View};
 
 /// While so many bytes are uncommitted, requests are ignored. Their copies send them again.
@@ -44,6 +44,8 @@ pub(super) struct Leader {
 pub(super) enum End {
     /// No quorum hears it.
     Alone,
+    /// Only short datagrams reach it.
+    Deaf,
     /// These lives need another, above the views that they have promised.
     Renewal(Vec<(Life, View)>),
 }
@@ -132,6 +134,9 @@ impl Leader {
             node.history.uncommitted().map(|it| it.size).sum::<usize>() >= MOST_UNCOMMITTED;
         let mut numbers = Vec::new();
         for Proposal { id, request, seen, deadline } in proposals {
+            if request.as_ref().is_some_and(|it| size_of(it) > LONG) {
+                node.large.note_long_datagram();
+            }
             let is_known = node.history.state().is_over(id) || self.sequencer.has_appended(id);
             // A copy errs early with a deadline, and less so with a fresh stamp.
             if is_known || !Stamp::new(node.me.boot, node.now()).precedes(deadline) {
@@ -226,6 +231,10 @@ impl Leader {
         }
         if !has_quorum {
             return Some(End::Alone);
+        }
+        let patience = CYCLE * 3 + node.peers.least_timeout() * 8;
+        if node.large.missed_for(self.since) > patience && !node.peers.pace.has_queue() {
+            return Some(End::Deaf);
         }
         while let Some(arrival) = self.sequencer.next_in_turn(node) {
             self.append_request(node, arrival);

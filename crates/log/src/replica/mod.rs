@@ -33,7 +33,7 @@ use crate::peers::{Life, Peers};
 use crate::saver::{Contents, Saver};
 use crate::survey::Surveys;
 use crate::timer::Timer;
-use crate::writes::{Large, Moment, Requests, Unsaved};
+use crate::writes::{LONGEST_WAIT, Large, Moment, Requests, Unsaved};
 use crate::{
     Effect, Error, Event, InSync, LogTime, Loss, Mark, Merge, Message, Options, Position,
     Recovered, Register, Request, State, Ticket, Trust, Version, View,
@@ -126,7 +126,7 @@ impl Replica {
         }
     }
 
-    /// Begins to save a request. Its [`Effect::Answer`] comes by the deadline, and within [`LONGEST_WAIT`](crate::LONGEST_WAIT).
+    /// Begins to save a request. Its [`Effect::Answer`] comes by the deadline, and within [`LONGEST_WAIT`].
     pub fn submit(
         &mut self,
         now: Now,
@@ -217,9 +217,14 @@ impl Replica {
             (Body::Large(id, request), _) => {
                 if node.large.keep(node.timer.now.local, id, request) {
                     node.peers.send(from.copy, Body::Holding(id));
+                } else {
+                    node.large.note_missing(node.timer.now.local);
                 }
             }
-            (Body::Holding(id), _) => self.requests.note_holder(id, from.copy),
+            (Body::Holding(id), _) => {
+                node.large.note_headway(node.timer.now.local, from.copy);
+                self.requests.note_holder(id, from.copy);
+            }
 
             (Body::Ask(question), _) if node.is_serving() => {
                 node.peers.send(from.copy, Body::Tell(question))
@@ -270,10 +275,16 @@ impl Replica {
         }
     }
 
-    /// A piece of a large message has come from that copy, so the rest is probably on its way.
+    /// A full piece of a large message has come from that copy, so the rest is probably on its way.
     pub fn note_piece(&mut self, now: Now, from: CopyId) {
         self.node.timer.now = now;
         self.fetcher.note_piece(&self.node.timer, from);
+        self.node.large.note_long_datagram();
+    }
+
+    /// That copy has said that it has the first pieces of a large message of ours.
+    pub fn note_headway(&mut self, now: Now, at: CopyId) {
+        self.node.large.note_headway(now.local, at);
     }
 
     /// A message to send if and when the last [`Effect::Save`] has succeeded. Whoever has synced it is awake, and
@@ -584,6 +595,10 @@ impl Replica {
             },
             Role::Leader(leader) => match leader.advance(node) {
                 Some(End::Alone) => self.follow(Duration::ZERO),
+                Some(End::Deaf) => {
+                    self.follow(LONGEST_WAIT);
+                    follower::announce_resignation(&mut self.node);
+                }
                 // Its followers trust it, so it needs no pre-vote.
                 Some(End::Renewal(petitions)) => {
                     self.follow(Duration::ZERO);

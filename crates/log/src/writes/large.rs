@@ -1,16 +1,18 @@
 //! A request that does not fit a datagram travels first, and gets its entry once the leader and a quorum have it.
 //! So a stop seldom waits in the log behind a recipe.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
+use baton_wire::{HEARTBEAT, Health};
 
 use super::LONGEST_WAIT;
 use crate::entry::{Entry, RequestId};
 use crate::history::Run;
 use crate::message::Body;
-use crate::node::{Node, TERM_OF_GRACE};
+use crate::node::{CYCLE, Node, TERM_OF_GRACE};
 use crate::timer::Sending;
 use crate::{Mark, Request};
 
@@ -19,26 +21,52 @@ const MOST_KEPT: usize = 128;
 /// A fetch names so many of them.
 const MOST_NAMED: usize = 16;
 
-/// The large requests that may soon have entries, oldest first.
+/// The large requests that may soon have entries, and whether the links carry such things.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Large(VecDeque<(RequestId, Arc<Request>, LocalTime)>);
+pub(crate) struct Large {
+    /// Oldest first.
+    kept: VecDeque<(RequestId, Arc<Request>, LocalTime)>,
+    /// When each copy last showed that our long datagrams reach it.
+    headway: BTreeMap<CopyId, LocalTime>,
+    /// When we were first and last asked after a request that has not come, since any long datagram did.
+    missed: Option<(LocalTime, LocalTime)>,
+}
 
 impl Large {
+    pub fn note_headway(&mut self, now: LocalTime, at: CopyId) {
+        self.headway.insert(at, now);
+    }
+
+    pub fn note_long_datagram(&mut self) {
+        self.missed = None;
+    }
+
+    pub fn note_missing(&mut self, now: LocalTime) {
+        let first = self.missed.filter(|it| now - it.1 <= HEARTBEAT * 2).map_or(now, |it| it.0);
+        self.missed = Some((first, now));
+    }
+
+    /// For how long, since that time, short datagrams have told us of long ones that do not come.
+    pub fn missed_for(&self, since: LocalTime) -> Duration {
+        self.missed.map(|(first, last)| last - first.max(since)).unwrap_or_default()
+    }
+
     /// Keeps the request, if one is given. Returns whether we hold it.
     pub fn keep(&mut self, now: LocalTime, id: RequestId, request: Option<Arc<Request>>) -> bool {
-        self.0.retain(|&(.., kept_at)| now - kept_at < LONGEST_WAIT * 4);
+        self.kept.retain(|&(.., kept_at)| now - kept_at < LONGEST_WAIT * 4);
         if let Some(request) = request.filter(|_| self.fill(id, &None).is_none()) {
-            if self.0.len() == MOST_KEPT {
-                self.0.pop_front();
+            if self.kept.len() == MOST_KEPT {
+                self.kept.pop_front();
             }
-            self.0.push_back((id, request, now));
+            self.missed = None;
+            self.kept.push_back((id, request, now));
         }
         self.fill(id, &None).is_some()
     }
 
     /// Those that we are sure to hold for a while yet.
     pub fn newest(&self, now: LocalTime) -> Vec<RequestId> {
-        let fresh = self.0.iter().rev().take_while(|it| now - it.2 < LONGEST_WAIT * 2);
+        let fresh = self.kept.iter().rev().take_while(|it| now - it.2 < LONGEST_WAIT * 2);
         fresh.map(|it| it.0).take(MOST_NAMED).collect()
     }
 
@@ -49,14 +77,14 @@ impl Large {
 
     /// The request that was `sent`, or else the one that has come ahead.
     pub fn fill(&self, id: RequestId, sent: &Option<Arc<Request>>) -> Option<Arc<Request>> {
-        sent.as_ref().or_else(|| self.0.iter().find(|it| it.0 == id).map(|it| &it.1)).cloned()
+        sent.as_ref().or_else(|| self.kept.iter().find(|it| it.0 == id).map(|it| &it.1)).cloned()
     }
 }
 
 /// Sends a request of ours to as few copies as make a quorum with the leader. Returns whether those have it.
 pub(super) fn spread(
     node: &mut Node,
-    (id, request): (RequestId, &Arc<Request>),
+    (id, request, begun): (RequestId, &Arc<Request>, LocalTime),
     leader: CopyId,
     mut holders: Copies,
     sending: Sending,
@@ -65,21 +93,40 @@ pub(super) fn spread(
     holders.insert(node.me.copy);
     let (in_sync, mut chosen) = (node.in_sync(), holders);
     chosen.insert(leader);
-    for copy in
-        node.holder.into_iter().chain(node.peers.others()).filter(|&it| in_sync.contains(it))
-    {
-        if !in_sync.is_quorum(node.roster(), chosen) && !node.peers.is_lost(&node.timer, copy) {
+    let others = node.holder.into_iter().chain(node.peers.others());
+    let mut others = Vec::from_iter(
+        others.filter(|&it| in_sync.contains(it) && !node.peers.is_lost(&node.timer, it)),
+    );
+    others.sort_by_key(|&it| is_blocked(node, it, begun));
+    for copy in others {
+        if !in_sync.is_quorum(node.roster(), chosen) {
             chosen.insert(copy);
         }
     }
     for copy in chosen.without(holders).iter() {
-        // It would begin again by another way, so it outwaits a spell of loss.
-        let is_cut = node.peers.links().lateness(copy) >= TERM_OF_GRACE
-            && !node.peers.is_lost(&node.timer, copy);
-        node.peers.carry(copy, Body::Large(id, Some(request.clone())), is_cut);
+        node.peers.carry(
+            copy,
+            Body::Large(id, Some(request.clone())),
+            is_blocked(node, copy, begun),
+        );
         if sending == Sending::Again {
             node.peers.ask(copy, Body::Large(id, None));
         }
     }
     chosen == holders && in_sync.is_quorum(node.roster(), holders)
+}
+
+/// Whether a request of that time should take another way to that copy. It would begin again, so one that has
+/// partly arrived outwaits a spell of loss.
+fn is_blocked(node: &Node, to: CopyId, begun: LocalTime) -> bool {
+    let Node { peers, large, .. } = node;
+    if large.headway.get(&to).is_some_and(|&at| at >= begun) || peers.pace.has_queue() {
+        return peers.links().lateness(to) >= TERM_OF_GRACE;
+    }
+    peers.links().health(node.now(), to) == Health::Down || is_overdue(node, begun)
+}
+
+/// Whether chance would by now have let some of a request through.
+pub(super) fn is_overdue(node: &Node, begun: LocalTime) -> bool {
+    node.now() - begun >= CYCLE + node.peers.least_timeout() * 6
 }

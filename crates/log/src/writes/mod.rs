@@ -31,6 +31,9 @@ const MOST_REQUESTS: usize = 1_024;
 /// Requests of up to so many bytes, such as a stop, wait for no larger ones.
 const SMALL: usize = 160;
 
+/// Every link carries a request of so many bytes.
+pub(crate) const LONG: usize = 400;
+
 /// What a proposal adds to its request, at most.
 const PROPOSAL_BYTES: usize = 56 + RECOUNT_BYTES;
 const _: () = assert!(LARGE + PROPOSAL_BYTES <= ROOM, "any proposal fits in a datagram by itself");
@@ -109,6 +112,7 @@ struct Attempt {
     /// The number that the leader drew for this request.
     own: Option<u64>,
     flight: Flight,
+    only_asks: bool,
     is_in_our_log: bool,
 }
 
@@ -386,8 +390,27 @@ impl Open {
         };
         if is_large
             && !attempt.is_in_our_log
-            && !large::spread(node, (self.id, &self.request), leader, attempt.holders, sending)
+            && !large::spread(
+                node,
+                (self.id, &self.request, self.begun),
+                leader,
+                attempt.holders,
+                sending,
+            )
         {
+            return None;
+        }
+        // So a leader that gets no long datagrams finds that out. This must not share a datagram with the request.
+        let is_missing = attempt.flight == Flight::OnItsWay
+            && !attempt.is_in_our_log
+            && leader != node.me.copy
+            && large::is_overdue(node, self.begun);
+        attempt.only_asks = is_missing
+            && (LONG..=LARGE).contains(&self.size)
+            && !attempt.only_asks
+            && !node.peers.pace.is_limiting(leader);
+        if attempt.only_asks {
+            node.peers.send(leader, Body::Large(self.id, None));
             return None;
         }
         (self.was_forwarded, attempt.flight) = (true, attempt.flight.max(Flight::OnItsWay));

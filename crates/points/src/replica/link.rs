@@ -79,6 +79,10 @@ impl Link {
         }
     }
 
+    pub fn has_headway(&self, to: CopyId) -> bool {
+        self.reliable.has_headway(to.into())
+    }
+
     pub fn prefer(&mut self, copy: Option<CopyId>) {
         self.reliable.prefer(copy.map(NodeId::from));
     }

@@ -45,8 +45,11 @@ impl Replica {
 
     fn take_from_copy(&mut self, from: CopyId, part: Part) {
         let cx = &mut self.cx;
-        if matches!(&part, Part::Packet(it) if it.is_piece()) {
+        if matches!(&part, Part::Packet(it) if it.is_full_piece()) {
             cx.log.note_piece(cx.now, from);
+        }
+        if matches!(&part, Part::Packet(it) if it.is_receipt()) && cx.link.has_headway(from) {
+            cx.log.note_headway(cx.now, from);
         }
         match part {
             Part::Log(_) | Part::Packet(_) if !self.start.has_begun() => {}

@@ -60,6 +60,11 @@ impl Packet {
         matches!(self.0, Content::Piece(_))
     }
 
+    /// Whether it is a piece that fills its datagram, and so shows that its link carries those.
+    pub fn is_full_piece(&self) -> bool {
+        matches!(&self.0, Content::Piece(it) if it.bytes.len() == PIECE_BYTES)
+    }
+
     /// Whether it answers a piece or a poll.
     pub fn is_receipt(&self) -> bool {
         matches!(self.0, Content::Receipt(_))
@@ -174,7 +179,7 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         self.outgoing.get_mut(&to).into_iter().for_each(|it| it.note_lack(subject, sent));
     }
 
-    /// Names the peer that gets the window before any other, since output waits for what it lacks.
+    /// Names the peer that gets twice the window, and before any other, since output waits for what it lacks.
     pub fn prefer(&mut self, peer: Option<NodeId>) {
         self.preferred = peer;
     }
@@ -197,6 +202,11 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     /// While it is on its way, how many of its first pieces have arrived. Those are all of full length.
     pub fn headway(&self, to: NodeId, subject: &Subject) -> Option<u32> {
         self.outgoing.get(&to)?.first_missing(subject)
+    }
+
+    /// Whether any message that is on its way to a peer has made some.
+    pub fn has_headway(&self, to: NodeId) -> bool {
+        self.outgoing.get(&to).is_some_and(Outgoing::has_headway)
     }
 
     /// Whether it is on its way, or arrived so lately that the peer may have asked for it before.
@@ -295,10 +305,12 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// Distance holds pieces as a queue does not. So while nothing is lost, a paced sender may have more on a long path.
     fn window(&self) -> usize {
+        let is_awaited = self.preferred.is_some_and(|peer| self.subjects(peer).next().is_some());
+        let least = 1 + usize::from(is_awaited);
         let is_clean = !self.outgoing.values().any(Outgoing::has_lost_any);
         let distance =
             self.pacer.as_ref().filter(|_| is_clean).map(Pacer::distance).unwrap_or_default();
-        WINDOW * (distance.div_duration_f64(TIME_FOR_A_WINDOW) as usize).clamp(1, MOST_WINDOWS)
+        WINDOW * (distance.div_duration_f64(TIME_FOR_A_WINDOW) as usize).clamp(least, MOST_WINDOWS)
     }
 
     /// Each peer's oldest message comes first, so that none starves. The window goes to whichever

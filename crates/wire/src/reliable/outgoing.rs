@@ -113,6 +113,10 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.messages.values().find(|it| it.subject == *subject)?.missing.first().copied()
     }
 
+    pub fn has_headway(&self) -> bool {
+        self.messages.values().any(|it| !it.missing.contains(&0))
+    }
+
     pub fn has_delivered(&self, subject: &Subject) -> bool {
         self.delivered.iter().any(|(delivered, _)| delivered == subject)
     }

@@ -67,6 +67,18 @@ fn a_restarted_copy_serves_under_a_storm_of_large_batches() {
 }
 
 #[test]
+fn a_copy_that_begins_to_fetch_from_a_follower_serves_under_a_storm_of_large_batches() {
+    let mut storm = Storm::at(&[B, C], with_recipes());
+    let leader = storm.story.status(A).leader.unwrap().into();
+    let restarted = if leader == A { B } else { A };
+    storm.story.restart(&[restarted]);
+    let cut = storm.story.part(&[restarted], &[leader]);
+    storm.lasts(500, |_| false);
+    storm.story.heal(cut);
+    assert!(storm.lasts(5_000, |story| story.status(restarted).standing == Standing::Serving));
+}
+
+#[test]
 fn an_empty_disk_refills_under_a_storm_of_large_batches() {
     let setup = Setup { gateways: 4, recipe_points: 9_999, ..Setup::default() };
     let mut storm = Storm::at(&[A, B], setup);

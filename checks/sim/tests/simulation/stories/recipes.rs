@@ -270,3 +270,22 @@ fn a_spell_of_loss_in_the_middle_of_a_recipe_does_not_have_it_pulled_from_anothe
     assert!(extra < 3 * MAX_BATCH * VALUE_BYTES, "{extra} bytes for two copies");
     story.end();
 }
+
+#[test]
+fn a_recipe_is_saved_beside_any_cut_link_or_copy_that_gets_no_long_datagrams() {
+    for (points, victim) in [90, 100, 1_000].into_iter().flat_map(|it| [(it, A), (it, C)]) {
+        let links = |from: &[NodeId], to| Links {
+            from: from.into(),
+            to: vec![to],
+            only: Some(Plane::Points),
+        };
+        let narrow = Fault::Narrow(links(&[A, B, C], victim), 700);
+        for fault in [Fault::Cut(links(&[B], victim)), Fault::Cut(links(&[victim], B)), narrow] {
+            let mut story = line(Conditions::HEALTHY, 0);
+            story.inject(fault.clone());
+            let write = story.write_recipe_at(B, points);
+            let took = story.time_to_save(write);
+            assert!(took.is_some_and(|it| it < ms(1_000)), "{points} points, {fault:?}: {took:?}");
+        }
+    }
+}

@@ -92,3 +92,24 @@ fn an_unsaved_stop_that_the_network_held_up_does_not_undo_a_later_start() {
     assert!(runs(&mut story));
     story.end();
 }
+
+#[test]
+fn a_takeover_and_a_stop_that_was_just_saved_go_through_with_no_leader_and_every_disk_hung() {
+    for at in [A, B, C] {
+        let mut story = running();
+        story.lead_from(A);
+        story.world.hand_over(copy(A), Some(copy(A)));
+        story.wait(1_000);
+        story.order(A, &[START]);
+        story.within(1_000, runs);
+        story.cut(&[A], &[G1, G2]);
+        assert!(answer_to(&mut story, at, &[STOP]).saved().is_some());
+        story.inject_at(&[B, C], Fault::DiskStall);
+        story.kill(&[A]);
+        story.within(2_000, |it| it.holder_at(G1).is_some_and(|it| it != A) && !runs(it));
+        story.wait(5_000);
+        assert!(story.holder().is_some() && !runs(&mut story));
+        assert!(answer_to(&mut story, B, &[START]).saved().is_none());
+        story.end();
+    }
+}
