@@ -93,7 +93,11 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     replica.handle_request(now, Request::Survive { number: 1, reseed: true });
     let inherited =
         Setting::new(2.0, LogPosition { view: 8, index: 1 << 20 }, Writer::Client(None));
-    replica.handle_request(now, Request::InUse(vec![(PointId(1), inherited)]));
+    let in_use = baton_model::Writes {
+        through: inherited.position,
+        settings: vec![(PointId(1), inherited)],
+    };
+    replica.handle_request(now, Request::InUse(in_use));
     replica.handle_write(now, vec![(PointId(0), 1.0)], &[]).expect("a survivor takes writes");
     let mut is_written = false;
     for _ in 0..2 {

@@ -15,13 +15,12 @@ NO_EFFECT = ("catching up", "nothing has changed", "nothing was changed")
 
 
 class Saved:
-    """For each point, the highest version that had been confirmed as saved before a given time. With 202 among the `codes`, a survivor's count too, in the versions that they were `seen` to get."""
+    """For each point, the highest version that had been confirmed as saved before a given time. With 202 among the `codes`, a survivor's count too."""
 
-    def __init__(self, record, codes=(200,), seen=None):
+    def __init__(self, record, codes=(200,)):
         confirmations = defaultdict(list)
         for write in (write for write in record.all("write") if write.code in codes):
-            versions = {point: seen[point, write.value] for point in write.points if (point, write.value) in (seen or ())}
-            for point, version in (versions | write.answer.get("versions", {})).items():
+            for point, version in write.answer.get("versions", {}).items():
                 confirmations[point].append((write.ended, version))
         self._points = {}
         for point, pairs in confirmations.items():
@@ -56,7 +55,7 @@ def returning_copy_has_saved_writes(record, tally):
     tally.exercised = len(lives)
 
 
-def known_to_survivor(record, write, point, seen):
+def known_to_survivor(record, write, point):
     """The highest version that the write's copy had shown, or taken as a survivor, since its disk was last spoiled, or had saved in this life."""
     spoiling = record.last_spoiling(write.copy, write.begun)
     since = spoiling.t if spoiling else 0
@@ -65,7 +64,7 @@ def known_to_survivor(record, write, point, seen):
         return (c for c in record.all(kind) if (c.copy, c.code) == (write.copy, code) and since < c.begun and c.ended < write.begun)
 
     shown = (read.points[point][1] for read in earlier("read", 200) if point in read.points)
-    taken = (seen.get((point, own.value)) for own in earlier("write", 202))
+    taken = (own.answer.get("versions", {}).get(point) for own in earlier("write", 202))
     started = record.world.started(write.copy, write.ended)
     saved = (own.answer["versions"].get(point) for own in earlier("write", 200) if own.begun > started)
     return max(filter(None, [*shown, *taken, *saved]), default="")
@@ -74,13 +73,12 @@ def known_to_survivor(record, write, point, seen):
 @promise("P3 A write begun after another was saved is later", "such pairs")
 def order_follows_time(record, tally):
     """A majority's write follows a survivor's too. A survivor's need only follow what the survivor had."""
-    seen = versions_seen(record)
-    taken, writes = Saved(record, (200, 202), seen), {write.value: write for write in record.all("write")}
-    for (point, value), version in seen.items():
+    taken, writes = Saved(record, codes=(200, 202)), {write.value: write for write in record.all("write")}
+    for (point, value), version in versions_seen(record).items():
         if write := writes.get(value):
             had_token = any(g.survivor == write.copy and g.begun < write.ended for g in record.all("grant"))
             was_alone = write.code in (202, None) and had_token
-            if earlier := known_to_survivor(record, write, point, seen) if was_alone else taken.before(point, write.begun):
+            if earlier := known_to_survivor(record, write, point) if was_alone else taken.before(point, write.begun):
                 tally.exercised += 1
                 tally.require(version > earlier, write.ended, lambda: f"{point}={value} got {version} after {earlier}")
 
@@ -155,12 +153,6 @@ def nothing_shows_unsaved(record, tally):
 
 @promise("P10 A survivor's writes are saved when a majority returns", "such writes")
 def survivors_writes_are_kept(record, tally):
-    """Each may give way only to a later write, or to a majority's that the survivor had missed."""
-    def has_kept(write, point, value, version):
-        winner = writes.get(value)
-        return winner and (winner.ended > write.begun or winner.code != 202 and version > known_to_survivor(record, write, point, {}))
-
-    writes = {write.value: write for write in record.all("write")}
     last = [read for read in record.answered("read") if read.settled]
     for write in record.all("write"):
         if write.code == 202:
@@ -169,8 +161,8 @@ def survivors_writes_are_kept(record, tally):
             whole = next((recovery.ended for recovery in record.all("recovery") if recovery.ended > write.ended), None)
             if whole and all(write.copy not in state.down for state in record.world.during(write.begun, whole)):
                 tally.exercised += 1
-                for point in write.points:
-                    is_kept = all(has_kept(write, point, *read.points[point][:2]) for read in last)
+                for point, version in write.answer.get("versions", {}).items():
+                    is_kept = all((read.points[point][1] or "") >= version for read in last)
                     tally.require(is_kept, last[-1].ended if last else whole, lambda: f"{point} lost {write}")
 
 

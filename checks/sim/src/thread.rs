@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_audit::Time;
 use baton_lease::{Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
-use baton_model::{Clock, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, PointId, Stamp};
+use baton_model::{Clock, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, Stamp};
 use baton_points::{
     Effect, Heard, KnownPositions, Notice, Publisher, Replica, Request, Scanned, Ticket,
 };
@@ -34,7 +34,7 @@ pub(crate) enum Input {
     Leave,
     AskToYield(GatewayId),
     Token(Token),
-    Write(CallId, Vec<(PointId, f64)>, Vec<Option<Stamp>>),
+    Write(CallId, Box<baton_points::Write>, Vec<Option<Stamp>>),
     HangUp(CallId),
     Act(CallId, Dose, Option<Heard>),
 }
@@ -243,8 +243,8 @@ fn feed_replica(
         Input::Points(from, message) => replica.handle_message(now, from, message),
         Input::Request(request) => replica.handle_request(now, request),
         Input::PointsSaved(result) => replica.handle_saved(now, result),
-        Input::Write(call, batch, stamps) => {
-            return Some((call, replica.handle_write(now, batch, &stamps)));
+        Input::Write(call, write, stamps) => {
+            return Some((call, replica.handle_write(now, *write, &stamps)));
         }
         Input::Act(call, Dose { id, pump, value, duration }, heard) => {
             let command = baton_points::Command { actuator: pump, value, duration };

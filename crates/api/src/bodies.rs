@@ -378,7 +378,7 @@ pub struct WriteRequest {
 pub struct Written {
     /// Whether a majority has it on disk. Only a survivor says no.
     pub saved: bool,
-    /// The version that each point got. A survivor's write has none until it is saved.
+    /// The version that each point got.
     pub versions: BTreeMap<String, String>,
     /// An earlier request had this key. This one changed nothing, and the answer is that one's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -197,11 +197,14 @@ impl Settings {
         position: Option<LogPosition>,
     ) -> Option<(Setting, Route)> {
         let held = slot.get(state);
+        let is_our_reply =
+            |it: Setting| it.writer == Writer::Control && slot.is_kept && position.is_some();
         // What came with another state lies beyond our log, so taking it does not raise the position.
         let lacks = |entry: Setting| {
             let is_within =
                 self.alone.as_ref().is_some_and(|it| entry.position <= it.0) || position.is_none();
             Some(entry.position) > position
+                && !is_our_reply(entry)
                 && (is_within || held.author == Author::Log && held.value != entry.value)
         };
         match self.alone(slot.index).copied() {
@@ -214,8 +217,8 @@ impl Settings {
         let written = self.saved[slot.index as usize].as_deref().copied();
         let initial = Setting::new(slot.initial(), LogPosition::default(), Writer::Client(None));
         let saved = written.or((held.value != initial.value).then_some(initial))?;
-        let is_echo = saved.writer == Writer::Control && slot.is_kept && position.is_some()
-            || saved.serial != Serial::default() && saved.serial <= held.serial;
+        let is_echo =
+            is_our_reply(saved) || saved.serial != Serial::default() && saved.serial <= held.serial;
         // The log has given up an entry that the state took, or has a reply from a state that was lost.
         let has_strayed = (held.author == Author::Log
             || held.author == Author::Survivor && self.is_complete)

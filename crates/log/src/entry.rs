@@ -90,7 +90,7 @@ pub enum Operation {
 pub struct Merge {
     /// The number of the survivor's token, and the write's place among those under it.
     pub serial: (u32, u64),
-    /// Each value, with the saved version that it replaced. It goes by name, since a reseed may give up the entry
+    /// Each value, with the latest version that it replaces. It goes by name, since a reseed may give up the entry
     /// that declared its register.
     pub values: Vec<(String, f64, Version)>,
 }

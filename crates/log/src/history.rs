@@ -121,6 +121,14 @@ impl History {
         self.after(self.committed().index())
     }
 
+    /// The state that they would leave, up to this index.
+    pub fn state_at(&self, index: u64) -> Arc<State> {
+        let mut state = self.state.clone();
+        let entries = self.uncommitted().take_while(|it| it.mark.index() <= index);
+        entries.for_each(|it| _ = Arc::make_mut(&mut state).apply(it.mark, &it.entry));
+        state
+    }
+
     /// The last change of the in-sync set, if it is not committed. It counts all the same.
     pub fn open_change(&self) -> Option<(Mark, InSync)> {
         self.uncommitted().rev().find_map(|it| match it.entry.content {

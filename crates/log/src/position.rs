@@ -111,32 +111,48 @@ impl Mark {
     }
 }
 
-/// A value's place in its register's order. Its text has a fixed width, and sorts as it does.
+/// A value's place in its register's order. Its text sorts as it does.
+///
+/// The last part is zero, and is left out of the text, unless [a survivor wrote the value](Self::of_survivor).
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Version(pub u64, pub u8, pub u64);
+pub struct Version(pub u64, pub u8, pub u64, pub u64);
 
 impl Version {
     /// That of a register that was never written.
-    pub const INITIAL: Self = Self(0, 0, 0);
+    pub const INITIAL: Self = Self(0, 0, 0, 0);
 
     /// Versions from before the log began with a counter, and none was ever as high as this.
     const ABOVE_COUNTERS: u64 = 1 << 62;
 
+    /// In a survivor's version, the token's number lies above so many bits of count.
+    const COUNT_BITS: u32 = 40;
+
     /// That of whatever the entry at this position writes.
     pub fn of(position: Position) -> Self {
-        Self(Self::ABOVE_COUNTERS + position.view.0, 0, position.index)
+        Self(Self::ABOVE_COUNTERS.saturating_add(position.view.0), 0, position.index, 0)
+    }
+
+    /// That of a survivor's write with this serial. It lies between the entry of `after` and the next.
+    pub fn of_survivor(after: Self, (token, count): (u32, u64)) -> Self {
+        Self(after.0, after.1, after.2, u64::from(token) << Self::COUNT_BITS | count)
+    }
+
+    /// The serial of a survivor's write, or else zeros.
+    pub fn serial(self) -> (u32, u64) {
+        ((self.3 >> Self::COUNT_BITS) as u32, self.3 % (1 << Self::COUNT_BITS))
     }
 
     /// The version that has just this text.
     pub fn parse(text: &str) -> Option<Self> {
         let mut numbers = text.split('-').map(|it| u64::from_str_radix(it, 16).ok());
-        let version = Self(numbers.next()??, numbers.next()?? as u8, numbers.next()??);
+        let mut next = || numbers.next().unwrap_or(Some(0));
+        let version = Self(next()?, next()? as u8, next()?, next()?);
         (version.to_string() == text).then_some(version)
     }
 
-    /// That of the entry which wrote it, unless it is from before the log.
+    /// That of the entry which wrote it, or which a survivor's follows, unless it is from before the log.
     pub fn position(self) -> Option<Position> {
         Some(Position { view: View(self.0.checked_sub(Self::ABOVE_COUNTERS)?), index: self.2 })
     }
@@ -145,11 +161,13 @@ impl Version {
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         // By hand and in one piece, because `{:016x}` pads digit by digit and every reading has one.
-        let mut text = [b'-'; 36];
+        let mut text = [b'-'; 53];
         write_hex(&mut text[..16], self.0);
         write_hex(&mut text[17..19], self.1.into());
-        write_hex(&mut text[20..], self.2);
-        f.write_str(str::from_utf8(&text).expect("it is ASCII"))
+        write_hex(&mut text[20..36], self.2);
+        write_hex(&mut text[37..], self.3);
+        let length = if self.3 == 0 { 36 } else { text.len() };
+        f.write_str(str::from_utf8(&text[..length]).expect("it is ASCII"))
     }
 }
 
@@ -170,13 +188,17 @@ mod tests {
         let of = |view, index| Version::of(Position { view, index });
         let versions = [
             Version::INITIAL,
-            Version((1 << 62) - 1, 4, u64::MAX),
+            Version((1 << 62) - 1, 4, u64::MAX, 0),
             of(first, 9),
+            Version::of_survivor(of(first, 9), (1, 20)),
+            Version::of_survivor(of(first, 9), (2, 1)),
+            of(first, 10),
             of(first, 16),
             of(first.next_for(CopyId(0)), 17),
             of(reseeded, 3),
         ];
         assert_eq!(versions[2].to_string(), "400000000000000a-00-0000000000000009");
         assert!(versions.is_sorted_by(|a, b| a < b && a.to_string() < b.to_string()));
+        assert_eq!(versions.map(|it| Version::parse(&it.to_string())), versions.map(Some));
     }
 }

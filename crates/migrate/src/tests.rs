@@ -14,11 +14,11 @@ const OUR_BOOT: u64 = 77;
 const FOREIGN_BOOT: u64 = 88;
 
 fn nth(write: u64) -> Version {
-    Version(write << 20, 0, OUR_BOOT)
+    Version(write << 20, 0, OUR_BOOT, 0)
 }
 
 fn foreign(write: u64) -> Version {
-    Version(write << 20, 0, FOREIGN_BOOT)
+    Version(write << 20, 0, FOREIGN_BOOT, 0)
 }
 
 fn shown(point: &str, version: Version, value: f64) -> Record {
@@ -85,7 +85,7 @@ fn a_start_that_no_majority_can_have_saved_is_dropped_and_such_a_stop_is_kept() 
 
 #[test]
 fn a_survivors_write_beats_what_it_saw_and_yields_to_a_later_saved_one() {
-    let survivor = file(&[Record::Unsaved(batch("x", Version((1 << 20) + 1_025, 0, 5), 2.0))]);
+    let survivor = file(&[Record::Unsaved(batch("x", Version((1 << 20) + 1_025, 0, 5, 0), 2.0))]);
     let files = [survivor.clone(), file(&[]), file(&[])];
     assert_eq!((value("x", &files), merged(&files).unsaved), (Some(2.0), 1));
     let later = file(&[shown("x", nth(2), 3.0)]);
@@ -102,7 +102,7 @@ fn a_value_that_a_survivor_only_inherited_counts_only_if_most_disks_are_lost() {
 #[test]
 fn a_disk_that_missed_a_reseed_gives_only_what_it_took_under_a_later_token() {
     let under_token = |token: u64, point| {
-        Record::Unsaved(batch(point, Version((1 << 20) + token * 1_024 + 1, 2, 5), 2.0))
+        Record::Unsaved(batch(point, Version((1 << 20) + token * 1_024 + 1, 2, 5, 0), 2.0))
     };
     let absent =
         file(&[shown("given up", nth(2), 2.0), under_token(1, "early"), under_token(3, "late")]);

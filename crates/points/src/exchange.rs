@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_model::{
-    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Stamp, Writes,
+    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, Stamp, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,7 @@ pub enum Request {
     /// Control wants these saved. It asks again until it sees them among the settings.
     Save(Reply),
     /// A survivor's control runs on these. They came with a gateway's state, and bear its position.
-    InUse(Vec<(PointId, Setting)>),
+    InUse(Writes),
     /// The [`Halt`] of this id has been carried out.
     Halted(Stamp),
     /// The leases are in a queue, and take this long to be answered. It is said again while that lasts.

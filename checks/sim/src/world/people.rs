@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_audit::State;
 use baton_lease::{GatewayView, Notary, Signer, Terms, Token};
 use baton_model::{ActionId, CopyId, Epoch, GatewayId, PointId};
-use baton_points::{Heard, Reading, Status};
+use baton_points::{Heard, Reading, Status, Write};
 
 use super::effects::state;
 use super::{World, trace};
@@ -27,13 +27,18 @@ impl World {
 
     /// Writes to all of `points` a value that no other write has: the call's number.
     pub fn write(&mut self, copy: CopyId, points: &[PointId]) -> CallId {
-        self.write_batch(copy, points, |call| vec![call.value(); points.len()])
+        self.write_on(copy, points, Write::default())
+    }
+
+    /// The same, with the key and the conditions of `terms`.
+    pub fn write_on(&mut self, copy: CopyId, points: &[PointId], terms: Write) -> CallId {
+        self.write_batch(copy, points, terms, |call| vec![call.value(); points.len()])
     }
 
     /// Writes values of the caller's choosing. The audit can judge that only if the write is refused.
     pub fn write_values(&mut self, copy: CopyId, batch: &[(PointId, f64)]) -> CallId {
         let (points, values): (Vec<_>, _) = batch.iter().copied().unzip();
-        let call = self.write_batch(copy, &points, |_| values);
+        let call = self.write_batch(copy, &points, Write::default(), |_| values);
         self.judge.values_written(call, batch);
         call
     }
@@ -42,6 +47,7 @@ impl World {
         &mut self,
         copy: CopyId,
         points: &[PointId],
+        terms: Write,
         values: impl FnOnce(CallId) -> Vec<f64>,
     ) -> CallId {
         let call = self.judge.asked(self.now, copy, Asked::Write(points.to_vec()));
@@ -53,11 +59,11 @@ impl World {
             call.0,
             &points[..points.len().min(8)]
         );
-        let batch = points.iter().copied().zip(values(call)).collect();
+        let write = Write { values: points.iter().copied().zip(values(call)).collect(), ..terms };
         let views = self.lease_status(copy).map(|status| status.gateways).unwrap_or_default();
         let writers = self.line.sections().map(|it| GatewayView::of_writer(&views, &self.line, it));
         let stamps = writers.map(|view| Some(view?.report.quote.stamp)).collect();
-        self.ask(copy, Plane::Points, Input::Write(call, batch, stamps));
+        self.ask(copy, Plane::Points, Input::Write(call, write.into(), stamps));
         call
     }
 

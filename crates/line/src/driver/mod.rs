@@ -655,8 +655,8 @@ impl Driver {
             let (cycle, values) = (id.cycle, reporter.changes(section, state));
             self.request(Request::Computed { epoch, gateway, cycle, values });
         }
-        if let Some(missed) = missed {
-            self.request(Request::InUse(missed));
+        if let Some(settings) = missed {
+            self.request(Request::InUse(Writes { through: seen, settings }));
         }
         self.save(reply);
     }

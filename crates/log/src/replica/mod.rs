@@ -416,27 +416,26 @@ impl Replica {
         values: &[(Register, f64)],
     ) -> Result<Ticket, Error> {
         let values: BTreeMap<_, _> = values.iter().copied().collect();
-        let named = |(name, register): (&str, _)| {
-            Some((name.into(), (*values.get(&register)?, Version::INITIAL)))
-        };
+        let named = |(name, register): (&str, _)| Some((name.into(), *values.get(&register)?));
         let named: BTreeMap<_, _> = self.state().names().filter_map(named).collect();
         if named.len() < values.len() {
             return Err(Error::CatchingUp);
         }
-        self.write_alone_by_name(now, token, named)
+        self.write_alone_by_name(now, token, named, Version::INITIAL).map(|it| it.0)
     }
 
-    /// The same for names that need have no register yet, as on an empty disk. Each value replaces at least the
-    /// version given, even if our log lacks that.
+    /// The same for names that need have no register yet, as on an empty disk. The write comes `after` this
+    /// version, even if our log lacks that. Returns its own too.
     pub fn write_alone_by_name(
         &mut self,
         now: Now,
         token: u32,
-        values: BTreeMap<String, (f64, Version)>,
-    ) -> Result<Ticket, Error> {
+        values: BTreeMap<String, f64>,
+        after: Version,
+    ) -> Result<(Ticket, Version), Error> {
         self.handle_timeout(now);
         let ticket = self.requests.ticket();
-        self.unsaved.write(&self.node, ticket, token, values).map(|()| ticket)
+        self.unsaved.write(&self.node, ticket, token, (values, after)).map(|it| (ticket, it))
     }
 
     /// Takes over a survivor's writes, which came with its state, so as to merge them even if it is dead.
@@ -467,8 +466,8 @@ impl Replica {
         self.unsaved.split().0
     }
 
-    /// The entries that may or may not be committed, with what each asks for. A survivor runs on their writes,
-    /// and a reader should doubt the registers that they name.
+    /// The entries that may or may not be committed, with what each asks for. A reader should doubt the registers
+    /// that they name.
     pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Request)> {
         self.node
             .history
@@ -490,6 +489,20 @@ impl Replica {
     /// What the committed entries add up to.
     pub fn state(&self) -> &State {
         self.node.history.state()
+    }
+
+    /// The last entry that may be committed without our knowing, as a disk does not until its next save. A leader knows
+    /// of its own, and drops them if it resigns.
+    pub fn last_in_doubt(&self) -> Position {
+        let Status { leader, joined, committed, .. } = self.status();
+        let led = (leader == Some(self.node.me.copy)).then_some(joined);
+        let mut positions = self.node.history.uncommitted().map(|it| it.mark.position);
+        positions.rfind(|it| Some(it.view) != led).unwrap_or(committed)
+    }
+
+    /// What the entries up to that one add up to. A survivor runs on this.
+    pub fn presumed_state(&self) -> std::sync::Arc<State> {
+        self.node.history.state_at(self.last_in_doubt().index)
     }
 
     /// When a copy was last heard, by any route.

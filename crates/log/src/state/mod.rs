@@ -48,7 +48,8 @@ pub struct State {
     in_sync: InSync,
     names: BTreeMap<String, Register>,
     cells: Vec<Cell>,
-    /// The last merge that was judged for each register that has had one, and the version of the last that won.
+    /// The last merge that was judged for each register that has had one, and the entry that saved its present value,
+    /// if a survivor wrote that.
     merges: BTreeMap<Register, ((u32, u64), Option<Version>)>,
     orders: Orders,
     keys: Keys,
@@ -62,7 +63,7 @@ pub struct State {
 /// A register's value. Until it is first written its version is [`Version::INITIAL`], and its value means nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
-    /// That of the entry that wrote it.
+    /// That of the entry that wrote it, or a survivor's own.
     pub version: Version,
     /// Its value.
     pub value: f64,
@@ -119,6 +120,8 @@ pub struct Change {
     pub through: Option<CopyId>,
     /// The values that it wrote, to take effect together.
     pub values: Vec<(Register, f64)>,
+    /// The version of each that does not have the entry's.
+    pub own_versions: BTreeMap<Register, Version>,
     /// Whether those are a survivor's, and so are no new order to start anything.
     pub is_merge: bool,
     /// A survivor's values that gave way to a later write.
@@ -282,6 +285,7 @@ impl State {
             position: mark.position,
             through: entry.id().map(|id| id.copy),
             values: Vec::new(),
+            own_versions: BTreeMap::new(),
             is_merge: false,
             lost: Vec::new(),
             action: None,
@@ -415,6 +419,7 @@ impl State {
     fn write(&mut self, register: Register, value: f64, change: &mut Change) {
         self.cells[register.0 as usize] = Cell { version: Version::of(change.position), value };
         self.orders.note_written(register);
+        self.merges.entry(register).and_modify(|it| it.1 = None);
         change.values.push((register, value));
     }
 
@@ -428,7 +433,18 @@ impl State {
             }
             let mut merged = self.merges.get(&register).and_then(|&(_, merged)| merged);
             if !self.beats(register, replaced) {
+                let (present, own) =
+                    (self[register].version, Version::of_survivor(replaced, merge.serial));
                 self.write(register, value, change);
+                // Its client has been told that version. But readers may have seen later ones on a branch that was given up.
+                let branch = own.position().unwrap_or_default().view.branch();
+                if present < own
+                    && own < self[register].version
+                    && branch == change.position.view.branch()
+                {
+                    self.cells[register.0 as usize].version = own;
+                    change.own_versions.insert(register, own);
+                }
                 merged = Some(Version::of(change.position));
             } else {
                 change.lost.push((register, value));
@@ -439,9 +455,17 @@ impl State {
 
     /// Whether a write that no survivor took has come since this version.
     fn beats(&self, register: Register, replaced: Version) -> bool {
-        let (present, merged) =
-            (self[register].version, self.merges.get(&register).and_then(|it| it.1));
-        present > replaced && merged != Some(present)
+        self[register].version > replaced && self.merged(register).is_none()
+    }
+
+    /// If a survivor wrote a register's value: its serial, and the version of the entry that saved it.
+    fn merged(&self, register: Register) -> Option<((u32, u64), Version)> {
+        self.merges.get(&register).and_then(|&(serial, entry)| Some((serial, entry?)))
+    }
+
+    /// The version of the entry that last wrote a register.
+    fn written_at(&self, register: Register) -> Version {
+        self.merged(register).map_or(self[register].version, |it| it.1)
     }
 
     /// The register of one of a merge's values, if that value would now lose.

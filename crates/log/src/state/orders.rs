@@ -111,11 +111,13 @@ impl State {
     /// A register's value as control takes it, if it has ever been written.
     pub fn setting(&self, register: Register) -> Option<Setting> {
         let cell = self.cell(register).filter(|it| it.version != Version::INITIAL)?;
-        let merge = self.merges.get(&register).filter(|it| it.1 == Some(cell.version));
         Some(Setting {
             value: cell.value,
-            position: cell.version.position().unwrap_or_default().into(),
-            serial: merge.map(|&((token, count), _)| Serial { token, count }).unwrap_or_default(),
+            position: self.written_at(register).position().unwrap_or_default().into(),
+            serial: self
+                .merged(register)
+                .map(|((token, count), _)| Serial { token, count })
+                .unwrap_or_default(),
             writer: match self.orders.origins.get(&register) {
                 None => Writer::Client(None),
                 Some(&Origin::Order(issued)) => Writer::Client(Some(issued)),
@@ -168,7 +170,7 @@ impl State {
             let follows = matches!(self.orders.origins.get(&register), Some(&Origin::Reply(last)) if last < reply.number);
             let present = self[register];
             if present.value == value && present.version != Version::INITIAL
-                || present.version > Version::of(reply.seen) && !follows
+                || self.written_at(register) > Version::of(reply.seen) && !follows
             {
                 continue;
             }

@@ -30,7 +30,7 @@ fn operations(view: View) -> Vec<Operation> {
     let seen = Position { view, index: 8 };
     vec![
         Operation::Declare(vec!["y".into()]),
-        Operation::Write { values: vec![(X, 1.5)], conditions: vec![(X, Version(1, 2, 3))] },
+        Operation::Write { values: vec![(X, 1.5)], conditions: vec![(X, Version(1, 2, 3, 4))] },
         Operation::Confirm(vec![X]),
         Operation::Merge(merge()),
         Operation::Raise(Y, 10.0),

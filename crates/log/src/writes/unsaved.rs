@@ -77,24 +77,13 @@ impl Unsaved {
         node: &Node,
         ticket: Ticket,
         token: u32,
-        values: BTreeMap<String, (f64, Version)>,
-    ) -> Result<(), Error> {
-        // The survivor runs on its uncommitted writes too, so it replaces those.
-        let mut pending = BTreeMap::new();
-        for chained in node.history.uncommitted() {
-            if let Some(values) = chained.entry.request().and_then(|it| it.operation.written()) {
-                pending.extend(values.iter().map(|it| (it.0, Version::of(chained.mark.position))));
-            }
-        }
-        let state = node.history.state();
-        let replaced = |name: &str| {
-            let version = |it| pending.get(&it).copied().unwrap_or(state[it].version);
-            state.register(name).map_or(Version::INITIAL, version)
-        };
-        let values = values.into_iter().map(|(name, (value, least))| {
-            let version = replaced(&name).max(least);
-            (name, value, version)
-        });
+        (values, after): (BTreeMap<String, f64>, Version),
+    ) -> Result<Version, Error> {
+        // The survivor runs on its uncommitted entries too, so it replaces those.
+        let earlier = self.split().1.last().and_then(|it| it.values.first()).map(|it| it.2);
+        let after =
+            after.max(Version::of(node.history.tip().position)).max(earlier.unwrap_or_default());
+        let values = values.into_iter().map(|(name, value)| (name, value, after));
         let merge = Merge { serial: (token, self.last.1 + 1), values: values.collect() };
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);
@@ -110,7 +99,7 @@ impl Unsaved {
             change: self.changes,
             deadline: node.now() + LONGEST_WAIT,
         });
-        Ok(())
+        Ok(Version::of_survivor(after, self.last))
     }
 
     pub fn keep(&mut self, merge: Merge) {

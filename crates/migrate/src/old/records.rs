@@ -4,32 +4,41 @@ use std::time::Duration;
 
 use baton_log::Version;
 use baton_model::{Outcome, Stamp};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
+
+/// A counter, a copy and its boot id.
+type Ballot = (u64, u8, u64);
+
+/// Versions had the same three parts.
+fn version<'de, D: Deserializer<'de>>(from: D) -> Result<Version, D::Error> {
+    Ballot::deserialize(from).map(|(counter, author, boot)| Version(counter, author, boot, 0))
+}
 
 /// In a file, `R` is a place in the heading's list of names.
 #[derive(Clone, Debug, Deserialize)]
 pub enum Record<R = Name> {
     /// A value that is saved.
-    Shown(R, Version, f64),
+    Shown(R, #[serde(deserialize_with = "version")] Version, f64),
     /// A batch that may be saved.
     Pending(Batch<R>),
     /// The pending batch of this version is saved.
-    Saved(Version),
+    Saved(#[serde(deserialize_with = "version")] Version),
     /// A survivor took this batch, or drove on it.
     Unsaved(Batch<R>),
     /// What is known of an action's id, and for how long it has been.
     Action(String, Entry<R>, Duration),
     /// The write of this version has failed.
-    Withdrawn(Version),
+    Withdrawn(#[serde(deserialize_with = "version")] Version),
     /// A later save may have counted on the pending batch of this version, so no withdrawal undoes it.
-    Bound(Version),
+    Bound(#[serde(deserialize_with = "version")] Version),
     /// A survivor's control had this value from elsewhere. It may be part of a batch, or never have been saved.
-    Inherited(R, Version, f64),
+    Inherited(R, #[serde(deserialize_with = "version")] Version, f64),
 }
 
 /// Values that share a version.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Batch<R = Name> {
+    #[serde(deserialize_with = "version")]
     pub version: Version,
     pub values: Vec<(R, f64)>,
 }
@@ -52,7 +61,7 @@ pub enum Name {
 /// Each id was an instance of single-decree Paxos, and this is an acceptor's state.
 #[derive(Clone, Debug, Deserialize)]
 pub enum Entry<R = Name> {
-    Open { promised: Version, proposal: Option<(Version, Action<R>)> },
+    Open { promised: Ballot, proposal: Option<(Ballot, Action<R>)> },
     Saved { action: Action<R>, outcome: Option<Outcome> },
 }
 

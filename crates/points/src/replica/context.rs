@@ -1,5 +1,6 @@
 //! What every role is lent for the length of one call: who and when we are, the log, and the ways out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,6 +106,20 @@ impl Context {
         let initial =
             || Cell { version: Version::INITIAL, value: self.line.catalog.initial(point) };
         cell.filter(|it| it.version != Version::INITIAL).unwrap_or_else(initial)
+    }
+
+    /// What our uncommitted entries write, if they are committed. Those that will be refused write nothing.
+    pub fn uncommitted(&self) -> BTreeMap<PointId, Setting> {
+        let (state, committed) = (self.log.presumed_state(), self.log.status().committed.into());
+        let written = state.names().filter_map(|(name, register)| {
+            let setting = state.setting(register).filter(|it| it.position > committed)?;
+            Some((self.written_point(name)?, setting))
+        });
+        written.collect()
+    }
+
+    pub fn written_point(&self, name: &str) -> Option<PointId> {
+        self.line.catalog.find(name).filter(|it| it.index() < self.written_points().len())
     }
 
     /// A written point's committed value as control takes it.

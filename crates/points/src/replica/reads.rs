@@ -5,11 +5,11 @@
 //! A survivor may meet neither condition. What it has goes in other fields, and is no older than what
 //! it has shown if its disk is sound, because a value also [waits for our own disk](super::shown).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_log::Cell;
-use baton_model::{LocalTime, Now, PointId};
+use baton_model::{LocalTime, LogPosition, Now, PointId};
 
 use super::Replica;
 use crate::stream::Sample;
@@ -33,10 +33,10 @@ impl Replica {
         };
         let current_at = freshness.current_at(cx);
         let doubt = freshness.in_doubt_since().filter(|&since| since < current_at);
-        let doubt = doubt.map(|since| (since, self.uncommitted()));
+        let doubt = doubt.map(|since| (since, self.in_doubt()));
         let read = |&point: &PointId| match self.shown.get(point) {
             Some(cell) => {
-                let doubt = doubt.as_ref().filter(|it| it.1.contains_key(&point));
+                let doubt = doubt.as_ref().filter(|it| it.1.contains(&point));
                 self.read_written(now.local, point, cell, doubt.map_or(current_at, |it| it.0))
                     .as_used(&cx.line.catalog, point)
             }
@@ -47,10 +47,10 @@ impl Replica {
 
     /// What this copy would drive on as a survivor. It answers in every state, and vouches for nothing.
     pub fn last_known(&self, points: &[PointId]) -> Vec<Reading> {
-        let uncommitted = self.uncommitted();
+        let uncommitted = self.cx.uncommitted();
         let read = |&point: &PointId| {
             self.shown.get(point)?;
-            let later = self.unsaved(point).or(uncommitted.get(&point).copied());
+            let later = self.unsaved(point).or(uncommitted.get(&point).map(|it| it.value));
             let last_known = later.or(Some(self.cx.cell(point).value));
             Some(
                 Reading { last_known, quality: Quality::Stale, ..Reading::NONE }
@@ -66,15 +66,13 @@ impl Replica {
         now - self.shown.oldest().unwrap_or(current_at).min(current_at) >= STALE_AFTER
     }
 
-    fn uncommitted(&self) -> BTreeMap<PointId, f64> {
+    fn in_doubt(&self) -> BTreeSet<PointId> {
         let values = self
             .cx
             .log
             .uncommitted()
             .flat_map(|(_, request)| request.operation.written().unwrap_or_default());
-        values
-            .filter_map(|&(register, value)| Some((self.cx.registers.point(register)?, value)))
-            .collect()
+        values.filter_map(|it| self.cx.registers.point(it.0)).collect()
     }
 
     fn unsaved(&self, point: PointId) -> Option<f64> {
@@ -113,7 +111,7 @@ impl Replica {
             };
             Reading { value: Some(value), version: Some(version), quality, ..Reading::NONE }
         } else if unsaved.is_some()
-            && self.survivor.get(point).is_some_and(|it| it.serial.token == 0)
+            && self.survivor.get(point).is_some_and(|it| it.position != LogPosition::UNSAVED)
         {
             // No survivor has written it: it is the last that the line is known to have had.
             return Reading {

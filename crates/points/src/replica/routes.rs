@@ -134,8 +134,8 @@ impl Replica {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
-            Request::InUse(settings) => {
-                survivor.inherit_from_state(cx, settings);
+            Request::InUse(in_use) => {
+                survivor.inherit_from_state(cx, in_use);
                 self.survivor.refresh(&mut self.cx);
             }
             Request::MakeRoom(round_trip) => {
@@ -283,17 +283,15 @@ impl Replica {
         self.cx.effects.report(event);
     }
 
-    fn apply(&mut self, Change { position, through, values, is_merge, lost, action, .. }: Change) {
+    fn apply(&mut self, change: Change) {
+        let Change { position, through, values, own_versions, is_merge, lost, action, .. } = change;
         let wait = (self.disk.save_with(position), self.freshness.current_at(&self.cx));
         for &(register, value) in &values {
             match self.cx.registers.purpose(register) {
                 Some(Purpose::Point(point)) => {
-                    self.shown.show(
-                        &self.disk,
-                        wait,
-                        point,
-                        Cell { version: Version::of(position), value },
-                    );
+                    let version =
+                        own_versions.get(&register).copied().unwrap_or(Version::of(position));
+                    self.shown.show(&self.disk, wait, point, Cell { version, value });
                     if is_merge || through != Some(self.cx.me) {
                         self.writes.note_rival(&self.cx, point);
                     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use baton_log::{Cell, Operation, Version};
-use baton_model::{PointId, Restart};
+use baton_model::{PointId, Restart, Setting};
 
 use super::context::Context;
 use crate::MAX_BATCH;
@@ -61,18 +61,7 @@ impl Salvage {
 
 /// A disk learns of a commit only with its next save, so our last entries may have been saved too.
 fn values_at_tip(cx: &Context) -> BTreeMap<PointId, Cell> {
-    let mut cells = BTreeMap::from_iter(cx.written_points().map(|point| (point, cx.cell(point))));
-    for (position, request) in cx.log.uncommitted() {
-        let version_of = |register| Some(cells.get(&cx.registers.point(register)?)?.version);
-        if let Operation::Write { values, conditions } | Operation::Order { values, conditions, .. } =
-            &request.operation
-            && conditions.iter().all(|&(register, seen)| version_of(register) == Some(seen))
-        {
-            let version = Version::of(position);
-            cells.extend(values.iter().filter_map(|&(register, value)| {
-                Some((cx.registers.point(register)?, Cell { version, value }))
-            }));
-        }
-    }
-    cells
+    let cell = |it: Setting| Cell { version: Version::of(it.position.into()), value: it.value };
+    let later = cx.uncommitted().into_iter().map(|(point, it)| (point, cell(it)));
+    cx.written_points().map(|point| (point, cx.cell(point))).chain(later).collect()
 }

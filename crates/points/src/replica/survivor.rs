@@ -4,28 +4,36 @@
 
 use std::collections::BTreeMap;
 
-use baton_log::{Merge, Position, Request};
+use baton_log::Merge;
 use baton_model::{Issued, LogPosition, PointId, Serial, Setting, Writer, Writes};
 
 use super::context::Context;
 use crate::registers::Purpose;
-use crate::{Effect, Error, Notice, Ticket, Version, Written};
-
-/// In a survivor's version, the token's number lies above so many bits of count.
-const COUNT_BITS: u32 = 40;
+use crate::{Effect, Error, Notice, Position, Ticket, Version, Written};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Survivor {
     /// What counts in place of the committed values.
     overlay: BTreeMap<PointId, Setting>,
     /// Writes on their way to our own disk. They count only then, so that a restart does not take them back.
-    syncing: BTreeMap<baton_log::Ticket, (Ticket, Serial)>,
+    syncing: BTreeMap<baton_log::Ticket, (Ticket, Version)>,
+    uncommitted: Uncommitted,
     term: Term,
+}
+
+/// What our log's last entries write. Nobody can tell us whether they were saved, so they are the best that we have.
+#[derive(Clone, Debug, Default)]
+struct Uncommitted {
+    /// The last commit, and the last entry that may be one.
+    extent: (Position, Position),
+    settings: BTreeMap<PointId, Setting>,
 }
 
 /// What lasts as long as the token.
 #[derive(Clone, Debug, Default)]
 struct Term {
+    /// The gateways' states have taken the log up to here, so our writes come later.
+    follows: LogPosition,
     /// Each point's last write by a client, with its date.
     clients: BTreeMap<PointId, (Serial, Option<Issued>)>,
     /// And by control.
@@ -59,11 +67,12 @@ impl Survivor {
         values: &BTreeMap<PointId, f64>,
         dates: &BTreeMap<PointId, Issued>,
     ) -> Result<Ticket, Error> {
-        let ((theirs, serial), ticket) = (write_alone(cx, values)?, cx.ticket());
+        let ((theirs, version), ticket) = (self.write_alone(cx, values)?, cx.ticket());
+        let serial = serial_of(version);
         self.term
             .clients
             .extend(values.keys().map(|point| (*point, (serial, dates.get(point).copied()))));
-        self.syncing.insert(theirs, (ticket, serial));
+        self.syncing.insert(theirs, (ticket, version));
         Ok(ticket)
     }
 
@@ -74,10 +83,24 @@ impl Survivor {
         let values = BTreeMap::from_iter(values.iter().filter(is_current).map(|it| (it.0, it.1)));
         // Control asks again.
         if !values.is_empty()
-            && let Ok((_, serial)) = write_alone(cx, &values)
+            && let Ok((_, version)) = self.write_alone(cx, &values)
         {
-            self.term.replies.extend(values.into_keys().map(|point| (point, serial)));
+            self.term.replies.extend(values.into_keys().map(|point| (point, serial_of(version))));
         }
+    }
+
+    fn write_alone(
+        &self,
+        cx: &mut Context,
+        values: &BTreeMap<PointId, f64>,
+    ) -> Result<(baton_log::Ticket, Version), Error> {
+        let inherited = inherited(cx).into_values().map(|it| it.position);
+        let after =
+            inherited.filter(|&it| it != LogPosition::UNSAVED).fold(self.term.follows, Ord::max);
+        let named =
+            values.iter().map(|(&it, &value)| (cx.line.catalog.point(it).name.into(), value));
+        let token = cx.token.expect("only a survivor writes alone");
+        Ok(cx.log.write_alone_by_name(cx.now, token, named.collect(), Version::of(after.into()))?)
     }
 
     /// Our disk has a write, or has failed to take it in time.
@@ -87,26 +110,27 @@ impl Survivor {
         of: baton_log::Ticket,
         result: Result<(), Error>,
     ) {
-        if let Some((ticket, serial)) = self.syncing.remove(&of) {
+        if let Some((ticket, version)) = self.syncing.remove(&of) {
             if result.is_err() {
-                cx.log.withdraw_alone(cx.now, (serial.token, serial.count));
-                self.term.clients.retain(|_, last| last.0 != serial);
+                cx.log.withdraw_alone(cx.now, version.serial());
+                self.term.clients.retain(|_, last| last.0 != serial_of(version));
             }
-            let Version(view, ..) = Version::of(cx.log.status().committed);
-            let version = Version(view, 1, packed(serial));
             let written = Written { version, saved: false, is_repeat: false };
             cx.effects.push(Effect::Written(ticket, result.map(|()| written)));
         }
     }
 
     /// Keeps the settings that came with a gateway's state, on our disk too: the gateway may lose them.
-    pub fn inherit_from_state(&self, cx: &mut Context, settings: Vec<(PointId, Setting)>) {
+    pub fn inherit_from_state(&mut self, cx: &mut Context, Writes { through, settings }: Writes) {
+        self.term.follows = self.term.follows.max(through);
         let mut merges = BTreeMap::new();
         for (point, it) in latest(inherited(cx).into_iter().chain(settings)) {
-            let serial = (0, packed(it.serial));
+            let position = Version(it.position.view, 0, it.position.index, 0);
+            let version = Version::of_survivor(position, (it.serial.token, it.serial.count));
+            let serial = (0, version.3);
             let name = cx.line.catalog.point(point).name.into();
             let merge = merges.entry(serial).or_insert(Merge { serial, values: Vec::new() });
-            merge.values.push((name, it.value, Version(it.position.view, 0, it.position.index)));
+            merge.values.push((name, it.value, version));
         }
         cx.log.set_inherited(cx.now, merges.into_values().collect());
     }
@@ -120,17 +144,8 @@ impl Survivor {
 
     /// Brings the overlay up to date, and tells control what has changed.
     pub fn refresh(&mut self, cx: &mut Context) {
-        // Nobody can tell us whether these were saved, so they are the best that we have. They have no dates, and so start nothing.
-        let uncommitted =
-            in_doubt(cx).filter(|_| cx.is_surviving()).flat_map(|(position, request)| {
-                let values = request.operation.written().unwrap_or_default().iter();
-                values.map(move |&(register, value)| {
-                    (register, Setting::new(value, position.into(), Writer::Client(None)))
-                })
-            });
-        let uncommitted = BTreeMap::from_iter(
-            uncommitted.filter_map(|(register, it)| Some((cx.registers.point(register)?, it))),
-        );
+        self.uncommitted.refresh(cx);
+        let uncommitted = &self.uncommitted.settings;
         let mut inherited = inherited(cx);
         inherited
             .retain(|&point, it| cx.is_surviving() && it.position > cx.setting(point).position);
@@ -145,16 +160,16 @@ impl Survivor {
             let saved = inherited.get(&point).filter(|it| is_earlier && it.serial.token == 0);
             let mut entries = uncommitted.get(&point).into_iter().chain(saved);
             entries
-                .all(|it| Version::of(it.position.into()) <= replaced)
+                .all(|it| match it.serial.token {
+                    0 => Version::of(it.position.into()) <= replaced,
+                    _ => it.serial <= setting.serial,
+                })
                 .then_some((point, setting))
         };
         let unsaved = Vec::from_iter(self.unsaved(cx).filter_map(stands));
-        self.overlay = latest(uncommitted.into_iter().chain(inherited).chain(unsaved));
+        self.overlay = latest(uncommitted.clone().into_iter().chain(inherited).chain(unsaved));
 
-        // What a merge writes is known only once it is committed, so control's position must not pass one before that.
-        let known =
-            in_doubt(cx).take_while(|it| !matches!(it.1.operation, baton_log::Operation::Merge(_)));
-        let through = known.last().map_or(cx.log.status().committed, |it| it.0).into();
+        let through = cx.log.last_in_doubt().into();
         let is_told =
             self.term.told.as_ref().is_some_and(|it| (it.0, &it.1) == (through, &self.overlay));
         if cx.is_surviving() && !is_told {
@@ -183,10 +198,11 @@ impl Survivor {
             .unsaved()
             .iter()
             .map(|it| (Serial { token: it.serial.0, count: it.serial.1 }, it));
-        let kept = merges.filter(|(serial, _)| !self.syncing.values().any(|it| it.1 == *serial));
+        let kept = merges
+            .filter(|(serial, _)| !self.syncing.values().any(|it| serial_of(it.1) == *serial));
         kept.flat_map(move |(serial, merge)| {
             merge.values.iter().filter_map(move |&(ref name, value, replaced)| {
-                let point = written_point(cx, name)?;
+                let point = cx.written_point(name)?;
                 let date =
                     self.term.clients.get(&point).filter(|it| it.0 == serial).and_then(|it| it.1);
                 let is_reply = self.term.replies.get(&point) == Some(&serial);
@@ -201,39 +217,29 @@ impl Survivor {
     }
 }
 
-/// The entries that may have been committed without our knowing. A leader knows of its own, and drops them if it resigns.
-fn in_doubt(cx: &Context) -> impl Iterator<Item = (Position, &Request)> {
-    let log = cx.log.status();
-    let led = (log.leader == Some(cx.me)).then_some(log.joined);
-    cx.log.uncommitted().filter(move |it| Some(it.0.view) != led)
-}
-
-fn write_alone(
-    cx: &mut Context,
-    values: &BTreeMap<PointId, f64>,
-) -> Result<(baton_log::Ticket, Serial), Error> {
-    let inherited = inherited(cx);
-    let named = values.iter().map(|(point, &value)| {
-        let replaced = inherited.get(point).filter(|it| it.position != LogPosition::UNSAVED);
-        let replaced = replaced.map_or(Version::INITIAL, |it| Version::of(it.position.into()));
-        (cx.line.catalog.point(*point).name.into(), (value, replaced))
-    });
-    let token = cx.token.expect("only a survivor writes alone");
-    let ticket = cx.log.write_alone_by_name(cx.now, token, named.collect())?;
-    let ours =
-        cx.log.unsaved().iter().rfind(|it| it.serial.0 == token).expect("it has just been kept");
-    Ok((ticket, Serial { token, count: ours.serial.1 }))
+impl Uncommitted {
+    fn refresh(&mut self, cx: &Context) {
+        let extent = (cx.log.status().committed, cx.log.last_in_doubt());
+        if !cx.is_surviving() {
+            *self = Self::default();
+        } else if self.extent != extent {
+            *self = Self { extent, settings: cx.uncommitted() };
+            // With no dates, they start nothing.
+            let dated = self.settings.values_mut().filter(|it| it.issued().is_some());
+            dated.for_each(|it| it.writer = Writer::Client(None));
+        }
+    }
 }
 
 /// What control has had from a gateway's state, and our log lacks. It counts only under a token.
 fn inherited(cx: &Context) -> BTreeMap<PointId, Setting> {
-    let settings = cx.log.inherited().iter().flat_map(|Merge { serial: (_, packed), values }| {
-        let serial =
-            Serial { token: (packed >> COUNT_BITS) as u32, count: packed % (1 << COUNT_BITS) };
-        values.iter().filter_map(move |&(ref name, value, Version(view, _, index))| {
-            let (position, writer) = (LogPosition { view, index }, Writer::Client(None));
-            Some((written_point(cx, name)?, Setting { value, position, serial, writer }))
-        })
+    let values = cx.log.inherited().iter().flat_map(|it| &it.values);
+    let settings = values.filter_map(|&(ref name, value, version @ Version(view, _, index, _))| {
+        let (position, writer) = (LogPosition { view, index }, Writer::Client(None));
+        Some((
+            cx.written_point(name)?,
+            Setting { value, position, serial: serial_of(version), writer },
+        ))
     });
     settings.collect()
 }
@@ -245,10 +251,7 @@ fn latest(settings: impl Iterator<Item = (PointId, Setting)>) -> BTreeMap<PointI
     settings.into_iter().collect()
 }
 
-fn written_point(cx: &Context, name: &str) -> Option<PointId> {
-    cx.line.catalog.find(name).filter(|it| it.index() < cx.written_points().len())
-}
-
-fn packed(Serial { token, count }: Serial) -> u64 {
-    u64::from(token) << COUNT_BITS | count
+fn serial_of(version: Version) -> Serial {
+    let (token, count) = version.serial();
+    Serial { token, count }
 }

@@ -136,7 +136,7 @@ impl Table {
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<Sample> {
         let at = self.ids.contains(&point.0).then(|| (point.0 - self.ids.start) as usize)?;
         let (block, tick) = (&self.blocks[at / BLOCK], self.entries[at].tick());
-        let (version, is_hearsay) = (Version(block.mark.era, 0, tick), !block.is_from_origin);
+        let (version, is_hearsay) = (Version(block.mark.era, 0, tick, 0), !block.is_from_origin);
         (tick > 0).then(|| Sample {
             version,
             value: self.entries[at].value,

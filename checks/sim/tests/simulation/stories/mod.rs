@@ -64,6 +64,8 @@ mod starting_gateways;
 mod state_survey;
 mod stolen_keys;
 mod survivors;
+mod survivors_last_entries;
+mod survivors_versions;
 mod takeovers;
 mod timings;
 mod tokens;

@@ -14,7 +14,7 @@ use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
 
 /// What a condition is taken to name if its text is no version. No point ever has it.
-const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX);
+const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
 
 enum Begun {
     Alone(Answer<points::Written>),
@@ -54,9 +54,7 @@ impl Service {
         let points::Written { version, saved, is_repeat } =
             self.on_behalf_of(caller, needs, change, work, outcome).await?;
         let version = version.to_string();
-        // A survivor's write gets its place in the order only when a majority saves it.
-        let versions =
-            request.points.into_keys().filter(|_| saved).map(|name| (name, version.clone()));
+        let versions = request.points.into_keys().map(|name| (name, version.clone()));
         Ok(Written { saved, versions: versions.collect(), repeat: is_repeat })
     }
 

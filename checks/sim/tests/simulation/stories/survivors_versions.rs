@@ -1,0 +1,74 @@
+//! A survivor's write has a version at once. It sorts after all that the survivor had and before every later write, and
+//! is the one that readers get when the write has been saved.
+
+use baton_model::PointId;
+use baton_points::{Standing, Version};
+
+use super::*;
+
+/// Writes these points, and gives what a reader of each should then get.
+fn written(story: &mut Story, at: NodeId, points: &[PointId]) -> (Option<Version>, Option<f64>) {
+    let (value, answer) = story.write(at, points);
+    (Some(answer.unwrap().version), Some(value))
+}
+
+fn shown(story: &mut Story, at: NodeId, point: PointId) -> (Option<Version>, Option<f64>) {
+    let reading = story.read(at, point).unwrap();
+    (reading.version, reading.value)
+}
+
+fn make_whole(story: &mut Story) {
+    story.reconnect();
+    story.start_all();
+    story.expect_all(Standing::Serving);
+    story.wait(3_000);
+}
+
+#[test]
+fn a_survivors_write_keeps_its_version_when_it_is_saved() {
+    let mut story = Story::steady(Setup::default(), 0);
+    let point = story.recipe(0);
+    let before = written(&mut story, C, &[point]);
+    story.kill(&[A, B]);
+    story.make_survivor(C);
+    let [first, second] = [(); 2].map(|()| written(&mut story, C, &[point]));
+    make_whole(&mut story);
+    assert_eq!([A, B, C].map(|at| shown(&mut story, at, point)), [second; 3]);
+    let versions = [before, first, second, written(&mut story, A, &[point])].map(|it| it.0);
+    assert!(versions.is_sorted_by(|a, b| a < b), "{versions:?}");
+    story.end();
+}
+
+#[test]
+fn a_survivors_version_is_below_that_of_a_write_to_which_it_gives_way() {
+    let mut story = Story::steady(Setup::default(), 0);
+    let [kept, contested] = [2, 3].map(|nth| story.recipe(nth));
+    story.part(&[C], &[A, B]);
+    let missed = written(&mut story, A, &[contested]);
+    story.kill(&[A, B]);
+    story.restart(&[G1, G2]);
+    story.make_survivor(C);
+    let ours = written(&mut story, C, &[kept, contested]);
+    make_whole(&mut story);
+    assert_eq!([kept, contested].map(|it| shown(&mut story, B, it)), [ours, missed]);
+    assert!(ours.0 < missed.0);
+    story.end();
+}
+
+#[test]
+fn a_second_survivors_version_is_above_the_first_ones_though_its_log_is_shorter() {
+    let mut story = Story::steady(Setup::default(), 0);
+    let [point, other] = [2, 3].map(|nth| story.recipe(nth));
+    story.part(&[C], &[A, B]);
+    written(&mut story, B, &[other]);
+    story.kill(&[A]);
+    story.make_survivor(B);
+    let first = written(&mut story, B, &[point]);
+    story.kill(&[B]);
+    story.make_survivor(C);
+    let second = written(&mut story, C, &[point]);
+    make_whole(&mut story);
+    assert_eq!(shown(&mut story, A, point), second);
+    assert!(first.0 < second.0);
+    story.end();
+}
