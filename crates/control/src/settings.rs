@@ -225,7 +225,10 @@ impl Settings {
             && held.value != saved.value
             && Some(self.through) >= position
             && self.alone.is_none();
-        (Some(saved.position) > position && !is_echo || has_strayed).then_some((saved, Route::Log))
+        let is_new = Some(saved.position) > position;
+        // An order that the state has passed once must not be carried out again.
+        let saved = if is_new { saved } else { saved.undated() };
+        (is_new && !is_echo || has_strayed).then_some((saved, Route::Log))
     }
 
     fn alone(&self, index: u32) -> Option<&Setting> {

@@ -53,7 +53,7 @@ pub enum Message {
     Time {
         /// The gateway's stamp.
         asked: Stamp,
-        /// The copy's.
+        /// That of the copy's machine.
         at: Stamp,
     },
     /// Between a gateway and a copy, when one may have lost the ids of some actions.

@@ -119,8 +119,8 @@ fn an_action_has_the_most_that_any_disk_knows_of_it() {
     let action =
         |value| Action { id: "id".into(), actuator: actuator.clone(), value, duration, stamp };
     let proposed = |it: u8| Entry::Open {
-        promised: nth(9),
-        proposal: Some((nth(it.into()), action(it.into()))),
+        promised: (9, 0, OUR_BOOT),
+        proposal: Some(((it.into(), 0, OUR_BOOT), action(it.into()))),
     };
     let saved = |outcome| Entry::Saved { action: action(2.0), outcome };
     let rising = [
@@ -184,4 +184,13 @@ fn a_plants_first_write_is_kept_though_only_one_disk_has_it() {
     let survivor = holding(&[Record::Unsaved(batch("x", nth(1), 1.0))]);
     assert_eq!(value("x", &[survivor, holding(&[]), holding(&[])]), Some(1.0));
     assert_eq!(value("x", &[file(&[]), empty(), holding(&[])]), Some(1.0));
+}
+
+// Limit: a-foreign-old-disk-passes-for-ours
+#[test]
+fn foreign_disks_pass_for_ours_if_they_are_most_or_if_no_disk_has_a_saved_write() {
+    let theirs = holding(&[shown("y", foreign(1), 2.0)]);
+    assert_eq!(value("y", &[theirs.clone(), theirs, holding(&[])]), Some(2.0));
+    let unsaved = holding(&[Record::Pending(batch("y", foreign(1), 2.0))]);
+    assert_eq!(value("y", &[unsaved, holding(&[]), holding(&[])]), Some(2.0));
 }

@@ -83,6 +83,11 @@ impl Setting {
         Self { value, position, serial: Serial::default(), writer }
     }
 
+    /// The same write, which now starts nothing.
+    pub fn undated(self) -> Self {
+        if self.issued().is_some() { Self { writer: Writer::Client(None), ..self } } else { self }
+    }
+
     /// When it was given, if it is an order.
     pub fn issued(&self) -> Option<Issued> {
         if let Writer::Client(issued) = self.writer { issued } else { None }

@@ -91,6 +91,11 @@ impl Clock {
         self.now
     }
 
+    /// The system clocks' last readings.
+    pub fn readings(&self) -> [Duration; 2] {
+        self.last
+    }
+
     /// One of this clock's times, for another thread to keep to.
     pub fn deadline(&self, time: LocalTime) -> Deadline {
         Deadline(self.last.map(|reading| reading + (time - self.now.local)))

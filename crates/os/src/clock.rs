@@ -22,6 +22,11 @@ impl SystemClock {
         self.0.advance(readings())
     }
 
+    /// For how long the machine had been up when it was last read.
+    pub fn uptime(&self) -> Duration {
+        self.0.readings()[1]
+    }
+
     /// One of its times, in a form that another thread can check.
     pub fn deadline(&self, time: LocalTime) -> Deadline {
         self.0.deadline(time)

@@ -42,7 +42,7 @@ pub(super) struct Exchange {
     copy: CopyId,
     pub begun: Time,
     pub asked: Asked,
-    pub is_with_survivor: bool,
+    is_with_survivor: bool,
     pub answer: Option<(Time, Answer)>,
 }
 

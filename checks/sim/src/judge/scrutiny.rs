@@ -184,8 +184,7 @@ impl Judge {
         let (Some(call), Some(Asked::Write(batch))) = (call, exchange.map(|e| &e.asked)) else {
             return Ok(());
         };
-        // Each value of a survivor's batch may give way to a write that was saved meanwhile.
-        if !batch.contains(&point) || exchange.is_some_and(|it| it.is_with_survivor) {
+        if !batch.contains(&point) {
             return Ok(());
         }
         let is_whole = batch.iter().all(|other| readings[other.index()].version >= Some(version));

@@ -159,6 +159,11 @@ impl World {
         self.hosts[copy.index()].replica(self.now).map(|(replica, now)| replica.status(now))
     }
 
+    /// The time by a copy's clock, if it answers.
+    pub fn time_at_copy(&mut self, copy: CopyId) -> Option<baton_model::LocalTime> {
+        self.hosts[copy.index()].replica(self.now).map(|(_, now)| now.local)
+    }
+
     /// What a copy says of the lease, if it answers.
     pub fn lease_status(&mut self, copy: CopyId) -> Option<baton_lease::Status> {
         self.hosts[copy.index()].elector(self.now).map(|(elector, now)| elector.status(now))

@@ -94,6 +94,22 @@ fn a_dose_whose_gateway_is_killed_is_cut_by_the_next_life() {
     plant.assert_audit_is_clean();
 }
 
+#[test]
+fn a_dose_during_which_every_copy_is_killed_is_done_by_their_machines_clocks() {
+    let plant = dosing();
+    plant.site.ok("set T1-LID=1");
+    assert_cut(&plant, Cut::Interlock);
+    plant.site.ok("set T1-LID=0");
+    let dose = "act T1-PUMP 80 --duration-ms 2500 --id short";
+    plant.site.ok(dose);
+    plant.kill(&["a", "b", "c"]);
+    plant.restart(&["a", "b", "c"]);
+    plant.site.wait_for_health("healthy");
+    let said = plant.site.ok(&format!("{dose} --wait"));
+    assert!(said.contains("done"), "{said}");
+    plant.assert_audit_is_clean();
+}
+
 /// No clock that is trusted can tell this from a night with everything off.
 #[test]
 fn an_id_that_is_given_again_after_a_blackout_is_answered_as_a_repeat() {

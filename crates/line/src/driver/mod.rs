@@ -100,6 +100,8 @@ pub struct Driver {
     journal: Option<Journal>,
     journal_repeats_at: LocalTime,
     time_of_day: Option<Duration>,
+    /// A reading of the clock by which we vouch for a dose's length, and our own time then.
+    host_time: (Stamp, LocalTime),
     is_traced: bool,
     claim: Claim,
     giving: Giving,
@@ -149,6 +151,7 @@ impl Driver {
             journal: Journal::of(&line),
             journal_repeats_at: now.local,
             time_of_day: None,
+            host_time: (Stamp::new(boot, now.local), now.local),
             is_traced: false,
             claim: Claim::default(),
             giving: Giving::default(),
@@ -177,6 +180,15 @@ impl Driver {
     /// Takes the time since 1970. It dates the alarm journal's entries, and decides nothing.
     pub fn set_time_of_day(&mut self, time: Duration) {
         self.time_of_day = Some(time);
+    }
+
+    /// Takes the machine's clock, which outlasts this process. So our next life can vouch for a dose that this one began.
+    pub fn set_host_time(&mut self, now: Now, time: Stamp) {
+        self.host_time = (time, now.local);
+    }
+
+    fn host_time(&self, now: Now) -> Stamp {
+        self.host_time.0.later_by(now.local - self.host_time.1)
     }
 
     /// From now on, asks for a [`Trace`] of every step to be kept.
@@ -221,7 +233,7 @@ impl Driver {
                 }
             }
             (NodeId::Gateway(_), Message::WantTime(asked)) => {
-                let time = Message::Time { asked, at: Stamp::new(self.boot, now.local) };
+                let time = Message::Time { asked, at: self.host_time(now) };
                 self.effects.push_back(DriverEffect::Send(from, time));
             }
             (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
@@ -348,8 +360,7 @@ impl Driver {
         for (action, may_start) in due {
             let epoch = epoch.filter(|_| may_start);
             for gateway in self.keepers_of(now, &action) {
-                let message =
-                    Message::Pursue(action.clone(), epoch, Stamp::new(self.boot, now.local));
+                let message = Message::Pursue(action.clone(), epoch, self.host_time(now));
                 self.effects.push_back(DriverEffect::Send(gateway.into(), message));
             }
         }

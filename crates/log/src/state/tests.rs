@@ -201,3 +201,25 @@ fn a_dated_write_gives_way_only_to_a_later_one_through_another_copy_and_leaves_i
     assert_eq!(log.state()[X].value, 4.0);
     assert_eq!(log.apply(dated("second", rival)).0.refusal, None);
 }
+
+/// One that is too large is never sent, and its asker never catches up.
+#[test]
+fn the_largest_snapshot_that_a_line_can_have_can_be_carried() {
+    let mut log = Log::new();
+    (log.view, log.time) = (View::of_reseed(9), Duration::from_secs(1 << 30));
+    log.apply(write(&[(X, 1.0)], &[]));
+    let mut growth = |request: Request| {
+        let before = crate::entry::size_of(log.state());
+        log.apply(request);
+        // Indexes grow longer over the years.
+        crate::entry::size_of(log.state()) - before + 20
+    };
+    let longest_name = "x".repeat(90);
+    let merge = Merge { serial: (9, 1), values: vec![(longest_name, 1.0, Version::INITIAL)] };
+    let points = baton_model::Line::MOST_WRITTEN_POINTS as usize;
+    let total = growth(Operation::Merge(merge).into()) * points
+        + growth(keyed("key", 1.0)) * keys::MOST_HONOURED
+        + growth(dose(&"x".repeat(crate::LONGEST_KEY), 1.0, u64::MAX).into()) * MOST_ACTIONS * 3
+            / 2;
+    assert!(total <= baton_wire::MAX_CARRIED, "{total} bytes");
+}

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
 use baton_line::{Driver, DriverEffect, HolderHistory};
-use baton_model::{GatewayId, Now, Writes};
+use baton_model::{BootId, GatewayId, LocalTime, Now, Stamp, Writes};
 use baton_os::clock::{SystemClock, time_of_day};
 use baton_os::systemd::Heartbeat;
 use baton_os::threads::Waker;
@@ -86,6 +86,7 @@ pub struct DriveThread {
     pub driver: Driver,
     pub transport: Transport,
     pub clock: SystemClock,
+    pub host_boot: Option<BootId>,
     pub ceiling_saver: EpochSaver,
     pub waker: Waker,
     pub heartbeat: Heartbeat,
@@ -98,6 +99,10 @@ impl DriveThread {
         loop {
             let replies = self.take_inputs();
             let now = self.clock.now();
+            if let Some(host) = self.host_boot {
+                let uptime = LocalTime::default() + self.clock.uptime();
+                self.driver.set_host_time(now, Stamp::new(host, uptime));
+            }
             if self.driver.deadline() <= now.local {
                 self.driver.set_time_of_day(time_of_day());
                 self.driver.handle_timeout(now);

@@ -11,9 +11,9 @@ mod service;
 mod start;
 
 use anyhow::{Context, Result};
-use baton_files::disk::{DataDir, EpochSaver};
+use baton_files::disk::{DataDir, EpochSaver, host_boot};
 use baton_line::Driver;
-use baton_model::{BootId, CopyId};
+use baton_model::{BootId, CopyId, fingerprint_of_bytes};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
@@ -67,6 +67,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         driver,
         transport: lease_transport,
         clock: clock.clone(),
+        host_boot: host_boot().map(|it| BootId(fingerprint_of_bytes(it.as_bytes()))),
         ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
         heartbeat: node.heartbeat.clone(),

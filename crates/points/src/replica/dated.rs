@@ -1,11 +1,13 @@
 //! Writes that say when their client sent them, since it may give one up at any time without hanging up.
 //!
-//! Such a write must replace nothing that began after it was sent. We judge what we know of when it comes, and
-//! drop it if a newer one comes through us. The log judges [what comes through the others](baton_log::Request::since).
+//! Such a write must replace nothing that began after it was sent. We judge what we know of when it comes. A newer one
+//! that comes through us waits for it if that is dated too, and otherwise has it dropped.
+//! The log judges [what comes through the others](baton_log::Request::since).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_log::Request;
 use baton_model::{LocalTime, PointId};
 
 use crate::Ticket;
@@ -18,6 +20,8 @@ pub(super) struct Dated {
     /// By point, the latest time at which a write of it may have been sent.
     newest: Vec<LocalTime>,
     open: BTreeMap<Ticket, (LocalTime, Vec<PointId>)>,
+    /// Those that have yet to go to the log, with their deadlines.
+    held: BTreeMap<Ticket, (Request, LocalTime)>,
 }
 
 impl Dated {
@@ -34,7 +38,23 @@ impl Dated {
         self.open.insert(ticket, (sent, points));
     }
 
+    pub fn hold(&mut self, ticket: Ticket, request: Request, deadline: LocalTime) {
+        self.held.insert(ticket, (request, deadline));
+    }
+
+    pub fn holds(&self, ticket: Ticket) -> bool {
+        self.held.contains_key(&ticket)
+    }
+
+    /// One that has no older write left to wait for.
+    pub fn release(&mut self) -> Option<(Ticket, (Request, LocalTime))> {
+        let is_free = |it: &&Ticket| self.older_than(self.open[it].0, &self.open[it].1).is_empty();
+        let ticket = *self.held.keys().find(is_free)?;
+        self.held.remove_entry(&ticket)
+    }
+
     pub fn close(&mut self, ticket: Ticket) {
+        self.held.remove(&ticket);
         self.open.remove(&ticket);
     }
 

@@ -224,9 +224,7 @@ impl Uncommitted {
             *self = Self::default();
         } else if self.extent != extent {
             *self = Self { extent, settings: cx.uncommitted() };
-            // With no dates, they start nothing.
-            let dated = self.settings.values_mut().filter(|it| it.issued().is_some());
-            dated.for_each(|it| it.writer = Writer::Client(None));
+            self.settings.values_mut().for_each(|it| *it = it.undated());
         }
     }
 }

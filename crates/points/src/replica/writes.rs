@@ -37,7 +37,7 @@ impl Writes {
         }
         // A repeat changes nothing, however late it is.
         if first.is_some() {
-            return self.start(cx, survivor, write, heard);
+            return self.start(cx, survivor, Write { sent: None, ..write }, heard);
         }
         if write.deadline.is_some_and(|deadline| deadline <= cx.now.local) {
             return Err(Error::TooLate);
@@ -48,17 +48,32 @@ impl Writes {
         }
         let ticket = self.start(cx, survivor, write, heard)?;
         points.sort_unstable();
-        self.supersede(cx, sent.unwrap_or(cx.now.local), &points);
-        if let Some(sent) = sent.filter(|_| !cx.is_surviving()) {
+        let (is_dated, sent) = (sent.is_some() && !cx.is_surviving(), sent.unwrap_or(cx.now.local));
+        points.iter().for_each(|&point| self.dated.note(point, sent));
+        if is_dated {
             self.dated.open(ticket, sent, points);
+            self.release(cx);
+        } else {
+            // The client of an older write of these points may be the one that has sent this.
+            let older = self.dated.older_than(sent, &points).into_iter();
+            older.rev().for_each(|older| self.abandon(cx, older));
         }
         Ok(ticket)
     }
 
-    /// The client of an older write of these points may be the one that has sent this.
-    fn supersede(&mut self, cx: &mut Context, sent: LocalTime, points: &[PointId]) {
-        points.iter().for_each(|&point| self.dated.note(point, sent));
-        self.dated.older_than(sent, points).into_iter().for_each(|older| self.abandon(cx, older));
+    /// Submits the dated writes whose turn has come.
+    fn release(&mut self, cx: &mut Context) {
+        while let Some((ticket, (request, deadline))) = self.dated.release() {
+            match cx.log.submit(cx.now, request, deadline) {
+                Ok(theirs) => _ = self.tickets.insert(theirs, ticket),
+                Err(error) => self.answer(cx, ticket, Err(error.into())),
+            }
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Written, Error>) {
+        self.dated.close(ticket);
+        cx.effects.push(Effect::Written(ticket, result));
     }
 
     /// A write of this point may have come through another copy.
@@ -103,16 +118,23 @@ impl Writes {
         request: Request,
         deadline: Option<LocalTime>,
     ) -> Result<Ticket, Error> {
-        let theirs =
-            cx.log.submit(cx.now, request, deadline.unwrap_or(cx.now.local + LONGEST_WAIT))?;
+        let longest = cx.now.local + LONGEST_WAIT;
+        let deadline = deadline.map_or(longest, |it| it.min(longest));
+        if request.since.is_some() {
+            let ticket = cx.ticket();
+            self.dated.hold(ticket, request, deadline);
+            return Ok(ticket);
+        }
+        let theirs = cx.log.submit(cx.now, request, deadline)?;
         Ok(*self.tickets.entry(theirs).or_insert(cx.ticket()))
     }
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
-        self.dated.close(ticket);
-        for (theirs, _) in self.tickets.extract_if(.., |_, ours| *ours == ticket) {
-            cx.log.handle_hang_up(theirs);
-            cx.effects.push(Effect::Written(ticket, Err(Error::NoMajority)));
+        let submitted = self.tickets.extract_if(.., |_, ours| *ours == ticket).next();
+        submitted.iter().for_each(|it| cx.log.handle_hang_up(it.0));
+        if submitted.is_some() || self.dated.holds(ticket) {
+            self.answer(cx, ticket, Err(Error::NoMajority));
+            self.release(cx);
         }
     }
 
@@ -123,8 +145,8 @@ impl Writes {
         result: Result<Verdict, Error>,
     ) {
         if let Some(ticket) = self.tickets.remove(&of) {
-            self.dated.close(ticket);
-            cx.effects.push(Effect::Written(ticket, result.map(written)));
+            self.answer(cx, ticket, result.map(written));
+            self.release(cx);
         }
     }
 }

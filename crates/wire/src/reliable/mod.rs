@@ -25,8 +25,8 @@ use crate::Pacer;
 /// The bytes of a message in one piece, which leaves room in a datagram for a plane's own header.
 const PIECE_BYTES: usize = 1_024;
 
-/// The largest message. A snapshot with as many actions as a copy remembers takes half of it.
-pub const MAX_CARRIED: usize = 32 << 20;
+/// The largest message. A snapshot with all the points, keys and actions that a line may have takes over half of it.
+pub const MAX_CARRIED: usize = 128 << 20;
 
 /// With their headers these are 9 kB. One line's queue on the congested network holds 14.
 const WINDOW: usize = 8;
