@@ -10,10 +10,13 @@ use std::time::Duration;
 use baton_log::Request;
 use baton_model::{LocalTime, PointId};
 
-use crate::Ticket;
+use crate::{Error, Ticket};
 
 /// No client gives up sooner. It also covers the time that we take to hear of a write which was saved just before.
 const LEAST_WAIT: Duration = Duration::from_millis(50);
+
+/// Each is compared with every open write whenever one ends.
+const MOST_HELD: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Dated {
@@ -38,8 +41,17 @@ impl Dated {
         self.open.insert(ticket, (sent, points));
     }
 
-    pub fn hold(&mut self, ticket: Ticket, request: Request, deadline: LocalTime) {
+    pub fn hold(
+        &mut self,
+        ticket: Ticket,
+        request: Request,
+        deadline: LocalTime,
+    ) -> Result<Ticket, Error> {
+        if self.held.len() == MOST_HELD {
+            return Err(Error::Busy);
+        }
         self.held.insert(ticket, (request, deadline));
+        Ok(ticket)
     }
 
     pub fn holds(&self, ticket: Ticket) -> bool {

@@ -121,9 +121,7 @@ impl Writes {
         let longest = cx.now.local + LONGEST_WAIT;
         let deadline = deadline.map_or(longest, |it| it.min(longest));
         if request.since.is_some() {
-            let ticket = cx.ticket();
-            self.dated.hold(ticket, request, deadline);
-            return Ok(ticket);
+            return self.dated.hold(cx.ticket(), request, deadline);
         }
         let theirs = cx.log.submit(cx.now, request, deadline)?;
         Ok(*self.tickets.entry(theirs).or_insert(cx.ticket()))

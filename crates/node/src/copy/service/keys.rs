@@ -43,7 +43,7 @@ struct Awaited {
 
 impl SurvivorsKeys {
     pub fn first_with(&self, key: &Key) -> Result<Option<FirstAnswer>, Error> {
-        match self.writes.get(&key.name) {
+        match self.writes.get(&key.name).filter(|it| !it.1.has_failed()) {
             Some((digest, _)) if *digest != key.digest => Err(Error::KeyReused),
             known => Ok(known.map(|(_, first)| first.clone())),
         }
@@ -54,18 +54,42 @@ impl SurvivorsKeys {
             self.writes.remove(&self.oldest_first.pop_front().expect("it is full"));
         }
         let first = FirstAnswer(Arc::new(Mutex::new(Awaited { answer, result: None })));
-        self.oldest_first.push_back(key.name.clone());
-        self.writes.insert(key.name, (key.digest, first.clone()));
+        if self.writes.insert(key.name.clone(), (key.digest, first.clone())).is_none() {
+            self.oldest_first.push_back(key.name);
+        }
         first
     }
 }
 
 impl FirstAnswer {
+    /// A survivor takes such a write back, so its key is free again.
+    fn has_failed(&self) -> bool {
+        self.0.try_lock().is_ok_and(|mut it| {
+            it.result = it.result.or_else(|| it.answer.try_recv().ok());
+            matches!(it.result, Some(Err(_)))
+        })
+    }
+
     pub async fn get(self) -> Result<Written, Error> {
         let Awaited { answer, result } = &mut *self.0.lock().await;
         match *result {
             Some(known) => known,
             None => *result.insert(answer.await.expect("every ticket is answered")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_a_survivor_failed_to_keep_can_be_repeated_under_its_key() {
+        let (mut keys, key) = (SurvivorsKeys::default(), Key { name: "key".into(), digest: 1 });
+        let (sender, answer) = tokio::sync::oneshot::channel();
+        keys.remember(key.clone(), answer);
+        assert!(keys.first_with(&key).unwrap().is_some());
+        sender.send(Err(Error::NoMajority)).unwrap();
+        assert!(keys.first_with(&key).unwrap().is_none());
     }
 }
