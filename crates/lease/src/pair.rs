@@ -3,7 +3,7 @@
 //! Leases keep epochs apart, and quote both partners. Within an epoch it is the holder that chooses which of
 //! them writes, in [turns](Turn), and no voter has a say in that.
 
-use baton_model::{Duty, Epoch, Stamp};
+use baton_model::{Duty, Epoch, Stamp, Unreached};
 use serde::{Deserialize, Serialize};
 
 /// A stretch of an epoch in which one gateway of a pair may write. A later one has a higher number.
@@ -37,8 +37,8 @@ pub struct PairReport {
     pub obeyed: Option<Obeyed>,
     /// The newest state that it keeps in case it is made the writer.
     pub cached: Option<StateId>,
-    /// How many devices it does not reach.
-    pub unreached: u16,
+    /// The devices that it cannot use.
+    pub unreached: Unreached,
     /// How much of a permit its writes need, in milliseconds.
     pub write_ms: u16,
     /// Counts the commands that came with less than that.

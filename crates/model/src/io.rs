@@ -72,16 +72,16 @@ pub trait Io {
     /// Says what a paired gateway is to do. It begins as a [`Duty::Spare`].
     fn set_duty(&mut self, _duty: Duty) {}
 
-    /// Whether each device has been read, or has failed, since the gateway was last a [`Duty::Spare`].
+    /// Whether each device that control needs has been read since the gateway was last a [`Duty::Spare`], or is silent.
     /// The drive thread is woken when it becomes so, and scans at once.
     fn is_fresh(&self) -> bool {
         true
     }
 
-    /// How many devices failed their last request, or have yet to answer one: now, and not as of the
-    /// last scan. A paired gateway's drive thread is woken when this changes, and when a command has settled.
-    fn unreached(&self) -> usize {
-        0
+    /// The devices that it cannot use: now, and not as of the last scan.
+    /// A paired gateway's drive thread is woken when this changes, and when a command has settled.
+    fn unreached(&self) -> Unreached {
+        Unreached::default()
     }
 
     /// How much of its permit a command needs: until its last request has lately left, and a timeout.
@@ -100,6 +100,26 @@ pub trait Io {
 
     /// Names the epoch and the turn of the writes that follow, for a device that can refuse lower ones.
     fn set_turn(&mut self, _epoch: Epoch, _turn: u32) {}
+}
+
+/// How many devices failed their last request, have yet to answer one, or take none of their outputs.
+/// Less is better, and each kind outweighs any number of the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Unreached {
+    /// Those that are written.
+    pub written: u16,
+    /// Of the rest, those with a sensor that control reads.
+    pub used: u16,
+    /// Those whose sensors are only displayed.
+    pub shown: u16,
+}
+
+impl Unreached {
+    /// The same, as far as control is concerned.
+    #[must_use]
+    pub fn for_control(self) -> Self {
+        Self { shown: 0, ..self }
+    }
 }
 
 /// What a paired gateway does with its devices. Whatever it is, it writes only under a permit,

@@ -50,7 +50,7 @@ pub use fingerprint::{Digests, fingerprint_of_bytes};
 pub use founding::{Founding, Member};
 pub use halts::Halts;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
-pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, stands_safe};
+pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, Unreached, stands_safe};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};

@@ -70,6 +70,7 @@ impl Connection {
     /// Leaves the device to another client, until the next request.
     pub async fn close(&mut self) {
         self.server.wire.lock().await.hang_up();
+        self.unanswered = 0;
     }
 
     /// Whether its last few requests have all failed to reach it, and none has since `has_answered` was cleared.

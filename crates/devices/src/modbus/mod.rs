@@ -30,7 +30,7 @@ use anyhow::{Result, ensure};
 use baton_model::modbus::Device;
 use baton_model::{
     Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move, PointId,
-    Target, Timing,
+    Target, Timing, Unreached,
 };
 use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
@@ -149,14 +149,16 @@ impl Modbus {
         self.last_order += 1;
         self.settled.set(self.settled.get().min(devices.start));
         let (number, outputs) = (self.last_order, Arc::<[f32]>::from(outputs));
-        for Remote { mailbox, orders, report, .. } in &mut self.devices[devices] {
+        for Remote { config, mailbox, orders, report, .. } in &mut self.devices[devices] {
             // The command may be withdrawn, and a retreat that it agrees with must not go with it.
             orders.retreats.retain(|&position, retreat| outputs[position] == retreat.value);
             let (outputs, read_back) = (outputs.clone(), report.read_backs);
             // A pair's holder waits to hear that a command has settled, which a dead device must not put off.
-            let is_reached = orders.pairing.is_none() || mailbox.report().is_reached;
+            // Nor do its permits allow for the timeout of one that is only read.
+            let takes_it =
+                orders.pairing.is_none() || config.is_written() && mailbox.report().is_reached;
             let command = Command { number, outputs, given_at: moment(), until, read_back };
-            orders.command = (read_back > 0 && is_reached).then_some(command);
+            orders.command = (read_back > 0 && takes_it).then_some(command);
             mailbox.order(orders);
         }
         self.waker.wake();
@@ -336,11 +338,20 @@ impl Io for Modbus {
     }
 
     fn is_fresh(&self) -> bool {
-        self.devices.iter().all(|it| it.mailbox.report().call == it.orders.round().call)
+        self.devices.iter().all(Remote::is_fresh)
     }
 
-    fn unreached(&self) -> usize {
-        self.devices.iter().filter(|device| !device.mailbox.report().is_reached).count()
+    fn unreached(&self) -> Unreached {
+        let mut unreached = Unreached::default();
+        for device in self.devices.iter().filter(|device| !device.is_of_use()) {
+            let count = match device.is_needed() {
+                true if device.config.is_written() => &mut unreached.written,
+                true => &mut unreached.used,
+                false => &mut unreached.shown,
+            };
+            *count = count.saturating_add(1);
+        }
+        unreached
     }
 
     fn write_time(&self) -> Duration {

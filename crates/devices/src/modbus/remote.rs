@@ -23,6 +23,8 @@ pub struct Remote {
     /// What the last scan was told of the outputs, and what it made of each input.
     pub report: Arc<Report>,
     readings: Vec<f32>,
+    /// The last read-back that the gateway was told of, if there has been news since that it was not.
+    untold_since: Option<u64>,
     /// Of the readings that control uses and the last scan found good, when the oldest was asked for.
     pub oldest_reading: Option<Deadline>,
     /// How many scans have lately found a reading too old, with nothing else amiss, and when the last did.
@@ -37,6 +39,7 @@ impl Remote {
         Self {
             report: mailbox.report(),
             readings: vec![UNTOLD; config.inputs.len()],
+            untold_since: None,
             oldest_reading: None,
             late_scans: None,
             called_at: None,
@@ -53,6 +56,24 @@ impl Remote {
         (self.called_at, self.late_scans) = (Some(moment()), None);
     }
 
+    /// Whether control writes it, or reads any of its sensors.
+    pub fn is_needed(&self) -> bool {
+        self.config.is_written() || self.mailbox.inputs.iter().any(|block| block.is_used)
+    }
+
+    /// A device may answer one gateway of a pair only with refusals.
+    pub fn is_of_use(&self) -> bool {
+        let report = self.mailbox.report();
+        report.is_reached && report.lost.len() < self.config.outputs.len().max(1)
+    }
+
+    /// Whether a gateway that has been called need wait for it no longer.
+    pub fn is_fresh(&self) -> bool {
+        let Report { call, fault, .. } = *self.mailbox.report();
+        let was_silent = call > 0 && fault == Some(DeviceFault::Silent);
+        call == self.orders.round().call || was_silent || !self.is_needed()
+    }
+
     pub fn fault(&self) -> Option<DeviceFault> {
         let is_slow = self.late_scans.is_some_and(|(count, last)| {
             count >= MOST_LATE_SCANS && since(last) <= LATE_SCANS_APART
@@ -65,13 +86,17 @@ impl Remote {
         let before = std::mem::replace(&mut self.report, self.mailbox.report());
         let Report { read_backs, outputs, lost, call, .. } = &*self.report;
         let is_found = *call == self.orders.round().call && lost.len() < outputs.len();
-        let is_news = *read_backs != before.read_backs || !before.lost.is_subset(lost);
+        let is_news = *read_backs != before.read_backs
+            || !before.lost.is_subset(lost)
+            || self.untold_since.is_some();
+        let told = self.untold_since.unwrap_or(before.read_backs);
         let found = |(&position, output): (_, &Output)| Found {
             position,
             value: output.last_move.value,
-            has_moved: output.upset_at > before.read_backs,
+            has_moved: output.upset_at > told,
         };
         let is_told = if anyway { is_found && self.report.is_reached } else { is_news };
+        self.untold_since = (is_news && !is_told).then_some(told);
         is_told.then(|| Finding::Found(outputs.iter().map(found).collect()))
     }
 

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::thread::sleep;
 
-use baton_model::{Duty, Epoch};
+use baton_model::{Duty, Epoch, Unreached};
 use baton_rack::Request;
 
 use super::*;
@@ -11,16 +11,24 @@ use super::*;
 const HEARTBEAT: u16 = 100;
 const TIMEOUT: Duration = Duration::from_millis(400);
 const RUNNING: [f32; 3] = [40.0, 100.0, 0.0];
+/// A device that is only displayed, and may be slow.
+const METER: &str = "timeout_ms = 60000
+    inputs = [{ tag = 'T-S01', table = 'input', address = 0, raw = [0, 10000] }]";
 
 /// The two gateways of a pair, as uncalled spares of a [`SKID`] with these further keys.
 fn pair(keys: &str) -> (Rack, [Gateway; 2]) {
     let rack = if keys.contains("one_connection") { Rack::bridge() } else { Rack::at("127.0.0.1") };
     let keys =
         format!("heartbeat = {HEARTBEAT}\ntimeout_ms = {}\n{keys}\n{SKID}", TIMEOUT.as_millis());
+    let both = partners(&rack, &keys);
+    (rack, both)
+}
+
+fn partners(rack: &Rack, device: &str) -> [Gateway; 2] {
     let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
-    let text = text_of_line(&rack, 1, &[&keys]).replace("'127.0.0.5' }", partner);
+    let text = text_of_line(rack, 1, &[device]).replace("'127.0.0.5' }", partner);
     let line = Line::parse("line.toml", &text).unwrap();
-    (rack, [0, 1].map(|id| Gateway::start_as(line.clone(), GatewayId(id))))
+    [0, 1].map(|id| Gateway::start_as(line.clone(), GatewayId(id)))
 }
 
 impl Gateway {
@@ -77,10 +85,13 @@ fn an_uncalled_spare_reads_one_register_now_and_then_from_its_own_address_and_te
     for Request { function, count, origin, .. } in &rack.state().requests {
         assert_eq!((*function, *count, origin.from), (3, 1, IpAddr::from([127, 0, 0, 6])));
     }
-    assert_eq!((spare.readings.len(), spare.io.unreached(), spare.io.faults()), (0, 0, vec![]));
+    assert_eq!(
+        (spare.readings.len(), spare.io.unreached().written, spare.io.faults()),
+        (0, 0, vec![])
+    );
 
     rack.reply(|_| Reply::Ignore);
-    spare.idle_until(|it| it.io.unreached() == 1 && !it.io.faults().is_empty());
+    spare.idle_until(|it| it.io.unreached().written == 1 && !it.io.faults().is_empty());
 }
 
 #[test]
@@ -227,13 +238,13 @@ fn a_command_to_a_silent_device_settles() {
     writer.call();
     rack.reply(|_| Reply::Ignore);
     (0..2).for_each(|_| writer.command(RUNNING));
-    assert_eq!(writer.io.unreached(), 1);
+    assert_eq!(writer.io.unreached().written, 1);
 }
 
 #[test]
 fn a_spare_leaves_a_device_with_one_connection_alone_until_it_is_called() {
     let (rack, [_, mut spare]) = pair("one_connection = true");
-    spare.idle_until(|it| it.io.unreached() == 0);
+    spare.idle_until(|it| it.io.unreached().written == 0);
     assert!(rack.state().requests.is_empty());
     spare.call();
     assert_eq!(spare.found.len(), 3);
@@ -251,4 +262,52 @@ fn a_writer_that_gets_no_commands_gives_up_a_devices_one_connection() {
     });
     new.command([41.0, 100.0, 0.0]);
     assert_eq!(rack.moves(Holding, 0), [4000, 4100]);
+}
+
+#[test]
+fn a_spare_that_was_once_kept_from_a_devices_one_connection_can_still_take_over() {
+    let (rack, [mut old, mut new]) = pair("one_connection = true");
+    old.call();
+    new.call();
+    new.idle_for(5);
+    new.stand_down();
+    new.idle_until(|it| it.io.unreached().written == 0);
+    old.stand_down();
+    old.idle_for(15);
+    rack.set(Holding, 0, &[2000]);
+    new.call();
+    assert_eq!(new.found[VALVE].value, 20.0);
+}
+
+#[test]
+fn a_device_that_refuses_a_writers_heartbeat_counts_as_out_of_its_reach() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    rack.reply(|it| if it.written.is_empty() { Reply::Serve } else { Reply::Refuse(1) });
+    let began = Instant::now();
+    while writer.io.unreached().written == 0 {
+        assert!(began.elapsed() < PATIENCE);
+        writer.command(RUNNING);
+        writer.idle_for(1);
+    }
+}
+
+#[test]
+fn a_called_spare_does_not_wait_for_a_device_that_is_only_displayed() {
+    let rack = Rack::at("127.0.0.1").with(|_| Reply::Ignore);
+    let [_, mut spare] = partners(&rack, METER);
+    spare.io.set_duty(Duty::Called);
+    assert!(spare.io.is_fresh());
+    assert_eq!(spare.io.unreached(), Unreached { shown: 1, ..Unreached::default() });
+}
+
+#[test]
+fn a_device_that_is_never_written_misses_no_commands_though_its_timeout_outlasts_their_permits() {
+    let rack = Rack::at("127.0.0.1");
+    let [mut writer, _] = partners(&rack, METER);
+    writer.call();
+    writer.idle_until(|it| it.io.unreached().shown == 0);
+    writer.scan();
+    writer.command(RUNNING);
+    assert_eq!(writer.io.cut_short(), 0);
 }

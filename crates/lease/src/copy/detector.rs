@@ -245,7 +245,8 @@ impl Detector {
             && partner.lateness_after(Duration::ZERO) < heard.lateness_after(Duration::ZERO) / 4;
         let writes_or_soon_will =
             theirs.duty == Duty::Writer || heard.lateness_after(self.timing.lease).is_zero();
-        hears_the_holder && theirs.unreached <= ours.unreached && writes_or_soon_will
+        let does_as_well = theirs.unreached.for_control() <= ours.unreached.for_control();
+        hears_the_holder && does_as_well && writes_or_soon_will
     }
 
     /// The gateways heard lately, those that are still starting included.

@@ -12,6 +12,7 @@ use super::{Gate, Proof};
 pub(super) struct Tended {
     pub epoch: Epoch,
     pub at: LocalTime,
+    answers: Stamp,
 }
 
 impl Gate {
@@ -36,10 +37,14 @@ impl Gate {
         if !(is_proven && epoch == self.fence && from == epoch.owner()) {
             return false;
         }
+        // A holder that has gone deaf goes on repeating itself, and that must not keep it in office.
+        if self.tended.is_some_and(|it| it.epoch == epoch && !it.answers.precedes(answers)) {
+            return true;
+        }
         if is_known {
             self.pulse.measure(now.local, now.local - took);
         }
-        self.tended = Some(Tended { epoch, at: now.local });
+        self.tended = Some(Tended { epoch, at: now.local, answers });
         if !epoch.is_token() {
             (self.obeyed_majority_at, self.renewed_at) = (Some(now.local), now.local);
             self.inquiry = None;

@@ -209,17 +209,7 @@ impl Driver {
                 self.handle_beacon(now, gateway, report, in_flight_for);
             }
             (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {
-                self.handle_report(now, gateway, scan.report);
-                if self.elector.knows_life(gateway, scan.sample.taken.boot()) {
-                    match self.line.partner(gateway) {
-                        Some(_) => self.hear_partner(now.local, gateway, Some(scan)),
-                        None => self.tasks[gateway.index()].handle_scan(
-                            now.local,
-                            scan,
-                            &self.line.timing,
-                        ),
-                    }
-                }
+                self.handle_scan(now, gateway, scan);
             }
             (NodeId::Gateway(gateway), Message::Receipt(sent, report)) => {
                 self.handle_receipt(now, gateway, sent, report);
@@ -421,6 +411,17 @@ impl Driver {
         }
     }
 
+    fn handle_scan(&mut self, now: Now, gateway: GatewayId, scan: Scan) {
+        self.handle_report(now, gateway, scan.report);
+        if !self.elector.knows_life(gateway, scan.sample.taken.boot()) {
+            return;
+        }
+        match self.line.partner(gateway) {
+            Some(_) => self.hear_partner(now.local, gateway, scan.report.quote.stamp, Some(scan)),
+            None => self.tasks[gateway.index()].handle_scan(now.local, scan, &self.line.timing),
+        }
+    }
+
     fn handle_beacon(
         &mut self,
         now: Now,
@@ -431,7 +432,7 @@ impl Driver {
         if report.pair.is_none_or(|it| it.duty == Duty::Writer) {
             self.task_of(gateway).note_in_flight_for(now.local, in_flight_for);
         }
-        self.hear_partner(now.local, gateway, None);
+        self.hear_partner(now.local, gateway, report.quote.stamp, None);
         let is_driven = report.idle.is_some();
         if !std::mem::replace(&mut self.is_asked[gateway.index()], true) && is_driven {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantHistory));

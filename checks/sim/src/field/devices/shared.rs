@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use baton_line::Reach;
-use baton_model::{Duty, LocalTime};
+use baton_model::{Duty, LocalTime, Unreached};
 
 use super::{Device, Devices, Mover};
 use crate::ms;
@@ -14,6 +14,8 @@ use crate::ms;
 pub(super) const TIMEOUT: Duration = ms(40);
 /// How long it takes to read every device once it is called.
 const POLL: Duration = ms(3);
+/// How long it takes to connect again after a failed request, and to read the outputs back.
+const RETRY: Duration = ms(10);
 /// A writer that has written nothing for so long reads its outputs back: two cycles and a timeout.
 const LONGEST_PAUSE: Duration = ms(240);
 
@@ -63,9 +65,13 @@ impl Devices {
 
     pub fn reach(&self, now: LocalTime) -> Option<Reach> {
         let Shared { duty, fresh_at, fails_at, .. } = self.shared.as_ref()?;
+        let has_failed = |&(at, is_lost): &(&Option<LocalTime>, bool)| {
+            at.is_some_and(|at| now >= at && (is_lost || now < at + RETRY))
+        };
+        let written = fails_at.iter().zip(self.is_lost).filter(has_failed).count() as u16;
         Some(Reach {
             is_fresh: *duty != Duty::Spare && now >= *fresh_at,
-            unreached: fails_at.iter().flatten().filter(|&&at| now >= at).count(),
+            unreached: Unreached { written, ..Unreached::default() },
             write_time: TIMEOUT,
         })
     }
@@ -77,8 +83,8 @@ impl Devices {
     /// How long until the gateway would be woken with news of them.
     pub fn next_news(&self, now: LocalTime) -> Option<Duration> {
         let Shared { fresh_at, busy_until, fails_at, .. } = self.shared.as_ref()?;
-        let times = fails_at.iter().flatten().chain([fresh_at, busy_until]);
-        times.filter(|&&at| at > now).map(|&at| at - now).min()
+        let failures = fails_at.iter().flatten().flat_map(|&at| [at, at + RETRY]);
+        failures.chain([*fresh_at, *busy_until]).filter(|&at| at > now).map(|at| at - now).min()
     }
 
     /// Whether a write of the holder's could leave now, or may still land within its timeout.

@@ -270,7 +270,6 @@ impl Link {
 
     fn note_failure(&mut self, error: &anyhow::Error, has_answered: bool) {
         self.knowledge.doubt();
-        self.is_cut_off &= !has_answered;
         self.reach = match self.reach {
             Reach::Good => Reach::Retrying,
             _ if self.refusals.is_unreadable && has_answered => Reach::Refusing,
@@ -292,6 +291,7 @@ impl Link {
     }
 
     fn end_round(&mut self, has_answered: bool) {
+        self.is_cut_off &= !has_answered;
         // One whose every write fails is back after each read-back, which is no news.
         if self.is_down && self.reach == Reach::Good && self.lost().is_empty() {
             self.is_down = false;

@@ -42,10 +42,13 @@ impl Link {
         self.mailbox.orders().pairing
     }
 
-    /// Whether the partner may have written since this link last did.
+    /// Whether the partner may have written since this link last did, or is the one to read a device that neither writes.
     pub(super) fn is_out_of_turn(&self) -> bool {
         let last = self.pair.turn.map(|(_, dismissals)| dismissals);
-        self.pairing().is_some_and(|pairing| Some(pairing.dismissals) != last)
+        self.pairing().is_some_and(|pairing| match self.device.is_written() {
+            true => Some(pairing.dismissals) != last,
+            false => pairing.duty == Duty::Spare,
+        })
     }
 
     /// Whether the command in hand is of an earlier turn than the gateway's.

@@ -32,33 +32,37 @@ impl Pair {
     pub(super) fn consider_a_switch(&mut self, cx: &Context<'_>, writer: usize, task: &Task) {
         self.spare = Spare::Unable;
         let (now, ours) = (cx.now.local, cx.heard(self.partners[writer].id));
-        let Some((ours, spare)) = ours.zip(self.able_spare(cx, writer)) else { return };
-        let does_as_well = spare.pair.unreached <= ours.pair.unreached && !spare.pair.is_leaving;
+        if self.stage == Stage::Waiting || self.partners[writer].watch.health(now) != Health::Up {
+            self.scanned_at = now;
+        }
+        let Some((ours, spare)) = ours.zip(self.able_spare(cx, writer)) else {
+            return self.reach.lose_the_lead(now);
+        };
+        self.reach.compare(now, &ours.pair, &spare.pair);
+        let has_proven = self.reach.proven_at.is_some_and(|at| now >= at);
+        let [we_lack, it_lacks] = [ours, spare].map(|it| it.pair.unreached.for_control());
+        let does_as_well = it_lacks <= we_lack && !spare.pair.is_leaving;
+        // Displays are worth no dose.
+        let is_planned = does_as_well && (ours.pair.is_yielding || has_proven);
         let has_scanned = self.has_scanned(cx, 1 - writer, &spare);
-        let is_waiting = ours.pair.is_yielding
+        let is_waiting = is_planned
             && has_scanned
             && self.cache.get(spare.pair.cached).is_some()
             && self.partners[1 - writer].watch.health(now) == Health::Up;
         if does_as_well {
             self.spare = if is_waiting { Spare::Waiting } else { Spare::Able };
         }
-        let is_stuck = self.unobeyed_since.is_some_and(|(since, _)| now - since >= cx.timing.lease)
-            || cx.elector.permit(now, ours.report.quote.gateway).is_none()
-                && ours.report.quote.fence <= cx.epoch
-                && now - self.leased_at >= cx.timing.max_input_age;
         // A writer that lives must first hand us its state.
         let has_state = task.has_state(cx.epoch);
         let reason = [
             self.has_failed(now, writer),
-            Reason::of(is_stuck, true),
-            Reason::of(spare.pair.unreached < ours.pair.unreached, has_state),
-            Reason::of(
-                ours.pair.is_yielding && does_as_well,
-                is_waiting && has_state && ours.pair.has_given_way,
-            ),
+            Reason::of(self.is_stuck(cx, writer, &ours, has_state), true),
+            Reason::of(it_lacks < we_lack, has_state && has_proven),
+            Reason::of(is_planned, is_waiting && has_state && ours.pair.has_given_way),
         ];
         let reason = reason.into_iter().fold(Reason::None, Ord::max);
-        if reason == Reason::ToSwitch && has_scanned {
+        if reason == Reason::ToSwitch && has_scanned && !self.lets_another_copy_try(cx) {
+            self.reach.note_switch(now, ours.pair.unreached);
             self.switch(now, writer);
         } else if reason != Reason::None {
             self.partners[1 - writer].awaits_heartbeat |= now >= self.called_until;
@@ -66,7 +70,30 @@ impl Pair {
         }
     }
 
-    /// Control hears of a lost device only once the spare has failed too, or is down.
+    /// If a new writer gets none of our commands either, the fault may be ours. Heartbeats, or the holds of
+    /// yet another turn, would keep both gateways from complaining.
+    pub(super) fn lets_another_copy_try(&self, cx: &Context<'_>) -> bool {
+        let Some((writer, (since, _))) = self.writer.zip(self.unobeyed_since) else { return false };
+        let longest = self.partners[writer].watch.longest_in_vain(cx.now.local, cx.timing);
+        self.stage == Stage::Relieving
+            && (longest..cx.timing.lease).contains(&(cx.now.local - since))
+    }
+
+    /// Whether the writer cannot be driven, though it may answer our questions.
+    fn is_stuck(&self, cx: &Context<'_>, writer: usize, ours: &Heard, has_state: bool) -> bool {
+        let now = cx.now.local;
+        let longest = match has_state && self.stage == Stage::Writing {
+            true => self.partners[writer].watch.longest_in_vain(now, cx.timing),
+            false => cx.timing.lease,
+        };
+        self.unobeyed_since.is_some_and(|(since, _)| now - since >= longest)
+            || now - self.scanned_at >= longest + ours.age
+            || cx.elector.permit(now, ours.report.quote.gateway).is_none()
+                && ours.report.quote.fence <= cx.epoch
+                && now - self.leased_at >= cx.timing.max_input_age
+    }
+
+    /// Control hears of lost actuators only once the spare has failed too, or is down.
     pub(super) fn spare_may_reach_more(&self, cx: &Context<'_>, writer: usize) -> bool {
         let Some((ours, spare)) =
             cx.heard(self.partners[writer].id).zip(self.able_spare(cx, writer))
@@ -77,7 +104,9 @@ impl Pair {
             let ago = ours.report.quote.stamp.since(it.at).unwrap_or_default();
             it.state.epoch == cx.epoch && ago < cx.timing.lease
         });
-        spare.pair.unreached < ours.pair.unreached && is_driven
+        spare.pair.unreached.written < ours.pair.unreached.written
+            && is_driven
+            && !self.reach.is_in_doubt()
     }
 
     /// The spare, if it hears us and could be commanded.

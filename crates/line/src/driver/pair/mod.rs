@@ -7,6 +7,7 @@
 //! | [`permits`] | when the next writer may begin. Only this bears on safety |
 //! | [`inheritance`] | which gateway a new epoch begins with, and whether its state is the last |
 //! | [`watch`] | whether a gateway has failed |
+//! | [`reach`] | whether the spare reaches more devices |
 //! | [`choice`] | when to call the spare, and when to switch |
 //! | [`cache`] | which state the spare keeps |
 //! | [`outputs`] | whether a new writer finds the actuators where its partner put them |
@@ -16,6 +17,7 @@ mod choice;
 mod inheritance;
 mod outputs;
 mod permits;
+mod reach;
 mod watch;
 
 use std::time::Duration;
@@ -26,6 +28,7 @@ use baton_model::{Action, BootId, Duty, Epoch, GatewayId, Line, LocalTime, Now, 
 use self::cache::Cache;
 use self::outputs::Outputs;
 use self::permits::Permits;
+use self::reach::Reach;
 use self::watch::Watch;
 use super::task::Task;
 use super::{Driver, DriverEffect};
@@ -49,8 +52,9 @@ pub(super) struct Pair {
     cache: Cache,
     outputs: Outputs,
     spare: Spare,
-    /// How many devices the spare does not reach. A writer that has lost more has not written all that it obeyed.
-    unreached: u16,
+    reach: Reach,
+    /// When the writer last sent a scan, or had an excuse.
+    scanned_at: LocalTime,
     called_until: LocalTime,
     /// Since when the writer's scans have had no command, and since when its commands have not been obeyed.
     unanswered_since: Option<LocalTime>,
@@ -76,6 +80,8 @@ struct Partner {
     scan: Option<(Scan, LocalTime)>,
     /// Whether it has spoken since its last heartbeat.
     awaits_heartbeat: bool,
+    /// Its stamp when it last asked for one. A receipt's would make a deaf holder's next heartbeat pass for an answer.
+    asked: Option<Stamp>,
     /// Since when it has said that it is called.
     called_since: Option<LocalTime>,
 }
@@ -134,6 +140,7 @@ impl Pair {
             watch: Watch::default(),
             scan: None,
             awaits_heartbeat: false,
+            asked: None,
             called_since: None,
         };
         Self {
@@ -148,7 +155,8 @@ impl Pair {
             cache: Cache::default(),
             outputs: Outputs::default(),
             spare: Spare::Unable,
-            unreached: 0,
+            reach: Reach::default(),
+            scanned_at: LocalTime::default(),
             called_until: LocalTime::default(),
             unanswered_since: None,
             unobeyed_since: None,
@@ -185,7 +193,7 @@ impl Pair {
         self.writer.take_if(|_| cx.elector.newest_rival() > self.turn.epoch);
         self.permits.begin_epoch(self.turn.epoch);
         (self.turn, self.leased_at) = (Turn { epoch: cx.epoch, number: 1 }, cx.now.local);
-        (self.unanswered_since, self.unobeyed_since) = (None, None);
+        (self.unanswered_since, self.unobeyed_since, self.scanned_at) = (None, None, cx.now.local);
         self.partners.iter_mut().for_each(|partner| partner.watch.forget_questions());
     }
 
@@ -196,9 +204,6 @@ impl Pair {
             self.permits.hear(report.quote.stamp.boot(), pair.turn);
             partner.called_since =
                 partner.called_since.or(Some(cx.now.local)).filter(|_| pair.duty == Duty::Called);
-            if place != writer {
-                self.unreached = pair.unreached;
-            }
             let obeyed = pair.obeyed.map(|it| it.state).filter(|_| place == writer);
             self.unobeyed_since.take_if(|&mut (_, first)| obeyed >= Some(first));
         }
@@ -223,6 +228,7 @@ impl Pair {
     fn pass_on_scan(&mut self, cx: &Context<'_>, writer: usize, task: &mut Task) {
         let Partner { watch, scan, .. } = &mut self.partners[writer];
         let Some((mut scan, came)) = scan.take() else { return };
+        self.scanned_at = self.scanned_at.max(came);
         let is_called = scan.report.pair.is_some_and(|it| it.duty == Duty::Called);
         scan.state.take_if(|&mut state| Some(state) <= self.outdated);
         // It has yet to hear that its last turn is over, and to look where its partner has put the outputs.
@@ -277,9 +283,12 @@ impl Pair {
         task: &Task,
         transfers: &mut Transfers,
     ) -> Option<Message> {
+        if self.lets_another_copy_try(cx) {
+            return None;
+        }
         let (now, is_writer) = (cx.now.local, Some(place) == self.writer);
         let is_lossy = cx.elector.network_is_lossy(now);
-        let Partner { id, watch, scan, awaits_heartbeat, .. } = &mut self.partners[place];
+        let Partner { id, watch, scan, awaits_heartbeat, asked, .. } = &mut self.partners[place];
         let (certificate, heard) = (cx.elector.permit(now, *id)?, cx.heard(*id)?);
         if self.writer.is_none() || is_writer && self.stage == Stage::Writing {
             let has_spare = self.spare != Spare::Unable;
@@ -314,7 +323,8 @@ impl Pair {
         if wants_receipt {
             watch.ask(now);
         }
-        let (turn, sent, answers) = (self.turn, cx.stamp(), heard.report.quote.stamp);
+        let (turn, sent, answers) =
+            (self.turn, cx.stamp(), asked.unwrap_or(heard.report.quote.stamp));
         let proof = (!is_tended).then(|| Proof {
             certificate: certificate.clone(),
             cycle: 0,
@@ -337,7 +347,7 @@ impl Pair {
             self.stage != Stage::Writing || self.writer.is_none() || now < self.called_until;
         let repeats = self.partners.iter().filter(|_| is_busy);
         let repeats = repeats.map(|it| it.watch.repeats_at(is_lossy));
-        let times = looks.chain(repeats).chain(idle).chain(permit_ends);
+        let times = looks.chain(repeats).chain(idle).chain(permit_ends).chain(self.reach.proven_at);
         self.deadline = times.filter(|&time| time > now).min();
     }
 }
@@ -345,10 +355,17 @@ impl Pair {
 /// Where the driver meets its pairs.
 impl Driver {
     /// Takes a paired gateway's scan or beacon, which is a spare's way to ask for a heartbeat.
-    pub(super) fn hear_partner(&mut self, now: LocalTime, gateway: GatewayId, scan: Option<Scan>) {
+    pub(super) fn hear_partner(
+        &mut self,
+        now: LocalTime,
+        gateway: GatewayId,
+        stamp: Stamp,
+        scan: Option<Scan>,
+    ) {
         let Some(pair) = &mut self.pairs[self.line.section_of(gateway).index()] else { return };
         let partner = pair.partner(gateway);
         partner.awaits_heartbeat = true;
+        partner.asked = partner.asked.filter(|&it| stamp.precedes(it)).or(Some(stamp));
         let is_news = |scan: &Scan| !partner.scan.as_ref().is_some_and(|it| scan.is_behind(&it.0));
         if let Some(scan) = scan.filter(is_news) {
             partner.scan = Some((scan, now));
@@ -370,8 +387,9 @@ impl Driver {
         };
         pair.partner(from).watch.hear_receipt(now.local, now.local - took, report.quote.stamp);
         let obeyed = report.pair.and_then(|it| it.obeyed).map(|it| it.state);
-        let written =
-            obeyed.filter(|_| report.pair.is_some_and(|it| it.unreached <= pair.unreached));
+        // A writer that has lost more devices than the spare has not written all that it obeyed.
+        let has_written = |it: PairReport| it.unreached.written <= pair.reach.spares.written;
+        let written = obeyed.filter(|_| report.pair.is_some_and(has_written));
         written.into_iter().for_each(|state| pair.outputs.note_written(now.local, state));
         if from == self.tasks[section].writer {
             let was_late = report.pair.is_some_and(|it| pair.permits.was_late(it.too_late));

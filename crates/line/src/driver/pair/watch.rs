@@ -35,6 +35,8 @@ pub(super) struct Watch {
     last_receipt: Option<(Stamp, LocalTime)>,
     /// What that took.
     pub last_round_trip: Duration,
+    /// When it last answered after it had been down on a quiet network.
+    back_at: LocalTime,
 }
 
 impl Watch {
@@ -53,10 +55,21 @@ impl Watch {
     }
 
     pub fn hear_receipt(&mut self, now: LocalTime, sent: LocalTime, stamp: Stamp) {
-        if self.link.answered() < Some(sent) {
+        if self.last_receipt.is_none_or(|(_, last)| last < sent) {
             (self.last_receipt, self.last_round_trip) = (Some((stamp, sent)), now - sent);
         }
-        self.link.note_answer(now, sent);
+        // A gateway that wakes answers all that has waited in its socket, which would pass for a slow network.
+        // If the next answers are late too, it is one.
+        let was_down = self.health(now) == Health::Down
+            && self.slowness.is_zero()
+            && self.has_answered_since(self.back_at);
+        if sent >= self.back_at && !was_down {
+            self.link.note_answer(now, sent);
+        }
+        if was_down {
+            self.back_at = now;
+            self.link.forget_questions();
+        }
     }
 
     pub fn last_receipt(&self) -> Option<(Stamp, LocalTime)> {
@@ -79,6 +92,11 @@ impl Watch {
 
     pub fn patience(&self, now: LocalTime) -> Duration {
         self.link.patience(now).max(self.slowness * TIMEOUTS.1).min(MOST_PATIENCE)
+    }
+
+    /// For how long a gateway may answer short questions, though its scans or its commands are lost.
+    pub fn longest_in_vain(&self, now: LocalTime, timing: &Timing) -> Duration {
+        (timing.max_input_age + self.patience(now) * 2).min(timing.lease)
     }
 
     pub fn health(&self, now: LocalTime) -> Health {

@@ -96,8 +96,9 @@ impl Gateway {
         let (Some(pair), timing) = (&mut self.pair, self.line.timing) else { return };
         let (doses, stamp) = (&mut pair.doses, self.gate.report(now.local).quote.stamp);
         // A client that doses without a pause must not put a switch off for ever.
-        let is_overdue = doses.awaited_since.is_some_and(|since| now.local - since >= timing.lease)
-            && (pair.leaving_since.is_some() || !self.actuators.has_doses());
+        let is_long_ago = |since| now.local - since >= timing.lease;
+        let is_overdue = pair.leaving_since.is_some_and(is_long_ago)
+            || doses.awaited_since.is_some_and(is_long_ago) && !self.actuators.has_doses();
         let may_begin = now.patient >= doses.barred_until && !doses.has_given_way && !is_overdue;
         // By then a partner that has only restarted has told from its log how its dose ended.
         let may_disown =

@@ -7,7 +7,7 @@ mod showing;
 use std::time::Duration;
 
 use baton_lease::{Obeyed, PairReport, Rejection, Turn};
-use baton_model::{CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp};
+use baton_model::{CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp, Unreached};
 
 use self::doses::Doses;
 use self::showing::Showing;
@@ -24,8 +24,8 @@ pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 pub struct Reach {
     /// Whether each has been read, or has failed, since the gateway was called.
     pub is_fresh: bool,
-    /// How many failed their last request.
-    pub unreached: usize,
+    /// Those that it cannot use.
+    pub unreached: Unreached,
     /// How much of its permit a command needs.
     pub write_time: Duration,
 }
@@ -135,14 +135,15 @@ impl Gateway {
             // A new holder may be about to ask for our promise or our state.
             return pair.driven_at.is_none_or(|at| now.local - at >= line.timing.lease);
         }
-        let can_be_replaced = pair.is_writer() && pair.spare != Spare::Unable;
+        let has_work =
+            pair.is_writer() && (pair.spare != Spare::Unable || self.actuators.has_doses());
         // The holder and the copies need our word that we have stood down, and how our doses ended.
         let has_just_written =
             !pair.is_writer() && now.local - pair.permit_ends < line.timing.renew;
         // A holder on our machine may be stopping too, and its successor would have to wait out our lease.
         let is_beside_holder = line.host_of(self.fence(now.local).owner()) == line.host_of(self.me);
         let is_needed =
-            can_be_replaced || has_just_written || is_beside_holder && waited < line.timing.lease;
+            has_work || has_just_written || is_beside_holder && waited < line.timing.lease;
         !is_needed || waited >= LONGEST_LEAVE
     }
 
@@ -155,7 +156,7 @@ impl Gateway {
             first_epoch: pair.first_epoch,
             obeyed: pair.obeyed,
             cached: self.states.newest_cached(),
-            unreached: unreached.try_into().unwrap_or(u16::MAX),
+            unreached,
             write_ms: write_time.as_micros().div_ceil(1_000).try_into().unwrap_or(u16::MAX),
             too_late: pair.too_late,
             is_dosing: self.actuators.has_doses() || pair.doses.may_close(),
@@ -264,6 +265,7 @@ impl Gateway {
         pair.turn = Turn { epoch: state.epoch, number: permit.turn };
         (pair.obeyed, pair.spare) = (Some(Obeyed { state, at, is_alone }), permit.spare);
         pair.driven_at = Some(now.local);
+        pair.is_yielding &= permit.spare != Spare::Unable;
         if !pair.is_writer() {
             pair.doses.begin_turn(now, at, &self.line.timing);
         }

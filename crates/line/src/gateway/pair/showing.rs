@@ -16,13 +16,14 @@ const CLAIM_CYCLES: u32 = 8;
 
 #[derive(Debug)]
 pub(super) struct Showing {
-    /// When we started, or last knew of a better claim than ours.
+    /// When we started or woke, or last knew of a better claim than ours.
     outdone_at: LocalTime,
+    scanned_at: LocalTime,
 }
 
 impl Showing {
     pub fn new(now: LocalTime) -> Self {
-        Self { outdone_at: now }
+        Self { outdone_at: now, scanned_at: now }
     }
 }
 
@@ -37,7 +38,16 @@ impl Gateway {
 
     pub(in crate::gateway) fn claim_the_sensors(&mut self, now: LocalTime) {
         let (is_commanded, idle) = (self.is_commanded(now), self.gate.report(now).idle);
-        let Some(pair) = self.pair.as_mut().filter(|_| !is_commanded) else { return };
+        let Some(pair) = &mut self.pair else { return };
+        // One that has stood still has made no claim for its partner to answer, and its readings are all too old.
+        if now - std::mem::replace(&mut pair.showing.scanned_at, now)
+            > self.line.timing.max_input_age
+        {
+            pair.showing.outdone_at = now;
+        }
+        if is_commanded {
+            return;
+        }
         if idle.is_some() && !pair.is_writer() {
             pair.showing.outdone_at = now;
             return;

@@ -6,12 +6,12 @@ use baton_sim::{Answer, PUMP};
 use super::*;
 
 impl Story {
-    fn begin_paired_dose(&mut self, number: u32, millis: u64) {
+    pub(super) fn begin_paired_dose(&mut self, number: u32, millis: u64) {
         self.world.dose_for(copy(A), gateway(G1), number, ms(millis));
         self.within(4_500, |story| story.outputs(G1)[PUMP] > 0.0);
     }
 
-    fn paired_verdict(&mut self, at: NodeId, number: u32, millis: u64) -> Outcome {
+    pub(super) fn paired_verdict(&mut self, at: NodeId, number: u32, millis: u64) -> Outcome {
         for _ in 0..100 {
             let call = self.world.dose_for(copy(at), gateway(G1), number, ms(millis));
             self.wait(150);
@@ -25,7 +25,7 @@ impl Story {
     }
 }
 
-fn one_pair(seed: u64) -> Story {
+pub(super) fn one_pair(seed: u64) -> Story {
     let setup = Setup { gateways: 1, is_paired: true, encodes: false, ..Setup::default() };
     Story::of_pairs(setup, Conditions::HEALTHY, seed)
 }

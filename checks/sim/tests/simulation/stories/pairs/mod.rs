@@ -1,6 +1,7 @@
 //! Gateways in pairs, judged at their devices.
 
 mod doses;
+mod half_failures;
 mod successors;
 mod switches;
 

@@ -29,7 +29,7 @@ impl Story {
                 .filter(|it| it.age < ms(500))
                 .and_then(|it| it.report.idle.and(it.report.pair));
             pair.is_some_and(|it| {
-                it.unreached == 0 && (it.duty == Duty::Writer || it.cached.is_some())
+                it.unreached.written == 0 && (it.duty == Duty::Writer || it.cached.is_some())
             })
         };
         self.holder() == Some(A)

@@ -1,0 +1,179 @@
+//! A node, a link or a device of a paired line fails in part, or for a moment.
+
+use baton_model::Outcome;
+use baton_sim::{Device, PUMP};
+
+use super::*;
+
+fn line(seed: u64) -> Story {
+    Story::of_pairs(paired(), Conditions::HEALTHY, seed)
+}
+
+/// A line whose scans and commands are longer than its heartbeats.
+fn full_line(seed: u64) -> Story {
+    let setup = Setup {
+        is_paired: true,
+        has_more_meters: true,
+        noise_percent: 0.02,
+        displayed_sensors: 0,
+        ..Setup::full_line()
+    };
+    Story::of_pairs(setup, Conditions::HEALTHY, seed)
+}
+
+impl Story {
+    fn lose_long_datagrams_from(&mut self, node: NodeId) {
+        let links = Links { from: vec![node], to: self.all_but(&[node]), only: None };
+        self.inject(Fault::Narrow(links, 400));
+    }
+}
+
+#[test]
+fn a_deaf_holders_heartbeats_do_not_put_off_its_replacement() {
+    over_seeds(12, |seed| {
+        let mut story = line(seed);
+        story.cut(&story.all_but(&[A]), &[A]);
+        story.wait(3_000);
+        assert!(story.gap_at_devices() < ms(200), "{seed}: {:?}", story.gap_at_devices());
+        story.end_undisturbed(seed);
+    });
+}
+
+#[test]
+fn a_writer_that_answers_but_whose_scans_are_lost_is_replaced() {
+    let mut story = full_line(0);
+    story.lose_long_datagrams_from(story.writer(G1));
+    story.wait(6_000);
+    assert!(story.gap_at_devices() < ms(2_000), "{:?}", story.gap_at_devices());
+    story.end_undisturbed(());
+}
+
+#[test]
+fn a_holder_whose_heartbeats_arrive_but_not_its_commands_is_replaced() {
+    let mut story = full_line(2);
+    story.lose_long_datagrams_from(A);
+    story.wait(15_000);
+    assert!(story.gap_at_devices() < ms(2_000), "{:?}", story.gap_at_devices());
+    story.end_undisturbed(());
+}
+
+#[test]
+fn a_device_that_comes_back_to_the_spare_first_causes_no_switch() {
+    let mut story = line(0);
+    let both = [story.writer(G1), story.spare(G1)];
+    let [writers, spares] =
+        both.map(|at| story.inject(Fault::DeviceLost(gateway(at), Device::Valves)));
+    story.wait(2_000);
+    story.heal(spares);
+    story.wait(250);
+    story.heal(writers);
+    story.wait(2_000);
+    assert_eq!(story.switches(), 0);
+    assert!(story.gap_at(both[0]) < ms(200));
+    story.end();
+}
+
+#[test]
+fn a_device_that_fails_whichever_gateway_writes_causes_ever_fewer_switches() {
+    let mut story = line(0);
+    let (mut both, began) = ([story.writer(G1), story.spare(G1)], story.world.now());
+    let stood_down = |story: &Story| story.count(|it| matches!(it, Record::StoodDown { .. }));
+    let is_over = |story: &Story| story.world.now() - began >= ms(20_000);
+    while !is_over(&story) {
+        let before = stood_down(&story);
+        let lost = story.inject(Fault::DeviceLost(gateway(both[0]), Device::Valves));
+        story.within(21_000, |story| stood_down(story) > before || is_over(story));
+        story.heal(lost);
+        both.reverse();
+    }
+    assert!((1..=7).contains(&stood_down(&story)), "{} switches", stood_down(&story));
+    story.end();
+}
+
+#[test]
+fn one_lost_request_to_another_device_cuts_no_dose() {
+    over_seeds(6, |seed| {
+        let mut story = doses::one_pair(seed);
+        story.begin_paired_dose(1, 2_000);
+        let writer = gateway(story.writer(G1));
+        let lost = story.inject(Fault::DeviceLost(writer, Device::Valves));
+        story.within(300, |story| {
+            let view = story.world.lease_status(copy(A)).unwrap().gateways[writer.index()];
+            view.unwrap().report.pair.unwrap().unreached.written != 0
+        });
+        story.heal(lost);
+        assert_eq!(story.paired_verdict(A, 1, 2_000), Outcome::Done);
+        story.end();
+    });
+}
+
+#[test]
+fn a_writer_with_no_spare_that_is_asked_to_stop_first_ends_its_dose() {
+    let mut story = doses::one_pair(0);
+    story.kill(&[story.spare(G1)]);
+    story.wait(2_000);
+    story.begin_paired_dose(1, 1_000);
+    let writer = gateway(story.writer(G1));
+    story.inject(Fault::Relieve(writer));
+    story.within(2_000, |story| story.world.time_at(writer).is_none());
+    assert_eq!(story.outputs(G1)[PUMP], 0.0);
+    assert_eq!(story.paired_verdict(A, 1, 1_000), Outcome::Done);
+    story.end();
+}
+
+#[test]
+fn a_switch_that_was_asked_for_in_vain_does_not_come_later() {
+    let mut story = line(0);
+    let lost = story.lose_devices(story.spare(G1));
+    story.world.ask_to_yield(copy(A), gateway(story.writer(G1)));
+    story.wait(5_000);
+    story.heal(lost);
+    story.wait(3_000);
+    assert_eq!(story.switches(), 0);
+    story.end_undisturbed(());
+}
+
+#[test]
+fn a_writer_that_wakes_to_find_itself_replaced_shows_no_sensors() {
+    let mut story = line(0);
+    let era = |story: &mut Story| {
+        let (point, readings) = (story.world.point("T1-TE"), story.world.read(copy(A)).unwrap());
+        readings.into_iter().find(|it| it.0 == point).unwrap().1.version.unwrap().0
+    };
+    let (old, frozen) = (story.writer(G1), story.deal(Blow::WriterFrozen));
+    story.wait(3_000);
+    let partners = era(&mut story);
+    story.plane = Some(Plane::Lease);
+    let slow = story.clog(&story.all_but(&[old]), &[old]);
+    story.heal(frozen);
+    story.wait(300);
+    story.heal(slow);
+    story.wait(2_000);
+    assert_eq!(era(&mut story), partners);
+    story.end();
+}
+
+#[test]
+fn the_answers_of_a_gateway_that_has_woken_do_not_slow_its_next_replacement() {
+    over_seeds(6, |seed| {
+        let mut story = line(seed);
+        for lasts in [500, 2_000, 1_000, 400, 3_000, 1_500, 2_000, 2_000, 1_000] {
+            let frozen = story.deal(Blow::WriterFrozen);
+            story.wait(lasts);
+            story.heal(frozen);
+            story.wait(4_000 + seed * 17);
+        }
+        assert!(story.gap_at_devices() < ms(200), "{seed}: {:?}", story.gap_at_devices());
+        story.end_undisturbed(seed);
+    });
+}
+
+#[test]
+fn a_holder_whose_links_are_all_slow_replaces_no_writer() {
+    let mut story = line(2);
+    let links = Links { from: story.all_but(&[A]), to: vec![A], only: None };
+    story.inject(Fault::Delay(links, ms(150)));
+    story.wait(12_000);
+    assert_eq!((story.holder(), story.switches()), (Some(A), 0));
+    story.end_undisturbed(());
+}
