@@ -19,7 +19,7 @@ const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alar
 const REDRAW_EVERY_MS = 500;
 
 let view = () => notice("Connecting…");
-let visit = { place: null, end: new AbortController() };
+let visit = { place: null, isOutdated: () => false, end: new AbortController() };
 let isDrawPending = false;
 /** For each line, the tag at which each of its pages was left. */
 const lastTags = new Map();
@@ -54,9 +54,10 @@ function show(plant) {
   disarm();
   const line = plant.lines.find((line) => line.name === name);
   const place = line ? `${name} ${page}` : "plant";
-  if (place !== visit.place) {
+  if (place !== visit.place || visit.isOutdated()) {
     visit.end.abort();
-    visit = { place, end: new AbortController() };
+    const edition = line?.edition;
+    visit = { place, isOutdated: () => line?.edition !== edition, end: new AbortController() };
     const { signal } = visit.end;
     plant.lines.forEach((other) => other !== line && other.forgetCatalog());
     line?.follow(signal);
@@ -107,5 +108,6 @@ setInterval(redraw, REDRAW_EVERY_MS);
 keepFiles().catch(() => {});
 const plant = await connect();
 addEventListener("hashchange", () => (codeInAddress() ? location.reload() : plant && show(plant)));
+news.addEventListener("change", () => visit.isOutdated() && show(plant));
 if (plant?.lines.length === 1 && !location.hash) history.replaceState(null, "", link(plant.lines[0].name));
 if (plant) show(plant);

@@ -25,6 +25,10 @@ export class Line {
   hasBeenAsked = false;
   /** The holders that the gateways remember, newest first, with times on this browser's clock. */
   holders = [];
+  /** The revision that the line runs, and those that have been applied. */
+  revisions;
+  /** Counts the changes of revision that this console has seen. */
+  edition = 0;
 
   constructor(name, roots) {
     this.name = name;
@@ -92,6 +96,7 @@ export class Line {
       });
     }
     repeat(signal, FOLLOW_EVERY_MS, () => this.#askForHolders());
+    repeat(signal, FOLLOW_EVERY_MS, () => this.#askForRevisions());
   }
 
   /** Gives `undefined` if there is no answer. */
@@ -99,7 +104,7 @@ export class Line {
     return copy ? call(this.roots[copy], path, { patience }).catch(() => undefined) : undefined;
   }
 
-  /** It runs to megabytes, so it is fetched once. */
+  /** It runs to megabytes, so it is fetched once for each revision. */
   async catalog() {
     return (this.#catalog ??= await this.get("/v1/catalog", { patience: 30_000 }));
   }
@@ -118,6 +123,19 @@ export class Line {
       this.#answers.delete(copy);
       if (error.status) [this.refusal, this.isTokenRefused] = [error.message, error.status === 401];
     }
+  }
+
+  async #askForRevisions() {
+    const running = this.saidBy(this.source)?.status.revision;
+    if (running === undefined || running === this.revisions?.running) return;
+    const revisions = await this.get("/v1/revisions");
+    if (!revisions) return;
+    if (this.revisions) {
+      this.forgetCatalog();
+      this.edition++;
+    }
+    this.revisions = revisions;
+    announce();
   }
 
   async #askForHolders() {

@@ -7,6 +7,7 @@ import { longestGap } from "../model/line.js";
 import { handOver } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
 import { CAUSES, holders } from "./holders.js";
+import { revisions } from "./revisions.js";
 import { figure, guarded, link, meter, panel, symbol } from "./widgets.js";
 
 export function linePage(line) {
@@ -17,7 +18,7 @@ export function linePage(line) {
       h(
         ".line",
         overview && panel("Copies, links and gateways", null, topology(line, overview)),
-        h(".stack", holders(line), overview && troubles(line)),
+        h(".stack", holders(line), overview && troubles(line), revisions(line.revisions)),
       ),
     ];
   };

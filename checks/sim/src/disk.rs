@@ -31,6 +31,8 @@ pub(crate) struct DataDir {
     pub positions: KnownPositions,
     pub positions_in_flight: Option<KnownPositions>,
     pub was_damaged: bool,
+    /// The revision that the node last kept. Any damage loses it.
+    pub revision: Option<u64>,
     backups: Vec<(Option<Epoch>, MemoryDisk, KnownPositions)>,
     store: Option<Store<Handle>>,
     /// Whether the point log waits for the epoch's file to be removed.
@@ -55,6 +57,7 @@ impl DataDir {
             positions: KnownPositions::default(),
             positions_in_flight: None,
             was_damaged: false,
+            revision: None,
             backups: Vec::new(),
             store: None,
             epoch_is_condemned: false,
@@ -139,7 +142,7 @@ impl DataDir {
     }
 
     pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
-        self.was_damaged = true;
+        (self.was_damaged, self.revision) = (true, None);
         let mut points = self.points.borrow_mut();
         match damage {
             Damage::Empty => (self.epoch, *points, self.positions) = Default::default(),

@@ -16,6 +16,7 @@ mod judge;
 mod network;
 mod notary;
 mod path;
+mod revising;
 mod search;
 mod setup;
 mod swarm;

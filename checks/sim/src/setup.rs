@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use baton_model::{ActuatorId, GatewayId, Line, PointId, Restart, Takeover};
+use baton_model::{ActuatorId, GatewayId, Line, PointId, Restart, RevisionId, Takeover};
 
 /// The top of every written point's span. Each write has a whole number below it to itself.
 pub(crate) const SPAN: f64 = 100_000.0;
@@ -40,6 +40,16 @@ const MORE_BLOCKS: &str = r#"
     motors = [{ actuator = "M", interlocks = ["T1-TE > 98"] }]
     alarms = [{ name = "TAH", when = "TE > 60", on_delay_s = 2, off_delay_s = 1, text = "Warm" },
               { name = "XA", when = "T1-M.TRIP != 0", on_delay_s = 0, text = "Tripped" }]"#;
+
+/// What a revision adds to each tank. It changes the id of every point, and the layout of every state.
+const REVISED: &[(&str, &str)] = &[
+    ("points = [", "points = [{ name = 'AA', span = [0, 10], initial = 1 }, "),
+    ("sensors = [", "sensors = [{ name = 'AT', span = [0, 1] }, "),
+    (
+        "actuators = [",
+        "calculations = [{ name = 'AY', value = 'FT + AA', span = [0, 110] }]\nactuators = [",
+    ),
+];
 
 /// What a line is like before anything goes wrong.
 #[derive(Clone, Debug)]
@@ -83,6 +93,8 @@ pub struct Setup {
     pub program: &'static str,
     /// Changes to the line's file, each a text in it and what replaces that.
     pub amendments: &'static [(&'static str, &'static str)],
+    /// Whether its nodes can take revisions.
+    pub is_revised: bool,
     /// The longest that a healthy disk takes to sync.
     pub sync_time: Duration,
     /// Whether every message is encoded and decoded on its way.
@@ -113,6 +125,7 @@ impl Default for Setup {
             has_programs: false,
             program: include_str!("tank.st"),
             amendments: &[],
+            is_revised: false,
             sync_time: Duration::from_millis(2),
             encodes: true,
             scrutinises: false,
@@ -150,6 +163,16 @@ impl Setup {
     }
 
     pub(crate) fn line(&self) -> Line {
+        self.line_with(&[])
+    }
+
+    /// The line under a later revision. Every second one is like the first.
+    pub(crate) fn revision(&self, number: u64) -> Line {
+        let line = self.line_with(if number.is_multiple_of(2) { REVISED } else { &[] });
+        Line { revision: RevisionId { number, ..line.revision }, ..line }
+    }
+
+    fn line_with(&self, revised: &[(&str, &str)]) -> Line {
         let Self { gateways, recipe_points, .. } = self;
         let displayed = match self.displayed_sensors {
             0 => String::new(),
@@ -193,7 +216,7 @@ impl Setup {
             writeln!(text, "[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'")
                 .expect("a string takes any text");
         }
-        for (old, new) in self.amendments {
+        for (old, new) in self.amendments.iter().chain(revised) {
             assert!(text.contains(old), "the line's file has no {old}");
             text = text.replacen(old, new, 1);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_lease::{Token, TokenError};
-use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
+use baton_line::{CourierEffect, Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, Stamp};
 use baton_points::{
     Effect, Heard, KnownPositions, Notice, Publisher, Replica, Request, Scanned, Ticket,
@@ -15,6 +15,7 @@ use baton_points::{
 use crate::field::Field;
 use crate::judge::Dose;
 use crate::network::{MOST_NODES, Session};
+use crate::revising::{News, Revising};
 use crate::{Answer, CallId};
 
 /// How long a copy that was asked to stop tries to give the line away.
@@ -28,6 +29,7 @@ pub(crate) enum Input {
     Notice(Notice),
     Request(Request),
     Readings(Scanned),
+    Revision(News),
     EpochSaved(Epoch),
     PointsSaved(io::Result<()>),
     HandOver(Option<CopyId>),
@@ -43,8 +45,10 @@ pub(crate) enum Input {
 pub(crate) enum Output {
     Driver(DriverEffect),
     Gateway(GatewayEffect),
+    Courier(CourierEffect),
     Points(Effect),
     Readings(Scanned),
+    Revision(News),
     Answer(CallId, Answer),
     TakenBySurvivor(CallId),
     TokenRefused(TokenError),
@@ -61,6 +65,7 @@ pub(crate) enum Machine {
 
 pub(crate) struct Thread {
     pub machine: Machine,
+    pub revising: Option<Revising>,
     pub clock: Clock,
     /// By peer.
     pub sessions: [Session; MOST_NODES],
@@ -80,6 +85,7 @@ impl Thread {
     pub fn new(machine: Machine, readings: [Duration; 2], t: Time) -> Self {
         Self {
             machine,
+            revising: None,
             clock: Clock::new(readings),
             sessions: Default::default(),
             unread: Vec::new(),
@@ -102,9 +108,14 @@ impl Thread {
             gateway.handle_moves(now, |position| Some(field.devices.last_moves[position]));
         }
         for input in self.unread.drain(..).chain(self.inbox.drain(..)) {
-            self.outbox.extend(self.machine.feed(now, input));
+            let input = match &mut self.revising {
+                Some(revising) => revising.feed(now, input, &mut self.machine, &mut self.outbox),
+                None => Some(input),
+            };
+            self.outbox.extend(input.and_then(|input| self.machine.feed(now, input)));
         }
-        self.machine.act(t, now, field, &mut self.outbox);
+        self.machine.act(t, now, field, self.revising.as_ref(), &mut self.outbox);
+        self.revising.iter_mut().for_each(|it| it.act(now, &mut self.machine, &mut self.outbox));
     }
 
     /// Whether a save that has succeeded is worth waking it.
@@ -121,6 +132,7 @@ impl Thread {
             Machine::Replica { replica, .. } => replica.deadline(),
             Machine::Publisher(_) => return None,
         };
+        let deadline = self.revising.as_ref().map_or(deadline, |it| it.deadline_or(deadline));
         Some(deadline - self.stepped.1.local)
     }
 }
@@ -163,7 +175,14 @@ impl Machine {
         None
     }
 
-    fn act(&mut self, t: Time, now: Now, field: Option<&mut Field>, outbox: &mut VecDeque<Output>) {
+    fn act(
+        &mut self,
+        t: Time,
+        now: Now,
+        field: Option<&mut Field>,
+        revising: Option<&Revising>,
+        outbox: &mut VecDeque<Output>,
+    ) {
         match self {
             Self::Driver { driver, leaving_since } => {
                 if driver.deadline() <= now.local {
@@ -182,7 +201,10 @@ impl Machine {
                 }
                 let field = field.filter(|_| gateway.scan_is_due(now));
                 let changed = field.map(|field| {
-                    let (changed, findings) = field.scan(now.local);
+                    let (mut changed, findings) = field.scan(now.local);
+                    if let Some(revising) = revising {
+                        changed.iter_mut().for_each(|it| it.0 = revising.id_of(it.0));
+                    }
                     inputs.update(&changed);
                     inputs.oldest = Some(now.local - field.sensors.lag);
                     findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));

@@ -3,6 +3,7 @@
 //! This is what runs on an operator's machine. It stands outside the nodes, and knows them by their
 //! files, their command lines and their HTTP API. Nothing here injects a fault: that is `baton_lab`.
 
+pub mod apply;
 pub mod arbiter;
 pub mod client;
 pub mod credentials;

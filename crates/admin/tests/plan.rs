@@ -128,9 +128,9 @@ fn a_value_that_no_longer_fits_is_settled_and_a_motor_that_loses_auto_stops() {
         (", ratio = { of = \"FT101\", initial = 1.5, limits = [1, 2] }", ""),
     ];
     let rows = [
-        "R01-FIC101.SP: 70 no longer fits, and must become 50",
-        "R20-P404.CMD (20): 2 no longer fits, and must become 0",
-        "R02-FIC102.MODE: 2 no longer fits, and must become 1",
+        "R01-FIC101.SP: 70 no longer fits, and becomes 50",
+        "R20-P404.CMD (20): 2 no longer fits, and becomes 0",
+        "R02-FIC102.MODE: 2 no longer fits, and becomes 1",
     ];
     assert_plan(&resin(), &[("R01-FIC101.SP", 70.0), ("R02-FIC102.MODE", 2.0)], &edits, &rows);
 }
@@ -170,7 +170,7 @@ fn an_address_that_leaves_the_map_is_listed_with_its_safe_value() {
            { tag = 'T-C', table = 'coil', address = 3 }]";
     let rows = [
         "Changed output rack/T-A: address 1 -> 7",
-        "  rack coil 1 (T-A): first goes to 100%\n  rack coil 2 (T-B): STAYS AS IT IS, since it has no safe value\n\n",
+        "  rack coil 1 (T-A): first goes to 100%\n  rack coil 2 (T-B): first goes to 0%\n\n",
     ];
     assert_plan(
         &text,

@@ -51,6 +51,9 @@ pub struct Status {
     pub epoch: u64,
     /// The copy that it believes is driving.
     pub holder: Option<String>,
+    /// The revision of the line that it runs. The line's file is 1.
+    #[serde(default)]
+    pub revision: u64,
     /// Where it stands in the line's log of writes.
     #[serde(default)]
     pub log: LogStatus,

@@ -11,6 +11,7 @@ mod networks;
 mod operator;
 mod problem;
 mod programs;
+mod revisions;
 mod role;
 
 pub use self::adapters::*;
@@ -20,4 +21,5 @@ pub use self::networks::*;
 pub use self::operator::*;
 pub use self::problem::PROBLEM_JSON;
 pub use self::programs::*;
+pub use self::revisions::*;
 pub use self::role::Role;

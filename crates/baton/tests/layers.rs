@@ -22,7 +22,7 @@ const LAYERS: &[&[&str]] = &[
 
 /// The same for the modules of `node`.
 const NODE: &[&[&str]] =
-    &[&["node", "queue"], &["access", "transport"], &["copy", "gateway"], &["lib"]];
+    &[&["node", "queue"], &["access", "transport"], &["revisions"], &["copy", "gateway"], &["lib"]];
 
 /// Parts that the simulator runs, and that must therefore bring no world of their own.
 const PURE: &[&str] = &["lease", "log", "logic", "points", "control", "line"];

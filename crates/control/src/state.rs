@@ -88,6 +88,10 @@ impl State {
         Self(vec![0; words])
     }
 
+    pub(crate) fn blanked(&self) -> Self {
+        Self::blank(self.0.len())
+    }
+
     /// The outputs of the first so many actuators, in percent of span.
     pub fn outputs(&self, actuators: usize) -> Vec<f32> {
         self.0.iter().take(actuators).map(|&word| f32::of_word(word)).collect()
@@ -101,6 +105,13 @@ impl State {
     pub(crate) fn set<T: Word>(&mut self, cell: Cell<T>, value: T) -> bool {
         let word = value.to_word();
         std::mem::replace(&mut self.0[cell.0 as usize], word) != word
+    }
+
+    /// Tells two states apart. It catches mistakes, not forgeries.
+    pub fn digest(&self) -> u64 {
+        baton_model::fingerprint_of_bytes(&Vec::from_iter(
+            self.0.iter().flat_map(|it| it.to_le_bytes()),
+        ))
     }
 
     /// No patch to a state of this size has more bytes.

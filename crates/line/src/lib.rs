@@ -9,6 +9,7 @@
 //! who drives, and a gateway knows to the millisecond when its command is late.
 
 mod clock_bound;
+mod courier;
 mod driver;
 mod gateway;
 mod message;
@@ -16,10 +17,11 @@ mod transfer;
 mod turns;
 
 pub use baton_lease::StateId;
-pub use driver::{Driver, DriverEffect, Trace};
+pub use courier::{Courier, CourierEffect, Parcel};
+pub use driver::{Driver, DriverEffect, DriverRevision, Trace};
 pub use gateway::{
-    Gateway, GatewayEffect, HolderHistory, Inputs, LONGEST_LEAVE, LoggedAction, LoggedActions,
-    Reach, RecentActions, Record, Tenure,
+    Gateway, GatewayEffect, GatewayRevision, HolderHistory, Inputs, LONGEST_LEAVE, LoggedAction,
+    LoggedActions, Reach, RecentActions, Record, Tenure,
 };
 pub use message::{Command, Computed, HaltAnswer, Message, Scan};
 pub use turns::{CachePatch, Heartbeat, Permit, Spare};

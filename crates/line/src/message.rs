@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Proof, Report};
-use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Loops, Outcome, Stamp};
+use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Loops, Outcome, RevisionId, Stamp};
 use baton_points::{Halt, Refill};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Heartbeat, HolderHistory, Permit, StateId};
+use crate::{Heartbeat, HolderHistory, Parcel, Permit, StateId};
 
 /// A message between a line's drivers and gateways.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub enum Message {
     Command(Command),
     /// From any copy to a gateway: how did this action end? The holder adds its epoch, which makes
     /// it an order to run the action if it has not. The stamp is the copy's own.
-    Pursue(Action, Option<Epoch>, Stamp),
+    Pursue(Action, Option<Epoch>, Stamp, RevisionId),
     /// From a gateway to a copy.
     Outcome(ActionId, Outcome),
     /// From a gateway to every copy, for operators to see.
@@ -46,6 +46,8 @@ pub enum Message {
         age: Duration,
         /// What it last read.
         sample: Sample,
+        /// The revision that it runs.
+        revision: RevisionId,
     },
     /// From a gateway that is timing an action to every copy, in case its own clock stands still.
     WantTime(Stamp),
@@ -73,6 +75,8 @@ pub enum Message {
     Receipt(Stamp, Report),
     /// From a paired gateway to its partner: it would show their sensors, and this is the last state that it obeyed.
     WouldShow(Option<StateId>),
+    /// Between two nodes' [couriers](crate::Courier).
+    Parcel(Parcel),
 }
 
 /// How far the holder has got with a halt that could not be saved.
@@ -97,6 +101,10 @@ pub struct Scan {
     pub awaits_command: bool,
     /// The state of the last command that this life of the gateway has obeyed.
     pub state: Option<StateId>,
+    /// The revision that its ids, and that state, are of.
+    pub revision: RevisionId,
+    /// That state's digest, if it has been carried from an earlier revision.
+    pub carried: Option<u64>,
     /// For how long a command is probably still on its way, and is not to be sent again.
     #[serde(deserialize_with = "baton_model::bounded::span")]
     pub in_flight_for: Duration,
@@ -137,6 +145,10 @@ impl Command {
 /// The next state of one gateway's blocks, with the outputs in it, and where it comes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Computed {
+    /// The revision that computed it.
+    pub revision: RevisionId,
+    /// Whether the holder has a later one ready.
+    pub has_successor: bool,
     /// The state that the holder last knew the gateway to hold. This one descends from it.
     pub origin: Option<StateId>,
     /// The steps in between: each one's number in the epoch, and when its oldest input was read.

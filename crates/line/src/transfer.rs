@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::Patch;
-use baton_model::{BootId, Epoch, LocalTime, NodeId};
+use baton_model::{BootId, Epoch, LocalTime, NodeId, RevisionId};
 use baton_wire::{Outlook, Packet, ReliableTransport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub(crate) fn outlook(timeout: Duration, is_lossy: bool, is_far: bool) -> Outloo
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub id: StateId,
+    pub revision: RevisionId,
     /// To the blank state.
     pub patch: Patch,
 }
@@ -33,14 +34,15 @@ pub(crate) struct Snapshot {
 #[derive(Debug)]
 pub(crate) struct Transfers {
     boot: BootId,
-    /// A state that is wanted again under another fence is sent again.
-    reliable: ReliableTransport<(Epoch, StateId)>,
+    /// A state that is wanted again under another fence, or after a change of revision, is sent again.
+    reliable: ReliableTransport<(Epoch, StateId, u64)>,
+    revisions: u64,
     lives: BTreeMap<NodeId, BootId>,
 }
 
 impl Transfers {
     pub fn new(boot: BootId) -> Self {
-        Self { boot, reliable: ReliableTransport::default(), lives: BTreeMap::new() }
+        Self { boot, reliable: ReliableTransport::default(), revisions: 0, lives: BTreeMap::new() }
     }
 
     /// Begins to send a snapshot, in place of any other to that peer, unless it is on its way.
@@ -53,26 +55,32 @@ impl Transfers {
         snapshot: impl FnOnce() -> T,
     ) {
         self.reliable.expect(outlook);
-        self.reliable.cancel_everywhere(|&(under, _)| under < fence);
-        self.reliable.cancel(to, |&other| other != (fence, id));
+        self.reliable.cancel_everywhere(|&(under, ..)| under < fence);
+        self.reliable.cancel(to, |&other| other != (fence, id, self.revisions));
         let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
-        self.reliable.send(now, to, (fence, id), encode);
+        self.reliable.send(now, to, (fence, id, self.revisions), encode);
+    }
+
+    /// What is on its way is of an earlier revision, though it has the name of a state that may be wanted.
+    pub fn revise(&mut self) {
+        self.revisions += 1;
+        self.reliable.cancel_everywhere(|_| true);
     }
 
     /// That peer lacked a snapshot when it had a message that we sent at this time.
     pub fn note_lack(&mut self, (to, fence): (NodeId, Epoch), id: StateId, sent: LocalTime) {
-        self.reliable.note_lack(to, &(fence, id), sent);
+        self.reliable.note_lack(to, &(fence, id, self.revisions), sent);
     }
 
     /// Whether a snapshot has arrived, once it is no longer on its way.
     pub fn has_arrived(&self, (to, fence): (NodeId, Epoch), id: StateId) -> Option<bool> {
-        let subject = &(fence, id);
+        let subject = &(fence, id, self.revisions);
         (!self.reliable.is_sending(to, subject)).then(|| self.reliable.has_in_hand(to, subject))
     }
 
     /// How many of a snapshot's first pieces have arrived, while it is on its way.
     pub fn headway(&self, (to, fence): (NodeId, Epoch), id: StateId) -> Option<u32> {
-        self.reliable.headway(to, &(fence, id))
+        self.reliable.headway(to, &(fence, id, self.revisions))
     }
 
     /// Takes a packet, and returns the snapshot that it completes.

@@ -7,7 +7,7 @@ use baton_model::{ActionId, CopyId, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{InSync, Reply, Terms, UsedIds, Version, View};
+use crate::{InSync, Reply, Revise, Terms, UsedIds, Version, View};
 
 /// Something that has a value: a written point, or a stream's era. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
@@ -21,6 +21,8 @@ pub struct Request {
     pub key: Option<Key>,
     /// It is refused if an entry after this index has written one of its registers through another copy.
     pub since: Option<u64>,
+    /// The revision of the line that it was checked against. It is refused once there is a later one.
+    pub revision: Option<u64>,
     /// What to do.
     pub operation: Operation,
 }
@@ -44,7 +46,7 @@ impl Request {
 
 impl From<Operation> for Request {
     fn from(operation: Operation) -> Self {
-        Self { key: None, since: None, operation }
+        Self { key: None, since: None, revision: None, operation }
     }
 }
 
@@ -83,6 +85,8 @@ pub enum Operation {
         /// What its copy has added.
         terms: Box<Terms>,
     },
+    /// Gives the line a later revision.
+    Revise(Box<Revise>),
 }
 
 /// One write that a survivor took without a majority.
@@ -190,6 +194,7 @@ impl Operation {
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
 
             Self::Reply(reply) => Box::new(reply.values.iter().map(|it| it.register)),
+            Self::Revise(revise) => Box::new(revise.registers()),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
             Self::Merge(_) | Self::Declare(_) | Self::Report(..) | Self::Refill(_) => {

@@ -100,4 +100,6 @@ pub enum Cut {
     ClocksDisagree,
     /// Its gateway's partner took over. The device may have gone on until that one's first command.
     Switch,
+    /// A revision has removed its actuator, or changed how that is wired or dosed.
+    Revision,
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
+use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::{Alarm, CopyConfig, GatewayConfig, Line, PointId};
+use crate::{Alarm, CopyConfig, GatewayConfig, Line, PointId, Timing};
 
 impl Line {
     /// A digest of all that two nodes must agree on before they talk: what each id means, the timing,
@@ -31,6 +32,8 @@ impl Line {
             // Nodes of two lines have no keys in common.
             identity: _,
             predates_identities: _,
+            // Each message names its own.
+            revision: _,
             // It follows from the catalog.
             journal: _,
             // These decide how soon a copy drives, but not what it commands. They are in the digests.
@@ -59,6 +62,20 @@ impl Line {
         let scales: Vec<_> =
             used.iter().map(|&id| (catalog.span(id), catalog.initial(id))).collect();
         fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, layout, scales))
+    }
+
+    /// A digest of the *frame*, which no revision changes: the name, the nodes, and the timing that safety rests on.
+    pub fn frame(&self) -> u32 {
+        let timing =
+            Timing { hold: Duration::ZERO, max_settings_age: Duration::ZERO, ..self.timing };
+        let copies: Vec<_> = self.copies.iter().map(shared_by_copy).collect();
+        let gateways: Vec<_> = self.gateways.iter().map(|it| (&it.name, it.partner_of)).collect();
+        (fingerprint(&(&self.name, timing, copies, gateways)) >> u32::BITS) as u32
+    }
+
+    /// Whether a running node of the one could change over to the other.
+    pub fn has_the_frame_of(&self, other: &Self) -> bool {
+        self.frame() == other.frame() && self.members() == other.members()
     }
 
     /// Digests of what changes a node's behaviour and is left out of the fingerprint, so that nodes can

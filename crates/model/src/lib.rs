@@ -55,7 +55,10 @@ pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
-pub use revision::{Refusal, Renumbering, Revision};
+pub use revision::{
+    Applied, Declined, Deed, Refusal, Renumbering, Revision, RevisionId, Settlement, Signed,
+    Succession, Transition,
+};
 pub use sanity_limit::SanityLimit;
 pub use sets::{Copies, Gateways, Loops};
 pub use setting::{Issued, LogPosition, Reply, Serial, Setting, Writer, Writes};

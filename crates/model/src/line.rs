@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::modbus::Device;
 use crate::{
     ActuatorId, Alarm, Calculation, Catalog, Condition, GatewayId, Identity, Journal, Loop, Motor,
-    Mqtt, NodeId, OpcUa, PointId, Program, Roster, Simulation, Sockets, Sources, Timing,
+    Mqtt, NodeId, OpcUa, PointId, Program, RevisionId, Roster, Simulation, Sockets, Sources,
+    Timing,
 };
 
 /// Everything that the nodes of one line agree on.
@@ -19,6 +20,8 @@ pub struct Line {
     pub identity: Option<Identity>,
     /// Whether an earlier release made it, so that its gateways' logs, and disks that await migration, may name no identity.
     pub predates_identities: bool,
+    /// The revision that its ids are of.
+    pub revision: RevisionId,
     /// Its timing.
     pub timing: Timing,
     /// How a successor ends the old lease.
@@ -144,6 +147,11 @@ pub struct Actuator {
 }
 
 impl Actuator {
+    /// Where its address is left when that leaves the map. One that holds would otherwise do so for ever.
+    pub fn when_retired(&self) -> f32 {
+        self.safe.unwrap_or(self.rest)
+    }
+
     /// Where it is moved when nobody controls it. Even one that holds must not hold an action.
     pub fn fallback(&self) -> Option<f32> {
         self.safe.or(self.actions.then_some(self.rest))

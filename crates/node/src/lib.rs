@@ -15,6 +15,7 @@
 //! | `log-tidy` | | compresses and removes old logs |
 //! | `changes` | syncs the record of who changed what | |
 //! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
+//! | `revisions`, `revision-file` | check and prepare a revision; keep it on disk | the same |
 //! | `diagnostics` | writes to standard error | the same |
 //!
 //! A copy's drive thread touches no disk and takes no lock. It meets the other threads only in
@@ -26,6 +27,7 @@ pub mod gateway;
 
 mod node;
 mod queue;
+mod revisions;
 mod transport;
 
 pub use node::{Diagnostics, Live, Node, NodeOptions};

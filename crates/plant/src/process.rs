@@ -1,6 +1,6 @@
 //! The part of the process that responds to one gateway's actuators.
 
-use baton_model::{GatewayId, Influence, Line, PointId, Response};
+use baton_model::{GatewayId, Influence, Line, PointId, Renumbering, Response};
 use fastrand::Rng;
 
 use crate::reactor::Contents;
@@ -97,6 +97,20 @@ impl Process {
     /// Whether this sensor is one of the process's.
     pub fn has(&self, sensor: PointId) -> bool {
         self.variables.binary_search_by_key(&sensor, |variable| variable.sensor).is_ok()
+    }
+
+    /// Takes the values of an earlier revision's process, whose ids `back` leads to.
+    pub fn go_on_from(&mut self, old: &Self, back: &Renumbering) {
+        for variable in &mut self.variables {
+            let find = |was| old.variables.binary_search_by_key(&was, |it| it.sensor).ok();
+            if let Some(at) = back.point(variable.sensor).and_then(find) {
+                variable.value = old.variables[at].value;
+            }
+        }
+        for Reactor { contents, temperature, concentration, .. } in &mut self.reactors {
+            let kelvin = self.variables[*temperature].value + ZERO_CELSIUS_KELVIN;
+            *contents = Contents { mol_per_l: self.variables[*concentration].value, kelvin };
+        }
     }
 
     /// Lets one cycle pass with the actuators at `outputs`.

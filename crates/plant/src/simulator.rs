@@ -1,6 +1,6 @@
 //! One gateway's simulated devices.
 
-use baton_model::{GatewayId, Io, Line, PointId};
+use baton_model::{GatewayId, Io, Line, PointId, Transition};
 use fastrand::Rng;
 
 use crate::chatter::Chatter;
@@ -47,6 +47,18 @@ impl Simulator {
             scanned: false,
             random: Rng::with_seed(seed),
         }
+    }
+
+    /// The same process under the next revision. Its next scan tells of every sensor.
+    #[must_use]
+    pub fn revised(&self, transition: &Transition, gateway: GatewayId) -> Self {
+        let mut next =
+            Self { random: self.random.clone(), ..Self::new(&transition.new, gateway, 0) };
+        next.process.go_on_from(&self.process, &transition.back);
+        for (&output, at) in self.outputs.iter().zip(transition.positions(gateway)) {
+            at.into_iter().for_each(|at| next.outputs[at] = output);
+        }
+        next
     }
 
     fn changes_due(&mut self) -> usize {

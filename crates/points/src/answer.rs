@@ -181,6 +181,9 @@ pub enum Error {
     /// It was held up, and might replace a newer value.
     #[error("the point may have been written again since this write was sent; nothing was changed")]
     Overtaken,
+    /// It was checked against an earlier revision than the line's.
+    #[error("the line has just been given another revision; nothing was changed, try again")]
+    Revised,
     /// The key belongs to a different write.
     #[error("this key already names a different write; nothing was changed, use a new key")]
     KeyReused,

@@ -1,6 +1,8 @@
 //! What a replica asks of the process around it.
 
-use baton_model::{NodeId, PointId};
+use std::sync::Arc;
+
+use baton_model::{NodeId, PointId, Signed};
 
 use crate::{Acted, Error, Loss, Message, Notice, Save, Ticket, View, Written};
 
@@ -24,6 +26,17 @@ pub enum Effect {
     },
     /// Pass this to the side of the copy that drives.
     Notice(Notice),
+    /// The log has a later revision than ours. Check and prepare it, and then call
+    /// [`Replica::handle_revision`](crate::Replica::handle_revision) if it is to be run, and
+    /// [`Replica::handle_checked`](crate::Replica::handle_checked) in any case.
+    Revision {
+        /// Its number in the log.
+        number: u64,
+        /// The revision.
+        signed: Arc<Signed>,
+        /// Whether it was saved while this copy was running, so that no edit of a stopped line has set it aside.
+        is_live: bool,
+    },
     /// Answer a write.
     Written(Ticket, Result<Written, Error>),
     /// Answer an action.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use baton_model::{
-    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, Stamp, Writes,
+    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, RevisionId, Stamp,
+    Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ pub enum Standing {
 pub struct Halt {
     /// A stamp of the copy that took it, which no other halt has.
     pub id: Stamp,
+    /// The revision that its ids are of.
+    pub revision: RevisionId,
     /// Its values.
     pub values: Vec<(PointId, f64)>,
 }
@@ -45,6 +48,8 @@ pub enum Notice {
     InTouch,
     /// The next committed entries, whole and in order.
     Settings(Writes),
+    /// From now on ids are those of the next revision that the driver has been given. These are all its settings.
+    Revised(Writes),
     /// What a survivor runs on beyond those: the rest of its log, and the writes that it has taken alone.
     Alone(Writes),
     /// The token has ended, and with it all that came as [`Self::Alone`].
@@ -84,6 +89,8 @@ pub enum Request {
     Save(Reply),
     /// A survivor's control runs on these. They came with a gateway's state, and bear its position.
     InUse(Writes),
+    /// Answers [`Notice::Revised`]. The requests that follow have the new ids.
+    Revised,
     /// The [`Halt`] of this id has been carried out.
     Halted(Stamp),
     /// The leases are in a queue, and take this long to be answered. It is said again while that lasts.
@@ -101,4 +108,28 @@ pub enum Request {
     },
     /// The token has ended.
     StopSurviving,
+}
+
+impl Request {
+    /// The same under the later revision's ids, less what is of points that go.
+    #[must_use]
+    pub fn renumbered(mut self, transition: &Transition) -> Self {
+        let ids = &transition.ids;
+        match &mut self {
+            Self::Computed { values, .. } => {
+                *values = values
+                    .iter()
+                    .filter_map(|it| Some((transition.streamed(it.0)?, it.1)))
+                    .collect();
+            }
+            Self::Save(Reply { cutoffs, values, .. }) => {
+                *cutoffs = ids.keys(std::mem::take(cutoffs));
+                *values =
+                    values.iter().filter_map(|it| Some((ids.point(it.0)?, it.1, it.2))).collect();
+            }
+            Self::InUse(writes) => *writes = ids.writes(writes),
+            _ => {}
+        }
+        self
+    }
 }

@@ -1,6 +1,6 @@
 //! What travels on the point plane.
 
-use baton_model::BootId;
+use baton_model::{BootId, RevisionId};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ pub struct Message {
     /// The recipient's life, as the sender last heard. Any other life takes only the log's parts, so
     /// whatever else it acts on was said after it started.
     pub(crate) to: Option<BootId>,
+    /// The sender's. Only the parts of streams depend on it.
+    pub(crate) revision: RevisionId,
     pub(crate) parts: Vec<Part>,
     #[serde(skip)]
     pub(crate) is_quiet: bool,
@@ -25,6 +27,12 @@ impl Message {
     /// costs far more than handling a message.
     pub fn is_quiet(&self) -> bool {
         self.is_quiet
+    }
+
+    /// What a node that runs this revision can read of it.
+    pub(crate) fn under(mut self, revision: RevisionId) -> Self {
+        self.parts.retain(|part| self.revision == revision || !part.has_ids());
+        self
     }
 }
 
@@ -54,6 +62,13 @@ pub(crate) enum Part {
     Remembered { positions: Vec<Position>, vouches: bool, landmarks: Landmarks },
     /// From a gateway, with every scan: I have not heard you for a while.
     Unheard,
+}
+
+impl Part {
+    /// Whether it means something only under its sender's revision.
+    pub fn has_ids(&self) -> bool {
+        matches!(self, Self::Receipt { .. } | Self::Page { .. })
+    }
 }
 
 /// How far a copy has come since its start.

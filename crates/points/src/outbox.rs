@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{BootId, NodeId, Roster};
+use baton_model::{BootId, Line, NodeId, RevisionId};
 use serde::Serialize;
 
 use crate::message::{Message, Part};
@@ -45,12 +45,14 @@ struct Mailbox {
 #[derive(Clone, Debug)]
 pub(crate) struct Outbox {
     boot: BootId,
+    revision: RevisionId,
     copies: usize,
     mailboxes: Vec<Mailbox>,
 }
 
 impl Outbox {
-    pub fn new(roster: Roster, boot: BootId) -> Self {
+    pub fn new(line: &Line, boot: BootId) -> Self {
+        let roster = line.roster();
         let mailbox = |node| Mailbox {
             node,
             boot: None,
@@ -60,6 +62,7 @@ impl Outbox {
         };
         Self {
             boot,
+            revision: line.revision,
             copies: roster.copies.into(),
             mailboxes: roster.node_ids().map(mailbox).collect(),
         }
@@ -75,6 +78,11 @@ impl Outbox {
             mailbox.parts.clear();
         }
         is_new
+    }
+
+    pub fn revise(&mut self, revision: RevisionId) {
+        self.revision = revision;
+        self.mailboxes.iter_mut().for_each(|it| it.parts.retain(|part| !part.has_ids()));
     }
 
     pub fn has_met(&self, node: impl Into<NodeId>) -> bool {
@@ -112,6 +120,7 @@ impl Outbox {
         Message {
             from: self.boot,
             to: self.mailboxes[self.index(node)].boot,
+            revision: self.revision,
             parts: vec![part],
             is_quiet: false,
         }
@@ -126,7 +135,10 @@ impl Outbox {
         };
         mailbox.unread = if is_quiet { mailbox.unread } else { 0 };
         mailbox.is_urgent &= !mailbox.parts.is_empty();
-        Some((mailbox.node, Message { from: self.boot, to: mailbox.boot, parts, is_quiet }))
+        Some((
+            mailbox.node,
+            Message { from: self.boot, to: mailbox.boot, revision: self.revision, parts, is_quiet },
+        ))
     }
 
     fn index(&self, node: NodeId) -> usize {
@@ -146,7 +158,7 @@ mod tests {
 
     #[test]
     fn repeats_that_are_read_together_get_one_answer() {
-        let mut outbox = Outbox::new(baton_model::example(3).roster(), BootId(1));
+        let mut outbox = Outbox::new(&baton_model::example(3), BootId(1));
         let answer = |stream| Part::Newest { stream, mark: Mark::default() };
         [1, 2, 1, 2].into_iter().for_each(|round| outbox.greet(CopyId(1), answer(round)));
         let (_, message) = outbox.poll().unwrap();

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{
-    BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointId, Roster,
+    BootId, Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointId, RevisionId,
+    Roster, Transition,
 };
 
 use crate::message::{Message, Part};
@@ -48,6 +49,7 @@ pub struct Scanned {
 #[derive(Clone, Debug)]
 pub struct Publisher {
     roster: Roster,
+    revision: RevisionId,
     stream: usize,
     /// Its place in its pair, if it has a partner. The two share a stream, and that is the last bit of its eras.
     place: Option<u64>,
@@ -77,6 +79,7 @@ impl Publisher {
         let carousel = Carousel::new(gateway.index(), line.display_shares().0, line.timing.cycle);
         Self {
             roster,
+            revision: line.revision,
             stream: gateway.index(),
             place,
             is_hidden: place.is_some(),
@@ -89,7 +92,7 @@ impl Publisher {
             carousels: vec![carousel; roster.copies.into()],
             heard: vec![LocalTime::default(); roster.copies.into()],
             positions: Positions::new(roster.copies.into()),
-            outbox: Outbox::new(roster, boot),
+            outbox: Outbox::new(&line, boot),
         }
     }
 
@@ -137,6 +140,18 @@ impl Publisher {
         }
     }
 
+    /// The scans that follow are of the new revision.
+    pub fn handle_revision(&mut self, transition: &Transition) {
+        let line = &transition.new;
+        let sensors = line.gateways[self.stream].sensors.clone();
+        self.table.renumber_at_origin(sensors, |it| transition.streamed(it));
+        self.carousels
+            .iter_mut()
+            .for_each(|it| it.pace(line.display_shares().0, line.timing.cycle));
+        self.revision = line.revision;
+        self.outbox.revise(line.revision);
+    }
+
     /// A node has been heard in some other way than by a message.
     pub fn handle_sign_of_life(&mut self, now: Now, from: NodeId) {
         if let NodeId::Copy(copy) = from {
@@ -149,6 +164,7 @@ impl Publisher {
         let Some(copy) = self.roster.copy_ids().find(|&copy| from == copy.into()) else { return };
         self.heard[copy.index()] = now.local;
         let mut introduce = self.outbox.meet(from, message.from);
+        let message = message.under(self.revision);
         for part in message.parts {
             match part {
                 Part::Report { remembered, era, wants_answer, is_caught_up, landmarks } => {

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::link::{Link, Local};
 use crate::session::claimed_sender;
-use crate::{Dropped, Keyring, LinkState, MAX_DATAGRAM, MAX_MESSAGE};
+use crate::{Dropped, Keyring, Likeness, LinkState, MAX_DATAGRAM, MAX_MESSAGE};
 
 /// The two planes have keys of their own, so that a datagram of one is nothing to the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -43,11 +43,11 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// An endpoint that talks only to nodes whose configuration has the same `fingerprint`.
+    /// An endpoint that talks only to nodes whose configuration is enough like its own.
     ///
     /// `boot` must be freshly drawn: it is what keeps this process's keys from an earlier one's.
-    pub fn new(keys: &Keyring, plane: Plane, fingerprint: u64, boot: BootId) -> Self {
-        let us = Local { node: keys.owner(), boot, plane, fingerprint };
+    pub fn new(keys: &Keyring, plane: Plane, likeness: impl Into<Likeness>, boot: BootId) -> Self {
+        let us = Local { node: keys.owner(), boot, plane, likeness: likeness.into() };
         let links = keys.peers().map(|peer| (peer, Link::new(us, peer, keys.shared_with(peer))));
         Self {
             links: links.map(|(peer, link)| (peer, link.into())).collect(),
@@ -59,6 +59,11 @@ impl Endpoint {
     /// and lose no message on the way. Those of an edition that is gone end at once.
     pub fn handle_keys(&mut self, keys: &Keyring) {
         self.links.iter_mut().for_each(|(&peer, link)| link.handle_keys(keys.shared_with(peer)));
+    }
+
+    /// The node now runs an applied revision, and no longer its file. Its sessions go on.
+    pub fn handle_revised(&mut self) {
+        self.links.values_mut().for_each(|link| link.us.likeness.fingerprint = None);
     }
 
     /// Seals a message for another node of the line.

@@ -42,7 +42,7 @@ impl Terms {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     /// Of the sender's configuration.
-    pub fingerprint: u64,
+    pub likeness: crate::Likeness,
     /// The newest edition of keys that the sender has.
     pub newest: u32,
     pub step: Step,

@@ -13,6 +13,7 @@ pub struct Keyring {
     us: NodeId,
     used: Edition,
     also: Option<Edition>,
+    former_arbiters: Vec<PublicKey>,
 }
 
 #[derive(Debug)]
@@ -52,6 +53,7 @@ impl Keyring {
         };
         Ok(Self {
             us,
+            former_arbiters: public.former_arbiters.clone(),
             used: edition(public)?,
             also: public.also.as_deref().map(edition).transpose()?,
         })
@@ -81,6 +83,12 @@ impl Keyring {
     pub fn verify(&self, signer: NodeId, message: &[u8], signature: &Signature) -> bool {
         let mut keys = self.trusted().filter_map(|edition| edition.nodes.get(&signer));
         keys.any(|key| key.signing.verify(message, signature))
+    }
+
+    /// Whether the arbiter signed `message`, be it with a key that a rotation has since replaced.
+    pub fn verify_any_arbiter(&self, message: &[u8], signature: &Signature) -> bool {
+        self.verify_arbiter(message, signature)
+            || self.former_arbiters.iter().any(|key| key.verify(message, signature))
     }
 
     /// Whether the arbiter signed `message`.

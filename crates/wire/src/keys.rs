@@ -166,6 +166,9 @@ pub struct PublicKeys {
     pub edition: u32,
     /// The plant's arbiter.
     pub arbiter: PublicKey,
+    /// Those that rotations have replaced. They sign nothing new, but a line may still run a revision of theirs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_arbiters: Vec<PublicKey>,
     /// The identity of a line that has no `founding`, once a rotation has replaced the keys that gave it.
     pub identity: Option<Identity>,
     /// The line's nodes, by name.
@@ -188,7 +191,15 @@ pub struct Editions {
 impl PublicKeys {
     /// The keys of a new line.
     pub fn first(arbiter: PublicKey, nodes: BTreeMap<String, NodePublic>) -> Self {
-        Self { edition: 0, arbiter, identity: None, nodes, founding: None, also: None }
+        Self {
+            edition: 0,
+            arbiter,
+            former_arbiters: Vec::new(),
+            identity: None,
+            nodes,
+            founding: None,
+            also: None,
+        }
     }
 
     /// What tells the line from every other. If it was founded without one, its oldest keys give it one.

@@ -14,6 +14,7 @@ mod fragments;
 mod greeting;
 mod keyring;
 mod keys;
+mod likeness;
 mod link;
 mod liveness;
 mod pacer;
@@ -32,6 +33,7 @@ pub use keyring::Keyring;
 pub use keys::{
     ArbiterKey, Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature,
 };
+pub use likeness::Likeness;
 pub use link::LinkState;
 pub use liveness::{
     HEARTBEAT, Health, Heartbeat, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable,

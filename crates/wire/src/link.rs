@@ -48,11 +48,11 @@ pub(crate) struct Local {
     pub node: NodeId,
     pub boot: BootId,
     pub plane: Plane,
-    pub fingerprint: u64,
+    pub likeness: crate::Likeness,
 }
 
 pub(crate) struct Link {
-    us: Local,
+    pub us: Local,
     peer: NodeId,
     shared: SharedSecrets,
     /// For the peer's greetings, in each edition. Kept, so that a forged one costs one check each.
@@ -187,7 +187,7 @@ impl Link {
 
     fn handle_greeting(&mut self, greeting: Greeting, outbox: &mut Outbox) -> Result<(), Dropped> {
         let edition = greeting.newest.min(self.newest());
-        if greeting.fingerprint != self.us.fingerprint {
+        if !greeting.likeness.agrees_with(self.us.likeness) {
             self.refuse(greeting.step, edition, outbox);
             return Err(Dropped::OtherConfiguration);
         }
@@ -266,7 +266,7 @@ impl Link {
     }
 
     fn greet(&self, step: Step, outbox: &mut Outbox) {
-        let greeting = Greeting { fingerprint: self.us.fingerprint, newest: self.newest(), step };
+        let greeting = Greeting { likeness: self.us.likeness, newest: self.newest(), step };
         let (_, used) = &self.shared[0];
         let bytes = greeting.seal(self.us.node, &self.greeting_key(used, self.us.node));
         outbox.push_back(Datagram { to: self.peer, bytes });

@@ -100,6 +100,14 @@ impl Judge {
         self.control.elected_at.entry(epoch).or_insert(t);
     }
 
+    pub fn revision_prepared(&mut self, line: &std::sync::Arc<Line>) {
+        self.control.references.iter_mut().for_each(|it| it.add_revision(line));
+    }
+
+    pub fn revision_obeyed(&self, section: GatewayId) -> u64 {
+        self.control.references[section.index()].revision
+    }
+
     pub fn compared(&self) -> Compared {
         self.control.compared
     }
@@ -174,11 +182,13 @@ impl Judge {
         let accepted = Accepted { t, epoch, station: station_value(values) };
         let last = self.control.accepted[gateway.index()].replace(accepted);
         let name = self.name(gateway);
+        let revision = self.revision_obeyed(gateway);
         let obeyed = self.control.references[gateway.index()].obeyed(id);
         let (expected, is_approximate) = match obeyed {
             Ok(obeyed) => obeyed,
             Err(what) => return self.accuse(t, format!("{what} at {name}")),
         };
+        self.check_revision(t, gateway, epoch, revision);
         if is_approximate != is_announced && last.is_some() {
             self.accuse(
                 t,
@@ -220,6 +230,17 @@ impl Judge {
             && values[MOTOR] > 0.0
         {
             self.check_start(t, gateway);
+        }
+    }
+
+    /// Only a survivor, which may lack a saved revision as it may a write, takes a section back to an earlier one.
+    fn check_revision(&mut self, t: Time, gateway: GatewayId, epoch: Epoch, before: u64) {
+        let now = self.revision_obeyed(gateway);
+        if now < before && !epoch.is_token() && !self.may_be_gone(CallId(0), t) {
+            self.accuse(
+                t,
+                format!("old revision: {} went from {before} to {now}", self.name(gateway)),
+            );
         }
     }
 
@@ -396,7 +417,17 @@ mod tests {
             };
             let id = StateId { epoch, cycle };
             let parent = cycle.checked_sub(1).map(|cycle| StateId { epoch, cycle });
-            judge.stepped(now.into(), Trace { gateway, id, parent, step, is_refreshed: true });
+            judge.stepped(
+                now.into(),
+                Trace {
+                    revision: baton_model::RevisionId::OF_A_FILE,
+                    gateway,
+                    id,
+                    parent,
+                    step,
+                    is_refreshed: true,
+                },
+            );
 
             let mut devices = Devices::new(&line, gateway);
             devices.set_lost([cycle < 40, false]);

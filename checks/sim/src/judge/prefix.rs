@@ -7,6 +7,8 @@ use baton_control::{Route, Section, State, Step};
 use baton_model::{Line, LogPosition, PointId};
 use baton_points::Notice;
 
+use crate::revising::renamed;
+
 /// No halt goes ahead in a section that is less far behind.
 const LEAST_BEHIND: Duration = Duration::from_millis(500);
 
@@ -45,7 +47,7 @@ impl Prefix {
 
     pub fn check(
         &mut self,
-        line: &Line,
+        [first, line]: [&Line; 2],
         section: &Section,
         step: &Step,
         [parent, next]: [&State; 2],
@@ -53,21 +55,25 @@ impl Prefix {
         for offer in
             step.offers.iter().filter(|it| matches!(it.route, Route::Ahead | Route::Unsaved))
         {
-            self.excused.insert((section.point_of(offer), offer.setting.value.to_bits()));
+            let point = renamed(section.point_of(offer), line, first);
+            self.excused.extend(point.map(|it| (it, offer.setting.value.to_bits())));
             if offer.route == Route::Ahead && section.behind(parent) < LEAST_BEHIND {
                 return Err("let a halt go ahead too soon".into());
             }
         }
         let position = section.position(next).filter(|&it| Some(it) >= section.position(parent));
         let position = position.ok_or("went back in the log")?;
-        for point in section.written_points().filter(|it| !self.kept.contains(it)) {
+        for own in section.written_points() {
+            let Some(point) = renamed(own, line, first).filter(|it| !self.kept.contains(it)) else {
+                continue;
+            };
             let last =
                 self.log.range((point, LogPosition::default())..=(point, position)).next_back();
             let owed =
-                last.map_or(line.catalog.initial(point), |it| line.catalog.as_used(point, *it.1));
-            let used = section.read(next, point).unwrap_or(f64::NAN);
+                last.map_or(first.catalog.initial(point), |it| first.catalog.as_used(point, *it.1));
+            let used = section.read(next, own).unwrap_or(f64::NAN);
             if used != owed && !self.excused.contains(&(point, used.to_bits())) {
-                let name = line.catalog.point(point).name;
+                let name = first.catalog.point(point).name;
                 return Err(format!("has {used} for {name}, and the log {owed} at {position:?}"));
             }
         }

@@ -2,14 +2,16 @@
 //! commands, and every output must be the same as its own, bit for bit.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_control::{Sample, Section, State};
+use baton_control::{Carry, Sample, Section, State};
 use baton_line::{StateId, Trace};
-use baton_model::{GatewayId, Line, PointId, PointKind, Stamp};
+use baton_model::{GatewayId, Line, PointId, PointKind, Renumbering, Stamp};
 
 use super::prefix::Prefix;
+use crate::revising::renamed;
 
 /// Longer than any value may be used, on any clock that the guarantee allows.
 const SCANS_KEPT_FOR: Duration = Duration::from_secs(3);
@@ -17,9 +19,12 @@ const SCANS_KEPT_FOR: Duration = Duration::from_secs(3);
 type Finding<T = ()> = Result<T, String>;
 
 pub(super) struct Reference {
-    section: Section,
-    /// What it has made of the steps that were obeyed.
+    gateway: GatewayId,
+    /// By revision.
+    sections: BTreeMap<u64, (Arc<Line>, Section)>,
+    /// What it has made of the steps that were obeyed, and under which revision.
     state: State,
+    pub revision: u64,
     last_obeyed: Option<StateId>,
     /// Whether the gateway has restarted since.
     has_forgotten: bool,
@@ -36,12 +41,37 @@ impl Reference {
         let section = Section::new(line, gateway);
         Self {
             state: section.blank(),
-            section,
+            gateway,
+            sections: [(line.revision.number, (line.clone().into(), section))].into(),
+            revision: line.revision.number,
             last_obeyed: None,
             has_forgotten: false,
             stood_down: Vec::new(),
             steps: BTreeMap::new(),
             scans: VecDeque::new(),
+        }
+    }
+
+    pub fn add_revision(&mut self, line: &Arc<Line>) {
+        self.sections
+            .entry(line.revision.number)
+            .or_insert_with(|| (line.clone(), Section::new(line, self.gateway)));
+    }
+
+    /// Takes a step from a state of any revision, or from the blank one.
+    fn step(&self, parent: Option<(u64, &State)>, trace: &Trace) -> State {
+        let (line, section) = &self.sections[&trace.revision.number];
+        match parent {
+            None => section.step(&section.blank(), &trace.step).state,
+            Some((revision, state)) if revision == trace.revision.number => {
+                section.step(state, &trace.step).state
+            }
+            Some((revision, state)) => {
+                let old = &self.sections[&revision].0;
+                let carry =
+                    Carry::between(old, line, &Renumbering::between(old, line), self.gateway);
+                section.step(&carry.expect("the gateway stays").apply(state), &trace.step).state
+            }
         }
     }
 
@@ -63,10 +93,10 @@ impl Reference {
 
     /// A holder has taken a step. Returns the state that it must have made.
     pub fn stepped(&mut self, trace: Trace) -> Finding<&State> {
-        let (id, blank) = (trace.id, self.section.blank());
-        let parent = trace.parent.map_or(Some(&blank), |id| Some(&self.steps.get(&id)?.1));
-        let parent = parent.ok_or(format!("G9: {id:?} comes from a state that nobody made"))?;
-        let state = self.section.step(parent, &trace.step).state;
+        let id = trace.id;
+        let unknown = || format!("G9: {id:?} comes from a state that nobody made");
+        let parent = trace.parent.map(|id| self.steps.get(&id).ok_or_else(unknown)).transpose()?;
+        let state = self.step(parent.map(|(trace, state)| (trace.revision.number, state)), &trace);
         match self.steps.insert(id, (trace, state)) {
             Some(_) => Err(format!("G9: two states are named {id:?}")),
             None => Ok(&self.steps[&id].1),
@@ -74,9 +104,12 @@ impl Reference {
     }
 
     pub fn check_prefix(&self, line: &Line, id: StateId, prefix: &mut Prefix) -> Finding {
-        let ((trace, next), blank) = (&self.steps[&id], self.section.blank());
+        let (trace, next) = &self.steps[&id];
+        let (own, section) = &self.sections[&trace.revision.number];
+        let blank = section.blank();
+        // No revision here moves the words that say how far a state has taken the log.
         let parent = trace.parent.map_or(&blank, |id| &self.steps[&id].1);
-        prefix.check(line, &self.section, &trace.step, [parent, next])
+        prefix.check([line, own], section, &trace.step, [parent, next])
     }
 
     /// The scans behind the steps that a command would commit, its own first.
@@ -108,7 +141,7 @@ impl Reference {
         let (mut steps, mut at) = (Vec::new(), Some(id));
         while let Some(id) = at.filter(|&id| Some(id) > self.last_obeyed) {
             let (trace, _) = self.steps.get(&id).ok_or(format!("G9: nobody computed {id:?}"))?;
-            steps.push(&trace.step);
+            steps.push(trace);
             at = trace.parent;
         }
         let last = self.last_obeyed.replace(id);
@@ -116,24 +149,24 @@ impl Reference {
         let may_begin_again = std::mem::take(&mut self.has_forgotten) && at.is_none();
         if !is_exact && !may_begin_again {
             self.state = self.steps[&id].1.clone();
+            self.revision = self.steps[&id].0.revision.number;
             return Err(format!("G9: {id:?} comes from {at:?}, and forgets {last:?}"));
         }
-        if !is_exact {
-            self.state = self.section.blank();
+        for (nth, trace) in steps.into_iter().rev().enumerate() {
+            let parent = (is_exact || nth > 0).then_some((self.revision, &self.state));
+            (self.state, self.revision) = (self.step(parent, trace), trace.revision.number);
         }
-        for step in steps.into_iter().rev() {
-            self.state = self.section.step(&self.state, step).state;
-        }
-        Ok((self.state.outputs(self.section.actuators()), !is_exact))
+        Ok((self.state.outputs(self.sections[&self.revision].1.actuators()), !is_exact))
     }
 
     /// The sensors behind other gateways that a step has used as good, with the values that it used.
     pub fn remote_readings(&self, line: &Line, id: StateId) -> Vec<(PointId, GatewayId, f32)> {
-        let is_sensor =
-            |&(point, _): &_| matches!(line.catalog.kind(point), PointKind::Measured(_));
-        let used =
-            |(point, of)| Some((point, of, self.section.read(&self.steps[&id].1, point)? as f32));
-        self.section.remote_points().filter(is_sensor).filter_map(used).collect()
+        let (own, section) = &self.sections[&self.steps[&id].0.revision.number];
+        let is_sensor = |&(point, _): &_| matches!(own.catalog.kind(point), PointKind::Measured(_));
+        let used = |(point, of)| {
+            Some((renamed(point, own, line)?, of, section.read(&self.steps[&id].1, point)? as f32))
+        };
+        section.remote_points().filter(is_sensor).filter_map(used).collect()
     }
 
     /// Whether the input at this position has had this value at any scan since then.

@@ -67,6 +67,8 @@ pub enum Hazard {
     Programs,
     /// Each gateway has a partner. Writers are asked to yield or to stop, and whole machines fail.
     Pairs,
+    /// Engineers apply revisions that change every id, at any copy and often two at once.
+    Revisions,
 }
 
 impl Hazard {
@@ -82,8 +84,14 @@ impl Hazard {
 
     /// A seed has these only if they are asked for, and then always. They would tell every recorded
     /// seed's story anew.
-    pub const ON_REQUEST: &[Self] =
-        &[Self::Watchdogs, Self::LateWrites, Self::OwnLink, Self::Programs, Self::Pairs];
+    pub const ON_REQUEST: &[Self] = &[
+        Self::Watchdogs,
+        Self::LateWrites,
+        Self::OwnLink,
+        Self::Programs,
+        Self::Pairs,
+        Self::Revisions,
+    ];
 
     /// Whether a seed has it, when it is switched on.
     pub fn is_in(self, seed: u64) -> bool {
@@ -97,7 +105,12 @@ impl Hazard {
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
-            Self::Watchdogs | Self::LateWrites | Self::OwnLink | Self::Programs | Self::Pairs => 1,
+            Self::Watchdogs
+            | Self::LateWrites
+            | Self::OwnLink
+            | Self::Programs
+            | Self::Pairs
+            | Self::Revisions => 1,
         }
     }
 }
@@ -145,6 +158,7 @@ impl Hazards {
         }
         setup.has_logic = self.drawn.contains(&Hazard::Logic);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
+        setup.is_revised = self.drawn.contains(&Hazard::Revisions);
         setup.is_paired = self.drawn.contains(&Hazard::Pairs);
         if setup.is_paired {
             setup.gateways = setup.gateways.min((MOST_NODES as u8 - setup.copies) / 2);
@@ -185,6 +199,7 @@ impl Hazards {
                         Hazard::Logic => self.give_order(world, ORDERS),
                         Hazard::Programs => self.give_order(world, PROGRAM_ORDERS),
                         Hazard::Pairs => self.strike_a_pair(world),
+                        Hazard::Revisions => self.apply(world),
                         Hazard::LateWrites => self.delay_write(world),
                         Hazard::Noise | Hazard::RealState | Hazard::Watchdogs | Hazard::OwnLink => {
                             unreachable!("it stays")
@@ -283,5 +298,11 @@ impl Hazards {
     fn inject(&mut self, world: &mut World, fault: Fault, span: Duration) {
         let id = world.inject(fault);
         self.agenda.push(world.now() + span, Task::Heal(id));
+    }
+
+    fn apply(&mut self, world: &mut World) -> Duration {
+        world.apply(self.dice.pick(&Vec::from_iter(world.line().roster().copy_ids())));
+        let longest = ms(self.dice.pick(&[2, 100, 1_500, 4_000]));
+        self.dice.up_to(longest)
     }
 }

@@ -30,7 +30,9 @@ const SHORT_RECIPE: u32 = 6;
 pub fn run(seed: u64, hazards: &[Hazard], detail: Detail) -> Verdict {
     let (mut dice, mut hazards) = (Dice::new(seed), Hazards::draw(seed, hazards));
     let setup = hazards.amend(draw_setup(&mut dice));
-    let scrutinises = seed.is_multiple_of(SCRUTINY_RARITY) && setup.recipe_points <= SHORT_RECIPE;
+    let scrutinises = seed.is_multiple_of(SCRUTINY_RARITY)
+        && setup.recipe_points <= SHORT_RECIPE
+        && !setup.is_revised;
     let mut world = World::new(Setup { scrutinises, ..setup }, dice.seed(), detail);
     let ending = catch_unwind(AssertUnwindSafe(|| {
         let mut nemesis = Nemesis::new(&mut world, dice.fork());

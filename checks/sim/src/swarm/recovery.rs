@@ -36,6 +36,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
     heal(world, &copies, &gateways);
     serves(world, &copies)
         .and_then(|()| works(world, &copies, &gateways))
+        .and_then(|()| runs_one_revision(world, &copies, &gateways))
         .and_then(|()| doses(world, dice.pick(&copies), dice.pick(&gateways), storm_ended))
         .and_then(|()| settles(world, &copies))
         .map_err(|what| format!("stuck with all healed: {what}"))
@@ -153,6 +154,18 @@ fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
     let token = world.grant(terms);
     world.present(token.terms.epoch.owner(), token);
     true
+}
+
+fn runs_one_revision(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progress {
+    if !world.setup.is_revised {
+        return Ok(());
+    }
+    eventually(world, |world| {
+        let obeyed = gateways.iter().map(|&it| Some(world.revision_obeyed(it)));
+        let all: Vec<_> =
+            copies.iter().map(|&it| world.revision_at(it.into())).chain(obeyed).collect();
+        check(all.iter().all(|it| *it == all[0]), || format!("the revisions differ: {all:?}"))
+    })
 }
 
 /// A new dose runs. Another follows one that meets a busy pump, or that a straggler from the storm

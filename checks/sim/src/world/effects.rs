@@ -12,7 +12,7 @@ use super::host::Process;
 use super::{Event, World, trace};
 use crate::network::up_to;
 use crate::thread::{Input, Machine, Output};
-use crate::{PUMP, Path, Plane, ms};
+use crate::{CallId, PUMP, Path, Plane, ms};
 
 /// How often a sync that hangs or fails is looked at again.
 const SYNC_RETRY: Duration = ms(20);
@@ -78,6 +78,10 @@ impl World {
                 self.hosts[at].disk.positions_in_flight = Some(positions);
                 self.sync_positions(at);
             }
+            (Output::Courier(effect), _) => self.perform_for_courier(at, effect),
+            (Output::Revision(news), _) => self.pass_on_revision(at, news),
+            // Whoever applies a revision learns the outcome from the nodes.
+            (Output::Answer(CallId(0), _), _) => return,
             (Output::Answer(call, answer), _) => {
                 trace!(self, Story, Some(node), "answers {}: {answer:?}", call.0);
                 self.judge.answered(self.now, call, answer);
@@ -296,6 +300,7 @@ impl World {
                     self.history.point_events.push((self.now, copy, event));
                 }
             }
+            Effect::Revision { signed, .. } => self.prepare_revision(at, &signed),
             Effect::Written(..) | Effect::Acted(..) => {
                 unreachable!("answers have their own output")
             }
@@ -303,7 +308,7 @@ impl World {
     }
 
     /// Passes something to the node's other thread, in order.
-    fn enqueue(&mut self, at: usize, to: Plane, input: Input) {
+    pub(super) fn enqueue(&mut self, at: usize, to: Plane, input: Input) {
         let lag = self.hosts[at].faults.queue_lag + Duration::from_micros(100);
         let time = self.now + up_to(lag, &mut self.rng);
         let Some(thread) = self.hosts[at].thread(to) else { return };

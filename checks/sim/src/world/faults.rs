@@ -201,8 +201,9 @@ impl World {
         if let (NodeId::Gateway(gateway), Some(_)) = (self.hosts[at].node, self.hosts[at].logged) {
             self.keep_log(gateway);
         }
-        let host = &mut self.hosts[at];
-        let (node, boot) = (host.node, host.start(self.now, &self.line, &mut self.rng));
+        let (line, host) = (self.line_on_disk(at), &mut self.hosts[at]);
+        let (node, boot) = (host.node, host.start(self.now, &line, &mut self.rng));
+        self.equip_for_revisions(at, &line);
         trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
         if let NodeId::Copy(copy) = node {
             self.history.notices.insert(copy, Vec::new());

@@ -1,13 +1,13 @@
 //! The machine that one node runs on. It outlives the node's processes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::Time;
 use baton_lease::{Elector, Signer};
 use baton_line::{Driver, Gateway, Inputs, Record};
-use baton_model::{BootId, Epoch, Line, LocalTime, NodeId, Now};
+use baton_model::{BootId, Epoch, Line, LocalTime, NodeId, Now, PointId};
 use baton_points::{Publisher, Replica, Standing};
 use fastrand::Rng;
 
@@ -59,6 +59,10 @@ pub(super) struct Process {
     pub threads: [Thread; 2],
     /// How far each plane last said that it could be trusted.
     pub standing: [Standing; 2],
+    /// The newest revision that it has prepared.
+    pub prepared: Arc<Line>,
+    /// That of the point plane's notices, and then those that it is about to tell of.
+    pub told: VecDeque<Arc<Line>>,
 }
 
 impl Host {
@@ -125,7 +129,13 @@ impl Host {
         };
         let threads = machines.map(|machine| Thread::new(machine, self.clock.read(t), t));
         let standing = [Standing::CatchingUp; 2];
-        self.process = Some(Process { boot, threads, standing });
+        self.process = Some(Process {
+            boot,
+            threads,
+            standing,
+            prepared: line.clone(),
+            told: [line.clone()].into(),
+        });
         boot
     }
 
@@ -181,6 +191,12 @@ impl Host {
             (Machine::Driver { driver, .. }, now) => Some((driver.elector(), now)),
             _ => None,
         }
+    }
+
+    /// The ids by which a copy's points now know these.
+    pub fn ids_of(&mut self, points: &[PointId]) -> Vec<PointId> {
+        let revising = self.thread(Plane::Points).and_then(|it| it.revising.as_ref());
+        points.iter().map(|&point| revising.map_or(point, |it| it.id_of(point))).collect()
     }
 
     /// A copy's replica and the time on its clock, if its thread could answer now.

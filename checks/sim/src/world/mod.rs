@@ -8,6 +8,7 @@ mod pairs;
 mod people;
 mod plant;
 mod probes;
+mod revisions;
 mod trace;
 mod transport;
 

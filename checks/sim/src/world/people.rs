@@ -215,9 +215,10 @@ impl World {
         copy: CopyId,
         settled: bool,
     ) -> Option<Vec<(PointId, Reading)>> {
-        let (replica, now) = self.hosts[copy.index()].replica(self.now)?;
         let watched = self.judge.watched();
-        let readings = replica.read(now, watched).ok()?;
+        let ids = self.hosts[copy.index()].ids_of(watched);
+        let (replica, now) = self.hosts[copy.index()].replica(self.now)?;
+        let readings = replica.read(now, &ids).ok()?;
         let readings: Vec<_> = watched.iter().copied().zip(readings).collect();
         let status = replica.status(now);
         let said = if status.surviving { State::Survivor } else { state(status.standing) };

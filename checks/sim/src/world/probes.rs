@@ -19,8 +19,9 @@ impl World {
             self.run_thread(at, Plane::Points);
         }
         self.await_disk(at);
+        let points = self.hosts[at].ids_of(points);
         let (replica, now) = self.hosts[at].replica(self.now).expect("the copy runs");
-        replica.read(now, points)
+        replica.read(now, &points)
     }
 
     fn await_disk(&mut self, at: usize) {
@@ -71,6 +72,7 @@ impl World {
 
     pub(super) fn note_notice(&mut self, at: usize, notice: &Notice) {
         let NodeId::Copy(copy) = self.hosts[at].node else { return };
+        let notice = &*self.in_first_ids(at, notice);
         self.judge.scrutinise_notice(self.now, copy, notice);
         if *notice != Notice::InTouch {
             self.history.notices.entry(copy).or_default().push(notice.clone());

@@ -25,6 +25,12 @@ fn programs_agree_with_the_reference_controller_through_any_storm() {
 }
 
 #[test]
+fn revisions_change_no_output_and_reach_every_node_through_any_storm() {
+    run_all(0..300, &[Hazard::ALL, &[Hazard::Revisions]].concat());
+    run_all(0..100, &[Hazard::Revisions, Hazard::Pairs, Hazard::Logic]);
+}
+
+#[test]
 fn machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to() {
     run_all(0..300, &[Hazard::Flapping, Hazard::Logic, Hazard::Watchdogs, Hazard::LateWrites]);
 }

@@ -153,7 +153,10 @@ impl Credentials {
         }
         let edition = old.edition + 1;
         let (arbiter, founding) = (arbiter.unwrap_or(old.arbiter), old.founding.clone());
-        let new = PublicKeys { edition, founding, ..PublicKeys::first(arbiter, nodes) };
+        let replaced = (arbiter != old.arbiter).then_some(old.arbiter);
+        let former_arbiters = old.former_arbiters.iter().copied().chain(replaced).collect();
+        let new =
+            PublicKeys { edition, founding, former_arbiters, ..PublicKeys::first(arbiter, nodes) };
         self.publish_keys(line, &PublicKeys { also: Some(new.into()), ..old })
     }
 

@@ -31,6 +31,7 @@ use crate::{credentials, files};
 const OPTIONS_FILE: &str = "options.json";
 
 /// A line's configuration, as written and as checked.
+#[derive(Clone)]
 pub struct LineFile {
     /// What the file says.
     pub text: String,

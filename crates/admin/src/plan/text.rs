@@ -10,6 +10,7 @@ use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value};
 /// Any more like tags than this are counted. The JSON has them all.
 const MOST_TAGS: usize = 6;
 const MOST_FAMILIES: usize = 8;
+const LONGEST_SUMMARY: usize = 160;
 
 impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -32,6 +33,18 @@ impl fmt::Display for Plan {
     }
 }
 
+impl Plan {
+    /// Its changes in one line, for the list of revisions.
+    pub fn summary(&self) -> String {
+        let all = Vec::from_iter(self.changes.iter().map(change)).join("; ");
+        match all.floor_char_boundary(LONGEST_SUMMARY) {
+            0 => "Only comments or layout".into(),
+            end if end < all.len() => format!("{}...", &all[..end]),
+            _ => all,
+        }
+    }
+}
+
 fn change(Change { verb, kind, tags, keys }: &Change) -> String {
     let colon = if keys.is_empty() { "" } else { ": " };
     format!("{verb:?} {kind} {}{colon}{}", some_of(tags), keys.join(", "))
@@ -50,13 +63,13 @@ fn value(Value { point, now, fate }: &Value) -> (&String, String) {
     let words = match fate {
         Fate::Takes(file) => format!("{now} becomes the file's {file}"),
         Fate::Overrides(file) => format!("stays {now}, although the file says {file}"),
-        Fate::Settled(value) => format!("{now} no longer fits, and must become {value}"),
+        Fate::Settled(value) => format!("{now} no longer fits, and becomes {value}"),
     };
     (point, words)
 }
 
 fn leaving(Leaving { device, address, actuator, safe }: &Leaving) -> String {
-    let end = safe.map_or("STAYS AS IT IS, since it has no safe value".into(), |it| {
+    let end = safe.map_or("STAYS AS IT IS, for the actuator that takes it over".into(), |it| {
         format!("first goes to {it}%")
     });
     format!("{device} {address} ({actuator}): {end}")

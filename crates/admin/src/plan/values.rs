@@ -61,7 +61,7 @@ pub fn fates(
         let file = new.catalog.initial(id);
         let fate = match settled.binary_search_by_key(&id, |it| it.0) {
             Ok(at) => Fate::Settled(settled[at].1),
-            _ if file == old.catalog.initial(was) || file == now || marks.contains(&id) => {
+            _ if Some(file) == was || file == now || marks.contains(&id) => {
                 return None;
             }
             // Control takes back what would be an order.
@@ -77,15 +77,19 @@ pub fn fates(
     in_both(old, new, present).filter_map(value).collect()
 }
 
-/// The old id, the new id and the present value of each written point that both have, by its new id.
+/// The old file's value, the new id and the present value of each written point that both have, or that comes back
+/// with a value from an earlier revision, by its new id.
 fn in_both(
     old: &Line,
     new: &Line,
     present: &Present,
-) -> impl Iterator<Item = (PointId, PointId, f64)> {
+) -> impl Iterator<Item = (Option<f64>, PointId, f64)> {
     new.catalog.range_of(PointKind::Written).map(PointId).filter_map(|id| {
-        let was = old.catalog.find(new.catalog.point(id).name)?;
-        let now = present.value(new, id).unwrap_or(old.catalog.initial(was));
-        (old.catalog.kind(was) == PointKind::Written).then_some((was, id, now))
+        let was = old.catalog.find(new.catalog.point(id).name);
+        if was.is_some_and(|was| old.catalog.kind(was) != PointKind::Written) {
+            return None;
+        }
+        let was = was.map(|was| old.catalog.initial(was));
+        Some((was, id, present.value(new, id).or(was)?))
     })
 }

@@ -160,6 +160,21 @@ impl CopyClient {
         self.get("/v1/catalog").await
     }
 
+    /// The line's revisions.
+    pub async fn revisions(&self) -> Result<crate::Revisions, Error> {
+        self.get("/v1/revisions").await
+    }
+
+    /// What the next revision is planned from.
+    pub async fn what_runs(&self) -> Result<crate::WhatRuns, Error> {
+        self.get("/v1/revisions/running").await
+    }
+
+    /// Has a revision saved. It is safe to repeat.
+    pub async fn apply(&self, revision: &crate::SignedRevision) -> Result<crate::Revisions, Error> {
+        self.call(Method::POST, "/v1/revisions", revision).await
+    }
+
     /// Reads points by name.
     pub async fn read(&self, names: &[impl AsRef<str>]) -> Result<Readings, Error> {
         let points = names.iter().map(AsRef::as_ref).collect();

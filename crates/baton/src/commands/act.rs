@@ -96,6 +96,7 @@ fn explain(cut: Cut) -> &'static str {
         Cut::Interlock => "an interlock ended it",
         Cut::SafeState => "commands stopped, and the outputs went to their safe state",
         Cut::DeviceLost => "its device was lost, so check the process for how much went in",
+        Cut::Revision => "a revision changed its actuator",
         Cut::Switch => "its gateway's partner took over, so check the process for how much went in",
         Cut::Late => "it was ended late, so check the process for how much went in",
         Cut::ClocksDisagree => {

@@ -75,10 +75,10 @@ fn add(
         let name = &file.line.name;
         anyhow::ensure!(
             !new.is_empty(),
-            "the plant has another {name}: rename this one, or see `baton diff`"
+            "the plant has another {name}: rename this one, or change that with `baton apply`"
         );
         print::warning(format!(
-            "{name} is left as it is, although it differs: `baton diff` says how"
+            "{name} is left as it is, although it differs: `baton apply` changes it"
         ));
     }
     let names = Vec::from_iter(new.iter().map(|it| it.line.name.clone()));

@@ -2,6 +2,7 @@
 
 mod act;
 mod adapters;
+mod apply;
 mod arbiter;
 mod audit;
 mod backup;
@@ -12,7 +13,6 @@ mod completions;
 mod console;
 mod copy;
 mod device;
-mod diff;
 mod drill;
 mod export;
 mod gateway;
@@ -24,6 +24,8 @@ mod load;
 mod monitor;
 mod renew;
 mod restore;
+mod revisions;
+mod rollback;
 mod rotate;
 mod set;
 mod status;
@@ -47,8 +49,12 @@ pub enum Command {
     Init(init::Args),
     /// Check configuration, without running it
     Check(check::Args),
-    /// Show what an edited file would change on a running line, and change nothing
-    Diff(diff::Args),
+    /// Change running lines to edited files, after showing what that would do
+    Apply(apply::Args),
+    /// List who applied what to a line
+    Revisions(revisions::Args),
+    /// Apply again what a line ran before its last revision
+    Rollback(rollback::Args),
     /// Add lines to a plant, or remove one, while the others run
     Line(line::Args),
     /// Run a line's programs and blocks against its simulated process, on virtual time
@@ -115,7 +121,9 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
-            Self::Diff(args) => diff::run(args),
+            Self::Apply(args) => apply::run(args),
+            Self::Revisions(args) => revisions::run(args),
+            Self::Rollback(args) => rollback::run(args),
             Self::Line(args) => line::run(args),
             Self::Try(args) => trial::run(args),
             Self::Status(args) => status::run(args),

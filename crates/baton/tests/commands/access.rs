@@ -279,6 +279,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/handover" | "/v1/switch" => json!({ "to": "b" }),
             "/v1/adapters/{kind}" => json!({ "life": 1, "ready": true }),
             "/v1/arbiter/token" => token.clone(),
+            "/v1/revisions" => json!({ "signed": "00" }),
             _ if calls.as_object().unwrap().keys().eq(["get"]) => continue,
             _ => panic!("this test does not know {path}"),
         };

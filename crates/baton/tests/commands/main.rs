@@ -46,6 +46,7 @@ mod racks;
 mod reactor;
 mod repeated_orders;
 mod replays;
+mod revisions;
 mod revocation;
 mod rotation;
 mod shares;

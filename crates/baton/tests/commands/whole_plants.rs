@@ -1,4 +1,4 @@
-//! A plant as one job: a template, lines that come and go, a backup of them all, and `diff`.
+//! A plant as one job: a template, lines that come and go, a backup of them all, and the plan of an edit.
 
 use std::fs;
 use std::path::PathBuf;
@@ -187,19 +187,19 @@ fn a_whole_plant_is_backed_up_and_one_bad_file_restores_no_line() {
 }
 
 #[test]
-fn diff_tells_a_saved_value_from_the_files_and_foresees_a_trip_on_a_running_plant() {
+fn a_dry_run_tells_a_saved_value_from_the_files_and_foresees_a_trip_on_a_running_plant() {
     let site = Site::new();
     let _up = up(&site, &[1, 2]);
     site.ok("set --line t1 T1-TIC.SP=60 T1-PUMP.CMD=1");
     let state =
         || site.json("get --line t1 T1-PUMP.STATE")["points"]["T1-PUMP.STATE"]["value"].clone();
     eventually(|| (state() == 1.0).then_some(()).ok_or("the pump to run".into()));
-    assert_eq!(site.ok("diff list.toml").matches("Nothing changes.").count(), 2);
-    site.fails("diff plant/lines/t1/line.toml", "edit a copy");
+    let plan = || site.ok("apply plant list.toml --dry-run");
+    assert!(plan().contains("t1, t2\nNothing changes"));
 
     write_list(&site, &[1, 2], "setpoint = 65\nhottest = 10");
     let (t1, t2) = eventually(|| {
-        let text = site.ok("diff list.toml");
+        let text = plan();
         let parts = text.split_once("\nt2\n").filter(|(t1, _)| t1.contains("T1-PUMP: 100% -> 0%"));
         parts.map(|(t1, t2)| (t1.to_owned(), t2.to_owned())).ok_or(text.clone())
     });

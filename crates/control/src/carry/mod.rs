@@ -12,7 +12,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
-use baton_model::{ActuatorId, Binding, GatewayId, Line, Renumbering, Target};
+use baton_model::{ActuatorId, Binding, GatewayId, Line, Renumbering, Target, Transition};
 use serde::Serialize;
 
 use self::naming::Names;
@@ -87,6 +87,17 @@ impl Carry {
             resets: resets(&old, &new, ids),
             queues: (old.section.other_alarms, new.section.other_alarms),
         })
+    }
+
+    /// The same, for a running node.
+    pub fn of(transition: &Transition, gateway: GatewayId) -> Self {
+        Self::between(&transition.old, &transition.new, &transition.ids, gateway)
+            .expect("a transition keeps every node")
+    }
+
+    /// The new revision's state before any step.
+    pub fn blank(&self) -> State {
+        self.start.blanked()
     }
 
     /// The state of the new revision that goes on from this one of the old.

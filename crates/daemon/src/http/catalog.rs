@@ -44,7 +44,7 @@ fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
         PointKind::Measured(_) => Kind::Measured,
     };
     let (name, unit) = (point.name.to_string(), point.unit.to_string());
-    let role = (kind == Kind::Written).then(|| service.access().role_to_write(id));
+    let role = (kind == Kind::Written).then(|| service.role_to_write(id));
     let Domain { min, max, is_whole: whole, choices } = service.line().catalog.domain(id);
     let choices = choices.iter().map(|&name| name.to_owned()).collect();
     CatalogPoint { name, kind, unit, min, max, whole, choices, steers_program, role }

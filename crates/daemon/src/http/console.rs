@@ -31,7 +31,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
     "views/line.js" "views/loops.js" "views/outage.js" "views/plant.js"
     "views/places.js" "views/points.js" "views/programs.js" "views/receipts.js"
-    "views/trend.js" "views/widgets.js"
+    "views/revisions.js" "views/trend.js" "views/widgets.js"
 };
 
 /// The page holds a token, so it runs no script but its own, and shows in nobody's frame.

@@ -12,6 +12,7 @@ mod metered;
 mod operator;
 mod patience;
 mod problem;
+mod revisions;
 mod routes;
 mod sign_in;
 mod terms;

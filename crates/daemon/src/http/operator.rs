@@ -75,7 +75,7 @@ async fn plant(State(service): State<Service>) -> Result<Json<Directory>, Proble
     responses((status = OK, body = Overview, description = "The line.")),
 )]
 async fn overview(State(service): State<Service>) -> Json<Overview> {
-    Json(service.overview())
+    Json(service.latest().overview())
 }
 
 /// The latest holders, newest first, with each takeover's cause and gap. It answers in every state.
@@ -94,6 +94,7 @@ async fn holders(State(service): State<Service>) -> Json<Vec<Tenure>> {
 )]
 async fn alarms(State(service): State<Service>) -> Result<Response, Problem> {
     service.await_own_disk().await;
+    let service = service.latest();
     let alarms = service.alarms()?;
     Ok(Json(alarms).into_response())
 }
@@ -118,6 +119,7 @@ async fn faceplates(
 ) -> Result<Response, Problem> {
     let selection = selection.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     service.await_own_disk().await;
+    let service = service.latest();
     let plates = service.faceplates(&selection.prefix)?;
     Ok(Json(plates).into_response())
 }
@@ -129,7 +131,7 @@ async fn faceplates(
 )]
 async fn programs(State(service): State<Service>) -> Result<Json<Vec<ProgramState>>, Problem> {
     service.await_own_disk().await;
-    Ok(Json(service.programs()?))
+    Ok(Json(service.latest().programs()?))
 }
 
 /// A program's source, and the points that show its variables. It answers in every state.
@@ -142,7 +144,7 @@ async fn listing(
     name: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Listing>, Problem> {
     let Path(name) = name.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-    service.listing(&name).map(Json).ok_or_else(|| {
+    service.latest().listing(&name).map(Json).ok_or_else(|| {
         let detail = format!("there is no program `{name:.80}`; GET /v1/programs lists them");
         Problem::new(StatusCode::NOT_FOUND, detail)
     })

@@ -51,6 +51,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(deliver_token))
         .routes(routes!(adapter))
         .merge(super::operator::documented())
+        .merge(super::revisions::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))
 }
@@ -92,6 +93,7 @@ async fn catalog(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
 ) -> impl IntoResponse {
+    let service = service.latest();
     caller.charge(catalog::cost(service.line()));
     ([(CONTENT_TYPE, "application/json")], catalog::body(service))
 }

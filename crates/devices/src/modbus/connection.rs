@@ -62,6 +62,16 @@ impl Connection {
         Ok(Self { device, server, timer: Timer::new()?, unanswered: 0, has_answered: false })
     }
 
+    /// Goes on with the last revision's TCP connection if it can, and says whether it does.
+    pub fn inherit(&mut self, old: Self) -> bool {
+        let are_own = [&self.device, &old.device].iter().all(|it| it.manners.has_own_connection);
+        if are_own && self.server.is_like(&old.server) {
+            self.server = old.server.clone();
+        }
+        self.unanswered = old.unanswered;
+        Arc::ptr_eq(&self.server, &old.server)
+    }
+
     /// Connects ahead of the first request, unless its server is connected already.
     pub async fn open(&mut self) -> Result<()> {
         self.server.wire.lock().await.prepare(self.device.timeout, &mut self.timer).await

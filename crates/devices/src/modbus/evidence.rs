@@ -118,6 +118,10 @@ impl Stuck {
         }
     }
 
+    pub fn renumbered(self, places: &super::revision::Places) -> Self {
+        Self { far: places.keys(self.far), written: places.of(self.written) }
+    }
+
     /// Whether its last reading was no position.
     pub fn gives_no_position(&self, position: usize) -> bool {
         self.far.get(&position).is_some_and(|it| it.at.is_none())

@@ -6,6 +6,7 @@
 //! Nothing else in the link decides this.
 
 mod shared;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

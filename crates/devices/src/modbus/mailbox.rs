@@ -1,10 +1,12 @@
 //! Where the drive thread and one device's link meet. Nothing queues: the latest word stands.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -15,6 +17,7 @@ use baton_os::threads::Waker;
 use tokio::sync::Notify;
 
 use super::channels::{self, Block};
+use super::revision::Heir;
 
 /// What the gateway wants of a device.
 #[derive(Clone, Default)]
@@ -122,6 +125,7 @@ pub struct Output {
 
 /// The answer to one request for inputs.
 pub struct Readings {
+    /// None, if the values are from the requests of an earlier revision.
     pub words: Vec<u16>,
     pub values: Vec<f32>,
     pub asked_at: Deadline,
@@ -172,6 +176,9 @@ pub struct Mailbox {
     taken: AtomicU64,
     /// Only the `modbus` thread touches this, when the drive thread has woken it.
     pub news: Notify,
+    /// Whether a revision has ended its link, which has yet to notice, and what follows that.
+    is_relieved: AtomicBool,
+    heir: Mutex<Option<Heir>>,
     drive_waker: Waker,
 }
 
@@ -197,6 +204,8 @@ impl Mailbox {
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
             news: Notify::new(),
+            is_relieved: AtomicBool::new(false),
+            heir: Mutex::new(None),
             drive_waker,
         }
     }

@@ -14,6 +14,7 @@ mod rack_tests;
 mod refusals;
 mod remote;
 mod retired;
+mod revision;
 mod server;
 mod stream;
 #[cfg(test)]
@@ -27,12 +28,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use arc_swap::ArcSwap;
 use baton_model::modbus::Device;
 use baton_model::{
     Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move, PointId,
     Target, Timing, Unreached,
 };
-use baton_os::clock::{deadline_in, left_until, moment, since};
+use baton_os::clock::{left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
 use tokio::runtime::{Builder, Handle};
 
@@ -71,6 +73,11 @@ pub struct Modbus {
     runtime: Handle,
     servers: Servers,
     retirements: Vec<Arc<Retirement>>,
+    /// Those of the last revision's links, which may have been writing as it ended.
+    former: Vec<Arc<Mailbox>>,
+    /// All that the `modbus` thread passes orders on to.
+    mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>,
+    drive_waker: Waker,
 }
 
 impl Modbus {
@@ -82,44 +89,65 @@ impl Modbus {
         drive_waker: &Waker,
         priority: Option<u8>,
     ) -> Result<Self> {
-        let (ours, actuators) = (line.behind(gateway), line.actuators_of(line.section_of(gateway)));
         let (configs, caller) = routes(line, gateway);
-        reserve_files(configs.len() * (FILES_FOR_A_DEVICE + usize::from(caller.is_paired)))?;
+        reserve_files(configs.len(), caller)?;
         let runtime = Builder::new_current_thread().enable_io().build()?;
-        let (handle, servers) = (runtime.handle().clone(), Servers::new(&configs, caller));
-        let _timers_are_its_own = handle.enter();
-        let position = |it: &Leg| it.actuator.index().checked_sub(ours.actuators.start.into());
-        let modulated = line.loops.iter().flat_map(legs).filter_map(position).collect();
-        let (mut devices, mut owners) = (Vec::new(), BTreeMap::new());
-        let pairing = caller.is_paired.then(Pairing::of_a_spare);
-        for config in configs {
-            let mailbox = Arc::new(Mailbox::new(&config, &ours.inputs, drive_waker.clone()));
-            let connection = Connection::new(config.clone(), servers.of(&config))?;
-            owners.extend(config.outputs.iter().map(|&(position, _)| (position, devices.len())));
-            let orders = Orders { pairing, ..Orders::default() };
-            devices.push(Remote::new(config.clone(), mailbox.clone(), orders));
-            runtime.spawn(
-                Link::new(config, actuators, &modulated, line.timing, mailbox).run(connection),
-            );
-        }
-        let (waker, mailboxes) = (Waker::new()?, devices.iter().map(|it| it.mailbox.clone()));
-        let passing_on = pass_on_orders(Wakeups::new(waker.clone())?, mailboxes.collect());
-        threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
-        Ok(Self {
+        let mut modbus = Self {
             findings: Vec::new(),
-            devices,
-            owners,
-            outputs: actuators.iter().map(|actuator| actuator.rest).collect(),
+            devices: Vec::new(),
+            owners: BTreeMap::new(),
+            outputs: Vec::new(),
             permit: None,
             last_order: 0,
             settled: Cell::new(0),
             timing: line.timing,
-            pairing,
-            waker,
-            runtime: handle.clone(),
-            servers,
+            pairing: caller.is_paired.then(Pairing::of_a_spare),
+            waker: Waker::new()?,
+            runtime: runtime.handle().clone(),
+            servers: Servers::new(&configs, caller),
             retirements: Vec::new(),
-        })
+            former: Vec::new(),
+            mailboxes: Arc::default(),
+            drive_waker: drive_waker.clone(),
+        };
+        for (link, connection) in modbus.map(line, gateway, configs)? {
+            runtime.spawn(link.run(connection));
+        }
+        let wakeups = {
+            let _timers_are_its_own = runtime.enter();
+            Wakeups::new(modbus.waker.clone())?
+        };
+        let passing_on = pass_on_orders(wakeups, modbus.mailboxes.clone());
+        threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
+        Ok(modbus)
+    }
+
+    /// Takes these for its devices, and gives a link for each that has yet to run.
+    fn map(
+        &mut self,
+        line: &Line,
+        gateway: GatewayId,
+        configs: Vec<Arc<Device>>,
+    ) -> Result<Vec<(Link, Connection)>> {
+        let (ours, actuators) = (line.behind(gateway), line.actuators_of(line.section_of(gateway)));
+        let _timers_are_its_own = self.runtime.enter();
+        let position = |it: &Leg| it.actuator.index().checked_sub(ours.actuators.start.into());
+        let modulated = line.loops.iter().flat_map(legs).filter_map(position).collect();
+        (self.devices, self.owners, self.timing) = (Vec::new(), BTreeMap::new(), line.timing);
+        self.outputs = actuators.iter().map(|actuator| actuator.rest).collect();
+        let mut links = Vec::new();
+        for config in configs {
+            let mailbox = Arc::new(Mailbox::new(&config, &ours.inputs, self.drive_waker.clone()));
+            let connection = Connection::new(config.clone(), self.servers.of(&config))?;
+            self.owners.extend(config.outputs.iter().map(|&(position, _)| (position, links.len())));
+            let orders = Orders { pairing: self.pairing, ..Orders::default() };
+            self.devices.push(Remote::new(config.clone(), mailbox.clone(), orders));
+            links
+                .push((Link::new(config, actuators, &modulated, line.timing, mailbox), connection));
+        }
+        let mailboxes = self.devices.iter().map(|it| &it.mailbox).chain(&self.former);
+        self.mailboxes.store(Arc::new(mailboxes.cloned().collect()));
+        Ok(links)
     }
 
     /// Gives outputs that have left the map their safe values, and calls `on_end` once nothing more can be done.
@@ -134,10 +162,15 @@ impl Modbus {
         let stays = devices.find(|it| (it.address, it.unit_id) == (left.address, left.unit_id));
         let device = stays.cloned().unwrap_or_else(|| Arc::new(left.device()));
         let _timers_are_its_own = self.runtime.enter();
-        let connection = Connection::new(device.clone(), self.servers.of(&device))?;
+        let mut connection = Connection::new(device.clone(), self.servers.of(&device))?;
         let retirement = Arc::new(Retirement::new(left, stays.is_some(), self.timing));
         self.retirements.push(retirement.clone());
+        let former = self.former.clone();
         self.runtime.spawn(async move {
+            // The last command of an earlier revision must not land on top of the safe value.
+            while former.iter().any(|it| it.is_writing()) {
+                connection.timer.sleep(Duration::from_millis(1)).await;
+            }
             retirement.run(connection).await;
             on_end();
         });
@@ -194,7 +227,8 @@ fn routes(line: &Line, gateway: GatewayId) -> (Vec<Arc<Device>>, Caller) {
 }
 
 /// With too few, the first to fail might be the log's next file, long after the start.
-fn reserve_files(for_devices: usize) -> Result<()> {
+fn reserve_files(devices: usize, caller: Caller) -> Result<()> {
+    let for_devices = devices * (FILES_FOR_A_DEVICE + usize::from(caller.is_paired));
     let (needed, allowed) = (for_devices + OTHER_FILES, baton_os::raise_file_limit()?);
     ensure!(
         needed as u64 <= allowed,
@@ -205,10 +239,10 @@ fn reserve_files(for_devices: usize) -> Result<()> {
 }
 
 /// So the drive thread makes one system call for all its devices, and shares no lock with them.
-async fn pass_on_orders(wakeups: Wakeups, mailboxes: Vec<Arc<Mailbox>>) {
+async fn pass_on_orders(wakeups: Wakeups, mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>) {
     loop {
         wakeups.wait().await;
-        mailboxes.iter().for_each(|mailbox| mailbox.news.notify_one());
+        mailboxes.load().iter().for_each(|mailbox| mailbox.news.notify_one());
     }
 }
 
@@ -240,8 +274,7 @@ impl Io for Modbus {
                 && device.report.is_reached
                 && device.orders.next_scan.is_some_and(is_probed))
             {
-                device.orders.next_scan = Some(deadline_in(self.timing.cycle));
-                device.mailbox.order(&device.orders);
+                device.ask_for_readings(self.timing.cycle);
                 has_orders = true;
             }
         }
@@ -308,7 +341,7 @@ impl Io for Modbus {
         let others = self.devices[self.settled.get()..].iter();
         let more = others.take_while(|device| device.mailbox.is_settled(&device.orders)).count();
         self.settled.set(self.settled.get() + more);
-        self.settled.get() == self.devices.len()
+        self.settled.get() == self.devices.len() && !self.former.iter().any(|it| it.is_writing())
     }
 
     fn take_findings(&mut self) -> Vec<Finding> {

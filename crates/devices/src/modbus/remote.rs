@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::modbus::Device;
-use baton_model::{Deadline, DeviceFault, Finding, Found, PointId};
-use baton_os::clock::{moment, since};
+use baton_model::{Deadline, DeviceFault, Finding, Found, PointId, Renumbering};
+use baton_os::clock::{deadline_in, moment, since};
 
 use super::mailbox::{Mailbox, Orders, Output, Report};
+use super::revision::{Heir, Places};
 
 /// A device is slow once this many scans have found a reading too old, with no long spell between
 /// them. A lost request or a stall of the gateway accounts for fewer.
@@ -72,6 +73,31 @@ impl Remote {
         let Report { call, fault, .. } = *self.mailbox.report();
         let was_silent = call > 0 && fault == Some(DeviceFault::Silent);
         call == self.orders.round().call || was_silent || !self.is_needed()
+    }
+
+    /// Its link reads the device now, for a scan that comes after so long.
+    pub fn ask_for_readings(&mut self, cycle: Duration) {
+        self.orders.next_scan = Some(deadline_in(cycle));
+        self.mailbox.order(&self.orders);
+    }
+
+    /// Goes on from what the last revision knew of the device. `back` leads to its sensors' ids.
+    pub fn inherit(&mut self, old: &Self, places: &Places, back: &Renumbering) {
+        let renumbered = |report: &Report| report.renumbered(&self.config, places);
+        self.mailbox.file(renumbered(&old.mailbox.report()));
+        self.report = renumbered(&old.report).into();
+        self.mailbox.inherit_readings(&self.config, (&old.mailbox, &old.config), back);
+        let retreats = places.keys(old.orders.retreats.clone());
+        self.orders = Orders { command: None, retreats, ..old.orders.clone() };
+        self.mailbox.order(&self.orders);
+        (self.oldest_reading, self.late_scans, self.called_at) =
+            (old.oldest_reading, old.late_scans, old.called_at);
+    }
+
+    /// Its link is to take no more orders, and to give way to its heir or else end.
+    pub fn relieve(self, heir: Option<Heir>) {
+        self.mailbox.order(&Orders { command: None, ..self.orders });
+        self.mailbox.relieve(heir);
     }
 
     pub fn fault(&self) -> Option<DeviceFault> {

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use baton_model::modbus::{Channel, Device, Format, Manners, Table};
 use baton_model::{DeviceFault, GatewayId, Line, Timing, words};
 use baton_os::clock::{moment, since};
@@ -45,8 +46,7 @@ struct DrivenOutput {
 pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
     let output = |(position, channel): &(usize, Channel)| {
         let actuator = &line.actuators_of(gateway)[*position];
-        // One that holds would otherwise do so for ever.
-        let safe = actuator.safe.unwrap_or(actuator.rest);
+        let safe = actuator.when_retired();
         let (table, address) = (channel.table, channel.address);
         let safe_words = words::encode(channel, safe).collect();
         DrivenOutput { actuator: actuator.name.clone(), table, address, safe_words }
@@ -67,12 +67,16 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
 impl DrivenDevice {
     /// Those of its addresses that none of these devices writes, if there are any.
     pub fn without(mut self, devices: &[Device]) -> Option<Self> {
+        let written = self.written_by(devices);
+        self.outputs = self.outputs.iter().flat_map(|output| output.without(&written)).collect();
+        (!self.outputs.is_empty()).then_some(self)
+    }
+
+    fn written_by(&self, devices: &[Device]) -> BTreeSet<(Table, u16)> {
         let ours = self.device();
         let same =
             devices.iter().filter(|it| it.address == ours.address && it.may_be_unit_of(&ours));
-        let written: BTreeSet<_> = same.flat_map(Device::written_addresses).collect();
-        self.outputs = self.outputs.iter().flat_map(|output| output.without(&written)).collect();
-        (!self.outputs.is_empty()).then_some(self)
+        same.flat_map(Device::written_addresses).collect()
     }
 
     /// Says what a person must do, where nobody may write without a permit.
@@ -124,11 +128,24 @@ pub struct Retirement {
     is_in_the_map: bool,
     timing: Timing,
     is_failing: AtomicBool,
+    /// The addresses that a later revision has taken into the map again.
+    spared: ArcSwap<BTreeSet<(Table, u16)>>,
 }
 
 impl Retirement {
     pub fn new(left: DrivenDevice, is_in_the_map: bool, timing: Timing) -> Self {
-        Self { left, is_in_the_map, timing, is_failing: AtomicBool::new(false) }
+        Self {
+            left,
+            is_in_the_map,
+            timing,
+            is_failing: AtomicBool::new(false),
+            spared: ArcSwap::default(),
+        }
+    }
+
+    /// Leaves alone whatever these devices write.
+    pub fn spare(&self, devices: &[Device]) {
+        self.spared.store(self.left.written_by(devices).into());
     }
 
     pub fn fault(&self) -> Option<(String, DeviceFault)> {
@@ -141,7 +158,8 @@ impl Retirement {
             let is_last_try =
                 !self.is_in_the_map && since(began) > self.timing.hold * TRY_FOR_HOLDS;
             for output in std::mem::take(&mut owed) {
-                if !self.write(&mut connection, output, is_last_try).await {
+                let is_spared = self.spared.load().contains(&(output.table, output.address));
+                if !is_spared && !self.write(&mut connection, output, is_last_try).await {
                     owed.push(output);
                 }
             }

@@ -34,6 +34,8 @@ pub struct Server {
     pub wire: Mutex<Wire>,
     /// If it has several units: when one that has stopped answering may next hold up the others.
     pub next_probe: Option<Mutex<Deadline>>,
+    /// Whom its wire calls from, and its two pauses.
+    manners: (Option<IpAddr>, Duration, Duration),
 }
 
 /// The gateway, as far as its connections differ from another's.
@@ -81,6 +83,16 @@ impl Servers {
         Self { shared, caller }
     }
 
+    /// Those of another revision's devices. One that would be no different is kept, with its connection.
+    pub fn revised(&self, devices: &[Arc<Device>], caller: Caller) -> Self {
+        let mut next = Self::new(devices, caller);
+        for (address, server) in &mut next.shared {
+            let old = self.shared.iter().find(|it| it.0 == *address && it.1.is_like(server));
+            old.into_iter().for_each(|old| server.clone_from(&old.1));
+        }
+        next
+    }
+
     pub fn of(&self, device: &Device) -> Arc<Server> {
         let at = self.shared.binary_search_by_key(&device.address, |&(address, _)| address);
         let shared = at.ok().filter(|_| !device.manners.has_own_connection);
@@ -104,7 +116,13 @@ impl Server {
             most_answers: None,
         };
         let next_probe = (units.len() > 1).then(|| Mutex::new(moment()));
-        Arc::new(Self { wire: Mutex::new(wire), next_probe })
+        let manners = (caller.address, wire.connect_pause, wire.request_pause);
+        Arc::new(Self { wire: Mutex::new(wire), next_probe, manners })
+    }
+
+    /// Whether it could stand in for another server of its address.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.manners == other.manners && self.next_probe.is_some() == other.next_probe.is_some()
     }
 }
 

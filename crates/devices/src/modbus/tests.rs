@@ -8,6 +8,8 @@ use baton_model::Found;
 use baton_model::modbus::{Channel, Format, Table};
 use baton_os::clock::left_until;
 
+use baton_os::clock::deadline_in;
+
 use super::*;
 
 pub(super) const READ_HOLDING: u8 = 3;

@@ -9,6 +9,7 @@ mod outputs_file;
 mod place;
 mod positions_file;
 mod receipt_link;
+mod revision_file;
 mod run_dir;
 
 use std::fs::{self, File};
@@ -24,6 +25,7 @@ pub use epoch_saver::{EpochSaver, Forgotten};
 pub use kept_file::KeptFile;
 pub use outputs_file::OutputsFile;
 pub use positions_file::PositionsFile;
+pub use revision_file::RevisionFile;
 pub use run_dir::host_boot;
 
 /// The mode of a file that only its owner may read.

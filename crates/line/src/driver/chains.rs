@@ -118,6 +118,18 @@ impl Chains {
         self.restless.take();
     }
 
+    /// A gateway that is still driven under an earlier revision is not gone, though its blocks show nothing here.
+    pub fn note_step(&mut self, gateway: GatewayId, now: LocalTime) {
+        self.progress[gateway.index()].stepped_at = now;
+    }
+
+    /// The `.CMD` of each of a gateway's motors that may have to wait for other blocks.
+    pub fn chained_motors(&self, gateway: GatewayId) -> Vec<PointId> {
+        let is_chained = |it: &Block| it.gateway == gateway && it.distant.iter().next().is_some();
+        let motors = self.links.motors.iter().filter(|it| is_chained(&self.links.blocks[*it.1]));
+        motors.map(|it| *it.0).collect()
+    }
+
     /// A copy that does not hold the line knows nothing of its chains.
     pub fn stand_by(&mut self, now: LocalTime) {
         self.progress.fill(Progress { stepped_at: now, ..Progress::default() });

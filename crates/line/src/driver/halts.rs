@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_control::{Offer, Section};
+use baton_control::Offer;
 use baton_model::{CopyId, GatewayId, Line, LocalTime, PointId, Roster, Stamp, Writer, Writes};
 use baton_points::Halt;
 
@@ -101,8 +101,12 @@ impl Taking {
             return HaltAnswer::Echo(stamp);
         };
         if echo == Some(asked.stamp) && asked.awaited.is_none() {
-            let uses =
-                |id: &GatewayId| asked.values.keys().any(|&it| tasks[id.index()].section.uses(it));
+            let uses = |id: &GatewayId| {
+                asked.values.keys().any(|&it| {
+                    let task = &tasks[id.index()];
+                    task.own_id(it).is_some_and(|it| task.section.uses(it))
+                })
+            };
             (asked.awaited, asked.heard_at) =
                 (Some(line.roster().gateway_ids().filter(uses).collect()), now);
         }
@@ -120,21 +124,25 @@ impl Taking {
     }
 
     /// What a gateway's next step is to take.
-    pub fn offers(&self, gateway: GatewayId, section: &Section) -> Vec<Offer> {
+    pub fn offers(&self, gateway: GatewayId, task: &Task) -> Vec<Offer> {
         let due = self
             .open
             .iter()
             .filter(|it| it.awaited.as_ref().is_some_and(|it| it.contains(&gateway)));
         due.flat_map(|it| &it.values)
-            .filter_map(|(&point, &value)| Offer::unsaved(section, point, value))
+            .filter_map(|(&point, &value)| {
+                Offer::unsaved(&task.section, task.own_id(point)?, value)
+            })
             .collect()
     }
 
-    pub fn note_commit(&mut self, gateway: GatewayId, section: &Section, committed: &Named) {
+    pub fn note_commit(&mut self, gateway: GatewayId, task: &Task, committed: &Named) {
         for Asked { values, heard_at, awaited, .. } in &mut self.open {
-            let mut ours = values.iter().filter(|it| section.uses(*it.0));
+            let ours = values.iter().filter_map(|(&it, &value)| Some((task.own_id(it)?, value)));
+            let mut ours = ours.filter(|it| task.section.uses(it.0));
             if committed.made_at > Some(*heard_at)
-                && ours.all(|(&point, &value)| section.read(&committed.state, point) == Some(value))
+                && ours
+                    .all(|(point, value)| task.section.read(&committed.state, point) == Some(value))
             {
                 awaited.iter_mut().for_each(|awaited| awaited.retain(|&it| it != gateway));
             }

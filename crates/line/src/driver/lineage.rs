@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::State;
+use baton_control::{Carry, State};
 use baton_lease::{Quote, Report};
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
@@ -61,6 +61,8 @@ pub(super) struct Lineage {
     pub is_first: bool,
     /// Whether steps that we no longer have may still be committed on top of the anchor.
     pub has_lost_steps: bool,
+    /// Whether the steps in flight are of an earlier revision, whose commands the gateway no longer takes.
+    is_carried: bool,
 }
 
 impl Lineage {
@@ -75,6 +77,7 @@ impl Lineage {
             is_approximate: false,
             is_first: false,
             has_lost_steps: false,
+            is_carried: false,
         }
     }
 
@@ -99,6 +102,7 @@ impl Lineage {
             is_approximate,
             is_first,
             has_lost_steps: false,
+            is_carried: false,
         }
     }
 
@@ -183,6 +187,20 @@ impl Lineage {
         self.in_flight.push((step, scan));
     }
 
+    pub fn state(&self, id: StateId) -> Option<&State> {
+        let mut all = self.in_flight.iter().map(|it| &it.0).chain([&self.anchor]);
+        all.find(|it| it.id == Some(id)).map(|it| &*it.state)
+    }
+
+    /// Takes every state to the next revision.
+    pub fn carry(&mut self, carry: &Carry) {
+        self.is_carried = !self.in_flight.is_empty();
+        for named in self.in_flight.iter_mut().map(|it| &mut it.0).chain([&mut self.anchor]) {
+            let state = if named.id.is_some() { carry.apply(&named.state) } else { carry.blank() };
+            (named.state, named.moment) = (state.into(), None);
+        }
+    }
+
     /// A scan names this state. Returns those that are newly known to be committed, oldest first, or
     /// `None` if we do not have it.
     pub fn confirm(&mut self, id: StateId) -> Option<Vec<Named>> {
@@ -204,6 +222,10 @@ impl Lineage {
     /// The gateway commits no step whose scan is too old. So one that it had not committed by then never
     /// happened, nor did any that rests on it. Returns whether that was the end of all in flight.
     pub fn drop_expired(&mut self, reported: Stamp, max_input_age: Duration) -> bool {
+        if std::mem::take(&mut self.is_carried) {
+            self.in_flight.clear();
+            return true;
+        }
         let is_expired = |&(_, scan): &(Named, Stamp)| reported.since(scan) > Some(max_input_age);
         if !self.in_flight.first().is_some_and(is_expired) {
             return false;

@@ -11,6 +11,7 @@ mod pair;
 mod pending_actions;
 mod queue_alarm;
 mod reporter;
+mod revision;
 mod staging;
 mod task;
 
@@ -18,11 +19,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Journal, Step};
+use baton_control::{Journal, Section, Settings, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
     Action, BootId, CopyId, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, PointId,
-    PointKind, Reply, Stamp, Timing, Writes,
+    PointKind, Reply, RevisionId, Stamp, Timing, Writes,
 };
 use baton_points::{Halt, Notice, Request, Standing};
 use baton_wire::Packet;
@@ -36,6 +37,7 @@ use self::lineage::Named;
 use self::pair::Pair;
 use self::pending_actions::PendingActions;
 use self::queue_alarm::QueueAlarm;
+pub use self::revision::DriverRevision;
 use self::task::{Context, Followed, Task};
 use crate::transfer::{self, Transfers};
 use crate::{HaltAnswer, HolderHistory, Message, Scan, StateId};
@@ -70,6 +72,8 @@ pub enum DriverEffect {
 pub struct Trace {
     /// Whose blocks it ran.
     pub gateway: GatewayId,
+    /// The revision that it ran.
+    pub revision: RevisionId,
     /// The state that it made.
     pub id: StateId,
     /// The state that it began from. `None` is the blank one.
@@ -113,7 +117,8 @@ pub struct Driver {
     cause: Option<Cause>,
     pending_actions: PendingActions,
     chains: Chains,
-    halts: Halts,
+    /// Revisions that are ready, and wait for the point plane's notice.
+    prepared: VecDeque<DriverRevision>,
     asking: Asking,
     taking: Taking,
     queue_alarm: QueueAlarm,
@@ -132,16 +137,17 @@ impl Driver {
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
-        let tasks: Vec<_> = line.roster().gateway_ids().map(|id| Task::new(&line, id)).collect();
-        let remote = tasks.iter().flat_map(|task| task.section.remote_points());
-        let sensors = remote.filter(|(point, of)| line.gateways[of.index()].inputs.contains(point));
+        let halts = Halts::new(&line).into();
+        let tasks: Vec<_> =
+            line.roster().gateway_ids().map(|id| Task::new(&line, &halts, id)).collect();
+
         Self {
             me,
             boot,
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
-            read_remotely: sensors.map(|(_, of)| of).collect(),
+            read_remotely: read_remotely(&line, tasks.iter().map(|it| &it.section)),
             chains: Chains::new(&line),
-            halts: Halts::new(&line),
+            prepared: VecDeque::new(),
             asking: Asking::default(),
             taking: Taking::default(),
             tasks,
@@ -208,15 +214,17 @@ impl Driver {
             (NodeId::Gateway(gateway), Message::Beacon(report, in_flight_for)) => {
                 self.handle_beacon(now, gateway, report, in_flight_for);
             }
-            (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {
+            (NodeId::Gateway(gateway), Message::Scan(scan)) if is_of_one_life(&scan) => {
                 self.handle_scan(now, gateway, scan);
             }
             (NodeId::Gateway(gateway), Message::Receipt(sent, report)) => {
                 self.handle_receipt(now, gateway, sent, report);
             }
-            (NodeId::Gateway(gateway), Message::Inputs { asked, age, sample })
-                if sample.inputs.len() == self.line.behind(gateway).inputs.len() =>
+            (NodeId::Gateway(gateway), Message::Inputs { asked, age, sample, revision })
+                if (revision, sample.inputs.len())
+                    == (self.line.revision, self.line.behind(gateway).inputs.len()) =>
             {
+                self.change_over(self.line.section_of(gateway));
                 if let Some(waited) = asked.age(self.boot, now.local) {
                     let read_at = now.local - (waited + self.line.timing.on_another_clock(age));
                     self.task_of(gateway).handle_inputs(sample.inputs, read_at);
@@ -276,18 +284,20 @@ impl Driver {
                 self.elector.handle_points_in_touch(now);
             }
             Notice::Settings(writes) => {
-                for Task { section, settings, .. } in &mut self.tasks {
-                    settings.update(section, &self.line.catalog, &writes);
-                }
+                self.tasks.iter_mut().for_each(|task| task.update(&writes, Settings::update));
                 self.note_writes(&writes);
             }
             Notice::Alone(writes) => {
-                for Task { section, settings, .. } in &mut self.tasks {
-                    settings.update_alone(section, &self.line.catalog, &writes);
-                }
+                self.tasks.iter_mut().for_each(|task| task.update(&writes, Settings::update_alone));
                 self.note_writes(&writes);
             }
-            Notice::Rejoined => self.tasks.iter_mut().for_each(|task| task.settings.rejoin()),
+            Notice::Revised(writes) => self.revise(now.local, &writes),
+            Notice::Rejoined => {
+                for task in &mut self.tasks {
+                    task.settings.rejoin();
+                    task.successor.iter_mut().for_each(|it| it.settings.rejoin());
+                }
+            }
             Notice::Halts(halts) => self.asking.replace(halts),
             Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
                 self.journal.iter_mut().for_each(Journal::resume);
@@ -350,7 +360,8 @@ impl Driver {
         for (action, may_start) in due {
             let epoch = epoch.filter(|_| may_start);
             for gateway in self.keepers_of(now, &action) {
-                let message = Message::Pursue(action.clone(), epoch, self.host_time(now));
+                let message =
+                    Message::Pursue(action.clone(), epoch, self.host_time(now), self.line.revision);
                 self.effects.push_back(DriverEffect::Send(gateway.into(), message));
             }
         }
@@ -396,7 +407,10 @@ impl Driver {
         let fits = |&(point, value): &(PointId, f64)| {
             point.index() < catalog.len() && catalog.as_used(point, value) == value
         };
-        if self.elector.leased_epoch(now.local).is_some() && halt.values.iter().all(fits) {
+        if self.elector.leased_epoch(now.local).is_some()
+            && halt.revision == self.line.revision
+            && halt.values.iter().all(fits)
+        {
             let (id, time) = (halt.id, (now.local, Stamp::new(self.boot, now.local)));
             let answer = self.taking.answer(time, (&self.line, &self.tasks), (from, halt), echo);
             self.tell_copy(now, from, Message::Halted(id, answer));
@@ -418,7 +432,13 @@ impl Driver {
         }
         match self.line.partner(gateway) {
             Some(_) => self.hear_partner(now.local, gateway, scan.report.quote.stamp, Some(scan)),
-            None => self.tasks[gateway.index()].handle_scan(now.local, scan, &self.line.timing),
+            None => {
+                let task = &mut self.tasks[gateway.index()];
+                task.keep_up_with(&scan);
+                if task.admits(&scan) {
+                    task.handle_scan(now.local, scan, &self.line.timing);
+                }
+            }
         }
     }
 
@@ -441,6 +461,10 @@ impl Driver {
     }
 
     fn handle_history(&mut self, now: Now, gateway: GatewayId, history: HolderHistory) {
+        if history.revision != self.line.revision {
+            return;
+        }
+
         // A replaced writer's would keep its faults on show for ever.
         let (section, views) =
             (self.line.section_of(gateway), Vec::from_iter(self.elector.gateway_views(now)));
@@ -473,9 +497,13 @@ impl Driver {
                 }
                 for state in &states {
                     let task = &self.tasks[gateway.index()];
-                    self.chains.note_commit(task, gateway, state);
-                    self.taking.note_commit(gateway, &task.section, state);
-                    self.note_alarms(now, epoch, gateway, state);
+                    self.taking.note_commit(gateway, task, state);
+                    if task.successor.is_some() {
+                        self.chains.note_step(gateway, now);
+                    } else {
+                        self.chains.note_commit(task, gateway, state);
+                        self.note_alarms(now, epoch, gateway, state);
+                    }
                 }
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }
@@ -498,11 +526,14 @@ impl Driver {
             return;
         }
         if self.tasks[gateway.index()].is_due(now, epoch, timing) {
-            let unsettled = self.chains.unsettled(now, &self.tasks, gateway);
+            let unsettled = match &self.tasks[gateway.index()].successor {
+                Some(successor) => successor.unsettled.clone(),
+                None => self.chains.unsettled(now, &self.tasks, gateway),
+            };
             let context = self.context(now, epoch, gateway, unsettled);
             let task = &mut self.tasks[gateway.index()];
             task.settings.is_complete = self.currency.is_complete(now, epoch, timing);
-            let trace = task.answer(now, timing, context, &self.halts, &mut self.transfers);
+            let trace = task.answer(now, timing, context, &mut self.transfers);
             let trace = trace.filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
@@ -633,16 +664,18 @@ impl Driver {
         gateway: GatewayId,
         unsettled: Vec<PointId>,
     ) -> Context {
-        let remote = self.tasks[gateway.index()].section.remote_points();
-        let tell =
-            |(point, of): (_, GatewayId)| self.tasks[of.index()].tell(now, &self.line, point);
         let task = &self.tasks[gateway.index()];
+        let remote = task.section.remote_points();
+        let tell = |(point, of): (_, GatewayId)| {
+            let other = &self.tasks[of.index()];
+            other.tell(now, other.own_id(task.newest_id(point)?)?)
+        };
         Context {
             epoch,
             moment: self.chains.moment,
             remote: remote.map(tell).collect(),
             unsettled,
-            unsaved_halts: self.taking.offers(gateway, &task.section),
+            unsaved_halts: self.taking.offers(gateway, task),
             lacks_settings: self.lacks_settings(now, epoch, task),
             is_refreshed: self.currency.refreshed >= epoch,
             is_confirmed: self.currency.is_confirmed(now, epoch),
@@ -651,10 +684,10 @@ impl Driver {
 
     /// Tells the point plane what a committed state shows, and what it has replied.
     fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
-        let Task { section, settings, reporter, .. } = &mut self.tasks[gateway.index()];
+        let Task { section, settings, reporter, halts, .. } = &mut self.tasks[gateway.index()];
         let Named { id: Some(id), state, .. } = committed else { return };
-        let values = reporter.replies(now, settings.unsaved(section, state, &self.halts));
-        let voided = values.iter().flat_map(|&(point, value, _)| self.halts.voids(point, value));
+        let values = reporter.replies(now, settings.unsaved(section, state, halts));
+        let voided = values.iter().flat_map(|&(point, value, _)| halts.voids(point, value));
         let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
         let seen = section.position(state).unwrap_or_default();
         let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, values };
@@ -665,12 +698,14 @@ impl Driver {
         let is_current = committed.made_at.is_some_and(|at| now - at <= max_input_age + cycle * 2);
         if id.epoch == epoch && is_current {
             let (cycle, values) = (id.cycle, reporter.changes(section, state));
-            self.request(Request::Computed { epoch, gateway, cycle, values });
+            self.request_for(gateway, Request::Computed { epoch, gateway, cycle, values });
         }
         if let Some(settings) = missed {
-            self.request(Request::InUse(Writes { through: seen, settings }));
+            self.request_for(gateway, Request::InUse(Writes { through: seen, settings }));
         }
-        self.save(reply);
+        if !reply.values.is_empty() {
+            self.request_for(gateway, Request::Save(reply));
+        }
     }
 
     /// The journal's next entry is not known until the point plane has brought the last.
@@ -739,23 +774,41 @@ impl Driver {
     }
 
     fn refresh(&mut self, epoch: Epoch) {
-        if let Some(journal) = self.journal.as_mut().filter(|_| epoch > self.currency.refreshed) {
+        if epoch > self.currency.refreshed {
+            self.begin_journal();
+        }
+        self.request(Request::Refresh(epoch));
+    }
+
+    fn begin_journal(&mut self) {
+        if let Some(journal) = &mut self.journal {
             journal.begin(self.line.alarms.iter().map(|alarm| {
-                let Task { section, settings, .. } = &self.tasks[alarm.gateway.index()];
+                let (section, settings) = self.tasks[alarm.gateway.index()].newest();
                 settings.alarm_state(section, alarm)
             }));
         }
-        self.request(Request::Refresh(epoch));
+    }
+
+    fn request_for(&mut self, gateway: GatewayId, request: Request) {
+        self.request(self.tasks[gateway.index()].for_points(request));
     }
 
     fn request(&mut self, request: Request) {
         self.effects.push_back(DriverEffect::Points(request));
     }
+}
 
-    fn fits(&self, gateway: GatewayId, scan: &Scan) -> bool {
-        scan.sample.inputs.len() == self.line.behind(gateway).inputs.len()
-            && scan.sample.taken.boot() == scan.report.quote.stamp.boot()
-    }
+fn is_of_one_life(scan: &Scan) -> bool {
+    scan.sample.taken.boot() == scan.report.quote.stamp.boot()
+}
+
+fn read_remotely<'a>(
+    line: &Line,
+    sections: impl Iterator<Item = &'a Section>,
+) -> BTreeSet<GatewayId> {
+    let remote = sections.flat_map(Section::remote_points);
+    let sensors = remote.filter(|(point, of)| line.gateways[of.index()].inputs.contains(point));
+    sensors.map(|(_, of)| of).collect()
 }
 
 fn is_measured(line: &Line, point: PointId) -> bool {

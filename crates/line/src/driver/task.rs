@@ -1,6 +1,7 @@
 //! The holder's work for one gateway: one command for each scan.
 
 mod relief;
+mod revision;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, PointId, Stamp, Timing,
 };
 
+pub(super) use self::revision::Successor;
 use super::bequest::{Bequest, Giving};
 use super::chains::Moment;
 use super::lineage::{Lineage, Named};
@@ -45,6 +47,10 @@ pub(super) struct Task {
     /// The gateway that is commanded: that one, or its partner.
     pub writer: GatewayId,
     is_paired: bool,
+    /// The revision that the gateway runs, and the one that it has yet to change to.
+    pub line: Arc<Line>,
+    pub successor: Option<Box<Successor>>,
+    pub halts: Arc<Halts>,
     pub section: Section,
     pub settings: Settings,
     /// The newest scan, and when it came.
@@ -117,12 +123,15 @@ pub(super) enum Followed {
 }
 
 impl Task {
-    pub fn new(line: &Line, gateway: GatewayId) -> Self {
+    pub fn new(line: &Arc<Line>, halts: &Arc<Halts>, gateway: GatewayId) -> Self {
         let section = Section::new(line, gateway);
         Self {
             gateway,
             writer: gateway,
             is_paired: line.partner(gateway).is_some(),
+            line: line.clone(),
+            successor: None,
+            halts: halts.clone(),
             settings: Settings::new(&section),
             section,
             scan: None,
@@ -176,7 +185,13 @@ impl Task {
     }
 
     pub fn handle_snapshot(&mut self, snapshot: Snapshot) {
-        (self.fetched, self.is_followed) = (Some(snapshot), false);
+        if self
+            .fetched
+            .as_ref()
+            .is_none_or(|it| it.id != snapshot.id || it.revision <= snapshot.revision)
+        {
+            (self.fetched, self.is_followed) = (Some(snapshot), false);
+        }
     }
 
     /// Frees the states that a later fence has made useless, or that a survivor may have replaced.
@@ -219,7 +234,7 @@ impl Task {
             gateway: self.gateway,
             life,
             through: giving.unbroken_until(lineage.epoch),
-            snapshot: Snapshot { id: named.id?, patch: named.state.since(&self.section.blank()) },
+            snapshot: self.snapshot(named.id?, &named.state),
             age: named.age(now),
         })
     }
@@ -245,8 +260,10 @@ impl Task {
         else {
             return;
         };
-        let Bequest { life, through, snapshot: Snapshot { id, patch }, age, .. } = bequest;
+        let Bequest { life, through, snapshot: Snapshot { id, revision, patch }, age, .. } =
+            bequest;
         let is_last = (last_driver.max(self.stepped_in)..epoch).contains(&through)
+            && revision == self.line.revision
             && [lineage.life, scan.sample.taken.boot()] == [life; 2]
             && self.start.is_some_and(|(of, start)| of == life && !start.doubts(id.epoch));
         if let Some(state) = self.section.blank().patched(&patch).filter(|_| is_last) {
@@ -299,7 +316,8 @@ impl Task {
     }
 
     /// What this gateway's scans or its committed state say of a point, for another section.
-    pub fn tell(&self, now: LocalTime, line: &Line, point: PointId) -> Option<Aged> {
+    pub fn tell(&self, now: LocalTime, point: PointId) -> Option<Aged> {
+        let line = &self.line;
         let age_of = |stamp| self.clock_bound.age(now, stamp, &line.timing);
         if let Ok(position) = line.gateways[self.gateway.index()].inputs.binary_search(&point) {
             let scanned = (self.scan.as_ref())
@@ -343,13 +361,12 @@ impl Task {
         now: LocalTime,
         timing: &Timing,
         context: Context,
-        halts: &Halts,
         transfers: &mut Transfers,
     ) -> Option<Trace> {
         let (epoch, moment, scan) =
             (context.epoch, context.moment, self.scan.as_ref()?.0.sample.taken);
         let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
-        let Some((step, stepped)) = self.take_step(now, timing, context, halts, transfers) else {
+        let Some((step, stepped)) = self.take_step(now, timing, context, transfers) else {
             self.hold(epoch, scan);
             return None;
         };
@@ -371,6 +388,8 @@ impl Task {
         let since_lost = self.section.since_lost(&stepped.state);
         let input_lag = input_lag.max(stepped.remote_lag);
         let computed = Computed {
+            revision: self.line.revision,
+            has_successor: self.successor.is_some(),
             origin: origin.and_then(|origin| origin.id),
             by_way_of: lineage.by_way_of(),
             input_lag,
@@ -392,7 +411,14 @@ impl Task {
         );
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
         self.is_answered = false;
-        Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })
+        Some(Trace {
+            gateway: self.gateway,
+            revision: self.line.revision,
+            id,
+            parent,
+            step,
+            is_refreshed,
+        })
     }
 
     /// A gateway whose scans are being lost may still hear us, and its lease is running down. So the
@@ -468,7 +494,8 @@ impl Task {
             self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
             return Followed::Committed(Vec::new());
         };
-        let fetched = self.fetched.as_ref().filter(|snapshot| snapshot.id == id);
+        let fetched =
+            self.fetched.as_ref().filter(|it| (it.id, it.revision) == (id, self.line.revision));
         let Some(state) = fetched.and_then(|snapshot| blank.patched(&snapshot.patch)) else {
             return Followed::Lacks(id, stamp);
         };
@@ -484,7 +511,6 @@ impl Task {
         now: LocalTime,
         timing: &Timing,
         context: Context,
-        halts: &Halts,
         transfers: &mut Transfers,
     ) -> Option<(Step, Stepped)> {
         let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
@@ -520,7 +546,7 @@ impl Task {
         }
         if self.staging.is_free() {
             let id = self.next_id(epoch);
-            let snapshot = || Snapshot { id, patch: stepped.state.since(&self.section.blank()) };
+            let snapshot = || self.snapshot(id, &stepped.state);
             transfers.send(now, to, id, outlook, snapshot);
             self.staging = Staging::Sending(id, Arc::new(stepped.state), 0);
         }
@@ -531,7 +557,7 @@ impl Task {
             self.last.iter_mut().filter(|_| has_advanced).for_each(|last| last.holds = 0);
             return None;
         }
-        staging::keep_halts(&mut step.offers, halts, &self.section, &parent.state);
+        staging::keep_halts(&mut step.offers, &self.halts, &self.section, &parent.state);
         step.through = None;
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
         step.is_confirmed &= has_advanced

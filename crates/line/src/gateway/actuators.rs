@@ -2,6 +2,7 @@
 //! actions and the safe state.
 
 mod paired;
+mod revision;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -69,6 +70,8 @@ struct Actuator {
     /// Whether it is being told again. News of another loss then waits for the answer, or a device
     /// that keeps coming and going would put every command out of date.
     is_retold: bool,
+    /// Whether a revision has added it, and its device has yet to be found. That it has moved is then no sign of a watchdog.
+    is_added: bool,
 }
 
 impl Actuators {
@@ -95,6 +98,7 @@ impl Actuators {
             is_lost: false,
             is_untold: false,
             is_retold: false,
+            is_added: false,
         });
         Self {
             each: each.collect(),
@@ -222,7 +226,7 @@ impl Actuators {
             }
             actuator.commanded = safe.unwrap_or(actuator.commanded);
             actuator.was_safe |= has_tripped;
-            actuator.is_lost = false;
+            (actuator.is_lost, actuator.is_added) = (false, false);
         }
         self.lose_doses(&found.iter().filter(|it| it.has_moved).map(|it| it.position).collect());
         self.upsets = self.upsets.wrapping_add(is_upset.into());
@@ -399,7 +403,7 @@ impl Actuators {
     /// Whether a device has all its actuators in their safe state, where we did not leave them.
     fn watchdog_has_tripped(&self, found: &[Found]) -> bool {
         let mut guarded = found.iter().filter_map(|it| Some((it, self.each[it.position].safe?)));
-        guarded.clone().any(|(found, _)| found.has_moved)
+        guarded.clone().any(|(it, _)| it.has_moved && !self.each[it.position].is_added)
             && guarded.all(|(found, safe)| stands_safe(found.value, safe))
     }
 }

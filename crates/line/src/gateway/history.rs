@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_lease::Cause;
-use baton_model::{Epoch, LocalTime, Loops};
+use baton_model::{Epoch, LocalTime, Loops, Renumbering, RevisionId};
 use serde::{Deserialize, Serialize};
 
 /// As many as fit in one datagram.
@@ -25,6 +25,8 @@ pub struct HolderHistory {
     pub approximate: Option<Duration>,
     /// The loops that a fault has stopped.
     pub faulted: Loops,
+    /// The revision that those are of.
+    pub revision: RevisionId,
 }
 
 /// One epoch at one gateway. `T` is a time on the gateway's clock, or in a message an age.
@@ -82,6 +84,10 @@ impl HistoryKeeper {
         self.told_at = None;
     }
 
+    pub fn renumber(&mut self, ids: &Renumbering) {
+        (self.faulted, self.told_at) = (ids.loops(&self.faulted), None);
+    }
+
     pub fn note_control(&mut self, now: LocalTime, since_lost_s: Option<u16>, faulted: Loops) {
         let told = since_lost_s.map(|seconds| (now, Duration::from_secs(seconds.into())));
         self.approximate = self.approximate.or(told);
@@ -99,7 +105,7 @@ impl HistoryKeeper {
     }
 
     /// The history, if it is time to tell it.
-    pub fn due(&mut self, now: LocalTime) -> Option<HolderHistory> {
+    pub fn due(&mut self, now: LocalTime, revision: RevisionId) -> Option<HolderHistory> {
         if self.tenures.is_empty() || self.told_at.is_some_and(|at| now - at < RETELL_EVERY) {
             return None;
         }
@@ -112,6 +118,7 @@ impl HistoryKeeper {
             last: now - last,
         });
         Some(HolderHistory {
+            revision,
             tenures: aged.collect(),
             late: self.late.map(|(at, gap)| (now - at, gap)),
             approximate: self.approximate.map(|(at, ago)| ago + (now - at)),

@@ -1,6 +1,6 @@
 //! The part of a gateway's readings that goes to the holder.
 
-use baton_model::{GatewayId, Line, LocalTime, PointId};
+use baton_model::{GatewayId, Line, LocalTime, PointId, Transition};
 
 /// The latest reading of each sensor that control reads.
 ///
@@ -20,6 +20,15 @@ impl Inputs {
         let points = line.behind(gateway).inputs.clone();
         assert!(points.is_sorted(), "the configuration lists inputs by id");
         Self { readings: vec![f32::NAN; points.len()], points, oldest: None }
+    }
+
+    /// The same under the next revision. The I/O tells of every sensor in its first scan under that.
+    #[must_use]
+    pub fn revised(&self, transition: &Transition, gateway: GatewayId) -> Self {
+        let mut next = Self { oldest: self.oldest, ..Self::new(&transition.new, gateway) };
+        let known = self.points.iter().copied().zip(self.readings.iter().copied());
+        next.update(&transition.ids.keys::<_, Vec<_>>(known));
+        next
     }
 
     /// Takes the readings that changed in a scan, and keeps those that control reads.

@@ -9,6 +9,7 @@ mod pair;
 mod recent;
 mod record;
 mod refill;
+mod revision;
 mod round_trip;
 mod scan_timer;
 mod states;
@@ -42,6 +43,8 @@ pub use self::recent::{LoggedAction, LoggedActions, RecentActions};
 pub use self::record::Record;
 use self::record::Rejections;
 use self::refill::Refilling;
+pub use self::revision::GatewayRevision;
+use self::revision::Upcoming;
 use self::round_trip::RoundTrip;
 use self::scan_timer::ScanTimer;
 use self::states::States;
@@ -109,6 +112,7 @@ pub struct Gateway {
     is_settled: bool,
     section: Section,
     states: States,
+    upcoming: Upcoming,
     transfers: Transfers,
     actuators: Actuators,
     verdicts: Verdicts,
@@ -146,7 +150,8 @@ impl Gateway {
             is_blank: fence == Some(Epoch::NONE),
             began_with_the_line: false,
             is_settled: true,
-            states: States::new(section.blank(), in_flight),
+            states: States::new(section.blank(), line.revision, in_flight),
+            upcoming: Upcoming::default(),
             section,
             transfers: Transfers::new(boot),
             actuators,
@@ -223,7 +228,7 @@ impl Gateway {
         self.catch_up(now.local);
         self.tell_copies(now, Audience::Everyone);
         self.ask_for_ids(now.local);
-        if let Some(history) = self.history_keeper.due(now.local) {
+        if let Some(history) = self.history_keeper.due(now.local, self.line.revision) {
             for copy in self.line.roster().copy_ids() {
                 self.send(copy, Message::HolderHistory(history.clone()));
             }
@@ -293,9 +298,11 @@ impl Gateway {
             (NodeId::Copy(copy), Message::Command(command)) => {
                 self.handle_command(now, copy, command)
             }
-            (NodeId::Copy(copy), Message::Pursue(action, epoch, theirs)) => {
+            (NodeId::Copy(copy), Message::Pursue(action, epoch, theirs, revision)) => {
                 let said = Testimony { copy, theirs, ours: action.stamp, is_answer: false };
-                self.handle_action(now.local, Question { action, epoch, said });
+                if revision == self.line.revision {
+                    self.handle_action(now.local, Question { action, epoch, said });
+                }
                 self.hear_the_time(now.local, said);
             }
             (NodeId::Copy(copy), Message::Refill(it)) => self.handle_refill(now.local, copy, it),
@@ -453,6 +460,7 @@ impl Gateway {
             .into_iter()
             .for_each(|permit| self.take_permit(clocks, id, permit, is_alone));
         let is_approximate = computed.is_approximate && self.states.may_begin_anew();
+        self.upcoming.is_holder_ready = computed.has_successor;
         self.history_keeper.obeyed(now, epoch, cause);
         let since_lost_s = if is_approximate { Some(0) } else { computed.since_lost_s };
         self.history_keeper.note_control(now, since_lost_s, computed.faulted);
@@ -653,7 +661,12 @@ impl Gateway {
         if let Some(scan) = self.scan(now).filter(|scan| scan.state.is_none())
             && let Some(age) = scan.report.quote.stamp.since(scan.sample.taken)
         {
-            let inputs = Message::Inputs { asked, age: age + scan.input_lag, sample: scan.sample };
+            let inputs = Message::Inputs {
+                asked,
+                age: age + scan.input_lag,
+                sample: scan.sample,
+                revision: scan.revision,
+            };
             self.send(to, inputs);
         }
     }
@@ -703,6 +716,8 @@ impl Gateway {
             input_lag: self.input_lag,
             awaits_command: self.gate.awaits_command(),
             state: self.states.current(),
+            revision: self.line.revision,
+            carried: self.states.carried,
             in_flight_for: self.round_trip.in_flight_for(),
         })
     }

@@ -1,7 +1,7 @@
 //! Control's memory, which a gateway commits together with the outputs.
 
-use baton_control::State;
-use baton_model::Stamp;
+use baton_control::{Carry, State};
+use baton_model::{RevisionId, Stamp};
 
 use crate::transfer::Snapshot;
 use crate::{CachePatch, Computed, StateId};
@@ -12,6 +12,9 @@ const MOST_CACHED: usize = 8;
 #[derive(Debug)]
 pub(super) struct States {
     blank: State,
+    revision: RevisionId,
+    /// The current state's digest, if it has been carried from an earlier revision.
+    pub carried: Option<u64>,
     /// The state of the last command that was obeyed in this life.
     current: Option<StateId>,
     /// That one last, and before it any other that a command may come as a patch to.
@@ -27,9 +30,11 @@ pub(super) struct States {
 
 impl States {
     /// A holder has at most `in_flight` steps that it has not heard of.
-    pub fn new(blank: State, in_flight: usize) -> Self {
+    pub fn new(blank: State, revision: RevisionId, in_flight: usize) -> Self {
         Self {
             blank,
+            revision,
+            carried: None,
             current: None,
             kept: Vec::new(),
             most_kept: in_flight + 3,
@@ -56,8 +61,8 @@ impl States {
         self.cached.last().map(|&(id, _)| id)
     }
 
-    pub fn cache_snapshot(&mut self, Snapshot { id, patch }: Snapshot) {
-        self.cache(id, self.blank.patched(&patch));
+    pub fn cache_snapshot(&mut self, snapshot: Snapshot) {
+        self.cache(snapshot.id, self.unpack(&snapshot));
     }
 
     pub fn cache_patch(&mut self, CachePatch { id, base, patch }: CachePatch) {
@@ -86,7 +91,7 @@ impl States {
 
     /// The state that a command brings, if that descends from the current one.
     pub fn next(&self, id: StateId, computed: &Computed) -> Option<State> {
-        self.skipped(id, computed)?;
+        self.skipped(id, computed).filter(|_| computed.revision == self.revision)?;
         self.get(computed.base)?.patched(&computed.patch)
     }
 
@@ -97,17 +102,29 @@ impl States {
         self.kept.retain(|&(kept, _)| Some(kept) >= base);
         self.kept.push((id, state));
         self.kept.drain(..self.kept.len().saturating_sub(self.most_kept));
-        (self.current, self.has_stood_down) = (Some(id), false);
+        (self.current, self.has_stood_down, self.carried) = (Some(id), false, None);
     }
 
-    pub fn stage(&mut self, Snapshot { id, patch }: Snapshot) {
-        self.staged = self.blank.patched(&patch).map(|state| (id, state));
+    pub fn stage(&mut self, snapshot: Snapshot) {
+        self.staged = self.unpack(&snapshot).map(|state| (snapshot.id, state));
     }
 
     /// A state that we keep, for a holder that has none.
     pub fn snapshot(&self, id: StateId) -> Option<impl FnOnce() -> Snapshot> {
         let state = self.get(Some(id))?;
-        Some(move || Snapshot { id, patch: state.since(&self.blank) })
+        Some(move || Snapshot { id, revision: self.revision, patch: state.since(&self.blank) })
+    }
+
+    /// Keeps only the current state, as the next revision has it.
+    pub fn carry(&mut self, carry: &Carry, revision: RevisionId) {
+        let current = self.current.and_then(|id| Some((id, carry.apply(self.get(Some(id))?))));
+        self.carried = current.as_ref().map(|(_, state)| state.digest());
+        (self.kept, self.staged, self.cached) = (Vec::from_iter(current), None, Vec::new());
+        (self.blank, self.revision) = (carry.blank(), revision);
+    }
+
+    fn unpack(&self, snapshot: &Snapshot) -> Option<State> {
+        self.blank.patched(&snapshot.patch).filter(|_| snapshot.revision == self.revision)
     }
 
     fn get(&self, id: Option<StateId>) -> Option<&State> {

@@ -5,14 +5,16 @@ mod gap;
 mod keys;
 mod orders;
 mod recent;
+mod revisions;
 #[cfg(test)]
 mod tests;
 mod writers;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, CopyId, Outcome, Roster};
+use baton_model::{ActionId, CopyId, Outcome, Roster, Signed};
 use serde::{Deserialize, Serialize};
 
 use self::gap::Gap;
@@ -22,6 +24,7 @@ pub use self::keys::{KEY_HONOURED, MOST_KEYS};
 use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
 use self::recent::Recent;
+pub use self::revisions::{Bounds, Revise};
 use self::writers::Writers;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
 use crate::{
@@ -58,6 +61,8 @@ pub struct State {
     /// By copy.
     sessions: Vec<Session>,
     writers: Writers,
+    /// The newest, with its number.
+    revision: Option<(u64, Arc<Signed>)>,
 }
 
 /// A register's value. Until it is first written its version is [`Version::INITIAL`], and its value means nothing.
@@ -109,6 +114,9 @@ pub enum Refusal {
     /// It has an order for this register, and was given before a halt.
     #[error("the block has been halted since this order was given; nothing was changed")]
     Halted(Register),
+    /// The line has a later revision than its request knew of.
+    #[error("the line has been given another revision meanwhile; nothing was changed")]
+    Revised,
 }
 
 /// What one entry changed.
@@ -154,6 +162,7 @@ impl State {
             actions: Recent::default(),
             gap: Gap::default(),
             writers: Writers::default(),
+            revision: None,
             sessions: vec![Session::default(); roster.copies.into()],
         };
         registers.into_iter().for_each(|(name, cell)| _ = state.declare(&name, cell));
@@ -242,7 +251,9 @@ impl State {
 
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> usize {
-        (self.cells.len() + self.orders.len()) * 40 + (self.keys.len() + self.actions.len()) * 60
+        (self.cells.len() + self.orders.len()) * 40
+            + (self.keys.len() + self.actions.len()) * 60
+            + self.revision().map_or(0, |(_, signed)| signed.0.len())
     }
 
     /// Whether it can be a state of a line of this size.
@@ -331,7 +342,7 @@ impl State {
     }
 
     fn judge(&mut self, copy: CopyId, request: &Request, change: &mut Change) -> Verdict {
-        let Request { key, since, operation } = request;
+        let Request { key, since, revision, operation } = request;
         let fresh = Verdict { position: change.position, refusal: None, is_repeat: false };
         if let Some(known) = key.as_ref().and_then(|key| self.verdict_under(key)) {
             return if known.is_repeat {
@@ -339,6 +350,9 @@ impl State {
             } else {
                 Verdict { refusal: known.refusal, ..fresh }
             };
+        }
+        if revision.zip(self.revision()).is_some_and(|(checked, (newest, _))| checked < newest) {
+            return Verdict { refusal: Some(Refusal::Revised), ..fresh };
         }
         let is_overtaken =
             |since| operation.registers().any(|it| self.writers.last_but_through(it, copy) > since);
@@ -374,6 +388,7 @@ impl State {
                 self.check(conditions)?;
                 self.order(values, conditions.iter().map(|it| it.1).max(), terms, change)?;
             }
+            Operation::Revise(revise) => self.revise(revise, change)?,
             Operation::Confirm(_) => {}
             Operation::Refill(ids) => {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?

@@ -4,6 +4,7 @@ use super::*;
 use crate::history::History;
 
 mod orders;
+mod revisions;
 
 const X: Register = Register(0);
 const Y: Register = Register(1);

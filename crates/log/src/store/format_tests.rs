@@ -5,7 +5,8 @@ use std::fs;
 use std::time::Duration;
 
 use baton_model::{
-    ActionId, BootId, CopyId, Cut, Epoch, Identity, Issued, Line, LocalTime, Outcome, Stamp,
+    ActionId, BootId, CopyId, Cut, Domain, Epoch, Identity, Issued, Line, LocalTime, Outcome,
+    Signed, Stamp,
 };
 
 use super::tests::ROSTER;
@@ -28,6 +29,15 @@ fn operations(view: View) -> Vec<Operation> {
     let terms = Terms { given, recounted: Some(given), overlap_ms: 4, orders, dates, voids }.into();
     let replied = Replied { register: Y, value: 5.0, serial: Some((6, 7)), voids: vec![(Y, date)] };
     let seen = Position { view, index: 8 };
+    let bounds = Domain { min: 19.0, max: 20.0, is_whole: true, choices: &[] }.into();
+    let revise = Revise {
+        number: 2,
+        signed: Signed(vec![21]).into(),
+        names: vec!["z".into()],
+        values: vec![(Y, 19.0)],
+        conditions: Vec::new(),
+        bounds: vec![(bounds, vec![Register(2)])],
+    };
     vec![
         Operation::Declare(vec!["y".into()]),
         Operation::Write { values: vec![(X, 1.5)], conditions: vec![(X, Version(1, 2, 3, 4))] },
@@ -43,6 +53,7 @@ fn operations(view: View) -> Vec<Operation> {
         }),
         Operation::Reply(Reply { seen, number: (Epoch(12), 13), values: vec![replied] }),
         Operation::Order { values: vec![(X, 1.0)], conditions: Vec::new(), terms },
+        Operation::Revise(revise.into()),
     ]
 }
 

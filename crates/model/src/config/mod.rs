@@ -37,7 +37,7 @@ pub use entries::{Entries, entries};
 pub use error::ConfigError;
 use error::{Checked, Mistake};
 
-use crate::{Line, Simulation, Sources, read_text};
+use crate::{Line, RevisionId, Simulation, Sources, read_text};
 
 impl Line {
     /// Reads and checks the file at `path`, and the programs that it names.
@@ -98,6 +98,7 @@ fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {
         name: names::plain(&file.name)?.to_owned(),
         identity: None,
         predates_identities: false,
+        revision: RevisionId::OF_A_FILE,
         timing: timing::resolve(&file.timing)?,
         takeover: file.takeover,
         restart: file.restart,

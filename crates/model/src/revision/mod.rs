@@ -3,17 +3,43 @@
 //! The id that outlasts a revision is a tag, and for a node its [seat](Revision::seat_of). Every other id is a position in one
 //! revision, and means nothing without that revision's number. A [`Renumbering`] leads from one's to another's.
 
+mod deed;
 mod refusal;
 mod renumbering;
 mod seats;
 mod spelling;
+mod succession;
+mod transition;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::deed::{Applied, Deed, Settlement, Signed};
 pub use self::refusal::Refusal;
 pub use self::renumbering::Renumbering;
 use self::seats::Seats;
+pub use self::succession::{Declined, Succession};
+pub use self::transition::Transition;
+use crate::fingerprint::fingerprint;
 use crate::{ConfigError, Line, Sources, config};
+
+/// What a message says of the revision whose ids it uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevisionId {
+    /// Its number.
+    pub number: u64,
+    /// Tells two of one number apart, such as two nodes' files.
+    pub digest: u32,
+}
+
+impl RevisionId {
+    /// That of a line's file, until a node gives it a digest.
+    pub const OF_A_FILE: Self = Self { number: 1, digest: 0 };
+
+    /// Whether it has come by `baton apply`, and not from the line's file.
+    pub fn is_applied(self) -> bool {
+        self.number > Self::OF_A_FILE.number
+    }
+}
 
 /// All that configures a line, with no need of any other file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +61,22 @@ impl Revision {
     pub fn next(&self, text: &str, line: &Line) -> Result<Self, Refusal> {
         refusal::check(&self.line()?, line)?;
         Ok(Self::seated(self.number + 1, text, line, [&self.copies, &self.gateways]))
+    }
+
+    /// The same, numbered above an earlier one that an edit of the line's file has set aside.
+    #[must_use]
+    pub fn above(self, earlier: u64) -> Self {
+        Self { number: self.number.max(earlier.saturating_add(1)), ..self }
+    }
+
+    /// Whether these are its files. `line` is what `text` was read as.
+    pub fn has_files(&self, text: &str, line: &Line) -> bool {
+        self.text == text && self.sources == line.sources
+    }
+
+    /// A digest of its files, whatever its number.
+    pub fn digest(&self) -> u32 {
+        (fingerprint(&(&self.text, &self.sources)) >> u32::BITS) as u32
     }
 
     /// It rises by one with each revision, a return to earlier files included.

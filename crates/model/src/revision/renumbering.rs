@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::{ActuatorId, GatewayId, Line, PointId};
+use crate::{ActuatorId, GatewayId, Line, Loops, PointId, Writes};
 
 /// What each id of one revision is in another, which may be earlier or later. `None` is what that lacks.
 #[derive(Clone, Debug)]
@@ -38,6 +38,26 @@ impl Renumbering {
         let (ids, first) =
             self.points.get(self.points.partition_point(|(ids, _)| ids.end <= id))?;
         Some(PointId(first + id.checked_sub(ids.start)?))
+    }
+
+    /// Whatever is kept by point, less what is of points that go.
+    pub fn keys<T, C>(&self, all: impl IntoIterator<Item = (PointId, T)>) -> C
+    where
+        C: FromIterator<(PointId, T)>,
+    {
+        all.into_iter().filter_map(|(point, it)| Some((self.point(point)?, it))).collect()
+    }
+
+    /// Some entries of the log.
+    pub fn writes(&self, writes: &Writes) -> Writes {
+        Writes { through: writes.through, settings: self.keys(writes.settings.iter().copied()) }
+    }
+
+    /// Some loops.
+    pub fn loops(&self, loops: &Loops) -> Loops {
+        let mut staying = Loops::default();
+        loops.iter().filter_map(|it| self.pid_loop(it)).for_each(|it| staying.insert(it));
+        staying
     }
 
     /// An actuator.

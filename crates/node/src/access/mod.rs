@@ -15,7 +15,7 @@ pub use baton_api::Role;
 use baton_api::binding::{Audience, BoundToken};
 use baton_files::disk::{DataDir, read_text};
 use baton_files::tokens::{ApiTokens, Digest, Grant, sha256};
-use baton_model::{Line, PointId};
+use baton_model::{Line, PointId, Signed};
 use baton_os::clock;
 use baton_wire::Keyring;
 
@@ -38,8 +38,6 @@ pub struct Access {
     names: (String, String),
     /// Takes the console's one-time codes.
     pub sign_in: SignIn,
-    /// Sorted.
-    engineers_points: Vec<PointId>,
 }
 
 impl Access {
@@ -52,7 +50,7 @@ impl Access {
         })?;
         let sign_in = SignIn::new(node, changes_dir, data)?;
         let (keys, names) = (node.keys.clone(), (node.line.name.clone(), node.name().to_owned()));
-        Ok(Self { accounts, keys, names, sign_in, engineers_points: engineers_points(&node.line) })
+        Ok(Self { accounts, keys, names, sign_in })
     }
 
     /// Whose token this is, if it is good. It may be whole, or bound to this copy.
@@ -75,6 +73,12 @@ impl Access {
         (is_in_time && caller.realm.is_none_or(is_ours)).then_some(grant.role)
     }
 
+    /// Whether the arbiter's present key has signed this revision, and it is of a size that nodes pass on.
+    pub fn is_the_arbiters(&self, signed: &Signed) -> bool {
+        signed.0.len() <= Signed::LARGEST
+            && signed.is_signed(|text, signature| self.keys.load().verify_arbiter(text, signature))
+    }
+
     /// The realm that clients should bind their tokens to.
     pub fn newest_realm(&self) -> u64 {
         self.keys.load().realms().max().expect("a node has a key").1
@@ -83,14 +87,6 @@ impl Access {
     /// The [fingerprint](ApiTokens::fingerprint) of the tokens that are in force.
     pub fn fingerprint(&self) -> String {
         self.accounts.load().fingerprint.clone()
-    }
-
-    /// The least role that may write `point`.
-    pub fn role_to_write(&self, point: PointId) -> Role {
-        match self.engineers_points.binary_search(&point) {
-            Ok(_) => Role::Engineer,
-            Err(_) => Role::Operator,
-        }
     }
 
     /// A token's account, and the realm that it is bound to, whether or not those are still good.
@@ -128,8 +124,8 @@ impl Accounts {
     }
 }
 
-/// Tuning, alarms' limits, and the points in which control keeps its own records.
-fn engineers_points(line: &Line) -> Vec<PointId> {
+/// Tuning, alarms' limits, and the points in which control keeps its own records. They are sorted.
+pub(crate) fn engineers_points(line: &Line) -> Vec<PointId> {
     let tuning = line.loops.iter().flat_map(|it| it.tuning());
     let tuning = tuning.chain(line.calculations.iter().flat_map(|it| it.tuning()));
     let tuning = tuning.chain(line.alarms.iter().filter_map(|it| it.limit));

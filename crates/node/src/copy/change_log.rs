@@ -51,6 +51,9 @@ pub enum Change<'a> {
     Handover {
         to: &'a str,
     },
+    Apply {
+        revision: u64,
+    },
     ArbiterToken {
         epoch: u64,
     },

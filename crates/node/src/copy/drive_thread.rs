@@ -4,7 +4,7 @@ use std::os::fd::AsFd;
 
 use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
-use baton_line::{Driver, DriverEffect, HolderHistory};
+use baton_line::{Courier, Driver, DriverEffect, DriverRevision, HolderHistory, Message};
 use baton_model::{BootId, GatewayId, LocalTime, Now, Stamp, Writes};
 use baton_os::clock::{SystemClock, time_of_day};
 use baton_os::systemd::Heartbeat;
@@ -12,6 +12,7 @@ use baton_os::threads::Waker;
 use baton_points::{Notice, Request};
 
 use crate::queue::{self, Merge};
+use crate::revisions::{Offer, run_courier};
 use crate::transport::{Silences, Transport};
 
 /// An operator's order, to be run on the drive thread.
@@ -23,6 +24,7 @@ pub type Reply = Box<dyn FnOnce() + Send>;
 pub enum ToDrive {
     Notice(Notice),
     Order(Order),
+    Revision(Box<(Offer, DriverRevision)>),
 }
 
 pub enum FromDrive {
@@ -31,6 +33,7 @@ pub enum FromDrive {
     HolderHistory(GatewayId, HolderHistory),
     View(View),
     Reply(Reply),
+    Offer(Offer),
 }
 
 /// How things stood when the drive thread last went to sleep.
@@ -84,6 +87,7 @@ impl Merge for FromDrive {
 
 pub struct DriveThread {
     pub driver: Driver,
+    pub courier: Courier,
     pub transport: Transport,
     pub clock: SystemClock,
     pub host_boot: Option<BootId>,
@@ -108,6 +112,8 @@ impl DriveThread {
                 self.driver.handle_timeout(now);
             }
             self.perform_effects(now);
+            let offer = |offer| self.outbox.send(FromDrive::Offer(offer));
+            run_courier(&mut self.courier, now.local, &mut self.transport, offer);
 
             // Whoever gets a reply finds a view that already shows the order's effect.
             let view = View::of(&self.driver, now);
@@ -117,7 +123,8 @@ impl DriveThread {
             self.outbox.flush();
             self.heartbeat.beat();
 
-            let patience = self.transport.patience(self.clock.now().local, self.driver.deadline());
+            let deadline = self.courier.deadline_or(self.driver.deadline());
+            let patience = self.transport.patience(self.clock.now().local, deadline);
             self.waker.wait(self.transport.as_fd(), patience);
         }
     }
@@ -128,13 +135,26 @@ impl DriveThread {
             self.driver.handle_ceiling_saved(self.clock.now(), ceiling);
         }
         for (from, message) in self.transport.drain(self.clock.now().local) {
-            self.driver.handle_message(self.clock.now(), from, message);
+            match message {
+                Message::Parcel(parcel) => self.courier.handle_parcel(from, parcel),
+                message => self.driver.handle_message(self.clock.now(), from, message),
+            }
         }
         let mut replies = Vec::new();
         for input in self.inbox.drain() {
             let now = self.clock.now();
             match input {
                 ToDrive::Notice(notice) => self.driver.handle_notice(now, notice),
+                ToDrive::Revision(both) => {
+                    let (Offer { signed, is_live, .. }, revision) = *both;
+                    self.courier.handle_taken(
+                        revision.transition.new.revision.number,
+                        signed,
+                        is_live,
+                    );
+                    self.transport.handle_revised();
+                    self.driver.handle_revision(revision);
+                }
                 ToDrive::Order(order) => replies.push(order(self.driver.elector_mut(), now)),
             }
         }

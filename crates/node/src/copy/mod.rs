@@ -7,6 +7,7 @@ mod plant_directory;
 mod point_log;
 mod point_thread;
 mod report;
+mod revising;
 mod service;
 mod start;
 
@@ -65,6 +66,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let view = View::of(&driver, now);
     let drive_thread = DriveThread {
         driver,
+        courier: node.courier(),
         transport: lease_transport,
         clock: clock.clone(),
         host_boot: host_boot().map(|it| BootId(fingerprint_of_bytes(it.as_bytes()))),
@@ -94,6 +96,9 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         me,
         replica: Replica::new(node.line.clone(), me, boot, recovered, now),
         boot,
+        reviser: revising::start(node, me, &path, &waker)?,
+        applied: node.applied.clone(),
+        file: node.file.clone(),
         links,
         transport,
         read_at: now.local,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_api::State;
 use baton_lease::Status;
-use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now};
+use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now, Revision, Signed};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
@@ -18,8 +18,10 @@ use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::point_log::PointLog;
 use super::report::{Adapters, Files, History, Impairment, Metrics, events};
+use super::revising::Prepared;
 use super::start::Start;
 use crate::queue;
+use crate::revisions::{Offer, Reviser};
 use crate::transport::{Payload, Port, Transport};
 
 /// A turn comes at least once a tick. After four without one, the thread has been stalled.
@@ -32,6 +34,10 @@ pub struct PointThread {
     pub line: Arc<Line>,
     pub me: CopyId,
     pub replica: Replica,
+    pub reviser: Reviser<Prepared>,
+    /// The applied revision that it runs, if any, and what its file says.
+    pub applied: Option<Arc<Signed>>,
+    pub file: Arc<Revision>,
     pub transport: Transport,
     /// For each port of each other node.
     pub links: LinkTable<(NodeId, Port)>,
@@ -168,6 +174,7 @@ impl PointThread {
                     }
                     (self.view, self.viewed_at) = (view, now.local);
                 }
+                FromDrive::Offer(offer) => self.reviser.offer(offer),
                 FromDrive::Reply(reply) => reply(),
             }
         }
@@ -207,6 +214,9 @@ impl PointThread {
                         self.log.handle_old_disk();
                     }
                     self.to_drive.send(ToDrive::Notice(notice));
+                }
+                Effect::Revision { number, signed, is_live } => {
+                    self.reviser.offer(Offer { signed, is_live, logged: Some(number) })
                 }
                 Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
                 Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),

@@ -1,66 +1,199 @@
-//! Starts a gateway's devices, and leaves safe the outputs that its last life had and its file no longer has.
+//! A gateway's devices, real or simulated. It leaves safe the outputs that its last life or its last revision had,
+//! and that it no longer has.
 
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::Result;
 use baton_devices::{DrivenDevice, Modbus, driven_devices};
 use baton_files::disk::OutputsFile;
+use baton_files::layout::LineDir;
 use baton_files::load;
-use baton_model::GatewayId;
+use baton_model::{Deadline, Duty, GatewayId, Io, Line, Transition};
+use baton_os::clock::{deadline_in, left_until, moment};
 use baton_os::threads::{self, Waker};
 
+use super::simulated::Simulated;
 use crate::node::Node;
 
-/// Gives nothing for a gateway that simulates.
+/// Outputs that have left the map, each with the number by which the gateway's disk lists them.
+pub type Left = Vec<(usize, DrivenDevice)>;
+
+pub struct Devices {
+    me: GatewayId,
+    /// At least one is there. If both are, the real devices only have outputs to leave safe.
+    modbus: Option<Modbus>,
+    simulated: Option<Simulated>,
+    drive_waker: Waker,
+    notes: mpsc::Sender<Note>,
+    /// Whether it has no partner, or is the writer.
+    writes: bool,
+    /// What a spare leaves safe if it becomes the writer by that time. Its partner may have died without doing so.
+    partners: (Left, Deadline),
+}
+
+/// Works out what leaves the map, which may read other lines' files, and has the disk keep track of it.
+pub struct Mapper {
+    me: GatewayId,
+    line_dir: LineDir,
+    notes: mpsc::Sender<Note>,
+    numbered: usize,
+}
+
+/// For the thread that keeps the list of outputs on disk.
+enum Note {
+    Mapped(Vec<DrivenDevice>, Left),
+    /// An address that has been left safe may be put to another use, and must not be written again.
+    Ended(usize),
+}
+
 pub fn start(
     node: &Node,
     me: GatewayId,
     data: &Path,
     drive_waker: &Waker,
-) -> Result<Option<Modbus>> {
-    let section = node.line.section_of(me);
-    let (file, ours) = (OutputsFile::new(data), &node.line.behind(me).devices);
-    let left = file.load().into_iter().filter_map(|it: DrivenDevice| it.without(ours));
-    let mut left: Vec<_> =
-        left.map(|it| (!is_anothers(node, section, &it)).then_some(it)).collect();
-    if node.line.partner(me).is_some() {
-        left.drain(..).flatten().for_each(|device| device.abandon());
+) -> Result<(Devices, Mapper)> {
+    let (file, (notes, noted)) = (OutputsFile::new(data), mpsc::channel());
+    let mut mapper =
+        Mapper { me, line_dir: node.line_dir.clone(), notes: notes.clone(), numbered: 0 };
+    let mut left = mapper.map(file.load(), &node.line);
+    keep_list(file, noted)?;
+    let is_simulated = node.line.behind(me).devices.is_empty();
+    let mut devices = Devices {
+        me,
+        modbus: None,
+        simulated: is_simulated.then(|| Simulated::new(&node.line, me, drive_waker.clone())),
+        drive_waker: drive_waker.clone(),
+        notes,
+        writes: node.line.partner(me).is_none(),
+        partners: (Vec::new(), moment()),
+    };
+    if !devices.writes {
+        left.iter().for_each(|(_, device)| device.abandon());
+        devices.forget(std::mem::take(&mut left));
     }
-    let driven = driven_devices(&node.line, section);
-    let save = move |left: &[Option<DrivenDevice>]| {
-        let all: Vec<_> = driven.iter().chain(left.iter().flatten()).collect();
-        if let Err(error) = file.save(&all) {
+    devices.open(node, left)?;
+    Ok((devices, mapper))
+}
+
+/// The first note is on disk before any output is driven.
+fn keep_list(file: OutputsFile, noted: mpsc::Receiver<Note>) -> Result<()> {
+    let (mut driven, mut left) = (Vec::new(), BTreeMap::new());
+    let mut take = move |note| {
+        match note {
+            Note::Mapped(now, more) => {
+                driven = now;
+                left.extend(more);
+            }
+            Note::Ended(number) => _ = left.remove(&number),
+        }
+        if let Err(error) = file.save(&Vec::from_iter(driven.iter().chain(left.values()))) {
             tracing::warn!(
                 "cannot note the outputs, so one that leaves the map may stay on: {error}"
             );
         }
     };
-    save(&left);
-    if ours.is_empty() && left.iter().all(Option::is_none) {
-        return Ok(None);
-    }
-
-    let mut modbus = Modbus::start(&node.line, me, drive_waker, node.priority)?;
-    let (tell, ended) = mpsc::channel();
-    for (at, device) in left.iter().enumerate().filter_map(|(at, it)| Some((at, it.clone()?))) {
-        let tell = tell.clone();
-        modbus.retire(device, move || _ = tell.send(at))?;
-    }
-    // An address that has been left safe may be put to another use, and must not be written again.
-    threads::spawn("outputs", move || {
-        for at in ended {
-            left[at] = None;
-            save(&left);
-        }
-    })?;
-    Ok((!ours.is_empty()).then_some(modbus))
+    noted.try_iter().for_each(&mut take);
+    threads::spawn("outputs", move || noted.into_iter().for_each(take))?;
+    Ok(())
 }
 
-/// Whether the device has passed to another gateway, of this line or of one that this host has files of.
-fn is_anothers(node: &Node, me: GatewayId, left: &DrivenDevice) -> bool {
-    let (mut line, device) = ((*node.line).clone(), left.device());
-    line.gateways[me.index()].devices = vec![device.clone()];
-    line.device_shared_with(me, &device).is_some()
-        || load::check_devices(&node.line_dir, &line, me).is_err()
+impl Mapper {
+    /// What leaves the map with this revision.
+    pub fn revise(&mut self, transition: &Transition) -> Left {
+        self.map(
+            driven_devices(&transition.old, transition.old.section_of(self.me)),
+            &transition.new,
+        )
+    }
+
+    fn map(&mut self, before: Vec<DrivenDevice>, line: &Line) -> Left {
+        let (section, ours) = (line.section_of(self.me), &line.behind(self.me).devices);
+        let left = before.into_iter().filter_map(|it| it.without(ours));
+        let left =
+            Vec::from_iter((self.numbered..).zip(left.filter(|it| !self.is_anothers(line, it))));
+        self.numbered += left.len();
+        _ = self.notes.send(Note::Mapped(driven_devices(line, section), left.clone()));
+        left
+    }
+
+    /// Whether the device has passed to another gateway, of this line or of one that this host has files of.
+    fn is_anothers(&self, line: &Line, left: &DrivenDevice) -> bool {
+        let (me, mut line, device) = (line.section_of(self.me), line.clone(), left.device());
+        line.gateways[me.index()].devices = vec![device.clone()];
+        line.device_shared_with(me, &device).is_some()
+            || load::check_devices(&self.line_dir, &line, me).is_err()
+    }
+}
+
+impl Devices {
+    /// Goes on under the revision that `node` now has.
+    pub fn revise(&mut self, node: &Node, transition: &Transition, mut left: Left) -> Result<()> {
+        self.modbus.iter_mut().try_for_each(|it| it.revise(transition, self.me))?;
+        self.simulated.iter_mut().for_each(|it| it.revise(transition, self.me));
+        let simulate = || Simulated::new(&node.line, self.me, self.drive_waker.clone());
+        let is_simulated = node.line.behind(self.me).devices.is_empty();
+        self.simulated = is_simulated.then(|| self.simulated.take().unwrap_or_else(simulate));
+        if !self.writes {
+            let partners = (std::mem::take(&mut left), deadline_in(node.line.timing.hold));
+            let (earlier, _) = std::mem::replace(&mut self.partners, partners);
+            self.forget(earlier);
+        }
+        self.open(node, left)
+    }
+
+    /// Call it with every new duty, and now and then with none.
+    pub fn tend(&mut self, node: &Node, duty: Option<Duty>) -> Result<()> {
+        self.writes = duty.map_or(self.writes, |duty| duty == Duty::Writer);
+        let is_over = || left_until(self.partners.1).is_zero();
+        if self.partners.0.is_empty() || !self.writes && !is_over() {
+            return Ok(());
+        }
+        let left = std::mem::take(&mut self.partners.0);
+        if self.writes {
+            return self.open(node, left);
+        }
+        self.forget(left);
+        Ok(())
+    }
+
+    fn open(&mut self, node: &Node, left: Left) -> Result<()> {
+        let modbus = match &mut self.modbus {
+            Some(modbus) => modbus,
+            None if self.simulated.is_some() && left.is_empty() => return Ok(()),
+            none => {
+                none.insert(Modbus::start(&node.line, self.me, &self.drive_waker, node.priority)?)
+            }
+        };
+        left.into_iter().try_for_each(|(number, device)| {
+            let notes = self.notes.clone();
+            modbus.retire(device, move || _ = notes.send(Note::Ended(number)))
+        })
+    }
+
+    fn forget(&self, left: Left) {
+        left.into_iter().for_each(|(number, _)| _ = self.notes.send(Note::Ended(number)));
+    }
+}
+
+impl Deref for Devices {
+    type Target = dyn Io;
+
+    fn deref(&self) -> &Self::Target {
+        match &self.simulated {
+            Some(simulated) => simulated,
+            None => self.modbus.as_ref().expect("a gateway that does not simulate has devices"),
+        }
+    }
+}
+
+impl DerefMut for Devices {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        match &mut self.simulated {
+            Some(simulated) => simulated,
+            None => self.modbus.as_mut().expect("a gateway that does not simulate has devices"),
+        }
+    }
 }

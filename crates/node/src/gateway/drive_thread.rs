@@ -1,21 +1,26 @@
 //! A gateway's drive thread, which scans, takes commands, logs them and moves the actuators.
 
+mod revising;
+
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use baton_files::disk::{DataDir, EpochSaver};
-use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Reach, Record};
-use baton_model::{BootId, Epoch, GatewayId, Io, Move, Now, PointId};
+use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Message, Reach, Record};
+use baton_model::{BootId, Epoch, GatewayId, Move, Now, PointId};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
 use baton_os::threads::Waker;
 use baton_points::Scanned;
 
+pub use self::revising::Revising;
+use super::devices::Devices;
 use super::leaving::Leaving;
 use super::log::{self, Log};
 use super::meter::Meter;
+use super::point_thread::News;
 use super::rescans::Rescans;
 use super::siblings::Siblings;
 use super::uncommanded::{Note, uncommanded_for};
@@ -27,14 +32,15 @@ use crate::transport::{Telemetry, Transport};
 pub struct DriveThread {
     pub node: Node,
     pub me: GatewayId,
-    pub io: Box<dyn Io + Send>,
+    pub io: Devices,
+    pub revising: Revising,
     pub transport: Transport,
     pub clock: SystemClock,
     pub waker: Waker,
     pub data: DataDir,
     pub fence_saver: EpochSaver,
     pub log_dir: PathBuf,
-    pub scans: queue::Sender<Scanned>,
+    pub scans: queue::Sender<News>,
     pub siblings: Siblings,
     pub leaving: Leaving,
     pub meter: Meter,
@@ -58,7 +64,9 @@ impl DriveThread {
         loop {
             let Err(error) = self.begin_life(is_failing).and_then(|mut life| {
                 is_failing = false;
-                self.live(&mut life, &mut inputs)
+                let end = self.live(&mut life, &mut inputs);
+                self.revising.waiting = life.gateway.into_revisions();
+                end
             });
             if !std::mem::replace(&mut is_failing, true) {
                 tracing::error!(
@@ -111,7 +119,11 @@ impl DriveThread {
             }
             for (from, message) in self.transport.drain(self.clock.now().local) {
                 self.siblings.hear(self.clock.now().local, from, &message);
-                self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
+                match message {
+                    Message::Parcel(parcel) => self.revising.courier.handle_parcel(from, parcel),
+                    message => self
+                        .decide(life, |gateway, now| gateway.handle_message(now, from, message))?,
+                }
             }
             if rescans.wants_scan(life.gateway.scan_is_due(self.clock.now()), self.io.cut_short()) {
                 let changed = self.read_sensors(inputs);
@@ -135,7 +147,8 @@ impl DriveThread {
                     self.leaving.allow();
                 }
             }
-            let patience = self.transport.patience(self.clock.now().local, life.gateway.deadline());
+            let deadline = self.tend_revisions(life, inputs)?;
+            let patience = self.transport.patience(self.clock.now().local, deadline);
             self.waker.wait(self.transport.as_fd(), patience);
         }
     }
@@ -166,6 +179,7 @@ impl DriveThread {
                     self.meter.count(now.local, &record);
                     if matches!(record, Record::Cycle { .. }) {
                         life.note.end();
+                        self.revising.courier.handle_driven(self.node.line.revision.number);
                     }
                 }
                 GatewayEffect::Permit(until) => {
@@ -174,7 +188,10 @@ impl DriveThread {
                 GatewayEffect::Move(outputs, None) => self.io.write(&outputs),
                 GatewayEffect::Move(outputs, Some(only)) => self.io.write_one(&outputs, only),
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
-                GatewayEffect::Duty(duty) => self.io.set_duty(duty),
+                GatewayEffect::Duty(duty) => {
+                    self.io.set_duty(duty);
+                    self.tend_devices(Some(duty));
+                }
                 GatewayEffect::Turn(turn) => self.io.set_turn(turn.epoch, turn.number),
                 GatewayEffect::LimitRetreats(until) => {
                     self.io.limit_retreats(self.clock.deadline(until))
@@ -209,7 +226,7 @@ impl DriveThread {
             }));
             self.telemetry.flush();
         }
-        self.scans.send(scanned);
+        self.scans.send(News::Scan(scanned));
         self.scans.flush();
     }
 }

@@ -19,9 +19,6 @@ use serde::{Deserialize, Serialize};
 use super::logged_actions::Summary;
 use super::logged_latches::{Fields, Writer};
 
-/// A running line cannot be given another configuration, so it is always on its first.
-const REVISION: u64 = 1;
-
 /// The log of one life of a gateway. After an error it must not be used again.
 pub struct Log {
     dir: PathBuf,
@@ -53,6 +50,23 @@ impl Log {
         Ok(Self { dir, line, me, boot, file, earlier_syncs: None, recent })
     }
 
+    /// Each file has one revision, since its first record names the actuators.
+    pub fn revise(&mut self, t: Duration, line: Arc<Line>) -> io::Result<()> {
+        self.line = line;
+        self.begin_next_file(t)
+    }
+
+    fn begin_next_file(&mut self, t: Duration) -> io::Result<()> {
+        let actions = self.recent.list(t);
+        let follows = Follows { follows: Some(self.file.records), follows_bytes: None };
+        let start = |file: &File| {
+            Entry::start(&self.line, self.me, self.boot, follows, Summary::of(actions, file))
+        };
+        let next = LogFile::begin(&self.dir, t, start)?;
+        self.earlier_syncs = Some(std::mem::replace(&mut self.file, next).syncs);
+        Ok(())
+    }
+
     /// Logs what was decided at `t`, on the host's clock.
     pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
         // Our next life would not read a file that has been deleted, moved or mounted over.
@@ -64,13 +78,7 @@ impl Log {
             );
         }
         if is_lost || t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
-            let actions = self.recent.list(t);
-            let follows = Follows { follows: Some(self.file.records), follows_bytes: None };
-            let start = |file: &File| {
-                Entry::start(&self.line, self.me, self.boot, follows, Summary::of(actions, file))
-            };
-            let next = LogFile::begin(&self.dir, t, start)?;
-            self.earlier_syncs = Some(std::mem::replace(&mut self.file, next).syncs);
+            self.begin_next_file(t)?;
         }
         self.recent.note_record(t, record);
         let entry = Entry::of(record, &self.line, self.me, &mut self.file.latches);
@@ -316,7 +324,7 @@ impl<'a> Entry<'a> {
                     epoch,
                     holder,
                     cycle,
-                    revision: REVISION,
+                    revision: line.revision.number,
                     approximate,
                     input_age_ms,
                     values,

@@ -7,7 +7,7 @@ use baton_model::{Gateways, Line, LocalTime};
 use baton_wire::{Editions, Plane};
 
 use crate::queue::Merge;
-use crate::transport::{Telemetry, Traffic, TrafficMetrics};
+use crate::transport::{Running, Telemetry, Traffic, TrafficMetrics};
 
 /// Telemetry goes out with a scan's readings, so it wakes no thread that was not waking anyway.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -22,11 +22,16 @@ pub struct Meter {
 impl Meter {
     pub fn new(traffic: &TrafficMetrics, line: &Line) -> Self {
         Self {
-            telemetry: Telemetry { file_digest: line.digests().of_gateway, ..Telemetry::default() },
+            telemetry: Telemetry { file_digest: Running::of(line)[1], ..Telemetry::default() },
             planes: [Plane::Lease, Plane::Points].map(|plane| traffic.of(plane)),
             last_command: None,
             report_due: LocalTime::default(),
         }
+    }
+
+    /// The copies are told at the next scan.
+    pub fn revise(&mut self, running: Running) {
+        (self.telemetry.file_digest, self.report_due) = (running, LocalTime::default());
     }
 
     pub fn count(&mut self, now: LocalTime, record: &Record) {

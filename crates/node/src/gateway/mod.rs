@@ -13,26 +13,23 @@ mod siblings;
 mod simulated;
 mod uncommanded;
 
-use std::path::Path;
-
 use anyhow::{Context, Result, bail};
 use baton_files::disk::{EpochSaver, PositionsFile};
 use baton_files::{load, log_files};
-use baton_model::{BootId, Epoch, GatewayId, Io, NodeId};
+use baton_model::{BootId, Epoch, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
 use baton_points::Publisher;
 use baton_wire::Plane;
 
-use self::drive_thread::DriveThread;
+use self::drive_thread::{DriveThread, Revising};
 pub use self::leaving::Leaving;
 pub use self::log::{check_log_owner, last_epoch_obeyed};
 pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
 use self::point_thread::PointThread;
 use self::siblings::Siblings;
-use self::simulated::Simulated;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
 use crate::transport::{TrafficMetrics, Transport};
@@ -69,10 +66,12 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)
     };
     let mut clock = SystemClock::start();
     let leaving = Leaving::new(node.line.partner(me).is_some(), drive_waker.clone());
+    let (io, mapper) = devices::start(&node, me, &data.path, &drive_waker)?;
     let drive_thread = DriveThread {
         leaving: leaving.clone(),
         me,
-        io: open_io(&node, me, &data.path, &drive_waker)?,
+        io,
+        revising: Revising::start(&node, me, &data.path, mapper, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &traffic)?,
         siblings: Siblings::new(node.line.roster(), me, clock.now().local),
         clock,
@@ -87,16 +86,4 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)
     };
     threads::spawn_urgent("drive", options.realtime_priority, move || drive_thread.run())?;
     Ok((point_thread, leaving))
-}
-
-fn open_io(
-    node: &Node,
-    me: GatewayId,
-    data: &Path,
-    drive_waker: &Waker,
-) -> Result<Box<dyn Io + Send>> {
-    Ok(match devices::start(node, me, data, drive_waker)? {
-        Some(modbus) => Box::new(modbus),
-        None => Box::new(Simulated::new(&node.line, me, drive_waker.clone())),
-    })
 }

@@ -1,11 +1,12 @@
 //! A gateway's point thread, which tells the copies what the sensors read.
 
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use baton_files::disk::{KeptFile, PositionsFile};
-use baton_model::{LocalTime, Roster};
+use baton_model::{LocalTime, Roster, Transition};
 use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::{Publisher, Scanned};
@@ -13,10 +14,24 @@ use baton_points::{Publisher, Scanned};
 use crate::queue;
 use crate::transport::{Payload, Telemetry, Transport};
 
-impl queue::Merge for Scanned {
+/// What the drive thread tells of its scans.
+pub enum News {
+    Scan(Scanned),
+    /// The scans that follow are of a later revision.
+    Revised(Arc<Transition>),
+}
+
+impl queue::Merge for News {
     fn merge(&mut self, next: Self) -> Option<Self> {
-        (self.needs_room, self.is_hidden) = (next.needs_room, next.is_hidden);
-        self.changed.merge(next.changed).map(|changed| Self { changed, ..next })
+        match (self, next) {
+            (Self::Scan(ours), Self::Scan(next)) => {
+                (ours.needs_room, ours.is_hidden) = (next.needs_room, next.is_hidden);
+                ours.changed
+                    .merge(next.changed)
+                    .map(|changed| Self::Scan(Scanned { changed, ..next }))
+            }
+            (_, next) => Some(next),
+        }
     }
 }
 
@@ -25,7 +40,7 @@ pub struct PointThread {
     pub positions: PositionsFile,
     pub log_probe: Option<KeptFile>,
     pub transport: Transport,
-    pub scans: queue::Receiver<Scanned>,
+    pub scans: queue::Receiver<News>,
     pub roster: Roster,
     pub telemetry: queue::Receiver<Box<Telemetry>>,
     /// What the copies were last told.
@@ -49,8 +64,14 @@ impl PointThread {
                     Payload::Telemetry(_) | Payload::FileDigest(_) | Payload::Pong(..) => {}
                 }
             }
-            for scan in self.scans.drain() {
-                self.publisher.handle_scan(clock.now(), &scan);
+            for news in self.scans.drain() {
+                match news {
+                    News::Scan(scan) => self.publisher.handle_scan(clock.now(), &scan),
+                    News::Revised(transition) => {
+                        self.publisher.handle_revision(&transition);
+                        self.transport.handle_revised();
+                    }
+                }
             }
             let now = clock.now().local;
             while let Some((to, message)) = self.publisher.poll_effect() {

@@ -1,6 +1,6 @@
 //! The simulated plant, held to the same rules of time as a real device.
 
-use baton_model::{Deadline, GatewayId, Io, Line, Move, PointId};
+use baton_model::{Deadline, GatewayId, Io, Line, Move, PointId, Transition};
 use baton_os::clock::{left_until, moment};
 use baton_os::threads::Waker;
 use baton_plant::Simulator;
@@ -23,6 +23,18 @@ impl Simulated {
             permit: None,
             last_moves: actuators.map(|it| it.actions.then(|| move_now(it.rest))).collect(),
             drive_waker,
+        }
+    }
+
+    pub fn revise(&mut self, transition: &Transition, me: GatewayId) {
+        self.plant = self.plant.revised(transition, me);
+        let actuators = transition.new.actuators_of(me).iter().zip(self.plant.outputs());
+        let fresh = actuators.map(|(it, &value)| it.actions.then(|| move_now(value))).collect();
+        let old = std::mem::replace(&mut self.last_moves, fresh);
+        for (last, at) in
+            old.into_iter().zip(transition.positions(me)).filter_map(|it| it.0.zip(it.1))
+        {
+            self.last_moves[at] = self.last_moves[at].and(Some(last));
         }
     }
 

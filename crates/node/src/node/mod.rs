@@ -3,6 +3,7 @@
 mod housekeeping;
 mod keys;
 mod options;
+mod revision;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,7 +13,8 @@ use baton_files::disk::DataDir;
 use baton_files::layout::{LineDir, NodeDir};
 use baton_files::load;
 use baton_lease::Notary;
-use baton_model::{Line, NodeId};
+use baton_line::Courier;
+use baton_model::{Line, NodeId, Revision, Signed, read_text};
 use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 
@@ -25,8 +27,12 @@ pub use self::options::{Diagnostics, NodeOptions};
 pub struct Node {
     /// Which of the line's nodes it is.
     pub id: NodeId,
-    /// The line's configuration.
+    /// The revision of the line that it starts with.
     pub line: Arc<Line>,
+    /// What its file says.
+    pub file: Arc<Revision>,
+    /// The applied revision that it starts with instead, if any.
+    pub applied: Option<Arc<Signed>>,
     /// Its own keys, and the others' public ones.
     pub keys: Live<Keyring>,
     /// The files that the line's nodes share.
@@ -50,21 +56,26 @@ impl Node {
             let dir = options.dir.display();
             format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
         })?;
-        let mut line = load::line(&line_dir)?;
+        let (path, text) = (line_dir.config(), read_text(&line_dir.config())?);
+        let line = load::with_identity(&line_dir, Line::parse_at(&path, &text)?)?;
         let Some(id) = line.node_named(&name) else {
             let names: Vec<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
             bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
         };
         load::check_node(&line_dir, &line, id)?;
+        let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
+        let file = Arc::new(Revision::first(&text, &line));
+        let (mut line, applied) = revision::at_start(&file, line, &data_path(&dir, options));
         line.keep_only_the_inputs_of(id);
         let line = Arc::new(line);
-        let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
         let (files, theirs) =
             (vec![line_dir.public_keys(), dir.key()], (line_dir.clone(), line.clone()));
         let keys = housekeeping.watch(files, move || load::keys(&theirs.0, &theirs.1, id))?;
         Ok(Self {
             id,
             line,
+            file,
+            applied,
             keys,
             line_dir,
             dir,
@@ -85,6 +96,15 @@ impl Node {
         Box::new(KeyringNotary(self.keys.clone()))
     }
 
+    /// Brings it later revisions, and hands out the one that it has.
+    pub fn courier(&self) -> Courier {
+        let mut courier = Courier::new(self.line.roster(), self.id);
+        if let Some(signed) = &self.applied {
+            courier.handle_taken(self.line.revision.number, signed.clone(), false);
+        }
+        courier
+    }
+
     /// Where a copy keeps its record of changes.
     pub fn changes_dir(&self, options: &NodeOptions) -> PathBuf {
         options.log.clone().unwrap_or_else(|| self.dir.changes())
@@ -92,8 +112,12 @@ impl Node {
 
     /// Locks its data directory.
     pub fn open_data(&self, options: &NodeOptions) -> Result<DataDir> {
-        DataDir::open(options.data.clone().unwrap_or_else(|| self.dir.data()), &self.line, self.id)
+        DataDir::open(data_path(&self.dir, options), &self.line, self.id)
     }
+}
+
+fn data_path(dir: &NodeDir, options: &NodeOptions) -> PathBuf {
+    options.data.clone().unwrap_or_else(|| dir.data())
 }
 
 fn locate(options: &NodeOptions) -> Result<(LineDir, String)> {

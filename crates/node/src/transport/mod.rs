@@ -18,7 +18,7 @@ use anyhow::Result;
 use baton_model::{BootId, Line, LocalTime, Network, NodeId, Sockets};
 use baton_os::{ports, random};
 use baton_wire::{
-    Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane, is_greeting,
+    Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane, is_greeting,
 };
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
 use self::outlets::{Outlets, Route};
-pub use self::payload::{Buckets, Payload, Port, Telemetry};
+pub use self::payload::{Buckets, Payload, Port, Running, Telemetry};
 use crate::node::{Live, Node};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
@@ -75,7 +75,9 @@ impl Transport {
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
         let flood_filter =
             FloodFilter::new(quiet.iter().chain(&sockets), nodes.flat_map(Sockets::all))?;
-        let endpoint = Endpoint::new(&keys, plane, node.line.fingerprint(), boot);
+        let fingerprint = node.applied.is_none().then(|| node.line.fingerprint());
+        let endpoint =
+            Endpoint::new(&keys, plane, Likeness { fingerprint, frame: node.line.frame() }, boot);
         Ok(Self {
             any_readable: ports::any_readable(&sockets)?,
             sockets: sockets.into(),
@@ -91,6 +93,11 @@ impl Transport {
             heard: BTreeMap::new(),
             is_drained: true,
         })
+    }
+
+    /// See [`Endpoint::handle_revised`].
+    pub fn handle_revised(&mut self) {
+        self.endpoint.handle_revised();
     }
 
     /// Sends `message`, or loses it.

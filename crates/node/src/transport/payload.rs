@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_lease::Rejection;
-use baton_model::{DeviceFault, Gateways};
+use baton_model::{DeviceFault, Digests, Gateways, Line, RevisionId};
 use baton_wire::Heartbeat;
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,24 @@ pub enum Payload {
     Ping(Port, Heartbeat),
     /// The answer, of the same length, to the same port of that copy.
     Pong(Port, Heartbeat),
-    /// From a copy to the others: [what its file says](baton_model::Digests) beyond the fingerprint.
-    FileDigest(u64),
+    /// From a copy to the others: what it runs.
+    FileDigest(Running),
+}
+
+/// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Running {
+    pub revision: u64,
+    digest: u64,
+}
+
+impl Running {
+    /// That of a copy, and that of a gateway.
+    pub fn of(line: &Line) -> [Self; 2] {
+        let (Digests { of_copy, of_gateway }, RevisionId { number, digest }) =
+            (line.digests(), line.revision);
+        [of_copy, of_gateway].map(|it| Self { revision: number, digest: it ^ u64::from(digest) })
+    }
 }
 
 /// One of a node's two ports on this plane.
@@ -34,7 +50,7 @@ pub enum Port {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Telemetry {
     pub keys: Editions,
-    pub file_digest: u64,
+    pub file_digest: Running,
     /// From one accepted command to the next.
     pub gaps: Buckets,
     /// From a scan to the acceptance of its command.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_log::{Dose, LONGEST_WAIT, Operation, Verdict};
-use baton_model::{Action, ActionId, ActuatorId, LocalTime, Outcome};
+use baton_model::{Action, ActionId, ActuatorId, LocalTime, Outcome, Renumbering};
 
 use super::context::Context;
 use super::refills;
@@ -139,6 +139,24 @@ impl Actions {
         let open = cx.log.state().actions().filter(|it| !it.2.is_some_and(Outcome::is_final));
         let ids = open.map(|it| ActionId(it.0.into())).chain(self.pursued.clone());
         Vec::from_iter(ids).into_iter().for_each(|id| self.follow(cx, id));
+    }
+
+    /// Control has forgotten what it pursued. An action whose actuator is gone may or may not have run.
+    pub fn renumber(&mut self, cx: &mut Context, ids: &Renumbering) {
+        self.clients.retain_mut(|Client { ticket, command, is_repeat, .. }| {
+            let stays =
+                ids.actuator(command.actuator).filter(|it| cx.line.actuators[it.index()].actions);
+            match stays {
+                Some(actuator) => command.actuator = actuator,
+                None => cx.effects.push(Effect::Acted(
+                    *ticket,
+                    Ok(Acted { outcome: Some(Outcome::Unknown), is_repeat: *is_repeat }),
+                )),
+            }
+            stays.is_some()
+        });
+        self.pursued.clear();
+        self.follow_all(cx);
     }
 
     pub fn tick(&mut self, cx: &mut Context) {

@@ -14,6 +14,7 @@ use super::chores::Chores;
 use super::effects::Effects;
 use super::link::Link;
 use super::peers::Peers;
+use super::revisions::Revisions;
 use crate::registers::{Purpose, Registers};
 use crate::{Recovered, Standing, Ticket, Version};
 
@@ -32,6 +33,7 @@ pub(super) struct Context {
     pub token: Option<u32>,
     pub log: baton_log::Replica,
     pub registers: Registers,
+    pub revisions: Revisions,
     pub peers: Peers,
     pub link: Link,
     pub chores: Chores,
@@ -58,8 +60,9 @@ impl Context {
             token: None,
             registers: Registers::new(&line, log.state()),
             log,
+            revisions: Revisions::new(&line),
             peers: Peers::new(roster, now.local),
-            link: Link::new(roster, boot),
+            link: Link::new(&line, boot),
             chores: Chores::default(),
             effects: Effects::default(),
             tickets: 0,

@@ -18,6 +18,8 @@ pub(super) struct Control {
     through: LogPosition,
     /// What it is told once a survey has ended that began no sooner than this.
     refresh: Option<(Epoch, LocalTime)>,
+    /// When the last survey began that has ended since.
+    level_at: Option<LocalTime>,
     /// Whose answers it has been told of meanwhile.
     sources: Copies,
 }
@@ -29,6 +31,7 @@ impl Control {
             told,
             through: LogPosition::default(),
             refresh: None,
+            level_at: None,
             sources: Copies::default(),
         };
         control.follow(cx, &[Effect::Replaced]);
@@ -51,6 +54,14 @@ impl Control {
         }
     }
 
+    /// Tells it of a new revision, with every setting under the new ids.
+    pub fn revise(&mut self, cx: &mut Context) {
+        self.told = vec![Version::INITIAL; cx.written_points().len()];
+        let settings = self.changed(cx);
+        settings.iter().for_each(|&(point, _)| self.told[point.index()] = cx.cell(point).version);
+        cx.effects.notify(Notice::Revised(Writes { through: self.through, settings }));
+    }
+
     fn changed(&self, cx: &Context) -> Vec<(PointId, Setting)> {
         let changed =
             cx.written_points().filter(|it| self.told[it.index()] != cx.cell(*it).version);
@@ -64,6 +75,7 @@ impl Control {
             return cx.effects.notify(Notice::Refreshed(epoch));
         }
         (self.refresh, self.sources) = (Some((epoch, cx.now.local)), Copies::default());
+        self.level_at = None;
         cx.log.survey(cx.now);
     }
 
@@ -81,7 +93,15 @@ impl Control {
 
     /// It has been told of every write that was saved before this time.
     pub fn note_level(&mut self, cx: &mut Context, at: LocalTime) {
-        if let Some((epoch, _)) = self.refresh.take_if(|it| it.1 <= at) {
+        self.level_at = Some(at);
+        self.end_refresh(cx);
+    }
+
+    /// A holder must not begin afresh on an earlier revision than the one that is saved.
+    pub fn end_refresh(&mut self, cx: &mut Context) {
+        let is_over =
+            |it: &mut (_, _)| Some(it.1) <= self.level_at && !super::revisions::is_pending(cx);
+        if let Some((epoch, _)) = self.refresh.take_if(is_over) {
             cx.effects.notify(Notice::Refreshed(epoch));
         }
     }

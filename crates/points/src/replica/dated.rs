@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_log::Request;
-use baton_model::{LocalTime, PointId};
+use baton_model::{LocalTime, PointId, Renumbering};
 
 use crate::{Error, Ticket};
 
@@ -31,6 +31,15 @@ impl Dated {
     pub fn note(&mut self, point: PointId, sent: LocalTime) {
         self.newest.resize(self.newest.len().max(point.index() + 1), LocalTime::default());
         self.newest[point.index()] = sent.max(self.newest[point.index()]);
+    }
+
+    pub fn renumber(&mut self, ids: &Renumbering) {
+        let noted: Vec<_> = ids.keys((0..).map(PointId).zip(std::mem::take(&mut self.newest)));
+        noted.into_iter().for_each(|(point, sent)| self.note(point, sent));
+        for (_, points) in self.open.values_mut() {
+            *points = points.iter().filter_map(|&it| ids.point(it)).collect();
+            points.sort_unstable();
+        }
     }
 
     pub fn is_overtaken(&self, sent: LocalTime, points: &[PointId]) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{LocalTime, PointId, Stamp};
+use baton_model::{LocalTime, PointId, Stamp, Transition};
 
 use super::context::Context;
 use super::writes;
@@ -71,9 +71,23 @@ impl Halts {
             .insert(self.last_id.filter(|it| !it.precedes(stamp)).map_or(stamp, Stamp::next));
         self.open.insert(
             ticket,
-            Open { halt: Halt { id, values }, due, refusal: begun.err(), is_done: false },
+            Open {
+                halt: Halt { id, revision: cx.line.revision, values },
+                due,
+                refusal: begun.err(),
+                is_done: false,
+            },
         );
         Ok(ticket)
+    }
+
+    pub fn revise(&mut self, cx: &mut Context, transition: &Transition) {
+        for Open { halt, .. } in self.open.values_mut() {
+            halt.values = transition.ids.keys(std::mem::take(&mut halt.values));
+            halt.revision = transition.new.revision;
+        }
+        let told = self.open.values().map(|it| &it.halt).filter(|it| self.told.contains(&it.id));
+        cx.effects.notify(Notice::Halts(told.cloned().collect()));
     }
 
     pub fn note_done(&mut self, id: Stamp) {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use baton_log::Subject;
-use baton_model::{BootId, CopyId, LocalTime, NodeId, Roster};
+use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, RevisionId};
 use baton_wire::{LinkTable, Packet, ReliableTransport};
 
 use super::peers::OUT_OF_REACH;
@@ -22,9 +22,9 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(roster: Roster, boot: BootId) -> Self {
+    pub fn new(line: &Line, boot: BootId) -> Self {
         Self {
-            outbox: Outbox::new(roster, boot),
+            outbox: Outbox::new(line, boot),
             reliable: ReliableTransport::paced(),
             congestion: Congestion::default(),
         }
@@ -37,6 +37,10 @@ impl Link {
             self.reliable.forget(node);
         }
         is_new
+    }
+
+    pub fn revise(&mut self, revision: RevisionId) {
+        self.outbox.revise(revision);
     }
 
     pub fn has_met(&self, copy: CopyId) -> bool {

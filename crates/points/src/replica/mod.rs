@@ -9,6 +9,7 @@
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`] | what control has been told |
 //! | [`streams`], [`eras`] | measured and computed values |
+//! | [`revisions`] | the change from one revision of the line to the next |
 //! | [`start`], [`opening`] | how far a start has come |
 //! | [`disk`], [`reports`] | our saves, and what the other nodes remember of them |
 //! | [`salvage`] | saved values that a provisional start gave up |
@@ -32,6 +33,7 @@ mod reads;
 mod refills;
 mod reports;
 mod reseeds;
+mod revisions;
 mod routes;
 mod salvage;
 mod shown;
@@ -210,6 +212,7 @@ impl Replica {
     /// Takes a message from another node of the line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         self.take_input(now);
+        let message = message.under(self.cx.line.revision);
         let is_known = from != self.cx.me.into() && self.cx.roster().node_ids().any(|n| n == from);
         if !is_known || !message.parts.iter().all(|part| self.fits(part)) {
             return self.cx.effects.report(Event::Misfit(from));
@@ -223,7 +226,7 @@ impl Replica {
     /// Takes a request from the side of the copy that drives.
     pub fn handle_request(&mut self, now: Now, request: Request) {
         self.take_input(now);
-        self.take_request(request);
+        self.take_request(self.cx.revisions.bring_up_to_date(request));
     }
 
     /// Takes the result of the last [`Effect::Save`].

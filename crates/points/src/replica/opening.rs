@@ -87,7 +87,7 @@ if cx.is_caught_up() && (cx.is_surviving() || self.has_sensors(cx, eras, streams
                 false
             }
             Stage::Levelling(since) => {
-                freshness.is_level_since(since) && cx.registers.undeclared.is_empty()
+                freshness.is_level_since(since) && cx.registers.undeclared.is_empty() && !super::revisions::is_pending(cx)
             }
             Stage::Filling(_) | Stage::Open => return,
         };

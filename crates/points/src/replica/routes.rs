@@ -15,7 +15,7 @@ use crate::{Effect, Event, Notice, Request, Standing, Version};
 /// A heartbeat goes at one tick in so many, unless it has news.
 const HEARTBEAT_TICKS: u64 = 3;
 /// So many names are declared by one entry, which keeps that far below the largest request.
-const MOST_DECLARED: usize = 2_000;
+pub(super) const MOST_DECLARED: usize = 2_000;
 
 /// Inputs.
 impl Replica {
@@ -129,6 +129,7 @@ impl Replica {
                 self.survivor.refresh(&mut self.cx);
                 self.control.refresh(&mut self.cx, epoch);
             }
+            Request::Revised => cx.revisions.note_driver_revised(),
             Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
@@ -224,6 +225,7 @@ impl Replica {
                 break;
             }
         }
+        super::revisions::announce(&mut self.cx);
         self.actions.answer(&mut self.cx);
         self.control.list_sources(&mut self.cx);
         self.halts.advance(&mut self.cx);
@@ -333,7 +335,7 @@ impl Replica {
         self.actions.follow_all(cx);
     }
 
-    fn renumber(&mut self) {
+    pub(super) fn renumber(&mut self) {
         self.cx.registers = Registers::new(&self.cx.line, self.cx.log.state());
         self.declare();
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use baton_log::{Cell, Operation, Version};
-use baton_model::{PointId, Restart, Setting};
+use baton_model::{PointId, Renumbering, Restart, Setting};
 
 use super::context::Context;
 use crate::MAX_BATCH;
@@ -52,6 +52,11 @@ impl Salvage {
             cx.chores.add(Operation::Write { values, conditions });
             cx.chores.submit(cx.now, &mut cx.log);
         }
+    }
+
+    pub fn renumber(&mut self, ids: &Renumbering) {
+        self.before = self.before.take().map(|it| ids.keys(it));
+        self.owed = ids.keys(std::mem::take(&mut self.owed));
     }
 
     pub fn is_done(&self) -> bool {

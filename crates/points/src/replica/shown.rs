@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_log::Cell;
-use baton_model::{LocalTime, PointId};
+use baton_log::{Cell, Version};
+use baton_model::{LocalTime, PointId, Transition};
 
 use super::context::Context;
 use super::disk::{OwnDisk, SaveNumber};
@@ -34,6 +34,26 @@ struct Group {
 impl Shown {
     pub fn new(cx: &Context) -> Self {
         Self { cells: cx.written_points().map(|it| cx.cell(it)).collect(), groups: VecDeque::new() }
+    }
+
+    /// A point that nobody has written shows the new file's value.
+    pub fn revise(&mut self, cx: &Context, transition: &Transition) {
+        let cell = |point| {
+            let shown = transition.back.point(point).and_then(|it| self.get(it));
+            match shown.unwrap_or_else(|| cx.cell(point)) {
+                Cell { version, .. } if version == Version::INITIAL => {
+                    Cell { version, value: cx.line.catalog.initial(point) }
+                }
+                written => written,
+            }
+        };
+        self.cells = cx.written_points().map(cell).collect();
+        for group in &mut self.groups {
+            group.cells = transition.ids.keys(std::mem::take(&mut group.cells));
+            group.cells.retain(|point, it| {
+                it.version.max(self.cells[point.index()].version) > Version::INITIAL
+            });
+        }
     }
 
     pub fn get(&self, point: PointId) -> Option<Cell> {

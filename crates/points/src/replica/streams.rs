@@ -6,8 +6,11 @@
 //! so after a restart we know an era at least as late as any that we showed.
 
 use std::mem;
+use std::ops::Range;
 
-use baton_model::{CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind};
+use baton_model::{
+    CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind, Transition,
+};
 
 use super::TICK;
 use super::context::Context;
@@ -60,11 +63,7 @@ impl Stream {
 
 impl Streams {
     pub fn new(line: &Line, now: LocalTime) -> Self {
-        let (measuring, computing) = line.display_shares();
-        let sensors = line.gateways.iter().map(|gateway| (gateway.sensors.clone(), measuring));
-        let computed = (line.catalog.range_of(PointKind::Computed), computing);
-        let streams = sensors.chain(line.gateways.iter().map(|_| computed.clone())).enumerate();
-        let streams = streams.map(|(index, (ids, rate))| Stream {
+        let streams = extents(line).enumerate().map(|(index, (ids, rate))| Stream {
             shown: Mirror::new(ids, now),
             ours: None,
             has_news: false,
@@ -78,6 +77,15 @@ impl Streams {
             partners,
             is_open: false,
             ticks_since_receipts: 0,
+        }
+    }
+
+    pub fn revise(&mut self, transition: &Transition) {
+        let id = |point| transition.streamed(point);
+        for (stream, (ids, rate)) in self.streams.iter_mut().zip(extents(&transition.new)) {
+            stream.ours.iter_mut().for_each(|(table, _)| table.renumber_at_origin(ids.clone(), id));
+            stream.shown.renumber(ids, id);
+            stream.carousels.iter_mut().for_each(|it| it.pace(rate, TICK));
         }
     }
 
@@ -265,6 +273,14 @@ impl Streams {
             parts.into_iter().for_each(|part| cx.link.post(peer, part));
         }
     }
+}
+
+/// Each stream's ids, and its bytes a second.
+fn extents(line: &Line) -> impl Iterator<Item = (Range<u32>, u32)> {
+    let (measuring, computing) = line.display_shares();
+    let sensors = line.gateways.iter().map(move |gateway| (gateway.sensors.clone(), measuring));
+    let computed = (line.catalog.range_of(PointKind::Computed), computing);
+    sensors.chain(std::iter::repeat_n(computed, line.gateways.len()))
 }
 
 /// A survivor can save nothing, and its operator needs to see the plant all the same.

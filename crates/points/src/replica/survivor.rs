@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use baton_log::Merge;
-use baton_model::{Issued, LogPosition, PointId, Serial, Setting, Writer, Writes};
+use baton_model::{Issued, LogPosition, PointId, Renumbering, Serial, Setting, Writer, Writes};
 
 use super::context::Context;
 use crate::registers::Purpose;
@@ -50,6 +50,15 @@ impl Survivor {
     pub fn stop(&mut self, cx: &mut Context) {
         (cx.token, self.term) = (None, Term::default());
         cx.effects.notify(Notice::Rejoined);
+    }
+
+    /// Control is told all of the overlay again.
+    pub fn renumber(&mut self, cx: &mut Context, ids: &Renumbering) {
+        self.uncommitted = Uncommitted::default();
+        let Term { clients, replies, follows, .. } = std::mem::take(&mut self.term);
+        self.term =
+            Term { clients: ids.keys(clients), replies: ids.keys(replies), follows, told: None };
+        self.refresh(cx);
     }
 
     pub fn get(&self, point: PointId) -> Option<Setting> {

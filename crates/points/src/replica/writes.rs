@@ -18,7 +18,7 @@ const OVERLAP_CYCLES: u32 = 2;
 pub(super) struct Writes {
     /// The clients', by the log's.
     tickets: BTreeMap<baton_log::Ticket, Ticket>,
-    dated: Dated,
+    pub dated: Dated,
 }
 
 impl Writes {
@@ -103,7 +103,11 @@ impl Writes {
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
         let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, dates)?;
         let since = sent.map(|_| cx.log.state().mark().index());
-        self.submit(cx, Request { key, since, operation }, deadline)
+        self.submit(
+            cx,
+            Request { key, since, revision: Some(cx.revisions.settled()), operation },
+            deadline,
+        )
     }
 
     pub fn confirm(&mut self, cx: &mut Context, points: &[PointId]) -> Result<Ticket, Error> {
@@ -112,7 +116,7 @@ impl Writes {
         self.submit(cx, Operation::Confirm(registers).into(), None)
     }
 
-    fn submit(
+    pub fn submit(
         &mut self,
         cx: &mut Context,
         request: Request,
@@ -172,6 +176,7 @@ pub(super) fn accepted(
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Halted)
         }
         Some(Refusal::Undeclared(_)) => Error::CatchingUp,
+        Some(Refusal::Revised) => Error::Revised,
         Some(Refusal::KeyReused) => Error::KeyReused,
         Some(Refusal::Overtaken) => Error::Overtaken,
         Some(Refusal::IdReused) => Error::Conflict,

@@ -51,6 +51,12 @@ impl Carousel {
         }
     }
 
+    /// Goes on at another `rate`.
+    pub fn pace(&mut self, rate: u32, period: Duration) {
+        let Self { bytes_per_receipt, bytes_per_turn, .. } = Self::new(self.stream, rate, period);
+        (self.bytes_per_receipt, self.bytes_per_turn) = (bytes_per_receipt, bytes_per_turn);
+    }
+
     pub fn is_relaying(&self) -> bool {
         self.receipt.relayed
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::LocalTime;
+use baton_model::{LocalTime, PointId};
 
 use super::{Delivery, Mark, RECEIPT_PERIOD, Receipt, Run, Table};
 
@@ -76,6 +76,14 @@ impl Mirror {
         if era > self.era {
             (self.era, self.heard, self.unanswered, self.was_prompt) = (era, now, 0, true);
             self.turn = None;
+        }
+    }
+
+    /// See [`Table::renumber`]. Its blocks are filled again as quickly as after an outage.
+    pub fn renumber(&mut self, ids: Range<u32>, id: impl Fn(PointId) -> Option<PointId>) {
+        if self.table.renumber(ids, id) {
+            (self.resumed, self.was_prompt) =
+                (self.resumed.max(Mark { era: self.era, tick: 1 }), true);
         }
     }
 

@@ -1,5 +1,7 @@
 //! One stream's values, and the pages that move them from one table to another.
 
+mod renumber;
+
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
@@ -190,7 +192,8 @@ impl Table {
 
     /// The first of these blocks that has come further than `mark`.
     pub(super) fn first_after(&self, mark: Mark, blocks: Range<usize>) -> Option<usize> {
-        (blocks.start..blocks.end.min(self.blocks.len())).find(|&at| self.blocks[at].mark > mark)
+        let is_after = |ours: Mark| ours > mark && ours.tick > 0;
+        (blocks.start..blocks.end.min(self.blocks.len())).find(|&at| is_after(self.blocks[at].mark))
     }
 
     /// The first of these blocks, and as many more as share its mark and fit in `room` bytes.

@@ -59,6 +59,7 @@ mod reseeded_orders;
 mod restarting_standby;
 mod restarts;
 mod returning;
+mod revisions;
 mod round_trips;
 mod settings;
 mod standing_in;

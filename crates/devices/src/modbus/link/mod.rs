@@ -8,10 +8,10 @@
 mod paired;
 mod polling;
 mod requests;
+mod succession;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -132,21 +132,29 @@ impl Link {
     pub async fn run(mut self, mut connection: Connection) {
         let mut tried_for = Round::default();
         loop {
-            while self.mailbox.orders().round() == tried_for {
+            while self.mailbox.orders().round() == tried_for && !self.mailbox.is_relieved() {
                 self.mailbox.news.notified().await;
+            }
+            if self.mailbox.is_relieved() {
+                let Some(heir) = self.mailbox.take_heir() else { return };
+                (self, connection) = self.give_way(connection, heir);
+                tried_for = Round::default();
+                continue;
             }
             tried_for = self.mailbox.orders().round();
             self.polled_for = tried_for;
-            let Err(error) = self.serve(&mut connection).await;
-            self.note_failure(&error, std::mem::take(&mut connection.has_answered));
+            if let Err(error) = self.serve(&mut connection).await {
+                self.note_failure(&error, std::mem::take(&mut connection.has_answered));
+            }
         }
     }
 
-    async fn serve(&mut self, connection: &mut Connection) -> Result<Infallible> {
+    /// Returns once a revision has relieved it.
+    async fn serve(&mut self, connection: &mut Connection) -> Result<()> {
         if !self.leaves_the_device_alone() {
             connection.open().await?;
         }
-        loop {
+        while !self.mailbox.is_relieved() {
             (self.polled_for, self.round_at) = (self.mailbox.orders().round(), moment());
             connection.has_answered = false;
             self.make_round(connection).await?;
@@ -154,6 +162,7 @@ impl Link {
             self.end_round(connection.has_answered);
             self.write_until_a_round_is_due(connection).await?;
         }
+        Ok(())
     }
 
     async fn make_round(&mut self, connection: &mut Connection) -> Result<()> {
@@ -217,7 +226,10 @@ impl Link {
                 None if is_sure => left_until(scan).saturating_sub(lead),
                 None => Duration::ZERO,
             });
-            if round.is_some_and(|wait| wait.is_zero()) || next.call != self.polled_for.call {
+            if round.is_some_and(|wait| wait.is_zero())
+                || next.call != self.polled_for.call
+                || self.mailbox.is_relieved()
+            {
                 return Ok(());
             }
             let looks = self.knowledge.looks_due().filter(|_| is_sure).map(|(_, wait)| wait);

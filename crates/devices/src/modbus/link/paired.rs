@@ -15,6 +15,7 @@ use super::{Link, Reach};
 use crate::modbus::channels::Block;
 use crate::modbus::connection::Connection;
 use crate::modbus::mailbox::{Orders, Pairing};
+use crate::modbus::revision::Places;
 
 /// The share of a slow command's time that is remembered at the next.
 const REMEMBERED: f32 = 0.75;
@@ -35,6 +36,12 @@ pub(super) struct Memory {
     has_taken_over: bool,
     /// The outputs that it has found running since it was called.
     ran: BTreeSet<usize>,
+}
+
+impl Memory {
+    pub fn renumbered(self, places: &Places) -> Self {
+        Self { doses: places.of(self.doses), ran: places.of(self.ran), ..self }
+    }
 }
 
 impl Link {

@@ -45,7 +45,7 @@ impl Link {
             self.refusals.note_read(block, &answer);
             let last = &mailbox.inputs[at].readings;
             let readings = answer.ok().map(|words| {
-                let values = match last.load().as_deref() {
+                let values = match last.load().as_deref().filter(|it| !it.words.is_empty()) {
                     Some(before) => block.readings_after(&before.values, &before.words, &words),
                     None => block.readings(&words).collect(),
                 };

@@ -14,6 +14,8 @@ use baton_os::clock::{moment, since};
 use baton_rack::scripted::{Rack, Reply, State};
 
 use super::tests::{AMPLE, READ_HOLDING, WRITE_HOLDING, until, until_found};
+use baton_os::clock::deadline_in;
+
 use super::*;
 
 const SENSOR: u16 = 200;

@@ -12,7 +12,7 @@ use baton_wire::{HEARTBEAT, Outlook};
 use super::Context;
 use crate::driver::staging::DATAGRAM_BYTES;
 use crate::driver::task::Task;
-use crate::transfer::{Snapshot, Transfers};
+use crate::transfer::Transfers;
 use crate::{CachePatch, StateId};
 
 /// So many states may be on their way, besides the one that the spare is known to have.
@@ -67,7 +67,7 @@ impl Cache {
         self.sent.push_back((id, state.clone()));
         let patch = patch.filter(|it| it.patch.bytes() <= ordinary + DATAGRAM_BYTES);
         if patch.is_none() {
-            let snapshot = || Snapshot { id, patch: state.since(&task.section.blank()) };
+            let snapshot = || task.snapshot(id, &state);
             transfers.send(now, to, id, outlook, snapshot);
             (self.snapshot, self.next_at) = (Some(id), Some(now + cx.timing.lease));
         }

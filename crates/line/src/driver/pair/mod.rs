@@ -164,6 +164,12 @@ impl Pair {
         }
     }
 
+    /// The section has changed to a revision that has its actuators at these positions.
+    pub fn revise(&mut self, positions: &[Option<usize>]) {
+        self.cache = Cache::default();
+        self.outputs.renumber(positions);
+    }
+
     fn partner(&mut self, gateway: GatewayId) -> &mut Partner {
         &mut self.partners[usize::from(self.partners[1].id == gateway)]
     }
@@ -226,8 +232,7 @@ impl Pair {
     }
 
     fn pass_on_scan(&mut self, cx: &Context<'_>, writer: usize, task: &mut Task) {
-        let Partner { watch, scan, .. } = &mut self.partners[writer];
-        let Some((mut scan, came)) = scan.take() else { return };
+        let Some((mut scan, came)) = self.partners[writer].scan.take() else { return };
         self.scanned_at = self.scanned_at.max(came);
         let is_called = scan.report.pair.is_some_and(|it| it.duty == Duty::Called);
         scan.state.take_if(|&mut state| Some(state) <= self.outdated);
@@ -235,6 +240,13 @@ impl Pair {
         if !is_called && scan.state.is_none() {
             return;
         }
+        if let Some(positions) = task.keep_up_with(&scan) {
+            self.revise(&positions);
+        }
+        if !task.admits(&scan) {
+            return;
+        }
+        let watch = &self.partners[writer].watch;
         task.learn_clock(watch.last_receipt(), cx.timing);
         // A step from the blank state has nothing else to go by.
         let goes_on = is_called && !task.would_begin_afresh(scan.state);

@@ -48,6 +48,16 @@ impl Outputs {
         }
     }
 
+    /// No command explains where a new actuator stands.
+    pub fn renumber(&mut self, positions: &[Option<usize>]) {
+        let count = positions.iter().flatten().max().map_or(0, |last| last + 1);
+        for Sent { outputs, .. } in &mut self.sent {
+            let old = std::mem::replace(outputs, vec![f32::NAN; count]);
+            let staying = positions.iter().zip(old).filter_map(|(&at, it)| Some((at?, it)));
+            staying.for_each(|(at, output)| outputs[at] = output);
+        }
+    }
+
     pub fn note_written(&mut self, now: LocalTime, id: StateId) {
         if self.written >= Some(id) || self.sent.iter().all(|it| it.id != id) {
             return;

@@ -25,6 +25,15 @@ impl Adapters {
         )
     }
 
+    /// Keeps what it has heard of those that the new revision has too.
+    pub fn revise(&mut self, line: &Line) {
+        for old in std::mem::replace(self, Self::new(line)).0 {
+            if let Some(adapter) = self.0.iter_mut().find(|it| it.kind == old.kind) {
+                *adapter = old;
+            }
+        }
+    }
+
     pub fn hear(&mut self, now: LocalTime, kind: AdapterKind, mut report: AdapterReport) {
         let Some(adapter) = self.0.iter_mut().find(|adapter| adapter.kind == kind) else { return };
         let printable =

@@ -23,6 +23,10 @@ impl History {
         self.0.insert(gateway, (history, now));
     }
 
+    pub fn renumber(&mut self, ids: &baton_model::Renumbering) {
+        self.0.values_mut().for_each(|(history, _)| history.faulted = ids.loops(&history.faulted));
+    }
+
     /// Newest first. `driving` is the epoch that drives now, if one does.
     pub fn tenures(&self, line: &Line, now: LocalTime, driving: Option<Epoch>) -> Vec<Tenure> {
         let mut all = BTreeMap::new();

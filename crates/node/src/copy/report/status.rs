@@ -65,6 +65,7 @@ impl PointThread {
                 view: points.view.0,
                 position: points.position,
             },
+            revision: line.revision.number,
             keys: self.transport.editions(),
             waiting: Vec::new(),
             adapters: self.adapters.statuses(now.local),

@@ -490,6 +490,7 @@ mod tests {
     ) -> Vec<Wait> {
         let line = baton_model::example(3);
         let mut status = Status {
+            revision: 1,
             line: line.name.clone(),
             copy: "a".into(),
             state,

@@ -21,7 +21,8 @@ impl Service {
             let words = format!("only this copy's {kind} adapter may report, with its own token");
             return Err(Refusal::Forbidden(words));
         }
-        let (line, mut thread) = (self.line(), self.lock());
+        let mut thread = self.lock();
+        let line = thread.line.clone();
         let now = thread.hear_drive_thread();
         self.0.has_input.notify_one();
         thread.adapters.hear(now.local, kind, report);
@@ -35,7 +36,8 @@ impl Service {
             mqtt: line.mqtt.clone(),
         };
         let (copy_state, clock_us) = (thread.copy_state(now), Some(clock.as_micros() as u64));
-        Ok(AdapterAnswer { copy_state, settings, catalog: self.0.life, clock_us })
+        let catalog = self.0.life.wrapping_add(line.revision.number as u32);
+        Ok(AdapterAnswer { copy_state, settings, catalog, clock_us })
     }
 
     /// The address in a [`RELAYED_HEADER`](baton_api::RELAYED_HEADER), if our own adapter vouches for it.

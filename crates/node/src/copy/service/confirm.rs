@@ -12,17 +12,21 @@ use super::{Refusal, Service};
 
 impl Service {
     /// Waits until this copy shows all that a majority has saved. A survivor has nobody to ask.
-    pub(super) async fn confirm(&self, points: &[PointId]) -> Result<(), Refusal> {
+    /// Returns false, having done nothing, if a revision has changed the ids.
+    pub(super) async fn confirm(&self, points: &[PointId]) -> Result<bool, Refusal> {
         let unconfirmed = || {
             let words = "no majority of the copies answers this one, so its values may be old";
             Refusal::Unavailable(words.into())
         };
         self.await_last_look().await;
+        if !self.is_latest() {
+            return Ok(false);
+        }
         let standing = self.look(|thread, now| {
             Ok::<_, Error>((open_state(thread, now)?, thread.replica.status(now).cut_off))
         });
         match standing.map_err(|error| self.refusal(error))? {
-            (State::Survivor, _) => return Ok(()),
+            (State::Survivor, _) => return Ok(true),
             (_, true) => return Err(unconfirmed()),
             (_, false) => {}
         }
@@ -41,7 +45,7 @@ impl Service {
                 // A provisional copy's answer says itself that it is in doubt.
                 "this copy's majority needs a provisional one, so it may lack a saved write"
             } else {
-                return Ok(());
+                return Ok(true);
             };
             Err(Refusal::Unavailable(words.into()))
         })

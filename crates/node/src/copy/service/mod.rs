@@ -8,6 +8,7 @@ mod operator;
 mod orders;
 mod points;
 mod programs;
+mod revisions;
 mod roles;
 mod terms;
 mod watch;
@@ -26,6 +27,7 @@ use tokio::sync::Notify;
 
 use self::backlog::Backlog;
 use self::keys::SurvivorsKeys;
+use self::revisions::Edition;
 pub use self::terms::Terms;
 use self::watch::Watchers;
 use super::TurnedAway;
@@ -71,13 +73,14 @@ impl From<Refusal> for Problem {
     }
 }
 
-/// A handle on the copy, for the tasks of its point thread.
+/// A handle on the copy, for the tasks of its point thread. It speaks in the ids of one revision, until it is
+/// [brought up to date](Self::latest).
 #[derive(Clone)]
-pub struct Service(Arc<Shared>);
+pub struct Service(Arc<Shared>, Arc<Edition>);
 
 struct Shared {
-    line: Arc<Line>,
-    /// New at each start, and so whenever the catalog may be.
+    latest: Mutex<Arc<Edition>>,
+    /// New at each start, when the catalog may be.
     life: u32,
     access: Access,
     change_log: ChangeLog,
@@ -97,19 +100,22 @@ impl Service {
         change_log: ChangeLog,
         directory: DirectoryFile,
     ) -> Self {
-        let line = thread.line.clone();
-        Self(Arc::new(Shared {
-            line,
-            life: random::number() as u32,
-            access,
-            change_log,
-            directory,
-            watchers: Watchers::new(),
-            thread: Mutex::new(thread),
-            has_input: Notify::new(),
-            backlog: Mutex::default(),
-            survivors_keys: Mutex::default(),
-        }))
+        let edition = Edition::of(thread.line.clone());
+        Self(
+            Arc::new(Shared {
+                latest: Mutex::new(edition.clone()),
+                life: random::number() as u32,
+                access,
+                change_log,
+                directory,
+                watchers: Watchers::new(),
+                thread: Mutex::new(thread),
+                has_input: Notify::new(),
+                backlog: Mutex::default(),
+                survivors_keys: Mutex::default(),
+            }),
+            edition,
+        )
     }
 
     /// Runs the point plane. Requests that arrive together are all handed in before its next turn,
@@ -122,6 +128,8 @@ impl Service {
         loop {
             let patience = {
                 let mut thread = self.lock();
+                thread.take_up_revisions();
+                self.publish_edition(&thread.line);
                 thread.turn()
             };
             tokio::select! {
@@ -134,7 +142,7 @@ impl Service {
 
     /// The line's configuration.
     pub fn line(&self) -> &Arc<Line> {
-        &self.0.line
+        &self.1.line
     }
 
     /// Who may use it.

@@ -18,11 +18,19 @@ const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
 impl Service {
     /// Reads points by name.
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
-        let (names, ids) = self.find_each(request.points)?;
-        if request.confirm {
-            self.confirm(&ids).await?;
+        let mut service = self.latest();
+        let (mut names, mut ids) = service.find_each(request.points)?;
+        while request.confirm && !service.confirm(&ids).await? {
+            service = self.latest();
+            (names, ids) = service.find_each(names)?;
         }
-        Ok(by_name(names, self.sample(&ids).await?))
+        self.await_last_look().await;
+        self.await_own_disk().await;
+        if !service.is_latest() {
+            service = self.latest();
+            (names, ids) = service.find_each(names)?;
+        }
+        Ok(by_name(names, service.sample_at_once(&ids)?))
     }
 
     /// What this copy would drive on as a survivor, whatever its state.
@@ -30,7 +38,7 @@ impl Service {
         if request.confirm {
             return Err(Refusal::Invalid("last-known values cannot be confirmed".into()));
         }
-        let (names, ids) = self.find_each(request.points)?;
+        let (names, ids) = self.latest().find_each(request.points)?;
         Ok(by_name(
             names,
             self.look(|thread, now| (thread.state(now), thread.replica.last_known(&ids))),
@@ -46,16 +54,6 @@ impl Service {
     }
 
     /// The copy's state and the readings of these points, all at one moment.
-    pub async fn sample(
-        &self,
-        points: &[PointId],
-    ) -> Result<(State, Vec<points::Reading>), Refusal> {
-        self.await_last_look().await;
-        self.await_own_disk().await;
-        self.sample_at_once(points)
-    }
-
-    /// The same, without whatever has yet to reach this copy's disk.
     pub(super) fn sample_at_once(
         &self,
         points: &[PointId],
@@ -83,10 +81,11 @@ impl Service {
         request: &ActionRequest,
         terms: &Terms,
     ) -> Result<ActionAnswer, Refusal> {
-        let actuator = self.line().actuator_named(&request.actuator);
+        let service = self.latest();
+        let actuator = service.line().actuator_named(&request.actuator);
         let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
         let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
-        let work = self.pursue(ActionId(id.into()), actuator, request, terms);
+        let work = service.pursue(ActionId(id.into()), actuator, request, terms);
         let outcome = |&ActionAnswer { state, .. }: &_| change_log::Outcome::Answered { state };
         self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
     }
@@ -125,6 +124,9 @@ impl Service {
     pub(super) fn refusal(&self, error: Error) -> Refusal {
         let words = error.to_string();
         match error {
+            // The point's id may be a later revision's.
+            Error::Halted(_) if !self.is_latest() => Refusal::Conflict(words),
+            Error::Condition(_) if !self.is_latest() => Refusal::Changed(words),
             Error::NotWritable(id) => {
                 Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
             }
@@ -146,6 +148,7 @@ impl Service {
             Error::Busy | Error::LedgerFull => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped
+            | Error::Revised
             | Error::NoMajority
             | Error::TooLate
             | Error::ConditionAtSurvivor

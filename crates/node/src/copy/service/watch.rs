@@ -90,8 +90,11 @@ impl Service {
         if every_ms > LONGEST_EVERY_MS {
             return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
         }
+        self.await_last_look().await;
+        self.await_own_disk().await;
+        let service = self.latest();
         let points: Vec<_> =
-            request.points.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+            request.points.iter().map(|name| service.find(name)).collect::<Result<_, _>>()?;
         let period = (every_ms.div_ceil(BEAT_MS) as usize).max(points.len().div_ceil(SHARE)).max(1);
         let (watchers, cost) =
             (&self.0.watchers, (OVERHEAD + points.len() / period.min(CHEAPEST_PERIOD)) as u32);
@@ -105,7 +108,7 @@ impl Service {
         watchers.arrival.notify_one();
         let now = *beat.borrow();
         let mut watcher = Watcher {
-            service: self.clone(),
+            service,
             caller: caller.clone(),
             beat,
             began: None,
@@ -116,7 +119,7 @@ impl Service {
             points,
             _share: share,
         };
-        let first = self.sample(&watcher.points).await?;
+        let first = self.sample_at_once(&watcher.points)?;
         Ok((watcher.news_in(first), watcher))
     }
 }
@@ -137,6 +140,7 @@ impl Watcher {
             if !has_room() {
                 continue;
             }
+            self.follow_revision()?;
             let beat = *self.beat.borrow();
             let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;
             // By multiples, so that watchers with one period look in the same wake-up.
@@ -155,6 +159,16 @@ impl Watcher {
                 return Ok(news);
             }
         }
+    }
+
+    /// A watch goes on through a revision, unless that has removed one of its points.
+    fn follow_revision(&mut self) -> Result<(), Refusal> {
+        if !self.service.is_latest() {
+            let (latest, catalog) = (self.service.latest(), &self.service.line().catalog);
+            let points = self.points.iter().map(|&it| latest.find(catalog.point(it).name));
+            (self.points, self.service) = (points.collect::<Result<_, _>>()?, latest.clone());
+        }
+        Ok(())
     }
 
     fn news_in(&mut self, (state, readings): (State, Vec<Reading>)) -> WatchEvent {

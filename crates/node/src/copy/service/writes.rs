@@ -1,10 +1,10 @@
 //! Writes, from their names and terms to their answers.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use baton_api::{MAX_BATCH, State, WriteRequest, Written};
 use baton_model::{Now, PointId, PointKind};
-use baton_points::{self as points, Error, Version, Write};
+use baton_points::{self as points, Error, LONGEST_WAIT, Version, Write};
 
 use super::keys::{FirstAnswer, key_of};
 use super::points::{Answer, enlist, open_state, wait_for};
@@ -30,32 +30,73 @@ impl Service {
         request: WriteRequest,
         terms: Terms,
     ) -> Result<Written, Refusal> {
-        let batch = request.points.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
-        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
-        let roles = batch.iter().map(|&(point, _)| self.access().role_to_write(point));
-        let needs = roles.fold(Role::Operator, Role::max);
+        let service = self.latest();
+        let (batch, needs) = service.batch_of(&request)?;
         let outcome = |written: &points::Written| match written.version.to_string() {
             version if written.is_repeat => Outcome::Repeated { version },
             version if written.saved => Outcome::Saved { version },
             version => Outcome::Unsaved { version },
         };
-        let work = async {
-            let values =
-                batch.into_iter().map(|(point, value)| Ok((point, self.fit(point, value)?)));
-            let write = Write {
-                values: values.collect::<Result<_, Refusal>>()?,
-                conditions: self.conditions(&request)?,
-                key: terms.key.as_ref().map(|key| key_of(caller, key, &request)),
-                ..Write::default()
-            };
-            self.save(write, &terms).await
-        };
+        let work = service.check_and_save(caller, batch, &request, &terms);
         let change = Change::Write { points: &request.points };
         let points::Written { version, saved, is_repeat } =
             self.on_behalf_of(caller, needs, change, work, outcome).await?;
         let version = version.to_string();
         let versions = request.points.into_keys().map(|name| (name, version.clone()));
         Ok(Written { saved, versions: versions.collect(), repeat: is_repeat })
+    }
+
+    /// A request's values by id, and the role that they need.
+    fn batch_of(&self, request: &WriteRequest) -> Result<(Vec<(PointId, f64)>, Role), Refusal> {
+        let batch = request.points.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
+        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
+        let roles = batch.iter().map(|&(point, _)| self.role_to_write(point));
+        let needs = roles.fold(Role::Operator, Role::max);
+        Ok((batch, needs))
+    }
+
+    /// If a revision gets into the log ahead of it, the write is checked again by that one.
+    async fn check_and_save(
+        mut self,
+        caller: &Caller,
+        mut batch: Vec<(PointId, f64)>,
+        request: &WriteRequest,
+        terms: &Terms,
+    ) -> Result<points::Written, Refusal> {
+        let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
+        let result = loop {
+            let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
+            let mut write = Write {
+                values: values.collect::<Result<_, Refusal>>()?,
+                conditions: self.conditions(request)?,
+                key: terms.key.as_ref().map(|key| key_of(caller, key, request)),
+                deadline,
+                ..Write::default()
+            };
+            let result = self.save(&mut write, terms).await;
+            if result != Err(Error::Revised)
+                || !self.await_revision(began + self.patience_for(&batch)).await
+            {
+                break result;
+            }
+            self = self.latest();
+            let needs;
+            ((batch, needs), deadline) = (self.batch_of(request)?, write.deadline);
+            self.require(caller, needs)?;
+        };
+        self.lock().metrics.count_write(&result, began.elapsed());
+        if result == Err(Error::TooLate) {
+            timeliness?;
+        }
+        result.map_err(|error| self.refusal(error))
+    }
+
+    /// For how long a write may be begun again. An order is dated anew then, and must not pass a halt by that.
+    fn patience_for(&self, batch: &[(PointId, f64)]) -> Duration {
+        let line = self.line();
+        let has_order =
+            batch.iter().any(|&(point, value)| line.gateway_ordered_by(point, value).is_some());
+        if has_order { line.timing.cycle.min(LONGEST_WAIT) } else { LONGEST_WAIT }
     }
 
     /// A client's value, if its point takes it.
@@ -85,9 +126,11 @@ impl Service {
         request.conditions.iter().map(condition).collect()
     }
 
-    async fn save(&self, mut write: Write, terms: &Terms) -> Result<points::Written, Refusal> {
-        let (began, timeliness) = (Instant::now(), terms.check_deadline());
-        let result = loop {
+    async fn save(&self, write: &mut Write, terms: &Terms) -> Result<points::Written, Error> {
+        loop {
+            if !self.is_latest() {
+                return Err(Error::Revised);
+            }
             let begun = self.change(|thread, now| {
                 write.deadline.get_or_insert_with(|| terms.last_moment(&thread.clock, now.local));
                 write.sent = terms.sent.map(|sent| thread.clock.time_of(sent).min(now.local));
@@ -105,12 +148,7 @@ impl Service {
                     result => result,
                 },
             };
-        };
-        self.lock().metrics.count_write(&result, began.elapsed());
-        if result == Err(Error::TooLate) {
-            timeliness?;
         }
-        result.map_err(|error| self.refusal(error))
     }
 
     fn begin(&self, thread: &mut PointThread, now: Now, write: Write) -> Result<Begun, Error> {

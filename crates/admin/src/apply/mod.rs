@@ -1,0 +1,220 @@
+//! Gives a running line its next revision.
+//!
+//! Nothing here remembers how far it has come. The revision is one entry of the line's log, and the nodes do the
+//! rest by themselves, so a command that was cut short is simply run again.
+
+mod progress;
+
+use std::fs::File;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_api::{SignedRevision, WhatRuns};
+use baton_files::layout::PlantDir;
+use baton_files::{load, provision};
+use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed};
+pub use baton_wire::ArbiterKey;
+
+pub use self::progress::{await_health, await_nodes};
+use crate::client::{CopyClient, LineClient, State};
+use crate::files;
+use crate::init::LineFile;
+use crate::manifest::Manifest;
+use crate::plan::{Fate, Plan, Present};
+
+const POINTS_PER_READ: usize = 5_000;
+
+/// What a line runs, as a majority has just confirmed.
+pub struct Running {
+    /// Its revision.
+    pub revision: Revision,
+    /// The last that was applied, which an edit of its file may have set aside.
+    newest: Option<Deed>,
+    identity: Option<Identity>,
+    /// The number that the next must be above.
+    logged: u64,
+    present: Present,
+    /// The copies that are serving, and the one that has told all this.
+    serving: Vec<String>,
+    copy: CopyClient,
+    do_files_differ: bool,
+}
+
+/// A revision that has yet to be signed, and what it would do.
+pub struct Proposal {
+    /// What it would do.
+    pub plan: Plan,
+    deed: Deed,
+}
+
+impl Running {
+    /// Asks the line.
+    pub async fn of(line: &LineClient) -> Result<Self> {
+        let (statuses, copy) =
+            futures_util::future::join(line.statuses(), line.current_copy()).await;
+        let statuses =
+            Vec::from_iter(statuses.into_iter().flatten().filter(|it| it.state == State::Serving));
+        let copy = match copy {
+            Ok(copy) if statuses.iter().any(|it| it.copy == copy.id()) => copy.clone(),
+            _ => bail!(
+                "no majority of the copies of {} is serving, so nothing was changed; `baton status` says more",
+                line.name()
+            ),
+        };
+        let WhatRuns { identity, file, newest, logged, dormant } = copy.what_runs().await?;
+        let newest = newest.and_then(|it| it.signed()?.deed());
+        let mut others = statuses.iter().flat_map(|it| it.peers.iter().chain(&it.gateways));
+        let do_files_differ = file.is_some() && others.any(|it| it.other_file);
+        let revision = file.or_else(|| Some(newest.as_ref()?.revision.clone()));
+        Ok(Self {
+            revision: revision.context("the copy's revision makes no sense")?,
+            logged: logged.max(newest.as_ref().map_or(0, |it| it.revision.number())),
+            newest,
+            identity,
+            present: Present(dormant),
+            serving: statuses.into_iter().map(|it| it.copy).collect(),
+            copy,
+            do_files_differ,
+        })
+    }
+
+    /// Whether there is nothing to apply.
+    pub fn is(&self, file: &LineFile) -> bool {
+        self.revision.has_files(&file.text, &file.line) && !self.do_files_differ
+    }
+
+    /// The files that it ran before its last revision.
+    pub fn previous(&self) -> Result<LineFile> {
+        let newest = self.newest.as_ref().filter(|it| it.revision == self.revision);
+        let before = &newest
+            .context("the line runs its file, so there is no revision to take back")?
+            .replaces;
+        Ok(LineFile { text: before.text().into(), line: before.line()?, saved: Vec::new() })
+    }
+
+    /// Reads the points that control uses, and works out what `file` would do.
+    pub async fn propose(mut self, dir: &Path, file: &LineFile, author: &str) -> Result<Proposal> {
+        let revision = self.revision.clone();
+        let old = tokio::task::spawn_blocking(move || revision.line()).await??;
+        check_fits(dir, &old, &file.line)?;
+        for names in used_points(&old, &file.line).chunks(POINTS_PER_READ) {
+            self.present.0.extend(Present::of(&old, self.copy.read(names).await?.points).0);
+        }
+        let (file, author) = (file.clone(), author.to_owned());
+        tokio::task::spawn_blocking(move || self.proposal(&file, author)).await?
+    }
+
+    fn proposal(self, file: &LineFile, author: String) -> Result<Proposal> {
+        let serving = Vec::from_iter(self.serving.iter().map(String::as_str));
+        let (next, plan) = Plan::of_revision(&self.revision, file, &self.present, &serving)?;
+        let next = next.above(self.logged);
+        let unix_ms =
+            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let applied = Applied { number: next.number(), author, unix_ms, summary: plan.summary() };
+        let mut deed = Deed::new(self.identity, self.newest, [self.revision, next], applied);
+        for value in &plan.values {
+            if let Fate::Settled(to) = value.fate {
+                deed.settled.push(Settlement { point: value.point.clone(), from: value.now, to });
+            }
+        }
+        Ok(Proposal { plan, deed })
+    }
+
+    /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
+    pub fn write_files(&self, dir: &Path, manifest: &Manifest, file: &LineFile) -> Result<()> {
+        self.newest.iter().try_for_each(|deed| write_files(dir, manifest, deed, file))
+    }
+}
+
+impl Proposal {
+    /// The number that it would have.
+    pub fn number(&self) -> u64 {
+        self.deed.revision.number()
+    }
+
+    /// Signs it, and has it saved in the line's log.
+    pub async fn apply(&self, line: &LineClient, key: &ArbiterKey) -> Result<()> {
+        let signed = self.deed.signed(|text| key.sign(text));
+        ensure!(
+            signed.0.len() <= Signed::LARGEST,
+            "with the files that it replaces, the revision packs to {} kB, and {} is the most; stop the line to edit it",
+            signed.0.len() >> 10,
+            Signed::LARGEST >> 10
+        );
+        progress::save(line, &SignedRevision::from(&signed)).await
+    }
+
+    /// Makes the plant's own files say what the line now runs, for `baton check` and for the next edit.
+    pub fn write_files(&self, dir: &Path, manifest: &Manifest, file: &LineFile) -> Result<()> {
+        write_files(dir, manifest, &self.deed, file)
+    }
+}
+
+/// The key that signs a plant's revisions.
+pub fn plants_key(dir: &Path) -> Result<ArbiterKey> {
+    let plant = PlantDir::new(dir);
+    let path = plant.arbiter_key();
+    ensure!(
+        path.exists(),
+        "only the plant's key can sign a revision: put {} back first",
+        path.display()
+    );
+    provision::arbiter(&plant)
+}
+
+/// Keeps another command on this machine from changing a line, and its files, until the result is dropped.
+pub fn lock(dir: &Path, line: &str) -> Result<File> {
+    let lock = File::open(PlantDir::new(dir).line(line).path())?;
+    ensure!(
+        lock.try_lock().is_ok(),
+        "another revision is being applied to {line}, and this one has changed nothing; look at `baton revisions`, and apply again"
+    );
+    Ok(lock)
+}
+
+fn check_fits(dir: &Path, old: &Line, new: &Line) -> Result<()> {
+    let [was, now] = [old, new].map(Line::members);
+    let changed = was.iter().chain(&now).filter(|it| !(was.contains(it) && now.contains(it)));
+    let changed = std::collections::BTreeSet::from_iter(changed.map(|it| &*it.name));
+    ensure!(
+        changed.is_empty(),
+        "a revision cannot add, remove or move nodes ({}); put them back, or `baton backup BACKUP`, stop the line, \
+         and make a new plant with `baton init NEW --from FILE --backup BACKUP`",
+        Vec::from_iter(changed).join(", ")
+    );
+    let line_dir = PlantDir::new(dir).line(&new.name);
+    new.roster().gateway_ids().try_for_each(|it| load::check_devices(&line_dir, new, it))
+}
+
+/// Of the points that `old` has: all but the sensors that neither revision's control reads.
+fn used_points<'a>(old: &'a Line, new: &'a Line) -> Vec<&'a str> {
+    let inputs = [old, new].into_iter().flat_map(|line| {
+        line.gateways.iter().flat_map(|it| &it.inputs).map(|&it| line.catalog.point(it).name)
+    });
+    let others =
+        old.catalog.ids().filter(|&it| !matches!(old.catalog.kind(it), PointKind::Measured(_)));
+    inputs
+        .filter(|it| old.catalog.find(it).is_some())
+        .chain(others.map(|it| old.catalog.point(it).name))
+        .collect()
+}
+
+/// A file that someone is editing is left alone.
+fn write_files(dir: &Path, manifest: &Manifest, deed: &Deed, file: &LineFile) -> Result<()> {
+    let shares = manifest.nodes().filter(|it| it.line == file.line.name).map(|it| it.line_dir(dir));
+    let mut dirs = Vec::from_iter(shares.chain([PlantDir::new(dir).line(&file.line.name)]));
+    dirs.sort_by_key(|it| it.config());
+    dirs.dedup_by_key(|it| it.config().canonicalize().ok());
+    for line_dir in dirs {
+        let found =
+            LineFile::load(&line_dir.config()).map(|it| Revision::first(&it.text, &it.line));
+        if found
+            .is_ok_and(|it| deed.supersedes(it.digest()) && !it.has_files(&file.text, &file.line))
+        {
+            files::write_sources(&line_dir, &file.line)?;
+            files::write_public(&line_dir.config(), file.text.as_bytes())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! From a signed revision to a line that runs it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use baton_api::SignedRevision;
+use tokio::time::sleep;
+
+use crate::client::LineClient;
+use crate::manifest::Manifest;
+use crate::survey::{Health, health_of};
+
+const LOOK_EVERY: Duration = Duration::from_millis(40);
+/// It outlasts an election, a takeover and a node's restart.
+const PATIENCE: Duration = Duration::from_secs(15);
+const PATIENCE_FOR_A_MAJORITY: Duration = Duration::from_secs(4);
+const PATIENCE_FOR_HEALTH: Duration = Duration::from_secs(3);
+
+/// Any copy takes a repeat for what it is.
+pub(super) async fn save(line: &LineClient, revision: &SignedRevision) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        match line.any(async |copy| copy.apply(revision).await).await {
+            Ok(_) => return Ok(()),
+            Err(error) if error.is::<crate::client::Error>() => return Err(error),
+            Err(_) if began.elapsed() < PATIENCE_FOR_A_MAJORITY => sleep(LOOK_EVERY).await,
+            Err(error) => {
+                return Err(error)
+                    .context("the revision may or may not have been saved: run this again");
+            }
+        }
+    }
+}
+
+/// Waits until every node that is heard runs this revision or a later one, and names those that are not heard.
+/// `tell` is given the nodes that do, whenever there are more.
+pub async fn await_nodes(
+    line: &LineClient,
+    number: u64,
+    tell: impl Fn(&[String]),
+) -> Result<Vec<String>> {
+    let (began, mut told) = (Instant::now(), 0);
+    loop {
+        let answer = line.any(async |copy| copy.revisions().await).await;
+        let nodes = answer.map(|it| it.nodes).unwrap_or_default();
+        let done = those(&nodes, |it| it >= Some(number));
+        if done.len() > told {
+            told = done.len();
+            tell(&done);
+        }
+        let behind = those(&nodes, |it| it.is_some_and(|it| it < number));
+        let copies =
+            line.copies().iter().filter(|copy| done.iter().any(|it| it == copy.id())).count();
+        if 2 * copies > line.copies().len() {
+            if behind.is_empty() {
+                return Ok(those(&nodes, |it| it.is_none()));
+            }
+        } else if behind.is_empty() {
+            // That copy is cut off, or has just started.
+            line.choose_copy().await;
+        }
+        if began.elapsed() > PATIENCE {
+            let who = if behind.is_empty() {
+                "a majority of the copies".into()
+            } else {
+                behind.join(", ")
+            };
+            bail!(
+                "revision {number} is saved, but {who} of {} has yet to run it; `baton status` and the nodes' diagnostics say more",
+                line.name()
+            );
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Waits a while for a line to be healthy, and says whether it is.
+pub async fn await_health(manifest: &Manifest, line: &str) -> bool {
+    let began = Instant::now();
+    while health_of(manifest, line).await != Health::Healthy {
+        if began.elapsed() > PATIENCE_FOR_HEALTH {
+            return false;
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    true
+}
+
+fn those(nodes: &BTreeMap<String, Option<u64>>, test: impl Fn(Option<u64>) -> bool) -> Vec<String> {
+    nodes.iter().filter(|it| test(*it.1)).map(|it| it.0.clone()).collect()
+}

@@ -1,0 +1,73 @@
+//! The bodies that list and apply a line's revisions.
+
+use std::collections::BTreeMap;
+
+use baton_model::{Applied, Identity, Revision, Signed};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A line's revisions, as one copy knows them.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Revisions {
+    /// The one that this copy runs. The line's file is 1.
+    pub running: u64,
+    /// The one that each node runs, or `null` if it is not heard.
+    pub nodes: BTreeMap<String, Option<u64>>,
+    /// The last hundred that were applied, newest first.
+    pub applied: Vec<AppliedRevision>,
+}
+
+/// Who applied what.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AppliedRevision {
+    /// Its number.
+    pub number: u64,
+    /// Who signed it, by their own account.
+    pub author: String,
+    /// When, by their clock.
+    pub unix_ms: u64,
+    /// What it changed, in a few words.
+    pub summary: String,
+}
+
+/// A revision that the plant's key has signed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedRevision {
+    /// In hexadecimal, as `baton apply` makes it.
+    pub signed: String,
+}
+
+/// What the next revision is planned from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WhatRuns {
+    /// The line's.
+    pub identity: Option<Identity>,
+    /// The copy's file, if that is what it runs.
+    pub file: Option<Revision>,
+    /// The last revision that was applied.
+    pub newest: Option<SignedRevision>,
+    /// The number that the next must be above.
+    pub logged: u64,
+    /// The saved values of points that the line no longer has.
+    pub dormant: BTreeMap<String, f64>,
+}
+
+impl From<Applied> for AppliedRevision {
+    fn from(Applied { number, author, unix_ms, summary }: Applied) -> Self {
+        Self { number, author, unix_ms, summary }
+    }
+}
+
+impl From<&Signed> for SignedRevision {
+    fn from(signed: &Signed) -> Self {
+        Self { signed: hex::encode(&signed.0) }
+    }
+}
+
+impl SignedRevision {
+    /// Its bytes, unless it is not hexadecimal.
+    pub fn signed(&self) -> Option<Signed> {
+        hex::decode(&self.signed).ok().map(Signed)
+    }
+}

@@ -1,0 +1,159 @@
+//! `baton apply`.
+
+mod rollout;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use baton_admin::apply::{self, Proposal, Running};
+use baton_admin::client::LineClient;
+use baton_admin::init::{LineFile, check_apart};
+use baton_admin::manifest::Manifest;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+
+use self::rollout::Rollout;
+use crate::block_on;
+use crate::print::{self, BOLD, Format, styled};
+use crate::target::{find_line, manifest_in};
+
+const LINES_AT_ONCE: usize = 12;
+const LONGEST_AUTHOR: usize = 64;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory in which `baton init` ran
+    dir: PathBuf,
+    /// Edited line files, or lists that name a template. The first line changes alone, and then the rest
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    manner: Manner,
+}
+
+/// What `baton rollback` takes too.
+#[derive(clap::Args)]
+pub struct Manner {
+    /// Do not ask
+    #[arg(short, long)]
+    yes: bool,
+    /// Show the plan, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Who `baton revisions` is to name [default: $USER]
+    #[arg(long, value_name = "NAME")]
+    author: Option<String>,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// One line's part.
+struct Job {
+    line: LineClient,
+    file: LineFile,
+    /// The number of the revision that it runs.
+    running: u64,
+    work: Work,
+}
+
+enum Work {
+    Apply(Box<Proposal>),
+    /// It runs this file already.
+    Finish(Box<Running>),
+}
+
+pub fn run(Args { dir, files, manner }: Args) -> Result<ExitCode> {
+    let (manifest, files) = (manifest_in(&dir)?, LineFile::load_all(&files)?);
+    check_apart(files.iter().map(|it| &it.line))?;
+    let name = |it: &LineFile| find_line(&manifest, Some(&it.line.name)).map(String::from);
+    let names = files.iter().map(name).collect::<Result<Vec<_>>>()?;
+    let files = BTreeMap::from_iter(names.iter().zip(files));
+    block_on(change(
+        &dir,
+        &manifest,
+        &names,
+        &manner,
+        |name, _| Ok(files[&name.to_owned()].clone()),
+    ))
+}
+
+/// Gives each of these lines the file that `file_for` chooses.
+pub async fn change(
+    dir: &Path,
+    manifest: &Manifest,
+    names: &[String],
+    manner: &Manner,
+    file_for: impl Fn(&str, &Running) -> Result<LineFile>,
+) -> Result<ExitCode> {
+    let author =
+        manner.author.clone().or_else(|| std::env::var("USER").ok()).unwrap_or("engineer".into());
+    let is_name = author.len() <= LONGEST_AUTHOR && !author.contains(char::is_control);
+    anyhow::ensure!(is_name, "--author takes one line of at most {LONGEST_AUTHOR} bytes");
+    let key = (!manner.dry_run).then(|| apply::plants_key(dir)).transpose()?;
+    let lock = || names.iter().map(|it| apply::lock(dir, it)).collect::<Result<Vec<File>>>();
+    // A question may go unanswered for long, and must not keep others out meanwhile.
+    let locks = (manner.yes && !manner.dry_run).then(lock).transpose()?;
+    let job = async |name: &String| {
+        let line = LineClient::new(manifest, name);
+        let found = Running::of(&line).await?;
+        let (file, running) = (file_for(name, &found)?, found.revision.number());
+        let work = match found.is(&file) {
+            true => Work::Finish(found.into()),
+            false => {
+                Work::Apply(found.propose(dir, &file, &author).await.context(name.clone())?.into())
+            }
+        };
+        anyhow::Ok(Job { line, file, running, work })
+    };
+    let jobs: Vec<_> = stream::iter(names).map(job).buffered(LINES_AT_ONCE).try_collect().await?;
+    if !manner.format.json {
+        print::line(plans(&jobs))?;
+    }
+    if let Some(key) = key {
+        let is_done = jobs.iter().all(|it| matches!(it.work, Work::Finish(_)));
+        if manner.format.json && !manner.yes {
+            print::remark(plans(&jobs));
+        }
+        print::confirm(manner.yes || is_done, "Apply this?", "nothing was changed")?;
+        let _locks = locks.map_or_else(lock, Ok)?;
+        Rollout { dir, manifest, key, format: manner.format }.run(&jobs).await?;
+    }
+    if manner.format.json {
+        let lines = BTreeMap::from_iter(jobs.iter().map(|it| (it.line.name(), it.report())));
+        manner.format.report(&json!({ "applied": !manner.dry_run, "lines": lines }), "")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Job {
+    /// That of the revision which has its file.
+    fn number(&self) -> u64 {
+        if let Work::Apply(proposal) = &self.work { proposal.number() } else { self.running }
+    }
+
+    fn report(&self) -> serde_json::Value {
+        let plan = if let Work::Apply(proposal) = &self.work { Some(&proposal.plan) } else { None };
+        json!({ "revision": self.number(), "plan": plan })
+    }
+}
+
+/// A plan that several lines share is shown once.
+fn plans(jobs: &[Job]) -> String {
+    let mut plans = Vec::<(String, Vec<&str>)>::new();
+    for job in jobs {
+        let text = match &job.work {
+            Work::Apply(proposal) => proposal.plan.to_string(),
+            Work::Finish(_) => "Nothing changes: it runs this file already.".into(),
+        };
+        match plans.iter_mut().find(|it| it.0 == text) {
+            Some((_, lines)) => lines.push(job.line.name()),
+            None => plans.push((text, vec![job.line.name()])),
+        }
+    }
+    let each =
+        plans.iter().map(|(text, lines)| format!("{}\n{text}", styled(BOLD, lines.join(", "))));
+    Vec::from_iter(each).join("\n\n")
+}

@@ -1,0 +1,101 @@
+//! One line changes first, and then the rest, until one is not healthy.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use baton_admin::apply::{ArbiterKey, await_health, await_nodes};
+use baton_admin::manifest::Manifest;
+use futures_util::{StreamExt, stream};
+use tokio::time::sleep;
+
+use super::{Job, LINES_AT_ONCE, Work};
+use crate::print::{self, Format};
+
+/// For so long the first line is watched. Gateways report on their devices once a second.
+const WATCH_THE_FIRST: Duration = Duration::from_secs(2);
+
+pub struct Rollout<'a> {
+    pub dir: &'a Path,
+    pub manifest: &'a Manifest,
+    pub key: ArbiterKey,
+    pub format: Format,
+}
+
+impl Rollout<'_> {
+    pub(super) async fn run(&self, jobs: &[Job]) -> Result<()> {
+        let (first, rest) = match jobs {
+            [] => return Ok(()),
+            [only] => return self.change(only).await,
+            [first, rest @ ..] => (first, rest),
+        };
+        let (failure, mut untouched) = (Cell::new(None), Vec::new());
+        let has_failed = Cell::new(false);
+        let attempt = async |job: &Job, watch| {
+            if has_failed.get() {
+                return matches!(job.work, Work::Apply(_)).then(|| job.line.name().to_owned());
+            }
+            if let Err(error) = self.change_and_watch(job, watch).await
+                && !has_failed.replace(true)
+            {
+                failure.set(Some(error));
+            }
+            None
+        };
+        attempt(first, WATCH_THE_FIRST).await;
+        let mut attempts =
+            stream::iter(rest).map(|job| attempt(job, Duration::ZERO)).buffered(LINES_AT_ONCE);
+        while let Some(line) = attempts.next().await {
+            untouched.extend(line);
+        }
+        match failure.take() {
+            None => Ok(()),
+            Some(error) if untouched.is_empty() => Err(error),
+            Some(error) => {
+                Err(anyhow!("{error:#}. These lines are as they were: {}", untouched.join(", ")))
+            }
+        }
+    }
+
+    async fn change_and_watch(&self, job: &Job, watch: Duration) -> Result<()> {
+        self.change(job).await?;
+        sleep(watch).await;
+        let name = job.line.name();
+        ensure!(
+            await_health(self.manifest, name).await,
+            "{name} runs revision {} and is not healthy: see `baton status`, and then apply again or `baton rollback`",
+            job.number()
+        );
+        Ok(())
+    }
+
+    async fn change(&self, job @ Job { line, file, .. }: &Job) -> Result<()> {
+        let (name, number) = (line.name(), job.number());
+        let written = match &job.work {
+            Work::Apply(proposal) => {
+                // An output that moves in two revisions must have left before it arrives.
+                await_nodes(line, job.running, |_| ()).await?;
+                proposal.apply(line, &self.key).await?;
+                print::remark(format!("{name}: revision {number} is saved"));
+                proposal.write_files(self.dir, self.manifest, file)
+            }
+            Work::Finish(running) => running.write_files(self.dir, self.manifest, file),
+        };
+        if let Err(error) = written {
+            print::warning(format!("the plant's own file of {name} is out of date: {error:#}"));
+        }
+        let tell =
+            |done: &[String]| print::remark(format!("{name}: taken up by {}", done.join(", ")));
+        let absent = await_nodes(line, number, tell).await?;
+        if !absent.is_empty() {
+            print::warning(format!("{name}: {} will take it up on returning", absent.join(", ")));
+        }
+        // A gateway says that it has changed over with the scan, and before its command.
+        sleep(file.line.timing.cycle).await;
+        if !self.format.json {
+            print::line(format!("{name} runs revision {number}."))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,205 @@
+//! `apply`, `revisions` and `rollback`, on lines that are running.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::{Plant, RECIPE, SMALL, Site, eventually, files_under, text};
+
+const FILE: &str = "plant/lines/line-01/line.toml";
+const APPLY: &str = "apply plant new.toml --yes";
+
+impl Plant {
+    /// The first line's file, with one more unit before its others. So every point gets another id.
+    fn file_with(&self, unit: &str, top: u32) -> String {
+        let new = format!(
+            "[[unit]]\nname = '{unit}'\ngateways = ['g1']\npoints = [{{ name = 'P', span = [0, {top}], initial = 1 }}]\n\
+             calculations = [{{ name = 'C', value = '2 * P', span = [0, 200] }}]\n\n[[unit]]"
+        );
+        fs::read_to_string(self.site.path(FILE)).unwrap().replacen("[[unit]]", &new, 1)
+    }
+
+    fn propose(&self, file: &str) {
+        fs::write(self.site.path("new.toml"), file).unwrap();
+    }
+
+    fn add_unit(&self, unit: &str) -> String {
+        self.propose(&self.file_with(unit, 100));
+        self.site.ok(&format!("{APPLY} --author ana"))
+    }
+
+    fn revision(&self) -> u64 {
+        self.site.json("revisions")["lines"]["line-01"]["running"].as_u64().unwrap()
+    }
+
+    /// The revisions of a gateway's cycles, without repeats.
+    fn obeyed(&self, gateway: &str) -> Vec<u64> {
+        let files = files_under(self.process(gateway).log.as_ref().unwrap());
+        let log = String::from_iter(files.iter().map(|it| fs::read_to_string(it).unwrap()));
+        let cycles = log
+            .lines()
+            .flat_map(serde_json::from_str::<Value>)
+            .filter(|it| it.get("cycle").is_some());
+        let mut all = Vec::from_iter(cycles.filter_map(|it| it["revision"].as_u64()));
+        all.dedup();
+        all
+    }
+
+    fn wait_until_obeyed(&self, gateway: &str, revisions: &[u64]) {
+        eventually(|| match self.obeyed(gateway) {
+            found if found == revisions => Ok(()),
+            found => Err(format!("{gateway} to obey {revisions:?}, and not {found:?}")),
+        });
+    }
+}
+
+fn assert_that_no_cycle_is_lost(flags: &str) {
+    let plant = Plant::start_at(Site::alone(), flags);
+    plant.assert_undisturbed_by(|| {
+        assert!(plant.add_unit("X").contains("line-01 runs revision 2."));
+        plant.site.ok("set X-P=7");
+        plant.add_unit("Y");
+        plant.site.ok("rollback --yes --author bo");
+    });
+    assert_eq!(plant.site.value("X-P"), 7.0);
+    plant.site.fails("get Y-P", "Y-P");
+    let listed = plant.site.json("revisions")["lines"]["line-01"]["applied"].clone();
+    assert_eq!([0, 1, 2].map(|it| listed[it]["author"].clone()), ["bo", "ana", "ana"]);
+    assert!(!fs::read_to_string(plant.site.path(FILE)).unwrap().contains("'Y'"));
+    plant.site.ok("check plant");
+}
+
+#[test]
+fn revisions_and_a_rollback_under_load_lose_no_cycle_and_no_write() {
+    assert_that_no_cycle_is_lost("");
+}
+
+#[test]
+fn nor_do_they_with_pairs_and_devices() {
+    assert_that_no_cycle_is_lost("--paired");
+}
+
+#[test]
+fn nodes_that_return_with_an_old_file_and_no_disk_drive_only_the_newest_revision() {
+    let plant = Plant::start("");
+    let first = fs::read(plant.site.path(FILE)).unwrap();
+    plant.add_unit("X");
+    plant.wait_until_obeyed("g1", &[1, 2]);
+    plant.kill(&["c", "g1"]);
+    plant.site.wait_for_health("degraded");
+    plant.add_unit("Y");
+    plant.site.ok("set Y-P=7");
+
+    fs::write(plant.site.path(FILE), first).unwrap();
+    for node in ["c", "g1"] {
+        fs::remove_dir_all(&plant.process(node).data).unwrap();
+    }
+    plant.restart(&["c", "g1"]);
+    plant.site.wait_for_health("healthy");
+    plant.wait_until_obeyed("g1", &[1, 2, 3]);
+
+    plant.supervisor.stop_all(Duration::ZERO);
+    plant.supervisor.start_all().unwrap();
+    plant.site.wait_for_health("healthy");
+    assert_eq!((plant.revision(), plant.site.value("Y-P")), (3, 7.0.into()));
+    assert_eq!(plant.obeyed("g2"), [1, 2, 3]);
+}
+
+#[test]
+fn a_file_that_is_edited_while_the_line_is_stopped_wins_and_can_be_revised_in_place() {
+    let plant = Plant::start("");
+    plant.add_unit("X");
+    plant.site.ok("set X-P=7");
+    plant.supervisor.stop_all(Duration::ZERO);
+    fs::write(plant.site.path(FILE), plant.file_with("Y", 100)).unwrap();
+    plant.supervisor.start_all().unwrap();
+    plant.site.wait_for_health("healthy");
+    assert_eq!(["X-P", "Y-P"].map(|it| plant.site.value(it)), [7.0, 1.0]);
+    assert!(plant.site.ok("revisions").contains("edited after revision 2"));
+
+    fs::write(plant.site.path(FILE), plant.file_with("Z", 100)).unwrap();
+    plant.site.ok(&format!("apply plant {FILE} --yes"));
+    assert_eq!((plant.revision(), plant.site.value("Z-P")), (3, 1.0.into()));
+}
+
+#[test]
+fn a_saved_value_that_a_new_span_excludes_is_settled_as_the_plan_said() {
+    let plant = Plant::start("");
+    let narrower = plant.file_with("X", 50);
+    plant.add_unit("X");
+    plant.site.ok("set X-P=80");
+    let watch = plant.site.spawn(&format!("watch X-P {RECIPE}"));
+    watch.wait_for("80");
+    plant.propose(&narrower);
+    let plan = plant.site.ok(APPLY);
+    assert!(plan.contains("no longer fits, and becomes"), "{plan}");
+    let value = plant.site.value("X-P").as_f64().unwrap();
+    assert!(plan.contains(&format!("becomes {value}")), "{value}: {plan}");
+    plant.site.fails("set X-P=80", "50");
+    plant.site.ok(&format!("set {RECIPE}=43.5"));
+    watch.wait_for("43.5");
+}
+
+#[test]
+fn what_cannot_be_applied_changes_nothing() {
+    let plant = Plant::start("");
+    let (site, good) = (&plant.site, plant.file_with("X", 100));
+    let copy = |n| format!("\n[[copy]]\nname = 'd{n}'\naddress = '{}'", site.address(n));
+    for (file, complaint) in [
+        (format!("{good}\n["), "new.toml"),
+        (good.replace("line-01", "line-09"), "line-09"),
+        (good.clone() + &copy(200) + &copy(201), "cannot add, remove or move nodes (d200, d201)"),
+    ] {
+        plant.propose(&file);
+        site.fails(APPLY, complaint);
+    }
+    plant.propose(&good);
+    site.fails("apply plant new.toml", "--yes");
+    assert!(site.ok("apply plant new.toml --dry-run").contains("X-P"));
+
+    let key = baton_files::layout::PlantDir::new(site.path("plant")).arbiter_key();
+    fs::rename(&key, site.path("key")).unwrap();
+    site.fails(APPLY, "only the plant's key");
+    site.ok(&format!("init other {SMALL} {}", site.base()));
+    fs::copy(baton_files::layout::PlantDir::new(site.path("other")).arbiter_key(), &key).unwrap();
+    site.fails(APPLY, "key");
+    fs::rename(site.path("key"), &key).unwrap();
+
+    plant.kill(&["b", "c"]);
+    site.fails(APPLY, "majority");
+    plant.restart(&["b", "c"]);
+    site.wait_for_health("healthy");
+    assert_eq!(plant.revision(), 1);
+}
+
+#[test]
+fn of_two_at_once_one_is_refused_and_a_repeat_changes_nothing() {
+    let plant = Plant::start("");
+    let files = ["X", "Y"].map(|unit| (format!("{unit}.toml"), plant.file_with(unit, 100)));
+    files.iter().for_each(|(name, file)| fs::write(plant.site.path(name), file).unwrap());
+    let apply = |at: usize| plant.site.output(&format!("apply plant {} --yes", files[at].0));
+    let outputs = std::thread::scope(|scope| {
+        [0, 1].map(|at| scope.spawn(move || apply(at))).map(|it| it.join().unwrap())
+    });
+    let winner = outputs.iter().position(|it| it.status.success()).unwrap();
+    assert!(text(outputs[1 - winner].stderr.clone()).contains("another revision"), "{outputs:?}");
+    assert!(text(apply(winner).stdout).contains("Nothing changes"));
+    assert_eq!(plant.revision(), 2);
+}
+
+#[test]
+fn a_rollout_stops_at_the_first_line_that_is_not_healthy() {
+    let plant = Plant::start("--lines 2");
+    let second = fs::read_to_string(plant.site.path("plant/lines/line-02/line.toml")).unwrap();
+    fs::write(plant.site.path("second.toml"), second + "\n# Edited\n").unwrap();
+    plant.propose(&plant.file_with("X", 100));
+    plant.kill(&["g2"]);
+    plant.site.wait_for_health("degraded");
+    let both = "apply plant new.toml second.toml --yes";
+    plant.site.fails(both, "These lines are as they were: line-02");
+    plant.restart(&["g2"]);
+    plant.site.wait_for_health("healthy");
+    assert!(plant.site.ok(both).contains("line-02 runs revision 2."));
+    assert_eq!(plant.revision(), 2);
+}

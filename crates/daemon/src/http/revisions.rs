@@ -1,0 +1,58 @@
+//! The calls behind `baton apply` and `baton revisions`.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use baton_api::{Problem, Revisions, SignedRevision, WhatRuns};
+use baton_node::access::Caller;
+use baton_node::copy::Service;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::problem::JsonBody;
+
+/// In requests. Each of these unpacks the line's files.
+const COST: usize = 10;
+
+pub fn documented() -> OpenApiRouter<Service> {
+    OpenApiRouter::new().routes(routes!(revisions, apply)).routes(routes!(what_runs))
+}
+
+/// Who has applied what, and which revision each node runs. It answers in every state.
+#[utoipa::path(
+    get, path = "/v1/revisions",
+    responses((status = OK, body = Revisions, description = "The revisions.")),
+)]
+async fn revisions(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> Json<Revisions> {
+    caller.charge(COST);
+    Json(service.revisions())
+}
+
+/// Saves a signed revision, to which the nodes then change over. It is safe to repeat, at any copy.
+#[utoipa::path(
+    post, path = "/v1/revisions", request_body = SignedRevision,
+    responses((status = OK, body = Revisions, description = "A majority has it on disk.")),
+)]
+async fn apply(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    JsonBody(request): JsonBody<SignedRevision>,
+) -> Result<Json<Revisions>, Problem> {
+    caller.charge(COST);
+    Ok(Json(service.apply(&caller, &request).await?))
+}
+
+/// The files that the line runs, from which `baton apply` makes its plan. It takes an engineer.
+#[utoipa::path(
+    get, path = "/v1/revisions/running",
+    responses((status = OK, body = Object, description = "The files.")),
+)]
+async fn what_runs(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<WhatRuns>, Problem> {
+    caller.charge(COST);
+    Ok(Json(service.what_runs(&caller)?))
+}

@@ -1,0 +1,37 @@
+//! A link gives way to the next revision's.
+
+use super::Link;
+use crate::modbus::connection::Connection;
+use crate::modbus::revision::Heir;
+
+impl Link {
+    pub(super) fn give_way(self, old_connection: Connection, heir: Heir) -> (Self, Connection) {
+        let Heir { link, mut connection, places } = heir;
+        let Self {
+            device, timing, mailbox, mut knowledge, refusals, fallbacks, dosed, unread, ..
+        } = link;
+        knowledge.inherit(self.knowledge, &places);
+        if !connection.inherit(old_connection) {
+            knowledge.doubt();
+        }
+        // An address that was refused may be the very thing that has been put right.
+        let has_the_same_map = self.device.heartbeat == device.heartbeat
+            && self.device.inputs.iter().map(|it| &it.1).eq(device.inputs.iter().map(|it| &it.1))
+            && self.device.outputs.iter().map(|it| &it.1).eq(device.outputs.iter().map(|it| &it.1));
+        let pair = self.pair.renumbered(&places);
+        let link = Self {
+            refusals: if has_the_same_map { self.refusals } else { refusals },
+            owed: places.keys(self.owed),
+            device,
+            timing,
+            mailbox,
+            knowledge,
+            fallbacks,
+            dosed,
+            unread,
+            pair,
+            ..self
+        };
+        (link, connection)
+    }
+}

@@ -1,0 +1,219 @@
+//! Brings a node the newest revision that any of its peers has.
+//!
+//! It uses the leases' sockets, so a gateway that can be driven can also get the revision to be driven by. The node
+//! that lacks one asks for it piece by piece, so that no more than a datagram is ever in a command's way.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{LocalTime, NodeId, Roster, Signed};
+use serde::{Deserialize, Serialize};
+
+const PIECE_BYTES: usize = 1_000;
+/// A question that has had no answer is asked again after this long.
+const TELL_EVERY: Duration = Duration::from_millis(200);
+const ASK_EVERY: Duration = Duration::from_millis(50);
+/// And then ever more slowly, in case a queue is the cause, up to so many times as long.
+const SLOWEST: u32 = 8;
+
+/// What two couriers say to each other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel(Content);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Content {
+    Have(Stock),
+    /// The answer, with what the other has said.
+    Noted {
+        ours: Stock,
+        yours: Stock,
+    },
+    Want {
+        number: u64,
+        from: usize,
+    },
+    Piece {
+        number: u64,
+        from: usize,
+        is_last: bool,
+        bytes: Vec<u8>,
+    },
+}
+
+/// The newest revision that a node has, or zero. It `is_live` if the line is known to have run it since this node's
+/// start, so that no edit of a stopped line has set it aside.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Stock {
+    number: u64,
+    is_live: bool,
+}
+
+/// Something that a courier needs done.
+#[derive(Clone, Debug, PartialEq)]
+pub enum CourierEffect {
+    /// Send this as a [`Message::Parcel`](crate::Message::Parcel), or lose it.
+    Send(NodeId, Parcel),
+    /// Check this revision, which is live or not, and if it is taken up call [`Courier::handle_taken`].
+    Offer(Arc<Signed>, bool),
+}
+
+/// One node's, apart from its socket and clock. It is silent once all its peers have what it has.
+#[derive(Debug)]
+pub struct Courier {
+    stock: Stock,
+    signed: Option<Arc<Signed>>,
+    peers: BTreeMap<NodeId, Peer>,
+    tell_at: LocalTime,
+    fetch: Option<Fetch>,
+    effects: VecDeque<CourierEffect>,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    has: Stock,
+    /// What it had when we last fetched its revision, which we may have declined.
+    fetched: Stock,
+    /// What it knows us to have.
+    knows: Option<Stock>,
+}
+
+#[derive(Debug, Default)]
+struct Fetch {
+    number: u64,
+    bytes: Vec<u8>,
+    ask_at: LocalTime,
+    /// Questions since the last piece, and all that have been in vain. Each of those passes to the next peer.
+    unanswered: u32,
+    turn: usize,
+}
+
+impl Courier {
+    /// A node's, while it runs its file. Gateways have nothing to tell each other.
+    pub fn new(roster: Roster, me: NodeId) -> Self {
+        let is_copy = |node| matches!(node, NodeId::Copy(_));
+        let peers = roster.node_ids().filter(|&it| it != me && (is_copy(it) || is_copy(me)));
+        Self {
+            stock: Stock::default(),
+            signed: None,
+            peers: peers.map(|it| (it, Peer::default())).collect(),
+            tell_at: LocalTime::default(),
+            fetch: None,
+            effects: VecDeque::new(),
+        }
+    }
+
+    /// The node has taken up this revision, wherever it came from.
+    pub fn handle_taken(&mut self, number: u64, signed: Arc<Signed>, is_live: bool) {
+        (self.stock, self.signed) = (Stock { number, is_live }, Some(signed));
+        self.tell_at = LocalTime::default();
+        self.choose_fetch();
+    }
+
+    /// This gateway has obeyed a command of the revision of this number.
+    pub fn handle_driven(&mut self, number: u64) {
+        self.stock.is_live |= number == self.stock.number;
+    }
+
+    /// Takes a parcel from a node of this line.
+    pub fn handle_parcel(&mut self, sender: NodeId, Parcel(content): Parcel) {
+        let Some(peer) = self.peers.get_mut(&sender) else { return };
+        match content {
+            Content::Have(theirs) => {
+                self.hear(sender, theirs);
+                self.send(sender, Content::Noted { ours: self.stock, yours: theirs });
+            }
+            Content::Noted { ours: theirs, yours } => {
+                peer.knows = Some(yours);
+                self.hear(sender, theirs);
+            }
+            Content::Want { number, from } => self.hand_out(sender, number, from),
+            Content::Piece { number, from, is_last, bytes } => {
+                self.take_piece((number, from), is_last, bytes)
+            }
+        }
+    }
+
+    /// Does what is due.
+    pub fn handle_timeout(&mut self, now: LocalTime) {
+        if now >= self.tell_at {
+            for peer in Vec::from_iter(self.untold()) {
+                self.tell_at = now + TELL_EVERY;
+                self.send(peer, Content::Have(self.stock));
+            }
+        }
+        if let Some(fetch) = self.fetch.as_mut().filter(|it| now >= it.ask_at) {
+            fetch.turn += usize::from(fetch.unanswered > 0);
+            fetch.unanswered = SLOWEST.min(fetch.unanswered + 1);
+            fetch.ask_at = now + ASK_EVERY * fetch.unanswered;
+            let sources = self.peers.iter().filter(|it| it.1.has.number == fetch.number);
+            let sources = Vec::from_iter(sources.map(|it| *it.0));
+            let (source, number, from) =
+                (sources[fetch.turn % sources.len()], fetch.number, fetch.bytes.len());
+            self.send(source, Content::Want { number, from });
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_effect(&mut self) -> Option<CourierEffect> {
+        self.effects.pop_front()
+    }
+
+    /// When to call [`Self::handle_timeout`], or else the `other` time, whichever is sooner.
+    pub fn deadline_or(&self, other: LocalTime) -> LocalTime {
+        let telling = self.untold().next().map(|_| self.tell_at);
+        self.fetch.iter().map(|it| it.ask_at).chain(telling).fold(other, LocalTime::min)
+    }
+
+    fn untold(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|it| it.1.knows != Some(self.stock)).map(|it| *it.0)
+    }
+
+    /// Word of less than we last heard is of a new life, or was held up. Only asking again can tell which.
+    fn hear(&mut self, sender: NodeId, theirs: Stock) {
+        let peer = self.peers.get_mut(&sender).expect("it has been looked up");
+        if theirs < std::mem::replace(&mut peer.has, theirs) {
+            peer.knows = None;
+        }
+        self.stock.is_live |= theirs == Stock { is_live: true, ..self.stock };
+        self.choose_fetch();
+    }
+
+    fn choose_fetch(&mut self) {
+        let untried = self.peers.values().filter(|it| it.has != it.fetched).map(|it| it.has.number);
+        let wanted = untried.max().filter(|&it| it > self.stock.number);
+        if wanted != self.fetch.as_ref().map(|it| it.number) {
+            self.fetch = wanted.map(|number| Fetch { number, ..Fetch::default() });
+        }
+    }
+
+    fn hand_out(&mut self, to: NodeId, number: u64, from: usize) {
+        let signed = self.signed.as_ref().filter(|_| number == self.stock.number);
+        let piece = signed.and_then(|it| it.0.get(from..)).map(|rest| {
+            let bytes = rest[..rest.len().min(PIECE_BYTES)].into();
+            Content::Piece { number, from, is_last: rest.len() <= PIECE_BYTES, bytes }
+        });
+        self.send(to, piece.unwrap_or(Content::Have(self.stock)));
+    }
+
+    fn take_piece(&mut self, place: (u64, usize), is_last: bool, bytes: Vec<u8>) {
+        let Some(fetch) = self.fetch.as_mut().filter(|it| (it.number, it.bytes.len()) == place)
+        else {
+            return;
+        };
+        fetch.bytes.extend(bytes);
+        (fetch.unanswered, fetch.ask_at) = (0, LocalTime::default());
+        let is_whole = |it: &mut Fetch| is_last || it.bytes.len() > Signed::LARGEST;
+        let Some(Fetch { number, bytes, .. }) = self.fetch.take_if(is_whole) else { return };
+        let mut is_live = false;
+        for peer in self.peers.values_mut().filter(|it| it.has.number == number) {
+            (peer.fetched, is_live) = (peer.has, is_live || peer.has.is_live);
+        }
+        self.effects.push_back(CourierEffect::Offer(Signed(bytes).into(), is_live));
+        self.choose_fetch();
+    }
+
+    fn send(&mut self, to: NodeId, content: Content) {
+        self.effects.push_back(CourierEffect::Send(to, Parcel(content)));
+    }
+}

@@ -1,0 +1,97 @@
+//! A driver takes up a later revision. It has two at most: the newest, and the one before for the sections whose
+//! gateways have yet to [change over](super::task).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_control::{Carry, Journal, Section, Settings};
+use baton_model::{CopyId, Epoch, GatewayId, Halts, LocalTime, Transition, Writes};
+use baton_points::Request;
+
+use super::chains::Chains;
+use super::halts::Taking;
+use super::pending_actions::PendingActions;
+use super::task::Successor;
+use super::{Driver, DriverEffect, read_remotely};
+use crate::Message;
+
+/// All that a driver needs of a revision and is slow to make.
+#[derive(Debug)]
+pub struct DriverRevision {
+    /// For the point plane.
+    pub transition: Arc<Transition>,
+    /// By section.
+    successors: Vec<Successor>,
+    read_remotely: BTreeSet<GatewayId>,
+    chains: Chains,
+    journal: Option<Journal>,
+}
+
+impl DriverRevision {
+    /// This takes milliseconds: keep it off the drive thread.
+    pub fn prepare(mut transition: Transition, me: CopyId) -> Self {
+        let gateways = transition.new.roster().gateway_ids();
+        let carries = Vec::from_iter(gateways.map(|it| (it, Carry::of(&transition, it))));
+        transition.keep_only_the_inputs_of(me.into());
+        let transition = Arc::new(transition);
+        let (line, halts) = (&transition.new, Arc::new(Halts::new(&transition.new)));
+        let successors = Vec::from_iter(carries.into_iter().map(|(gateway, carry)| {
+            let section = Section::new(line, gateway);
+            Successor {
+                transition: transition.clone(),
+                halts: halts.clone(),
+                settings: Settings::new(&section),
+                section,
+                carry,
+                positions: transition.positions(gateway),
+                unsettled: Vec::new(),
+            }
+        }));
+        Self {
+            read_remotely: read_remotely(line, successors.iter().map(|it| &it.section)),
+            successors,
+            chains: Chains::new(line),
+            journal: Journal::of(line),
+            transition,
+        }
+    }
+}
+
+impl Driver {
+    /// Keeps a revision until the point plane's [notice](baton_points::Notice::Revised) of it.
+    pub fn handle_revision(&mut self, revision: DriverRevision) {
+        self.prepared.push_back(revision);
+    }
+
+    /// `writes` are all the new revision's settings.
+    pub(super) fn revise(&mut self, now: LocalTime, writes: &Writes) {
+        let next = self.prepared.pop_front().expect("a revision comes before its notice");
+        assert_eq!(next.transition.old.revision, self.line.revision, "transitions come in order");
+        for (gateway, mut successor) in self.line.roster().gateway_ids().zip(next.successors) {
+            self.change_over(gateway);
+            successor.settings.update(&successor.section, &next.transition.new.catalog, writes);
+            successor.unsettled = self.chains.chained_motors(gateway);
+            self.tasks[gateway.index()].successor = Some(successor.into());
+            self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantHistory));
+        }
+        (self.line, self.read_remotely) = (next.transition.new.clone(), next.read_remotely);
+        (self.chains, self.journal) = (next.chains, next.journal);
+        // The point plane tells of the actions and halts again.
+        (self.pending_actions, self.taking) = (PendingActions::default(), Taking::default());
+        self.chains.stand_by(now);
+        self.note_writes(writes);
+        self.begin_journal();
+        if self.currency.refreshed > Epoch::NONE {
+            self.journal.iter_mut().for_each(Journal::resume);
+        }
+        self.request(Request::Revised);
+    }
+
+    /// Takes a section to the newest revision without waiting for its writer's scan.
+    pub(super) fn change_over(&mut self, section: GatewayId) {
+        let positions = self.tasks[section.index()].change_over();
+        if let Some((pair, positions)) = self.pairs[section.index()].as_mut().zip(positions) {
+            pair.revise(&positions);
+        }
+    }
+}

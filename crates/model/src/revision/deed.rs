@@ -1,0 +1,120 @@
+//! A revision as the plant's key signs it, and as it travels.
+//!
+//! Each deed has all that is needed of the earlier ones, so a line keeps only its newest.
+
+use std::collections::BTreeSet;
+
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use serde::{Deserialize, Serialize};
+
+use crate::{Declined, Identity, Line, Revision, RevisionId};
+
+/// No token of the arbiter's begins with this.
+const PURPOSE: &[u8] = b"baton revision 1\n";
+const MOST_REMEMBERED: usize = 100;
+const LARGEST_UNPACKED: usize = 64 << 20;
+const DEFLATE_LEVEL: u8 = 6;
+
+/// Makes a revision its line's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deed {
+    /// That of the line.
+    pub identity: Option<Identity>,
+    /// What it is to run.
+    pub revision: Revision,
+    /// What it ran until then, for a rollback.
+    pub replaces: Revision,
+    /// The saved values that no longer fit.
+    pub settled: Vec<Settlement>,
+    /// The latest revisions, ending with this one.
+    pub history: Vec<Applied>,
+    /// The [digests](Revision::digest) of all that the line has ever run.
+    files: BTreeSet<u32>,
+}
+
+/// A value that is saved in place of one that no longer fits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settlement {
+    /// Its point.
+    pub point: String,
+    /// What the plan found.
+    pub from: f64,
+    /// What it is to be.
+    pub to: f64,
+}
+
+/// Who applied what.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    /// The revision's number.
+    pub number: u64,
+    /// Who signed it, by their own account.
+    pub author: String,
+    /// When, by their clock.
+    pub unix_ms: u64,
+    /// What it changed, in a few words.
+    pub summary: String,
+}
+
+/// A deed, packed, with its signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed(pub Vec<u8>);
+
+impl Deed {
+    /// The one that follows the line's `last`. It settles nothing yet.
+    pub fn new(
+        identity: Option<Identity>,
+        last: Option<Self>,
+        [replaces, revision]: [Revision; 2],
+        applied: Applied,
+    ) -> Self {
+        let (mut history, mut files) = last.map(|it| (it.history, it.files)).unwrap_or_default();
+        history.push(applied);
+        history.drain(..history.len().saturating_sub(MOST_REMEMBERED));
+        files.extend([replaces.digest(), revision.digest()]);
+        Self { identity, revision, replaces, settled: Vec::new(), history, files }
+    }
+
+    /// Whether the line has run the files of this digest. Any others have been edited by hand since.
+    pub fn supersedes(&self, files: u32) -> bool {
+        self.files.contains(&files)
+    }
+
+    /// What messages call its revision.
+    pub fn id(&self) -> RevisionId {
+        RevisionId { number: self.revision.number(), digest: self.revision.digest() }
+    }
+
+    /// The line that it makes of the `present` one.
+    pub fn line(&self, present: &Line) -> Result<Line, Declined> {
+        let &Line { identity, predates_identities, .. } = present;
+        (self.identity == identity).then_some(()).ok_or(Declined::Foreign)?;
+        let line =
+            Line { identity, predates_identities, revision: self.id(), ..self.revision.line()? };
+        Some(line).filter(|it| it.has_the_frame_of(present)).ok_or(Declined::Frame)
+    }
+
+    /// Packs it, and has that signed.
+    pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
+        let plain = postcard::to_stdvec(self).expect("a deed is plain data");
+        let text = [PURPOSE, &compress_to_vec(&plain, DEFLATE_LEVEL)].concat();
+        Signed([&sign(&text), &*text].concat())
+    }
+}
+
+impl Signed {
+    /// It must fit in one request to the log, beside the names that it declares.
+    pub const LARGEST: usize = 256 << 10;
+
+    /// Whether `verify` accepts its text and its signature.
+    pub fn is_signed(&self, verify: impl FnOnce(&[u8], &[u8; 64]) -> bool) -> bool {
+        self.0.split_first_chunk().is_some_and(|(signature, text)| verify(text, signature))
+    }
+
+    /// What it says, whoever has signed it.
+    pub fn deed(&self) -> Option<Deed> {
+        let packed = self.0.split_first_chunk::<64>()?.1.strip_prefix(PURPOSE)?;
+        postcard::from_bytes(&decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?).ok()
+    }
+}

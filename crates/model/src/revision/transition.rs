@@ -1,0 +1,74 @@
+//! A node's step from the revision that it runs to a later one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use crate::modbus::Channel;
+use crate::{ActuatorId, GatewayId, Line, NodeId, PointId, Renumbering};
+
+/// Two revisions of a line that have the same nodes, and how their ids correspond.
+pub struct Transition {
+    /// The earlier.
+    pub old: Arc<Line>,
+    /// The later.
+    pub new: Arc<Line>,
+    /// From the old ids to the new.
+    pub ids: Renumbering,
+    /// And the other way.
+    pub back: Renumbering,
+    /// By their new ids, the points that another gateway's blocks now keep.
+    moved: BTreeSet<PointId>,
+}
+
+impl Transition {
+    /// This looks every name up, which takes milliseconds: keep it off a drive thread.
+    pub fn between(old: Line, new: Line) -> Self {
+        assert!(old.has_the_frame_of(&new), "a change of nodes or of timing has no transition");
+        let (ids, back) = (Renumbering::between(&old, &new), Renumbering::between(&new, &old));
+        let keepers = BTreeMap::from_iter(old.keepers());
+        let has_moved = |&(point, keeper): &(_, _)| {
+            back.point(point).and_then(|it| keepers.get(&it)).is_some_and(|&was| was != keeper)
+        };
+        let moved = new.keepers().filter(has_moved).map(|it| it.0).collect();
+        Self { old: old.into(), new: new.into(), ids, back, moved }
+    }
+
+    /// See [`Line::keep_only_the_inputs_of`].
+    pub fn keep_only_the_inputs_of(&mut self, node: NodeId) {
+        for line in [&mut self.old, &mut self.new] {
+            Arc::make_mut(line).keep_only_the_inputs_of(node);
+        }
+    }
+
+    /// The new id of a measured or computed point, if its values go on coming from where they did.
+    pub fn streamed(&self, point: PointId) -> Option<PointId> {
+        self.ids.point(point).filter(|it| !self.moved.contains(it))
+    }
+
+    /// By its old position in a section, the new one of each actuator that stays on its terminal.
+    pub fn positions(&self, section: GatewayId) -> Vec<Option<usize>> {
+        let [old, new] = [&self.old, &self.new].map(|line| terminals(line, section));
+        let [from, to] = [&self.old, &self.new].map(|it| &it.gateways[section.index()].actuators);
+        let position = |(was, id)| {
+            let id = self.ids.actuator(ActuatorId(id)).filter(|it| to.contains(&it.0))?;
+            Some(usize::from(id.0 - to.start)).filter(|now| old.get(&was) == new.get(now))
+        };
+        from.clone().enumerate().map(position).collect()
+    }
+}
+
+impl fmt::Debug for Transition {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "revision {} to {}", self.old.revision.number, self.new.revision.number)
+    }
+}
+
+/// By position.
+fn terminals(line: &Line, section: GatewayId) -> BTreeMap<usize, (SocketAddr, u8, &Channel)> {
+    let outputs = line.gateways[section.index()].devices.iter().flat_map(|device| {
+        device.outputs.iter().map(|(at, channel)| (*at, (device.address, device.unit_id, channel)))
+    });
+    outputs.collect()
+}

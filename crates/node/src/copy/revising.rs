@@ -1,0 +1,43 @@
+//! A copy changes to a later revision: its points first, and then, in order with their notices, its driver.
+
+use std::io;
+use std::path::Path;
+
+use baton_line::DriverRevision;
+use baton_model::CopyId;
+use baton_os::threads::Waker;
+
+use super::drive_thread::ToDrive;
+use super::point_thread::PointThread;
+use crate::node::Node;
+use crate::revisions::{Checked, Reviser};
+use crate::transport::Running;
+
+pub type Prepared = ([Running; 2], DriverRevision);
+
+pub fn start(node: &Node, me: CopyId, data: &Path, waker: &Waker) -> io::Result<Reviser<Prepared>> {
+    Reviser::start(node, data, waker, move |it| {
+        (Running::of(&it.new), DriverRevision::prepare(it, me))
+    })
+}
+
+impl PointThread {
+    /// Takes up what has been prepared. No request may be holding ids meanwhile, but across an `await`.
+    pub fn take_up_revisions(&mut self) {
+        for Checked(offer, prepared) in self.reviser.checked.drain() {
+            let (now, logged) = (self.clock.now(), offer.logged);
+            if let Some((running, revision)) = prepared.map(|it| *it) {
+                let transition = revision.transition.clone();
+                (self.line, self.applied) = (transition.new.clone(), Some(offer.signed.clone()));
+                self.to_drive.send(ToDrive::Revision((offer, revision).into()));
+                self.transport.handle_revised();
+                self.files.revise(running);
+                self.history.renumber(&transition.ids);
+                self.adapters.revise(&self.line);
+                self.replica.handle_revision(now, transition);
+                tracing::info!(revision = self.line.revision.number, "changed over");
+            }
+            logged.into_iter().for_each(|number| self.replica.handle_checked(now, number));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Revisions: which one the line runs, and applying the next.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, MutexGuard};
+use std::time::{Duration, Instant};
+
+use baton_api::{AppliedRevision, Link, Revisions, SignedRevision, State, Status, WhatRuns};
+use baton_model::{Deed, Line, PointId, Signed};
+use baton_points::Error;
+
+use super::points::{enlist, open_state, wait_for};
+use super::{Refusal, Service};
+use crate::access::{Caller, Role, engineers_points};
+use crate::copy::change_log::{Change, Outcome};
+use crate::copy::point_thread::PointThread;
+
+/// What requests need of one revision.
+pub(super) struct Edition {
+    pub line: Arc<Line>,
+    engineers_points: Vec<PointId>,
+}
+
+impl Edition {
+    pub fn of(line: Arc<Line>) -> Arc<Self> {
+        Arc::new(Self { engineers_points: engineers_points(&line), line })
+    }
+}
+
+impl Service {
+    /// A handle that speaks in the ids of the revision that the copy runs now, and until the next `await`.
+    #[must_use]
+    pub fn latest(&self) -> Self {
+        Self(self.0.clone(), self.latest_edition().clone())
+    }
+
+    pub(super) fn is_latest(&self) -> bool {
+        Arc::ptr_eq(&self.1, &self.latest_edition())
+    }
+
+    pub(super) fn publish_edition(&self, line: &Arc<Line>) {
+        let mut latest = self.latest_edition();
+        if !Arc::ptr_eq(&latest.line, line) {
+            *latest = Edition::of(line.clone());
+        }
+    }
+
+    fn latest_edition(&self) -> MutexGuard<'_, Arc<Edition>> {
+        self.0.latest.lock().expect("a panic ends the process")
+    }
+
+    /// The least role that may write `point`.
+    pub fn role_to_write(&self, point: PointId) -> Role {
+        match self.1.engineers_points.binary_search(&point) {
+            Ok(_) => Role::Engineer,
+            Err(_) => Role::Operator,
+        }
+    }
+
+    /// Waits until this copy has taken up the log's revision, and says whether that was in time.
+    pub(super) async fn await_revision(&self, deadline: Instant) -> bool {
+        while Instant::now() < deadline && self.lock().replica.awaits_revision() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Instant::now() < deadline
+    }
+
+    /// Who has applied what, and how far each node has come.
+    pub fn revisions(&self) -> Revisions {
+        let (running, nodes, newest) = self.look(|thread, now| {
+            (thread.line.revision.number, nodes(thread, &thread.status(now)), newest(thread))
+        });
+        let history = newest.and_then(|it| it.deed()).map_or(Vec::new(), |it| it.history);
+        Revisions {
+            running,
+            nodes,
+            applied: history.into_iter().rev().map(AppliedRevision::from).collect(),
+        }
+    }
+
+    /// All that the next revision is planned from.
+    pub fn what_runs(&self, caller: &Caller) -> Result<WhatRuns, Refusal> {
+        self.require(caller, Role::Engineer)?;
+        let found = self.look(|thread, now| {
+            open_state(thread, now)?;
+            (!thread.replica.awaits_revision()).then_some(()).ok_or(Error::Revised)?;
+            Ok(WhatRuns {
+                identity: thread.line.identity,
+                file: thread.applied.is_none().then(|| (*thread.file).clone()),
+                newest: newest(thread).map(|it| SignedRevision::from(&*it)),
+                logged: thread.replica.logged_revision().map_or(0, |it| it.0),
+                dormant: thread.replica.dormant_values(),
+            })
+        });
+        found.map_err(|error| self.refusal(error))
+    }
+
+    /// Saves a revision in the log. The nodes then change over by themselves.
+    pub async fn apply(
+        &self,
+        caller: &Caller,
+        request: &SignedRevision,
+    ) -> Result<Revisions, Refusal> {
+        self.require(caller, Role::Engineer)?;
+        let (signed, deed) = self.verified(request)?;
+        let change = Change::Apply { revision: deed.revision.number() };
+        let outcome =
+            |it: &baton_points::Written| Outcome::Saved { version: it.version.to_string() };
+        if !self.has_logged(&signed) {
+            let saving = self.save_revision(signed.clone(), deed);
+            let result = self.on_behalf_of(caller, Role::Engineer, change, saving, outcome).await;
+            // An earlier try may have been on its way.
+            if !(matches!(result, Err(Refusal::Conflict(_))) && self.has_logged(&signed)) {
+                result?;
+            }
+        }
+        Ok(self.revisions())
+    }
+
+    fn has_logged(&self, signed: &Arc<Signed>) -> bool {
+        self.lock().replica.logged_revision().is_some_and(|(_, logged)| logged == signed)
+    }
+
+    fn verified(&self, request: &SignedRevision) -> Result<(Arc<Signed>, Deed), Refusal> {
+        let signed = request.signed().filter(|it| self.access().is_the_arbiters(it));
+        let found = signed.and_then(|it| Some((it.deed()?, it)));
+        let (deed, signed) = found.ok_or_else(|| {
+            Refusal::Invalid(
+                "this is no revision that the plant's key has signed; make one with `baton apply`"
+                    .into(),
+            )
+        })?;
+        Ok((signed.into(), deed))
+    }
+
+    async fn save_revision(
+        &self,
+        signed: Arc<Signed>,
+        deed: Deed,
+    ) -> Result<baton_points::Written, Refusal> {
+        let (ours, settled) = (self.line().clone(), deed.settled.clone());
+        let line = tokio::task::spawn_blocking(move || deed.line(&ours)).await;
+        let line = line
+            .expect("a panic ends the process")
+            .map_err(|why| Refusal::Invalid(format!("this line cannot run the revision: {why}")))?;
+        let service = self.latest();
+        let answer = self.change(|thread, now| {
+            if open_state(thread, now)? != State::Serving || thread.replica.status(now).cut_off {
+                return Err(Error::TooLate);
+            }
+            Ok(enlist(
+                thread.replica.handle_apply(now, signed, &line, &settled)?,
+                &mut thread.writes,
+            ))
+        });
+        wait_for(answer).await.map_err(|error| match error {
+            Error::Revised => Refusal::Conflict(
+                "another revision was applied first, and this one has changed nothing; look at `baton revisions`, and apply again".into(),
+            ),
+            Error::Condition(point) if service.is_latest() => Refusal::Conflict(format!(
+                "{} has been written since the plan was made; nothing was changed, apply again",
+                service.line().catalog.point(point).name
+            )),
+            error => service.refusal(error),
+        })
+    }
+}
+
+/// The newest that was ever applied, whether or not an edit has set it aside.
+fn newest(thread: &PointThread) -> Option<Arc<Signed>> {
+    let logged = thread.replica.logged_revision().filter(|it| it.0 >= thread.line.revision.number);
+    logged.map(|it| it.1).or(thread.applied.as_ref()).cloned()
+}
+
+fn nodes(thread: &PointThread, status: &Status) -> BTreeMap<String, Option<u64>> {
+    let others = status.peers.iter().chain(&status.gateways).map(|it| {
+        let node = thread.line.node_named(&it.name).filter(|_| it.link == Link::Up);
+        (it.name.clone(), node.and_then(|node| thread.files.revision_of(node)))
+    });
+    others.chain([(status.copy.clone(), Some(status.revision))]).collect()
+}
