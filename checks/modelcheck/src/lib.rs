@@ -20,6 +20,7 @@ pub mod lineage;
 pub mod log;
 pub mod pair;
 pub mod partners;
+pub mod revision;
 pub mod rollback;
 pub mod standing_in;
 pub mod token;

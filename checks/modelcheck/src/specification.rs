@@ -81,6 +81,8 @@ pub enum Guarantee {
     NoOldInput,
     /// The two gateways of a pair never both have a command's write on its way.
     OneWriter,
+    /// A gateway obeys no revision older than one that it has obeyed, in any life.
+    RevisionsNeverFall,
 }
 
 /// Watches one step for broken guarantees and for milestones.
