@@ -10,6 +10,7 @@ pub mod faults;
 pub mod load;
 mod log_tails;
 mod machine;
+mod revising;
 mod rig;
 pub mod site;
 mod statistics;

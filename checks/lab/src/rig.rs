@@ -1,6 +1,6 @@
 //! A new plant, running and under control, with the means to harm it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ pub struct Rig {
     pub supervisor: Arc<Supervisor>,
     /// Its faults.
     pub injector: Injector,
+    pub(crate) dir: PathBuf,
 }
 
 impl Rig {
@@ -36,7 +37,7 @@ impl Rig {
         supervisor.start_all()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(ready::wait_until_driven(supervisor.manifest(), START_PATIENCE))?;
-        Ok(Self { supervisor, injector })
+        Ok(Self { supervisor, injector, dir: dir.into() })
     }
 
     /// Its processes.

@@ -93,6 +93,7 @@ mod on_one_line {
         a_holder_that_believes_in_a_dead_lease_is_not_obeyed: "frozen-holder", "G3";
         a_stuck_drive_thread_loses_the_line: "stuck-drive", "G4";
         a_handover_and_a_rolling_restart_keep_output_going: "rolling-restart", "G2";
+        a_revision_survives_failures_at_each_step: "revisions", "G2 G4";
         a_deaf_or_mute_holder_loses_the_line: "one-way-cuts", "G3 G4";
         a_holder_without_its_gateways_loses_the_line: "lost-gateways", "G4";
         a_deaf_standby_disturbs_nobody: "deaf-copy", "";

@@ -117,6 +117,8 @@ pub enum Case {
     NetworkOneWay,
     /// The holder is asked to hand the line over
     Handover,
+    /// The line is given a revision that adds a unit, or takes it away
+    Apply,
     /// Each copy in turn gets SIGTERM, and is started again
     RollingRestart,
     /// The holder's disk hangs for 3 s

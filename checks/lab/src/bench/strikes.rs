@@ -5,7 +5,8 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use baton_admin::client::CopyClient;
+use baton_admin::apply::await_nodes;
+use baton_admin::client::{CopyClient, LineClient};
 use baton_admin::manifest::{Kind, Process, ProcessId};
 use baton_audit::{FaultKind, Name, Time};
 use fastrand::Rng;
@@ -14,6 +15,7 @@ use super::options::Case;
 use super::stage::{PATIENCE, Phase, Stage};
 use crate::clock;
 use crate::faults::NodeFault;
+use crate::revising::revise;
 
 /// How long a failure lasts. The failed copy's return is thus part of what is measured.
 const OUTAGE: Duration = Duration::from_secs(3);
@@ -132,6 +134,7 @@ impl Stage<'_> {
         };
         match case {
             Case::Handover => self.hand_over(holder, next),
+            Case::Apply => self.load.block_on(self.apply(&line)),
             Case::RollingRestart => copies.iter().try_for_each(|copy| {
                 strike.last = clock::now();
                 self.inflict(&NodeFault::Terminate, &[copy], Duration::ZERO)?;
@@ -188,6 +191,11 @@ impl Stage<'_> {
         let fault = baton_audit::Fault { from, until: clock::now(), slack_ms: 0, what };
         self.load.record_fault(&holder.line, fault);
         answer.map(drop).with_context(|| format!("{} did not hand over", holder.process_id()))
+    }
+
+    async fn apply(&self, line: &str) -> Result<()> {
+        let line = LineClient::new(self.rig.manifest(), line);
+        await_nodes(&line, revise(&self.rig.dir, &line).await?, |_| ()).await.map(drop)
     }
 
     /// The copy that is driving a line, as soon as there is one.

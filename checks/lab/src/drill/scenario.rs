@@ -25,7 +25,7 @@ macro_rules! named {
 pub const NAMED: &[(&str, &str)] = &named! {
     "stalled-holder" "congested-network" "catch-up" "deep-queue"
     "kill" "power-cut" "partition" "no-majority" "brief-stall" "frozen-holder"
-    "stuck-drive" "rolling-restart" "restarting-standby" "new-holder"
+    "stuck-drive" "rolling-restart" "restarting-standby" "new-holder" "revisions"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "two-networks" "two-congested-networks" "reseed" "restarted-survivor"
@@ -82,6 +82,8 @@ pub enum Step {
     Snapshot(Who),
     /// Asks the holder to give the line to this copy.
     Handover(Who),
+    /// Has the next revision saved, once every node that is heard runs the last.
+    Revise,
     /// Has the arbiter sign and deliver a token.
     Grant(Grant),
     /// Heals everything and waits until all copies serve and all gateways are driven. Roles are

@@ -20,6 +20,7 @@ use super::roles::{Roles, Who};
 use super::{Grant, Step};
 use crate::clock;
 use crate::faults::{Far, Injected, NodeFault};
+use crate::revising::revise;
 
 /// A line that has not got there after this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -99,6 +100,7 @@ impl<'a> LineRun<'a> {
                 }
             }
             Step::Handover(to) => self.hand_over(to)?,
+            Step::Revise => self.revise()?,
             Step::Grant(grant) => self.grant(grant)?,
             Step::Recover => self.recover()?,
             Step::Takeover => self.await_takeover()?,
@@ -216,6 +218,14 @@ impl<'a> LineRun<'a> {
         let (holder, to) = (self.roles.name(&Who("holder".into()))?, self.roles.name(to)?);
         let what = FaultKind::Handover(holder.as_str().into());
         self.operate(&["handover", "--to", &to, "--plant"], what, Duration::ZERO)
+    }
+
+    fn revise(&mut self) -> Result<()> {
+        let began = clock::now();
+        let number = self.runtime.block_on(revise(&self.plant.drill.dir, &self.client))?;
+        self.last_fault = (began, clock::now());
+        self.say(&format!("revision {number} is saved"));
+        Ok(())
     }
 
     fn grant(&mut self, Grant { survivor, lasting, reseed }: &Grant) -> Result<()> {

@@ -1,0 +1,29 @@
+//! Revisions that leave the load's points as they are, and give every one of them another id.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use baton_admin::apply::{Running, await_nodes, plants_key};
+use baton_admin::client::LineClient;
+use baton_admin::init::LineFile;
+
+/// Adds a unit before the others, or takes it away again. Gives the revision's number as soon as it is saved.
+pub(crate) async fn revise(dir: &Path, line: &LineClient) -> Result<u64> {
+    let path = dir.join("lines").join(line.name()).join("line.toml");
+    let (running, mut file) = (Running::of(line).await?, LineFile::load(&path)?);
+    if running.is(&file) {
+        let unit = format!(
+            "[[unit]]\nname = 'REV'\ngateways = ['{}']\npoints = [{{ name = 'P', span = [0, 1], initial = 1 }}]\n\
+             calculations = [{{ name = 'Y', value = '2 * P', span = [0, 2] }}]\n\n[[unit]]",
+            file.line.gateways[0].name
+        );
+        let path = path.with_file_name("revised.toml");
+        fs::write(&path, file.text.replacen("[[unit]]", &unit, 1))?;
+        file = LineFile::load(&path)?;
+    }
+    await_nodes(line, running.revision.number(), |_| ()).await?;
+    let proposal = running.propose(dir, &file, "lab").await?;
+    proposal.apply(line, &plants_key(dir)?).await?;
+    Ok(proposal.number())
+}
