@@ -82,9 +82,10 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Current.*
-- [Tags are the stable ids](decisions/tags-are-the-stable-ids.md): other ids are positions in one revision, joined by a table, and only nodes keep a number. *Built; no node uses it yet.*
-- [Carrying state, and planning with it](decisions/carrying-state.md): a word is named by the place that asks for it, and the plan tries both revisions with control's own code. *Current in `baton diff`; no node uses it yet.*
-- [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): the steps that remain for `baton apply`. *Not built.*
+- [Tags are the stable ids](decisions/tags-are-the-stable-ids.md): other ids are positions in one revision, joined by a table, and only nodes keep a number. *Current.*
+- [Carrying state, and planning with it](decisions/carrying-state.md): a word is named by the place that asks for it, and the plan tries both revisions with control's own code. *Current; `baton diff` is now `baton apply --dry-run`.*
+- [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): a sketch of `baton apply`. *Replaced by the next.*
+- [Applying a revision](decisions/applying-a-revision.md): one signed entry, pulled on the lease plane, and each gateway changes over between two scans. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
 
