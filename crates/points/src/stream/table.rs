@@ -253,7 +253,11 @@ impl Table {
     /// Takes a page into each block that it continues without a gap, and says whether one was filled.
     pub(super) fn apply(&mut self, now: LocalTime, page: &Page, relayed: bool) -> bool {
         let held = |ours: &Block| if ours.mark.era < page.mark.era { 0 } else { ours.mark.tick };
-        let continues = |ours: &Block| ours.mark < page.mark && page.since() <= held(ours);
+        // A renumbered block has values beyond its mark.
+        let is_newer = |ours: &Block| {
+            ours.mark < page.mark && Mark { tick: ours.changed, ..ours.mark } <= page.mark
+        };
+        let continues = |ours: &Block| is_newer(ours) && page.since() <= held(ours);
         let mut has_filled = false;
         // Three flat passes, since a loop in each block would end where no processor can foresee.
         for index in page.blocks.clone() {
