@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::Verdicts;
 use super::write_index::{Attempt, PointWrites, WriteIndex};
-use crate::{Origin, Promise, Read, Reading, Records, State};
+use crate::{Origin, Promise, Read, Reading, Records, State, WriteAnswer};
 
 /// Holds each reading of a survivor against the last that its copy gave of that point.
 pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Verdicts<'_>) {
@@ -34,7 +34,12 @@ fn keeps_what_it_showed(
     let copy = &read.call.copy;
     let Some(latest) = reading.unsaved.or(reading.value).or(reading.last_known) else { return };
     let own = before.unsaved.and_then(|value| only_write_of(writes, value));
-    let own = own.filter(|write| write.write.call.copy == *copy);
+    // One that got no answer may be from before the token, and is dropped if a majority finds that it failed.
+    let own = own.filter(|it| {
+        it.write.call.copy == *copy
+            && (matches!(it.write.answer, WriteAnswer::Unsaved | WriteAnswer::Saved)
+                || reading.value.is_none())
+    });
     let saved = before.version.as_ref().and_then(|version| writes.with_version(version));
     let Some(shown) = own.or(saved) else { return };
     let (since, until) = (shown.write.call.begun, read.call.ended);

@@ -15,6 +15,7 @@ pub(super) struct Peers {
     peers: Vec<Peer>,
     majority: usize,
     started: LocalTime,
+    arrived_at: LocalTime,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,7 +31,7 @@ struct Peer {
 impl Peers {
     pub fn new(roster: Roster, now: LocalTime) -> Self {
         let peers = vec![Default::default(); roster.copies.into()];
-        Self { peers, majority: roster.majority(), started: now }
+        Self { peers, majority: roster.majority(), started: now, arrived_at: now }
     }
 
     pub fn meet(&mut self, now: LocalTime, copy: CopyId) {
@@ -39,7 +40,15 @@ impl Peers {
 
     pub fn hear(&mut self, now: LocalTime, from: CopyId, is_for_us: bool) {
         let peer = &mut self.peers[from.index()];
+        if is_for_us && peer.heard_at.is_none_or(|at| now - at >= OUT_OF_REACH) {
+            self.arrived_at = now;
+        }
         (peer.spoke_at, peer.heard_at) = (Some(now), peer.heard_at.max(is_for_us.then_some(now)));
+    }
+
+    /// When a copy last came into reach.
+    pub fn last_arrival(&self) -> LocalTime {
+        self.arrived_at
     }
 
     /// Whether a peer has had so long to answer. A life that has never addressed ours may be long dead, and its

@@ -207,7 +207,7 @@ impl Replica {
         while self.start.has_begun() {
             let cx = &mut self.cx;
             cx.chores.submit(cx.now, &mut cx.log);
-            cx.log.set_present(super::start::present(cx));
+            cx.log.set_present(self.start.present(cx));
             cx.log.set_holder(self.control.is_refreshing().then_some(cx.me).or(self.eras.holder()));
             cx.link.prefer(cx.log.fetching_holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));

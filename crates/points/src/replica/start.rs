@@ -14,6 +14,8 @@ use crate::{Basis, Event, Notice, Standing, Waiting};
 
 /// An election takes four, and more when some are lost.
 const ELECTION_ROUND_TRIPS: u32 = 25;
+/// A provisional line waits so many leases for a copy that is heard, but takes no part in an election.
+const STUCK_LEASES: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Start {
@@ -26,6 +28,11 @@ pub(super) struct Start {
     pub would_guess: bool,
     /// Whether we have let our log trust the disks.
     is_relaxed: bool,
+    /// The last view that we promised, and since when there has been no leader and no other.
+    leaderless: Option<(View, LocalTime)>,
+    is_stuck: bool,
+    /// A view that came of that may lack a witness's log.
+    was_stuck: bool,
     /// The last reseed that our disk knew of.
     reseed: u32,
 }
@@ -66,19 +73,54 @@ impl Start {
 
     pub fn tick(&mut self, cx: &mut Context, reports: &Reports) {
         self.would_guess = false;
+        self.watch_elections(cx);
         if cx.is_caught_up() {
             return;
         }
-        let (is_bare, lease) = (is_bare_majority(cx, reports), cx.line.timing.lease);
+        let lease = cx.line.timing.lease;
+        let is_bare = self.present(cx).len() < cx.others().count() && disks_look_sound(cx, reports);
         // The absent get the time for which we are silent anyway, less what the election will take.
         let round_trip = cx.log.links().present_round_trip(cx.started).unwrap_or_default();
         let may_guess = cx.line.restart == Restart::Provisional
             && cx.uptime() + TICK + round_trip * ELECTION_ROUND_TRIPS >= lease;
-        self.would_guess = is_bare && may_guess && !has_witnesses(cx);
+        self.would_guess = is_bare && may_guess && (self.is_stuck || !has_witnesses(cx));
+        self.was_stuck |= self.would_guess && has_witnesses(cx);
         let are_disks_slow = has_witnesses(cx) && cx.uptime() >= lease / 2;
         if (is_bare || are_disks_slow) && !std::mem::replace(&mut self.has_said_held_up, true) {
             cx.effects.notify(Notice::HeldUp);
         }
+    }
+
+    fn watch_elections(&mut self, cx: &Context) {
+        let (log, now) = (cx.log.status(), cx.now.local);
+        self.leaderless
+            .take_if(|it| it.0 != log.promised || log.leader.is_some() || !self.has_begun);
+        let (_, since) = *self.leaderless.get_or_insert((log.promised, now));
+        self.is_stuck = cx.line.restart == Restart::Provisional
+            && now - since.max(cx.peers.last_arrival()) >= cx.line.timing.lease * STUCK_LEASES;
+    }
+
+    /// The peers that are still waited for. One that has spoken in this life may be a holder that has since died, and
+    /// the line cannot wait a whole lease for that one.
+    pub fn present(&self, cx: &Context) -> Copies {
+        let (now, patience) = (cx.now.local, cx.line.timing.lease / 3);
+        // A starting copy's log may only have yet to begin.
+        let is_deaf = |copy| {
+            cx.is_caught_up()
+                && cx
+                    .peers
+                    .in_reach(now)
+                    .any(|it| it.0 == copy && it.1.standing > Standing::CatchingUp)
+                && cx
+                    .log
+                    .links()
+                    .link(copy)
+                    .late_since()
+                    .is_some_and(|since| now - since >= patience)
+        };
+        cx.others()
+            .filter(|&it| !self.is_stuck && !cx.peers.has_had(now, it, patience) && !is_deaf(it))
+            .collect()
     }
 
     /// When a bare majority has waited long enough.
@@ -102,7 +144,7 @@ impl Start {
 
     fn basis(&self, cx: &Context, view: View) -> Option<Basis> {
         let all = cx.others().count();
-        if has_witnesses(cx) {
+        if has_witnesses(cx) && !(self.was_stuck && view.is_provisional()) {
             Some(Basis::Witnesses)
         } else if !view.is_provisional() && view.reseed() > self.reseed {
             Some(Basis::Reseed)
@@ -156,19 +198,6 @@ fn has_witnesses(cx: &Context) -> bool {
     count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses()
 }
 
-/// The peers that are still waited for. One that has spoken in this life may be a holder that has since died, and
-/// the line cannot wait a whole lease for that one.
-pub(super) fn present(cx: &Context) -> Copies {
-    let (now, patience) = (cx.now.local, cx.line.timing.lease / 3);
-    // A starting copy's log may only have yet to begin.
-    let is_deaf = |copy| {
-        cx.is_caught_up()
-            && cx.peers.in_reach(now).any(|it| it.0 == copy && it.1.standing > Standing::CatchingUp)
-            && cx.log.links().link(copy).late_since().is_some_and(|since| now - since >= patience)
-    };
-    cx.others().filter(|&it| !cx.peers.has_had(now, it, patience) && !is_deaf(it)).collect()
-}
-
 fn absent(cx: &Context) -> impl Iterator<Item = CopyId> {
     cx.others().filter(|&copy| !cx.peers.in_reach(cx.now.local).any(|it| it.0 == copy))
 }
@@ -186,10 +215,7 @@ fn most_are_sound(cx: &Context) -> bool {
     count_peers(cx, |_| true) + 1 - lost_disks(cx).len() >= cx.roster().majority()
 }
 
-/// Whether most disks look sound, ours among them, and some copy has fallen silent.
-fn is_bare_majority(cx: &Context, reports: &Reports) -> bool {
-    present(cx).len() < cx.others().count()
-        && cx.log.status().loss.is_none()
-        && most_are_sound(cx)
-        && reports.gateways_vouch()
+/// Whether most disks look sound, ours among them.
+fn disks_look_sound(cx: &Context, reports: &Reports) -> bool {
+    cx.log.status().loss.is_none() && most_are_sound(cx) && reports.gateways_vouch()
 }
