@@ -4,29 +4,35 @@ use std::collections::HashMap;
 
 use super::Verdicts;
 use super::write_index::{Attempt, PointWrites, WriteIndex};
-use crate::{Origin, Promise, Read, Reading, Records, State, WriteAnswer};
+use crate::{Origin, Promise, Read, Reading, Records, State, Time, WriteAnswer};
 
 /// Holds each reading of a survivor against the last that its copy gave of that point.
 pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Verdicts<'_>) {
     let mut reads: Vec<_> = records.reads.iter().collect();
     reads.sort_by_key(|read| read.call.begun);
-    let mut last = HashMap::new();
+    let (mut last, mut first_shown) = (HashMap::new(), HashMap::new());
     for read in reads {
         for reading in read.points.iter().filter(|reading| reading.origin == Origin::Written) {
+            let shown_at = reading.value.map(|value| {
+                *first_shown
+                    .entry((&read.call.copy, &reading.point, value.to_bits()))
+                    .or_insert(read.call.ended)
+            });
             let before = last.insert((&read.call.copy, &reading.point), (read, reading));
             let before = before.filter(|(earlier, _)| earlier.call.ended < read.call.begun);
             if let (State::Survivor, Some((_, before)), Some(writes)) =
                 (read.state, before, index.of_point(&reading.point))
             {
-                keeps_what_it_showed(read, reading, before, writes, verdicts);
+                keeps_what_it_showed(read, (reading, shown_at), before, writes, verdicts);
             }
         }
     }
 }
 
+/// With the reading comes when its copy first gave that saved value.
 fn keeps_what_it_showed(
     read: &Read,
-    reading: &Reading,
+    (reading, shown_at): (&Reading, Option<Time>),
     before: &Reading,
     writes: &PointWrites<'_>,
     verdicts: &mut Verdicts<'_>,
@@ -47,10 +53,10 @@ fn keeps_what_it_showed(
     if conditions.was_damaged(copy, since, until) || conditions.may_be_given_up(since, until) {
         return;
     }
-    // Its own write rightly gives way to one that a majority has saved since.
-    let is_newer = only_write_of(writes, latest).is_some_and(|it| it.write.call.ended > since);
+    // Its own write rightly gives way to a saved one that it had missed.
+    let was_missed = shown_at.is_some_and(|at| at > since);
     let is_replaced =
-        own.is_some() && !is_newer && Some(latest) == before.value.or(before.last_known);
+        own.is_some() && !was_missed && Some(latest) == before.value.or(before.last_known);
     let is_older = saved.is_some_and(|saved| match only_write_of(writes, latest) {
         Some(write) => write.version.is_some_and(|version| Some(version) < saved.version),
         None => writes.with_value(latest).next().is_none(),

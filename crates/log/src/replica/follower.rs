@@ -155,6 +155,13 @@ impl Follower {
         if let Some(chief) = self.chief.as_ref().filter(|it| it.is_trusted(node)) {
             // Our own link to it decides. That is late only if we ask something.
             node.peers.ask(chief.life.copy, Body::Ping);
+            // If we have long needed a detour ourselves, the asker may have none.
+            let late_since = node.peers.links().link(chief.life.copy).late_since();
+            if late_since.is_some_and(|it| node.now() - it > TERM_OF_GRACE)
+                && !node.peers.is_suspect(node.now(), from.copy)
+            {
+                support(node, from.copy, question);
+            }
             return;
         }
         // The best log saves a fetch, so its copy has the first try.

@@ -226,7 +226,12 @@ impl Leader {
         let has_quorum = node.in_sync().is_quorum(node.roster(), heard.collect());
         // So a copy that keeps restarting leaves most of the time for writes.
         let least_term = (node.peers.least_timeout() * LEAST_TERM_TIMEOUTS).min(TERM_OF_GRACE);
-        if !self.petitions.is_empty() && node.timer.has_come(self.since + least_term) {
+        let has_newcomer = self.followers.iter().any(|it| {
+            !it.was_named() && self.petitions.iter().any(|(life, _)| life.copy == it.copy)
+        });
+        if has_newcomer
+            || !self.petitions.is_empty() && node.timer.has_come(self.since + least_term)
+        {
             return Some(End::Renewal(std::mem::take(&mut self.petitions)));
         }
         if !has_quorum {

@@ -85,6 +85,11 @@ impl Progress {
         self.synced
     }
 
+    /// Whether the election knew of any life of its own.
+    pub fn was_named(&self) -> bool {
+        self.invitation.boot.is_some()
+    }
+
     pub fn heard_at(&self) -> LocalTime {
         self.heard_at
     }

@@ -204,3 +204,18 @@ fn a_new_plant_waits_for_its_last_copy() {
     story.within(4_000, |story| story.holder_at(G1).is_some());
     story.end();
 }
+
+#[test]
+fn a_provisional_line_does_not_wait_for_ever_for_a_copy_that_is_heard_and_deaf() {
+    let mut story = Story::serving(provisional(small(3)));
+    story.cut(&[C], &[B]);
+    story.kill(&[A]);
+    let apart = story.part(&[A], &[C]);
+    story.start(&[A]);
+    story.wait(200);
+    story.cut(&[A], &[B]);
+    story.heal(apart);
+    story.wait(5_000);
+    story.save(A);
+    story.end();
+}

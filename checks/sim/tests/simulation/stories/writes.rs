@@ -212,3 +212,15 @@ fn a_leader_whose_clock_stands_still_is_replaced() {
     assert_ne!(story.status(A).leader, Some(copy(C)));
     story.save(A);
 }
+
+#[test]
+fn writes_are_saved_when_one_way_links_make_a_ring_through_the_leader() {
+    let mut story = Story::serving(small(3));
+    story.cut(&[B], &[C]);
+    story.cut(&[C], &[A]);
+    story.wait(3_000);
+    for writer in [A, B] {
+        story.save(writer);
+    }
+    story.end();
+}
