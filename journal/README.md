@@ -12,8 +12,8 @@
 5. [A token is a change of voters](decisions/tokens-as-leases.md): how a line is driven without a majority.
 6. [Every gateway takes a floor](decisions/floors.md): how a gateway starts when its disk may be old.
 7. [State travels with the command](decisions/state-travels-with-the-command.md): why a takeover does not disturb a loop.
-8. [The order of updates](decisions/the-order-of-updates.md): how a write is saved today.
-9. [The ordered log](decisions/the-ordered-log.md): what is to replace that, and why.
+8. [The ordered log](decisions/the-ordered-log.md): how a write is saved, and why not by Raft.
+9. [Control follows the log](decisions/control-follows-the-log.md): why no write overtakes another.
 10. [Commands that computed nothing](decisions/commands-that-computed-nothing.md): how five checks agreed on a wrong figure, and what the gap now counts.
 
 Below, each decision is marked *current* if its choice still holds, or *replaced*, wholly or in part. Even a current entry has the figures and names of its day.
@@ -41,21 +41,21 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 
 ## What is true
 
-- [The order of updates](decisions/the-order-of-updates.md): there is no leader: a write takes a version above a majority's counters, and is saved once a majority has synced it. *Current.*
-- [The ordered log](decisions/the-ordered-log.md): one log for each line, by Viewstamped Replication on disks that may be old, is to replace that order. *Current, not yet in use.*
+- [The order of updates](decisions/the-order-of-updates.md): there is no leader: a write takes a version above a majority's counters, and is saved once a majority has synced it. *Replaced by [the ordered log](decisions/the-ordered-log.md).*
+- [The ordered log](decisions/the-ordered-log.md): one log for each line, by Viewstamped Replication on disks that may be old, replaced that order. *Current.*
 - [Conditions, keys and deadlines](decisions/conditions-keys-and-deadlines.md): the log judges all three, and a client gives its deadline on the clock of the copy that it asks. *Current.*
-- [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than today's points, and a leader's death pauses writes for 43 ms on a healthy network. *Current, not yet in use.*
-- [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. The switch itself is only planned. *Current, not yet in use.*
+- [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than leaderless writes did, and a leader's death pauses writes for 43 ms on a healthy network. *Current.*
+- [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. *Current.*
 - [A survivor that restarts](decisions/a-survivor-that-restarts.md): a read waited for the copy's own disk, and a survivor with a lost disk withheld older values. *Replaced by [giving only saved values](decisions/only-saved-values.md).*
 - [A value is what is saved](decisions/only-saved-values.md): a copy gives as a `value` only what a majority has saved, and all else as `unsaved` or `last_known`. *Current.*
-- [A write that failed](decisions/a-write-that-failed.md): its writer withdraws it, or a restart drops it, unless somebody may rely on it. *Current.*
+- [A write that failed](decisions/a-write-that-failed.md): its writer withdraws it, or a restart drops it, unless somebody may rely on it. *Replaced by [the ordered log](decisions/the-ordered-log.md).*
 - [Large messages](decisions/large-messages.md): a large batch goes once, in acknowledged pieces, and is then named by its version. *Partly replaced by [loss judged by order](decisions/a-queue-keeps-the-order.md): its timer, and its fixed window.*
 - [Migrating old plants](decisions/migrating-old-plants.md): one offline step merges every copy's old file into the log's first state, and keeps no record of its progress. *Current.*
 - [What a save costs](decisions/what-a-save-costs.md): ration the note of the synced length, keep the receipt at every save, and do not preallocate. *Current.*
 - [Storing points](decisions/storing-points.md): a checksummed log of our own, with a seal after each sync, and not redb. *Current.*
-- [Catching up](decisions/catching-up.md): fetch the bulk first, and then a majority's snapshots in one round that any restart ends. *Current.*
+- [Catching up](decisions/catching-up.md): fetch the bulk first, and then a majority's snapshots in one round that any restart ends. *Replaced by [the ordered log](decisions/the-ordered-log.md).*
 - [A vote before the sensors](decisions/a-vote-before-the-sensors.md): a restarting copy votes once it has the written points, and waits for sensors only before it serves. *Current.*
-- [One record for each action](decisions/one-record-for-each-action.md): each action's id is an instance of Paxos, because "look, then save" doses twice. *Current.*
+- [One record for each action](decisions/one-record-for-each-action.md): each action's id is an instance of Paxos, because "look, then save" doses twice. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): how the record is agreed.*
 - [How an action ended](decisions/how-an-action-ended.md): the gateway logs and reports how each dose ended, and keeps verdicts by id and stamp. *Current.*
 - [Whose logic is the line's](decisions/whose-logic-is-the-lines.md): the gateways'. A fingerprint covers all that can reach an output, and a copy that differs cannot drive. *Current.*
 - [Sharing a congested network](decisions/sharing-a-congested-network.md): only lost pages were sent again, and under heavy loss a copy asked for a trickle. *Replaced by [the carousel](decisions/a-carousel-for-displays.md).*
@@ -65,10 +65,10 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A carousel for displays](decisions/a-carousel-for-displays.md): displayed values go round within a fixed budget of bytes, which each copy pays for with receipts. *Current.*
 - [The carousel reviewed](decisions/the-carousel-reviewed.md): it stays, less one rule. Silence is counted in unanswered receipts, and three old tests keep their limits only at ten times the rate. *Current.*
 - [When everybody returns at once](decisions/when-everybody-returns-at-once.md): compress large answers, sign with P-256, and mark the lease plane's datagrams for priority. *Current.*
-- [A replica in parts](decisions/a-replica-in-parts.md): `Replica` only routes between parts that own their data, at the price of a quarter more lines. *Current.*
-- [What a write costs](decisions/what-a-write-costs.md): a write wakes just a majority, other news goes to a quiet port, and an overload is refused unparsed. *Current.*
+- [A replica in parts](decisions/a-replica-in-parts.md): `Replica` only routes between parts that own their data, at the price of a quarter more lines. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): most of its parts.*
+- [What a write costs](decisions/what-a-write-costs.md): a write wakes just a majority, other news goes to a quiet port, and an overload is refused unparsed. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): the messages of a write.*
 - [The slowest writes](decisions/the-slowest-writes.md): a gateway overwrites its fence in place, since replacing the file held up every write's sync. *Current.*
-- [Failures in a burst, and the peak that fell](decisions/failures-in-a-burst.md): drive threads go first for a core, and a busy copy asks all its peers to store a write. *Current.*
+- [Failures in a burst, and the peak that fell](decisions/failures-in-a-burst.md): drive threads go first for a core, and a busy copy asks all its peers to store a write. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): whom a busy copy asks.*
 
 ## Control
 
@@ -146,7 +146,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Checking across machines](decisions/checking-across-machines.md): clocks are compared by round trips to one reference, and gateways get hosts apart from the copies. *Current.*
 - [What the fixes cost](decisions/what-the-fixes-cost.md): keep each fix even where it costs speed. It lists every difference between the four releases numbered 0.1.0. *Partly replaced by [the changelog](../CHANGELOG.md): its use as a guide.*
 - [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
-- [Breaking the ordered log](decisions/breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. *Current, not yet in use.*
+- [Breaking the ordered log](decisions/breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. *Current.*
 
 ## Baselines
 

@@ -161,6 +161,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## An epoch falls, or output is late
 
+- [The log stalls on a real line](the-log-stalls-on-a-real-line.md)
 - [A large copy starts too late](a-large-copy-starts-too-late.md)
 - [Fast clocks let a majority forget an epoch that a gateway has obeyed](fast-clocks-let-a-majority-forget-an-epoch.md)
 - [Sixty lines once collapsed together on a bad network](sixty-lines-collapsed-on-a-bad-network.md)

@@ -65,3 +65,4 @@ A pre-vote could say that its sender has heard no majority's ceilings, so that i
 ## With floors
 
 A starting copy now gives the gateways [their floor](../decisions/floors.md) during its silence. After a blackout, none of 24 congested runs is late on true clocks, and 8 are with the slow one, by up to 93 ms.
+Those 24 were lucky: of 600 on true clocks, 17 are late, by up to 0.2 s.

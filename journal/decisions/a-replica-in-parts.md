@@ -1,5 +1,7 @@
 # A replica in parts
 
+*Partly replaced by [the ordered log](the-ordered-log.md): most of its parts.*
+
 **Problem.** `Replica` had small files, but it was one object: 36 fields, and an `impl` in 21 files, any of which could reach any field. A peer's record held the state of three
 protocols. Nothing could be tested without three whole replicas, and to follow a write one had to know what `show` set off in four other files.
 

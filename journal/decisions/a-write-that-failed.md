@@ -1,5 +1,7 @@
 # A write that failed
 
+*Replaced by [the ordered log](the-ordered-log.md).*
+
 **Problem.** A write that got a 503 stayed pending wherever it had reached, and whoever held it went on trying to save it, for ever. If that was only the copy that took it, and that copy
 was then killed, the write took effect when it was restarted: an hour later, perhaps, and it might start a motor. No restart was needed. A partition that healed did the same.
 

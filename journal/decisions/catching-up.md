@@ -1,5 +1,7 @@
 # Catching up
 
+*Replaced by [the ordered log](the-ordered-log.md).*
+
 **Problem.** A starting copy must hold every saved write before it answers, whatever its own disk says, and must get there when
 a gateway is dead, the network is bad, or every copy is starting at once.
 

@@ -1,5 +1,7 @@
 # Failures in a burst, and the peak that fell
 
+*Partly replaced by [the ordered log](the-ordered-log.md): whom a busy copy asks.*
+
 Two matters were open. When every holder failed during a tenfold burst, the gap's p99 was up to 210 ms against a target of 200, about 30% of writes failed, and the rest were slow.
 And one line's peak was 19 to 27% below the baseline's.
 

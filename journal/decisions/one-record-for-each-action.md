@@ -1,5 +1,7 @@
 # One record for each action
 
+*Partly replaced by [the ordered log](the-ordered-log.md): how the record is agreed.*
+
 **Problem.** A client that times out repeats its dose at another copy, so two copies racing with one id is the ordinary case. Each has its own stamp
 from the gateway, and by mistake they may name different actuators.
 

@@ -1,5 +1,7 @@
 # The order of updates
 
+*Replaced by [the ordered log](the-ordered-log.md).*
+
 **Problem.** Copies must converge without a leader, a write begun after another was saved must come later whatever the clocks say,
 and reads from one copy must never go backward, even after it has lost its disk.
 

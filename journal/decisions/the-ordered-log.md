@@ -1,10 +1,10 @@
 # The ordered log
 
-**The choice: one log for each line, by Viewstamped Replication on disk, written here.** It is `crates/log`. No node runs it yet:
-[how it fares](the-ordered-logs-progress.md), and [how to switch](switching-to-the-ordered-log.md).
+**The choice: one log for each line, by Viewstamped Replication on disk, written here.** It is `crates/log`. See also
+[how it fares](the-ordered-logs-progress.md), and [the switch to it](switching-to-the-ordered-log.md).
 
-**The problem.** Each point has [an order of its own](the-order-of-updates.md), and control sees writes in any order. With one link failing one way, a later write overtakes a
-saved stop. With no fault, half a batch reaches the valves. About ten mechanisms make up for the missing order, and the last of them brought new bugs.
+**The problem.** Each point had [an order of its own](the-order-of-updates.md), and control saw writes in any order. With one link failing one way, a later write overtook a
+saved stop. With no fault, half a batch reached the valves. About ten mechanisms made up for the missing order, and the last of them brought new bugs.
 
 | Option | Why not |
 |---|---|
@@ -45,7 +45,7 @@ One gap is left. Two provisional elections that do not know of each other can dr
 | 1 election, 1 restart, 1 change of the set | 659,699 | yes |
 | 3 elections, 4 restarts, 1 change, lagging disks; and the same on five copies | 1,000,000 random paths each | 10,000 |
 
-Seven rules are each shown to be needed. **Not shown:** that a quorum's promises must be synced. A million paths without it lost nothing, so it may take more elections. The code keeps it.
+Eight rules are each shown to be needed. **Not shown:** that a quorum's promises must be synced. A million paths without it lost nothing, so it may take more elections. The code keeps it.
 **Not finished:** every state of two elections with lagging disks, which ran out of 14 GB. Random paths are weak: 50,000 missed two rules that the full search refutes in 14 steps.
 **Not modelled:** branches, snapshots, turns, merges, messages for an earlier life, and the lease's ceiling as an entry.
 

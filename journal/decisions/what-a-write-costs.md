@@ -1,5 +1,7 @@
 # What a write costs
 
+*Partly replaced by [the ordered log](the-ordered-log.md): the messages of a write.*
+
 **Problem.** Sixty lines under the standard load took over 9 cores, against a target of 6. A profile was flat, and mostly the kernel's: the cost was
 in waking threads, about 2,500 times a second for each line. Figures for 60 lines are from an otherwise idle machine with 32 cores, three alternating runs of
 `baton bench --lines 60 --copies mixed --case steady`. Wake-ups are from `/proc/PID/task/*/schedstat`.
