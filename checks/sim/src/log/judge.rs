@@ -256,7 +256,8 @@ impl Judge {
         for change in self.changes.iter().take(state.mark().index() as usize) {
             for &(register, value) in &change.values {
                 if let Some(cell) = cells.get_mut(register.0 as usize) {
-                    *cell = Cell { version: Version::of(change.position), value };
+                    let own = change.own_versions.get(&register).copied();
+                    *cell = Cell { version: own.unwrap_or(Version::of(change.position)), value };
                 }
             }
         }
