@@ -32,6 +32,7 @@ Each pair ran side by side, once, with three lines on a saturated host. The thre
 The new code was a development build, so its processor time does not compare.
 
 One run of 60 lines, in release builds, then gave 10.5 cores for 10.9, and 20 ms for 33 as a healthy write's p99. Memory rose by a fifth, and the peak of 100-point batches fell by a third.
+A search for each point's register, and a sweep of old messages at each timeout, took nearly a tenth of that profile. Both are gone, but the gain was within the noise, and the rest is not explained.
 
 **Not tried:** syncing such a follower only once a cycle, since its readers wait for its disk; and counting ordinary traffic as the answer to a ping.
 

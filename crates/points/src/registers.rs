@@ -79,6 +79,13 @@ impl Registers {
     }
 
     pub fn of(&self, purpose: Purpose) -> Option<Register> {
+        // A point's id is its place, unless an earlier one is undeclared.
+        if let Purpose::Point(point) = purpose
+            && let Some(&(_, register)) =
+                self.numbers.get(point.index()).filter(|it| it.0 == purpose)
+        {
+            return Some(register);
+        }
         Some(self.numbers[self.numbers.binary_search_by_key(&purpose, |it| it.0).ok()?].1)
     }
 

@@ -129,7 +129,9 @@ impl Context {
     pub fn setting(&self, point: PointId) -> Setting {
         let written =
             self.registers.of(Purpose::Point(point)).and_then(|it| self.log.state().setting(it));
-        let initial = self.line.catalog.initial(point);
-        written.unwrap_or(Setting::new(initial, LogPosition::default(), Writer::Client(None)))
+        let initial = || self.line.catalog.initial(point);
+        written.unwrap_or_else(|| {
+            Setting::new(initial(), LogPosition::default(), Writer::Client(None))
+        })
     }
 }

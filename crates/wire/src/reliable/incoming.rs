@@ -17,6 +17,7 @@ const MAX_PIECES: usize = 2 * MAX_CARRIED / PIECE_BYTES;
 pub(super) struct Incoming {
     messages: BTreeMap<u64, Message>,
     pieces: usize,
+    swept_at: LocalTime,
     /// By message, with the sending that each answers.
     owed_receipts: BTreeMap<u64, u64>,
 }
@@ -88,8 +89,12 @@ impl Incoming {
 
     /// Forgets old messages, and says whether any is left.
     pub fn expire(&mut self, now: LocalTime) -> bool {
-        self.messages.retain(|_, message| now - message.heard < REMEMBER_FOR);
-        self.pieces = self.messages.values().map(|message| message.pieces.len()).sum();
+        // A busy link remembers thousands of messages, and has a timeout for each.
+        if now - self.swept_at >= REMEMBER_FOR / 20 {
+            self.swept_at = now;
+            self.messages.retain(|_, message| now - message.heard < REMEMBER_FOR);
+            self.pieces = self.messages.values().map(|message| message.pieces.len()).sum();
+        }
         !(self.messages.is_empty() && self.owed_receipts.is_empty())
     }
 }
