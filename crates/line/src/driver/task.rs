@@ -185,11 +185,13 @@ impl Task {
     }
 
     pub fn handle_snapshot(&mut self, snapshot: Snapshot) {
-        if self
-            .fetched
-            .as_ref()
-            .is_none_or(|it| it.id != snapshot.id || it.revision <= snapshot.revision)
-        {
+        // Both gateways of a pair may think that they write, and neither soon sends again what has arrived.
+        let is_named = self.scan.as_ref().is_some_and(|(scan, _)| scan.state == Some(snapshot.id));
+        let is_better = |kept: &Snapshot| match kept.id == snapshot.id {
+            true => kept.revision > snapshot.revision,
+            false => self.is_paired && kept.id > snapshot.id && !is_named,
+        };
+        if !self.fetched.as_ref().is_some_and(is_better) {
             (self.fetched, self.is_followed) = (Some(snapshot), false);
         }
     }

@@ -177,3 +177,43 @@ fn a_holder_whose_links_are_all_slow_replaces_no_writer() {
     assert_eq!((story.holder(), story.switches()), (Some(A), 0));
     story.end_undisturbed(());
 }
+
+#[test]
+fn the_old_state_of_a_gateway_that_thinks_it_still_writes_holds_up_no_successor() {
+    over_seeds(12, |seed| {
+        let mut story = line(seed);
+        let old = story.writer(G1);
+        story.cut(&[A], &[old]);
+        story.inject(Fault::Delay(Links { from: vec![old], to: vec![B, C], only: None }, ms(3)));
+        story.wait(600);
+        story.kill(&[A]);
+        story.wait(3_000);
+        assert!(story.gap_at_devices() < ms(600), "{seed}: {:?}", story.gap_at_devices());
+        story.end_undisturbed(seed);
+    });
+}
+
+#[test]
+fn a_dose_that_one_partner_ran_is_not_run_by_the_other_after_a_reseed_has_forgotten_it() {
+    for is_first_away in [false, true] {
+        let mut story = doses::one_pair(0);
+        let ignorant = story.part(&[C], &[A, B]);
+        story.wait(2_000);
+        story.begin_paired_dose(1, 300);
+        assert_eq!(story.paired_verdict(A, 1, 300), Outcome::Done);
+        let first = story.deal(Blow::WriterKilled);
+        story.wait(500);
+        let lost = story.inject_at(&[A, B], Fault::PowerCut);
+        [A, B].into_iter().for_each(|it| story.world.damage(it, Damage::Empty));
+        story.heal([lost, ignorant, if is_first_away { vec![] } else { first }].concat());
+        story.survive(C, true);
+        story.forget();
+        for _ in 0..20 {
+            story.world.dose_for(copy(C), gateway(G1), 1, ms(300));
+            story.wait(1_000);
+        }
+        assert!(story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+        assert_eq!(story.count(|it| matches!(it, Record::Action { .. })), 0);
+        story.end();
+    }
+}
