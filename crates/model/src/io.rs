@@ -90,6 +90,7 @@ pub trait Io {
     }
 
     /// How often a pair's permit has run out before a device had its whole command. This rises before that command settles.
+    /// It also rises when a device is back after one failed request, which may have cost it a command.
     fn cut_short(&self) -> u64 {
         0
     }

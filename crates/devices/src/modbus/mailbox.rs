@@ -110,7 +110,7 @@ pub struct Report {
     pub call: u64,
     /// How long its commands have lately taken.
     pub command_takes: Duration,
-    /// How many ran out of their permits.
+    /// How many ran out of their permits, or met a failure that the next try has overcome.
     pub cut_short: u64,
 }
 

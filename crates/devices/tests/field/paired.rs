@@ -311,3 +311,18 @@ fn a_device_that_is_never_written_misses_no_commands_though_its_timeout_outlasts
     writer.command(RUNNING);
     assert_eq!(writer.io.cut_short(), 0);
 }
+
+#[test]
+fn a_command_that_one_lost_request_has_broken_off_is_asked_for_again() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    writer.command(RUNNING);
+    let mut is_first = true;
+    rack.reply(move |it| match !it.written.is_empty() && std::mem::take(&mut is_first) {
+        true => Reply::Ignore,
+        false => Reply::Serve,
+    });
+    writer.command(RUNNING);
+    writer.idle_until(|it| it.io.unreached().written == 0);
+    assert_eq!(writer.io.cut_short(), 1);
+}

@@ -178,6 +178,8 @@ impl Link {
             return self.feed(connection).await;
         }
         let is_back = self.regain(connection).await?;
+        // The failure has broken off a command, or the read-back has voided it.
+        self.pair.cut_short += u64::from(is_back && self.reach == Reach::Retrying);
         self.reach = if is_back { Reach::Good } else { Reach::Refusing };
         Ok(())
     }

@@ -39,7 +39,8 @@ impl Reach {
         let needed = match self.doubted_until {
             Some(_) => PROOF * (1 << self.switches.saturating_sub(1).min(MOST_DOUBLINGS)),
             // A switch would cut the dose, so the writer gets the second try that a single gateway has.
-            None if writer.is_dosing => Duration::from_millis(writer.write_ms.into()),
+            // One that works is quick, and a whole timeout more would leave the switch too little of its cycle.
+            None if writer.is_dosing => Duration::from_millis(writer.write_ms.into()) / 2,
             None => Duration::ZERO,
         };
         self.proven_at = Some(*self.leads_since.get_or_insert(now) + needed);
