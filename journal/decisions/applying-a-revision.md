@@ -27,7 +27,9 @@ Any other was edited since, and wins unless the line has gone on running the rev
 ## Evidence
 
 The model `revision` has takeovers and restarts at every step, and fails without any one of four rules. The simulator's hazard `Revisions` changes every id with each revision, and the reference controller checks every output across it.
-The drill `revisions` and the benchmark's case `apply` do the same to real processes.
+The drill `revisions` and the benchmark's case `apply` do the same to real processes. Over 20 applies on two lines of the usual size, in a test build on a busy machine, the longest gap was 112 ms.
+
+The simulator found one bug. A renumbered block counted as holding no tick, so it took an older page from a copy that had skipped two revisions, and a read went backward.
 
 ## Left open
 

@@ -43,6 +43,11 @@ fn a_setpoint_is_saved_and_its_trend_follows() {
 }
 
 #[test]
+fn an_open_page_follows_a_revision_and_says_who_applied_it() {
+    in_chromium("revision");
+}
+
+#[test]
 fn alarms_of_the_process_and_of_the_system_are_acknowledged_in_one_list() {
     in_chromium("alarms");
 }

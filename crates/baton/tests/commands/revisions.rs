@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use baton_files::layout::PlantDir;
 use serde_json::Value;
 
 use crate::harness::{Plant, RECIPE, SMALL, Site, eventually, files_under, text};
@@ -107,6 +108,28 @@ fn nodes_that_return_with_an_old_file_and_no_disk_drive_only_the_newest_revision
 }
 
 #[test]
+fn a_revision_outlasts_the_key_that_signed_it_and_that_key_signs_no_more() {
+    let plant = Plant::start("");
+    let key = PlantDir::new(plant.site.path("plant")).arbiter_key();
+    let (first, stolen) = (fs::read(plant.site.path(FILE)).unwrap(), fs::read(&key).unwrap());
+    plant.add_unit("X");
+    plant.site.ok("rotate --after-theft");
+    plant.kill(&["g1"]);
+    fs::write(plant.site.path(FILE), first).unwrap();
+    fs::remove_dir_all(&plant.process("g1").data).unwrap();
+    plant.restart(&["g1"]);
+    plant.site.wait_for_health("healthy");
+
+    let current = fs::read(&key).unwrap();
+    plant.propose(&plant.file_with("Y", 100));
+    fs::write(&key, stolen).unwrap();
+    plant.site.fails(APPLY, "key");
+    fs::write(&key, current).unwrap();
+    plant.site.ok(APPLY);
+    plant.wait_until_obeyed("g1", &[1, 2, 3]);
+}
+
+#[test]
 fn a_file_that_is_edited_while_the_line_is_stopped_wins_and_can_be_revised_in_place() {
     let plant = Plant::start("");
     plant.add_unit("X");
@@ -158,11 +181,11 @@ fn what_cannot_be_applied_changes_nothing() {
     site.fails("apply plant new.toml", "--yes");
     assert!(site.ok("apply plant new.toml --dry-run").contains("X-P"));
 
-    let key = baton_files::layout::PlantDir::new(site.path("plant")).arbiter_key();
+    let key = PlantDir::new(site.path("plant")).arbiter_key();
     fs::rename(&key, site.path("key")).unwrap();
     site.fails(APPLY, "only the plant's key");
     site.ok(&format!("init other {SMALL} {}", site.base()));
-    fs::copy(baton_files::layout::PlantDir::new(site.path("other")).arbiter_key(), &key).unwrap();
+    fs::copy(PlantDir::new(site.path("other")).arbiter_key(), &key).unwrap();
     site.fails(APPLY, "key");
     fs::rename(site.path("key"), &key).unwrap();
 

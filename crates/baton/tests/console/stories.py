@@ -46,6 +46,18 @@ def setpoint(plant, page):
     expect(page.locator('td [data-point="R07-RCP113"] b')).to_have_text("61.50")
 
 
+def revision(plant, page):
+    go(page, "line-01/points")
+    expect(page.locator("tbody tr").first).to_contain_text("LINE-BURST")
+    file = plant.directory / "lines/line-01/line.toml"
+    unit = "[[unit]]\nname = 'A'\ngateways = ['g1']\npoints = [{ name = 'P', span = [0, 9], initial = 7 }]\n"
+    file.write_text(file.read_text().replace("[[unit]]", unit + "[[unit]]", 1))
+    plant.baton("apply", "plant", file, "--yes", "--author", "Ana")
+    expect(page.locator('td [data-point="A-P"] b')).to_contain_text("7")
+    go(page, "line-01")
+    expect(page.get_by_role("region", name="Revisions")).to_contain_text("Ana")
+
+
 def alarms(plant, page):
     go(page, "line-01/alarms")
     plant.baton("set", "R02-M206.TRIP=1")
