@@ -74,3 +74,15 @@ fn a_killed_writer_is_measured_at_its_rack_until_the_line_is_redundant_again() {
     assert_eq!([&case["gap_ms"]["count"], &case["back_to_redundant_ms"]["count"]], [1, 1]);
     assert_eq!([&case["motor_stops"], &case["watchdog_trips"]], [0, 0]);
 }
+
+#[test]
+fn a_killed_leader_gives_one_pause_in_writes_and_stays_out_of_the_gap_of_all_failures() {
+    let dir = tempfile::tempdir().unwrap();
+    let (is_clean, report) = baton(
+        "bench --case leader-kill --rounds 1 --points 12000 --json --base-address 127.144.0.0",
+        dir.path(),
+    );
+    assert!(is_clean, "{report:#}");
+    assert_eq!(report["cases"][0]["write_pause_ms"]["count"], 1);
+    assert!(report["failure_gap_ms"].is_null());
+}

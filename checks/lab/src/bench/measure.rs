@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_audit::{
-    Closure, DeviceEvent, FaultKind, Gap, LineReport, LogEvent, Records, State, Time,
+    Closure, DeviceEvent, FaultKind, Gap, LineReport, LogEvent, Name, Records, State, Time,
 };
 use serde::Serialize;
 
 use super::loops::Loops;
 use super::stage::{Phase, Run};
-use super::strikes::Strike;
+use super::strikes::{OUTAGE, Strike};
 use crate::load::{Fate, Tally, WriteSample};
 use crate::statistics::ms;
 
@@ -36,6 +36,8 @@ pub(super) struct Samples {
     pub writes: Vec<WriteSample>,
     /// Those that went first to another copy than the holder, while it was being replaced.
     pub takeover_writes: Vec<WriteSample>,
+    /// For each death of the log's leader, the longest that a write at another copy waited.
+    pub write_pauses: Vec<f64>,
     pub recipes: Vec<WriteSample>,
     /// Strikes that fell between a recipe's sending and its last answer.
     pub recipes_in_flight: u64,
@@ -156,7 +158,10 @@ impl Samples {
     }
 
     fn add_strike(&mut self, strike: &Strike, records: &Records, report: &LineReport) {
-        let Strike { line, holder, first, last, back_to_redundant } = strike;
+        let Strike { line, holder, leader, first, last, back_to_redundant } = strike;
+        if let Some(leader) = leader {
+            self.write_pauses.extend(write_pause(&self.writes, leader, *first));
+        }
         self.back_to_redundant.extend(back_to_redundant.map(ms));
         self.gaps.extend(records.output_gap(*first, *last).map(|gap| GapSample {
             line: line.clone(),
@@ -172,6 +177,12 @@ impl Samples {
         let is_meanwhile = |w: &&WriteSample| takeover.contains(&w.due) && w.copy != *holder;
         self.takeover_writes.extend(self.writes.iter().filter(is_meanwhile).cloned());
     }
+}
+
+/// Writes that were in flight at the leader's death count too, and so do those that failed.
+fn write_pause(writes: &[WriteSample], leader: &Name, death: Time) -> Option<f64> {
+    let is_met = |w: &&WriteSample| w.copy != *leader && w.ended > death && w.due < death + OUTAGE;
+    writes.iter().filter(is_met).map(|write| write.ended - write.due).max().map(ms)
 }
 
 /// A cycle that is late is not lost: under two periods, none is.

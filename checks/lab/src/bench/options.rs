@@ -73,6 +73,8 @@ pub enum Case {
     All,
     /// The seven cases from kill to mute
     Failures,
+    /// Leader-kill and leader-power-cut
+    Leaders,
     /// The four cases from writer-kill to writer-cut-devices
     Writers,
     /// Machine-power-cut and machine-stall
@@ -97,6 +99,10 @@ pub enum Case {
     Deaf,
     /// The holder hears all, but is not heard
     Mute,
+    /// The log's leader gets SIGKILL
+    LeaderKill,
+    /// It dies, and not even a reset comes from its address
+    LeaderPowerCut,
     /// With --paired: the writer of one pair gets SIGKILL
     WriterKill,
     /// It is frozen for 3 s
@@ -158,7 +164,8 @@ impl Options {
 
 impl Case {
     fn is_a_group(self) -> bool {
-        matches!(self, Self::All | Self::Failures | Self::Writers | Self::Machines | Self::Networks)
+        use Case::*;
+        matches!(self, All | Failures | Leaders | Writers | Machines | Networks)
     }
 
     /// If it is a failure: the group that says of what.
@@ -166,6 +173,7 @@ impl Case {
         use Case::*;
         match self {
             Kill | PowerCut | Stall | CutPeers | CutGateways | Deaf | Mute => Some(Failures),
+            LeaderKill | LeaderPowerCut => Some(Leaders),
             WriterKill | WriterStall | WriterCutCopies | WriterCutDevices => Some(Writers),
             MachinePowerCut | MachineStall => Some(Machines),
             NetworkCut | NetworkFlap | NetworkOneWay => Some(Networks),
@@ -187,8 +195,8 @@ impl Case {
         let unplug = |direction| NodeFault::Unplug { network: 1 + (round % 2) as u8, direction };
         let cut = |from, direction| NodeFault::Cut { from, direction };
         Some(match self {
-            Self::Kill | Self::WriterKill => NodeFault::Kill,
-            Self::PowerCut | Self::MachinePowerCut => NodeFault::PowerCut,
+            Self::Kill | Self::LeaderKill | Self::WriterKill => NodeFault::Kill,
+            Self::PowerCut | Self::LeaderPowerCut | Self::MachinePowerCut => NodeFault::PowerCut,
             Self::Stall | Self::WriterStall | Self::MachineStall => NodeFault::Stall,
             Self::CutPeers | Self::WriterCutCopies => cut(Far::Peers, Direction::Both),
             Self::CutGateways => cut(Far::Gateways, Direction::Both),

@@ -108,6 +108,8 @@ pub struct CaseReport {
     pub writes: Writes,
     /// Those of them that went to other copies while the holder was being replaced.
     pub takeover_writes: Writes,
+    /// For each death of the log's leader, the longest that a write at another copy waited.
+    pub write_pause_ms: Option<Distribution>,
     /// The recipes.
     pub recipes: Writes,
     /// How many faults came while a recipe was unanswered on their line.
@@ -165,7 +167,9 @@ impl Report {
             CaseReport::new(phase, &lines, lateness)
         };
         let cases: Vec<_> = run.phases.iter().enumerate().map(case).collect();
-        let failures = cases.iter().filter(|report| report.case.group().is_some());
+        // The leader need not be driving, so its deaths would flatter the gap.
+        let failures =
+            cases.iter().filter(|it| it.case.group().is_some_and(|of| of != Case::Leaders));
         Self {
             options: options.clone(),
             cores: std::thread::available_parallelism().map_or(1, usize::from),
@@ -251,6 +255,7 @@ impl CaseReport {
             convergence_ms: Distribution::of(phase.convergence.iter().copied().map(ms)),
             writes: Writes::new(&writes),
             takeover_writes: Writes::new(&takeover_writes),
+            write_pause_ms: pool(|line| &line.write_pauses),
             recipes: Writes::new(&lines.iter().flat_map(|line| &line.recipes).collect::<Vec<_>>()),
             recipes_in_flight: sum(|line| line.recipes_in_flight),
             pressure: (!pressed.is_empty()).then(|| Pressed::new(&pressed, phase, seconds)),

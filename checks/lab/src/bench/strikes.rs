@@ -18,7 +18,7 @@ use crate::faults::NodeFault;
 use crate::revising::revise;
 
 /// How long a failure lasts. The failed copy's return is thus part of what is measured.
-const OUTAGE: Duration = Duration::from_secs(3);
+pub(super) const OUTAGE: Duration = Duration::from_secs(3);
 /// How long after a fault a gap counts toward it, and so how long the next fault must wait.
 const AFTERMATH: Duration = Duration::from_secs(5);
 const FLAPS: usize = 5;
@@ -40,6 +40,8 @@ pub(super) struct Strike {
     pub line: String,
     /// The holder when it began.
     pub holder: Name,
+    /// The log's leader, if the fault was aimed at it.
+    pub leader: Option<Name>,
     /// The first and the last fault, which differ only in a rolling restart or a flapping.
     pub first: Time,
     pub last: Time,
@@ -90,8 +92,14 @@ impl Stage<'_> {
             Err(error) => return (None, Err(error)),
         };
         let now = clock::now();
-        let mut strike =
-            Strike { line: line.into(), holder, first: now, last: now, back_to_redundant: None };
+        let mut strike = Strike {
+            line: line.into(),
+            holder,
+            leader: None,
+            first: now,
+            last: now,
+            back_to_redundant: None,
+        };
         let ending = self.strike(case, round, &mut strike).and_then(|()| {
             if self.options.plant.paired {
                 strike.back_to_redundant = Some(self.wait_until_redundant(line)?);
@@ -128,10 +136,8 @@ impl Stage<'_> {
         let position = copies.iter().position(|copy| copy.id == strike.holder);
         let position = position.context("the holder is not one of the line's copies")?;
         let (holder, next) = (copies[position], copies[(position + 1) % copies.len()]);
-        let fail = |span| {
-            let fault = case.failure(round).expect("no other case has rounds");
-            self.inflict(&fault, &self.victims(case, round, holder), span)
-        };
+        let fault = || case.failure(round).expect("no other case has rounds");
+        let fail = |span| self.inflict(&fault(), &self.victims(case, round, holder), span);
         match case {
             Case::Handover => self.hand_over(holder, next),
             Case::Apply => self.load.block_on(self.apply(&line)),
@@ -140,6 +146,11 @@ impl Stage<'_> {
                 self.inflict(&NodeFault::Terminate, &[copy], Duration::ZERO)?;
                 self.load.wait_until_serving(&line, PATIENCE)
             }),
+            Case::LeaderKill | Case::LeaderPowerCut => {
+                let leader = self.leader(holder)?;
+                strike.leader = Some(leader.id.as_str().into());
+                self.inflict(&fault(), &[leader], OUTAGE)
+            }
             Case::DiskStall => self.inflict(&NodeFault::DiskStall, &[holder], OUTAGE),
             Case::DiskStallAll => self.inflict(&NodeFault::DiskStall, &copies, OUTAGE),
             Case::CatchUp => self.inflict(&NodeFault::Wipe, &[next], Duration::ZERO),
@@ -196,6 +207,21 @@ impl Stage<'_> {
     async fn apply(&self, line: &str) -> Result<()> {
         let line = LineClient::new(self.rig.manifest(), line);
         await_nodes(&line, revise(&self.rig.dir, &line).await?, |_| ()).await.map(drop)
+    }
+
+    /// The copy that leads the log, as soon as `witness` knows of one.
+    fn leader(&self, witness: &Process) -> Result<&Process> {
+        let (manifest, asked) = (self.rig.manifest(), clock::now());
+        let (client, line) = (CopyClient::new(witness, &manifest.token), &witness.line);
+        loop {
+            let named = self.load.block_on(client.status())?.log.leader;
+            let is_named = |node: &&Process| node.line == *line && Some(&node.id) == named.as_ref();
+            if let Some(leader) = manifest.nodes().find(is_named) {
+                return Ok(leader);
+            }
+            ensure!(clock::now() - asked < PATIENCE, "{line} has had no leader for {PATIENCE:?}");
+            sleep(POLL);
+        }
     }
 
     /// The copy that is driving a line, as soon as there is one.

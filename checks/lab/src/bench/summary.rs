@@ -29,6 +29,9 @@ impl fmt::Display for Report {
             self.cases.iter().try_for_each(|case| case.write_racks(f))?;
         }
         self.cases.iter().try_for_each(|case| case.write_recipes(f))?;
+        for case in self.cases.iter().filter(|case| case.write_pause_ms.is_some()) {
+            writeln!(f, "pause in writes, {}: {}", case.case, spread(case.write_pause_ms))?;
+        }
         if let Some(Distribution { count, p50, p99, max, .. }) = self.failure_gap_ms {
             writeln!(
                 f,
