@@ -187,6 +187,11 @@ impl Judge {
         if !batch.contains(&point) {
             return Ok(());
         }
+        // A survivor's batch keeps the place that its client was told, even if a new branch gives it a later version.
+        let version = match self.exchanges[call.0 - 1].answer {
+            Some((_, Answer::Written(told))) if !told.saved => told.version.min(version),
+            _ => version,
+        };
         let is_whole = batch.iter().all(|other| readings[other.index()].version >= Some(version));
         check(is_whole, || format!("{copy:?} shows a part of write {}", call.0))
     }
