@@ -46,6 +46,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Conditions, keys and deadlines](decisions/conditions-keys-and-deadlines.md): the log judges all three, and a client gives its deadline on the clock of the copy that it asks. *Current.*
 - [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than leaderless writes did, and a leader's death pauses writes for 43 ms on a healthy network. *Current.*
 - [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. *Current.*
+- [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than today's points, and a leader's death pauses writes for 43 ms on a healthy network. *Current, not yet in use.*
+- [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. The switch itself is only planned. *Current, not yet in use.*
+- [Survivors on the log](decisions/survivors-on-the-log.md): their writes are ordered by the token's number, which the line itself keeps rising. *Current.*
 - [A survivor that restarts](decisions/a-survivor-that-restarts.md): a read waited for the copy's own disk, and a survivor with a lost disk withheld older values. *Replaced by [giving only saved values](decisions/only-saved-values.md).*
 - [A value is what is saved](decisions/only-saved-values.md): a copy gives as a `value` only what a majority has saved, and all else as `unsaved` or `last_known`. *Current.*
 - [A write that failed](decisions/a-write-that-failed.md): its writer withdraws it, or a restart drops it, unless somebody may rely on it. *Replaced by [the ordered log](decisions/the-ordered-log.md).*
@@ -59,7 +62,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [How an action ended](decisions/how-an-action-ended.md): the gateway logs and reports how each dose ended, and keeps verdicts by id and stamp. *Current.*
 - [Whose logic is the line's](decisions/whose-logic-is-the-lines.md): the gateways'. A fingerprint covers all that can reach an output, and a copy that differs cannot drive. *Current.*
 - [Sharing a congested network](decisions/sharing-a-congested-network.md): only lost pages were sent again, and under heavy loss a copy asked for a trickle. *Replaced by [the carousel](decisions/a-carousel-for-displays.md).*
-- [Behind a deep queue](decisions/behind-a-deep-queue.md): heartbeats time the round trip, and the point plane makes room when a queue stands. *Partly replaced by [the carousel](decisions/a-carousel-for-displays.md): how sensors are fetched.*
+- [Behind a deep queue](decisions/behind-a-deep-queue.md): heartbeats time the round trip, and the point plane makes room when a queue stands. *Partly replaced by [the carousel](decisions/a-carousel-for-displays.md), for how sensors are fetched, and by [pacing the log](decisions/pacing-the-log.md), for retries.*
 - [The end of congestion](decisions/the-end-of-congestion.md): copies caught up at a limited pace after congestion, and the drill's relay was given priority. *Partly replaced by [the carousel](decisions/a-carousel-for-displays.md): that pace.*
 - [Asking for pages](decisions/asking-for-pages.md): a copy swept all its blocks in turn, and each page named the question that it answered. *Replaced by [the carousel](decisions/a-carousel-for-displays.md).*
 - [A carousel for displays](decisions/a-carousel-for-displays.md): displayed values go round within a fixed budget of bytes, which each copy pays for with receipts. *Current.*
@@ -94,6 +97,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Transport](decisions/transport.md): both planes use sealed UDP, with sessions agreed at start, so that replay protection needs no disk or clock. *Current.*
 - [Spares for every large message](decisions/spares-for-every-large-message.md): the session adds a Reed-Solomon code while datagrams are lost, and `check` refuses what one command cannot carry. *Current.*
 - [A queue keeps the order](decisions/a-queue-keeps-the-order.md): a piece is sent again only once something later has come without it, and silence draws a small poll. *Current.*
+- [Pacing the log](decisions/pacing-the-log.md): a window of bytes for each peer, a few turns in each round trip, and no repeat into silence. *Current.*
 - [Two networks](decisions/two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure. *Current.*
 - [Threads](decisions/threads.md): one drive thread owns the lease and never blocks, and all that can be slow runs on others. *Current.*
 - [A status that is true](decisions/a-status-that-is-true.md): health follows the outputs that gateways accept, files are compared by a second digest, and reads share control's clamp. *Current.*

@@ -239,6 +239,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## An answer is wrong
 
+- [A copy says `serving` before it shows what it has fetched](a-copy-says-serving-before-its-disk-has-caught-up.md)
 - [A token is signed unseen](a-token-is-signed-unseen.md)
 - [A watcher that changes copies keeps an old value as good](a-watcher-keeps-an-old-value.md)
 - [`baton act` calls a used id done, as if it had run now](act-hides-a-repeat.md)

@@ -1,5 +1,7 @@
 # A second survivor's write loses to the first one's
 
+**Closed** by [merges](../decisions/survivors-on-the-log.md), which replace the counters below.
+
 **Showed.** A and C save a write that B misses. C becomes a survivor, takes a second write, and dies. The gateways restart, and B becomes a survivor and takes a third. When all are back, they show the second.
 
 **Cause.** A survivor [counts in the gap above the newest write that it holds](a-survivors-write-replaces-a-later-saved-one.md). C's gap is a step above B's, and only control's state, which the restart erased, could have told B so.

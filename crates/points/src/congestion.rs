@@ -1,5 +1,5 @@
-//! Tells when a queue stands in the network. A deep one loses nothing and only delays, so every retry
-//! lengthens it. Leases wait in it too, and the point plane must all but fall silent until it drains.
+//! Tells when a queue is so long that the line cannot be driven. Writes are then refused and displays trickle, until
+//! it has drained. Shorter ones are left to the [pacer](baton_wire::Pacer).
 
 use std::time::Duration;
 
@@ -13,17 +13,13 @@ const QUICK: Duration = Duration::from_millis(50);
 /// A round trip that stays between the two for so many ticks, though we keep quiet, is only distance.
 const TICKS_TO_DRAIN: u32 = 10;
 
-/// Two heartbeats that lie unread for a tick each add 200 ms to a round trip. So when one seems
-/// slow they begin to wake their readers, and so many ticks later we know.
+/// A host that is short of processor time answers late too, but for fewer ticks than this.
 const TICKS_TO_BE_SURE: u32 = 3;
 
 /// For how many ticks we still make room once a survey has shown its end. The lines that were stopped are electing
 /// holders, which takes four times the leases' usual traffic. Then writes return. For twice as long
 /// the displays keep strictly to their budget.
 const AFTER_QUEUE: u32 = 17;
-
-/// The lease plane's word that it is in a queue counts for so many ticks, and for this round trip at most.
-const LEASES_QUEUE: (u32, Duration) = (3, Duration::from_millis(500));
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Congestion {
@@ -35,15 +31,11 @@ pub(crate) struct Congestion {
     to_drain: u32,
     after_queue: u32,
     is_quick: bool,
-    /// The ticks that are left of the lease plane's word, and its round trip. That comes sooner than our own,
-    /// and at a shorter queue, so it holds back repeats but refuses no write.
-    leases_queue: (u32, Duration),
 }
 
 impl Congestion {
     /// Notes, at each tick, the round trip to the other copies, if any of them answers.
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
-        self.leases_queue.0 = self.leases_queue.0.saturating_sub(1);
         self.is_quick = round_trip.is_some_and(|round_trip| round_trip < QUICK);
         let seems_slow = round_trip.filter(|&round_trip| round_trip >= SLOW);
         self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
@@ -61,16 +53,6 @@ impl Congestion {
             self.queue.map_or(self.after_queue.saturating_sub(passed), |_| 2 * AFTER_QUEUE);
     }
 
-    pub fn note_leases_queue(&mut self, round_trip: Duration) {
-        self.leases_queue = (LEASES_QUEUE.0, round_trip.min(LEASES_QUEUE.1));
-    }
-
-    /// The leases' round trip, while they are in a queue.
-    pub fn leases_queue(self) -> Option<Duration> {
-        let (ticks, round_trip) = self.leases_queue;
-        (ticks > 0).then_some(round_trip)
-    }
-
     /// Whether a queue stands, or could come back.
     pub fn is_near(self) -> bool {
         self.after_queue > 0
@@ -86,8 +68,8 @@ impl Congestion {
         self.had_queue() && !self.is_quick
     }
 
-    /// How much longer than usual to wait before asking again. The answer is probably in the queue.
-    pub fn grace(self) -> Duration {
-        self.queue.max(self.leases_queue()).unwrap_or_default() * 2
+    /// The round trip while a queue stands, or zero.
+    pub fn queue(self) -> Duration {
+        self.queue.unwrap_or_default()
     }
 }

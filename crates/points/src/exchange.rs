@@ -1,7 +1,5 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
-use std::time::Duration;
-
 use baton_model::{
     Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, RevisionId, Stamp,
     Transition, Writes,
@@ -93,8 +91,8 @@ pub enum Request {
     Revised,
     /// The [`Halt`] of this id has been carried out.
     Halted(Stamp),
-    /// The leases are in a queue, and take this long to be answered. It is said again while that lasts.
-    MakeRoom(Duration),
+    /// The leases are in a queue, or a takeover needs the network. It is said again while that lasts.
+    MakeRoom,
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
     /// A gateway has sent this.

@@ -328,7 +328,7 @@ impl Process {
                 }
                 let whole = is_current
                     .then(|| self.transport.handle_packet(self.now.local, from.into(), packet));
-                if self.transport.has_headway(from.into()) {
+                if self.transport.take_headway(from.into()) {
                     self.replica.note_headway(self.now, from);
                 }
                 whole.flatten().map(|bytes| decode(&bytes))

@@ -1,4 +1,4 @@
-//! Tells the point plane when the leases meet a queue.
+//! Tells the point plane when the leases meet a queue, or a takeover begins.
 //!
 //! Its own heartbeats show one most of a second later, by when its repeats have doubled it.
 
@@ -33,7 +33,7 @@ impl QueueAlarm {
             && now - self.told_at >= REPEAT_AFTER)
             .then(|| {
                 self.told_at = now;
-                Request::MakeRoom(round_trip)
+                Request::MakeRoom
             })
     }
 }

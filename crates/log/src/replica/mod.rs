@@ -215,16 +215,16 @@ impl Replica {
             (Body::Forward { .. }, Role::Leader(it)) => it.remind(from.copy),
             (Body::Retry { view, numbers }, _) => self.requests.retry(view, &numbers),
             (Body::Large(id, request), _) => {
+                if request.is_some() {
+                    node.large.note_long_datagram();
+                }
                 if node.large.keep(node.timer.now.local, id, request) {
                     node.peers.send(from.copy, Body::Holding(id));
                 } else {
                     node.large.note_missing(node.timer.now.local);
                 }
             }
-            (Body::Holding(id), _) => {
-                node.large.note_headway(node.timer.now.local, from.copy);
-                self.requests.note_holder(id, from.copy);
-            }
+            (Body::Holding(id), _) => self.requests.note_holder(id, from.copy),
 
             (Body::Ask(question), _) if node.is_serving() => {
                 node.peers.send(from.copy, Body::Tell(question))

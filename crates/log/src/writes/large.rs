@@ -58,7 +58,6 @@ impl Large {
             if self.kept.len() == MOST_KEPT {
                 self.kept.pop_front();
             }
-            self.missed = None;
             self.kept.push_back((id, request, now));
         }
         self.fill(id, &None).is_some()
@@ -81,7 +80,8 @@ impl Large {
     }
 }
 
-/// Sends a request of ours to as few copies as make a quorum with the leader. Returns whether those have it.
+/// Sends a request of ours to as few copies as make a quorum with the leader, or to all if it does not reach
+/// one of those. Returns whether the leader and a quorum have it.
 pub(super) fn spread(
     node: &mut Node,
     (id, request, begun): (RequestId, &Arc<Request>, LocalTime),
@@ -93,37 +93,39 @@ pub(super) fn spread(
     holders.insert(node.me.copy);
     let (in_sync, mut chosen) = (node.in_sync(), holders);
     chosen.insert(leader);
+    if holders.contains(leader) && in_sync.is_quorum(node.roster(), holders) {
+        return true;
+    }
+    let is_blocked = |node: &Node, copy| !holders.contains(copy) && is_blocked(node, copy, begun);
     let others = node.holder.into_iter().chain(node.peers.others());
-    let mut others = Vec::from_iter(
-        others.filter(|&it| in_sync.contains(it) && !node.peers.is_lost(&node.timer, it)),
-    );
-    others.sort_by_key(|&it| is_blocked(node, it, begun));
-    for copy in others {
-        if !in_sync.is_quorum(node.roster(), chosen) {
+    for copy in others.filter(|&it| in_sync.contains(it) && !node.peers.is_lost(&node.timer, it)) {
+        let is_any_blocked = chosen.iter().any(|it| it != leader && is_blocked(node, it));
+        if is_any_blocked || !in_sync.is_quorum(node.roster(), chosen) {
             chosen.insert(copy);
         }
     }
     for copy in chosen.without(holders).iter() {
-        node.peers.carry(
-            copy,
-            Body::Large(id, Some(request.clone())),
-            is_blocked(node, copy, begun),
-        );
+        let body = Body::Large(id, Some(request.clone()));
+        if copy == leader && is_blocked(node, copy) {
+            node.peers.carry(copy, body.clone(), true);
+        }
+        node.peers.send(copy, body);
         if sending == Sending::Again {
             node.peers.ask(copy, Body::Large(id, None));
         }
     }
-    chosen == holders && in_sync.is_quorum(node.roster(), holders)
+    false
 }
 
 /// Whether a request of that time should take another way to that copy. It would begin again, so one that has
 /// partly arrived outwaits a spell of loss.
 fn is_blocked(node: &Node, to: CopyId, begun: LocalTime) -> bool {
     let Node { peers, large, .. } = node;
-    if large.headway.get(&to).is_some_and(|&at| at >= begun) || peers.pace.has_queue() {
-        return peers.links().lateness(to) >= TERM_OF_GRACE;
+    match large.headway.get(&to).filter(|&&at| at >= begun) {
+        _ if peers.pace.has_queue() => peers.links().lateness(to) >= TERM_OF_GRACE,
+        Some(&at) => node.now() - at >= TERM_OF_GRACE,
+        None => peers.links().health(node.now(), to) == Health::Down || is_overdue(node, begun),
     }
-    peers.links().health(node.now(), to) == Health::Down || is_overdue(node, begun)
 }
 
 /// Whether chance would by now have let some of a request through.

@@ -111,6 +111,7 @@ struct Attempt {
     holders: Copies,
     /// The number that the leader drew for this request.
     own: Option<u64>,
+    begun: LocalTime,
     flight: Flight,
     only_asks: bool,
     is_in_our_log: bool,
@@ -365,7 +366,7 @@ impl Open {
         let Stage::Proposing(attempt) = &mut self.stage else { return None };
         let leader = moment.view.leader();
         if attempt.view != moment.view {
-            *attempt = Attempt { view: moment.view, ..Attempt::default() };
+            *attempt = Attempt { view: moment.view, begun: node.now(), ..Attempt::default() };
             // A new leader's first word may have stood in a queue, and would date an order too early.
             let is_undated = matches!(&self.request.operation,
                 Operation::Order { terms, .. } if terms.given.0 < moment.view && !terms.orders.is_empty());
@@ -392,7 +393,7 @@ impl Open {
             && !attempt.is_in_our_log
             && !large::spread(
                 node,
-                (self.id, &self.request, self.begun),
+                (self.id, &self.request, attempt.begun),
                 leader,
                 attempt.holders,
                 sending,
@@ -404,7 +405,7 @@ impl Open {
         let is_missing = attempt.flight == Flight::OnItsWay
             && !attempt.is_in_our_log
             && leader != node.me.copy
-            && large::is_overdue(node, self.begun);
+            && large::is_overdue(node, attempt.begun);
         attempt.only_asks = is_missing
             && (LONG..=LARGE).contains(&self.size)
             && !attempt.only_asks

@@ -2,8 +2,6 @@
 //!
 //! Whatever does not fit in a datagram goes by [`ReliableTransport`].
 
-use std::time::Duration;
-
 use baton_log::Subject;
 use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, RevisionId};
 use baton_wire::{LinkTable, Packet, ReliableTransport};
@@ -83,8 +81,8 @@ impl Link {
         }
     }
 
-    pub fn has_headway(&self, to: CopyId) -> bool {
-        self.reliable.has_headway(to.into())
+    pub fn take_headway(&mut self, to: CopyId) -> bool {
+        self.reliable.take_headway(to.into())
     }
 
     pub fn prefer(&mut self, copy: Option<CopyId>) {
@@ -106,10 +104,6 @@ impl Link {
             self.outbox.send(to, Part::Packet(packet));
         }
         self.outbox.poll()
-    }
-
-    pub fn note_leases_queue(&mut self, round_trip: Duration) {
-        self.congestion.note_leases_queue(round_trip);
     }
 
     pub fn congestion(&self) -> Congestion {

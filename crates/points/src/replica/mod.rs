@@ -280,9 +280,9 @@ impl Replica {
         self.freshness.survey(&mut self.cx);
     }
 
-    /// Whether it has every write that was saved before this time.
+    /// Whether it shows every write that was saved before this time.
     pub fn is_level_since(&self, time: LocalTime) -> bool {
-        self.freshness.is_level_since(time)
+        self.shown.is_level_since(time)
     }
 
     /// Whether a majority that has caught up hears us, so that a survey can end.

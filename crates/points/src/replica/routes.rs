@@ -41,15 +41,15 @@ impl Replica {
         for part in message.parts.into_iter().filter(|it| is_for_us || matches!(it, Part::Log(_))) {
             self.take_from_copy(from, part);
         }
+        if self.cx.link.take_headway(from) {
+            self.cx.log.note_headway(self.cx.now, from);
+        }
     }
 
     fn take_from_copy(&mut self, from: CopyId, part: Part) {
         let cx = &mut self.cx;
         if matches!(&part, Part::Packet(it) if it.is_full_piece()) {
             cx.log.note_piece(cx.now, from);
-        }
-        if matches!(&part, Part::Packet(it) if it.is_receipt()) && cx.link.has_headway(from) {
-            cx.log.note_headway(cx.now, from);
         }
         match part {
             Part::Log(_) | Part::Packet(_) if !self.start.has_begun() => {}
@@ -139,10 +139,7 @@ impl Replica {
                 survivor.inherit_from_state(cx, in_use);
                 self.survivor.refresh(&mut self.cx);
             }
-            Request::MakeRoom(round_trip) => {
-                cx.link.note_leases_queue(round_trip);
-                cx.log.make_room(cx.now, TICK * 3);
-            }
+            Request::MakeRoom => cx.log.make_room(cx.now, TICK * 3),
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
             Request::Refill(from, refill) => self.refills.take(cx, from, refill),
             Request::Survive { number, reseed } => {
@@ -260,6 +257,7 @@ impl Replica {
             }
             Level(at) => {
                 self.freshness.note_level(cx.now.local, at);
+                self.shown.note_level(at);
                 self.survivor.note_level(cx);
                 self.control.note_level(cx, at);
             }

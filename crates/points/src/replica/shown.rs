@@ -20,6 +20,8 @@ pub(super) struct Shown {
     /// By point.
     cells: Vec<Cell>,
     groups: VecDeque<Group>,
+    /// Readers get every write that was saved before this.
+    level_at: Option<LocalTime>,
 }
 
 /// The values that wait for one save.
@@ -29,11 +31,17 @@ struct Group {
     cells: BTreeMap<PointId, Cell>,
     /// When what is shown in their place was last known to be current.
     current_at: LocalTime,
+    /// What the level will be once they are shown.
+    level_at: Option<LocalTime>,
 }
 
 impl Shown {
     pub fn new(cx: &Context) -> Self {
-        Self { cells: cx.written_points().map(|it| cx.cell(it)).collect(), groups: VecDeque::new() }
+        Self {
+            cells: cx.written_points().map(|it| cx.cell(it)).collect(),
+            groups: VecDeque::new(),
+            level_at: None,
+        }
     }
 
     /// A point that nobody has written shows the new file's value.
@@ -77,20 +85,36 @@ impl Shown {
         }
         if self.last_save() < Some(save) {
             self.merge_failed();
-            self.groups.push_back(Group { save, cells: BTreeMap::new(), current_at });
+            self.groups.push_back(Group {
+                save,
+                cells: BTreeMap::new(),
+                current_at,
+                level_at: None,
+            });
         }
         self.groups.back_mut().expect("one has been pushed").cells.insert(point, cell);
+    }
+
+    /// We have been given every write that was saved before this time.
+    pub fn note_level(&mut self, at: LocalTime) {
+        *self.groups.back_mut().map_or(&mut self.level_at, |last| &mut last.level_at) = Some(at);
+    }
+
+    pub fn is_level_since(&self, time: LocalTime) -> bool {
+        self.level_at >= Some(time)
     }
 
     fn merge_failed(&mut self) {
         if let Some(next) = self.groups.remove(MOST_GROUPS - 1) {
             self.groups[0].save = next.save;
+            self.groups[0].level_at = self.groups[0].level_at.max(next.level_at);
             self.groups[0].cells.extend(next.cells);
         }
     }
 
     pub fn release_synced(&mut self, disk: &OwnDisk) {
         while let Some(group) = self.groups.pop_front_if(|it| disk.has_synced(it.save)) {
+            self.level_at = self.level_at.max(group.level_at);
             group.cells.into_iter().for_each(|(point, cell)| self.cells[point.index()] = cell);
         }
     }

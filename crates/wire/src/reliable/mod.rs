@@ -204,9 +204,9 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         self.outgoing.get(&to)?.first_missing(subject)
     }
 
-    /// Whether any message that is on its way to a peer has made some.
-    pub fn has_headway(&self, to: NodeId) -> bool {
-        self.outgoing.get(&to).is_some_and(Outgoing::has_headway)
+    /// Whether any message to a peer has made some since this was last asked.
+    pub fn take_headway(&mut self, to: NodeId) -> bool {
+        self.outgoing.get_mut(&to).is_some_and(Outgoing::take_headway)
     }
 
     /// Whether it is on its way, or arrived so lately that the peer may have asked for it before.

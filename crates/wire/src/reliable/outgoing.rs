@@ -38,6 +38,7 @@ pub(super) struct Outgoing<Subject> {
     last_sent: LocalTime,
     is_silent: bool,
     has_lost_any: bool,
+    has_headway: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +71,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
             last_sent: LocalTime::default(),
             is_silent: false,
             has_lost_any: false,
+            has_headway: false,
         }
     }
 
@@ -113,8 +115,8 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.messages.values().find(|it| it.subject == *subject)?.missing.first().copied()
     }
 
-    pub fn has_headway(&self) -> bool {
-        self.messages.values().any(|it| !it.missing.contains(&0))
+    pub fn take_headway(&mut self) -> bool {
+        std::mem::take(&mut self.has_headway)
     }
 
     pub fn has_delivered(&self, subject: &Subject) -> bool {
@@ -140,6 +142,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         let sent = message.began + Duration::from_micros(receipt.sent_us).min(now - message.began);
         self.link.note_answer(now, sent);
         message.answered = message.answered.max(sent);
+        self.has_headway |= message.missing.first() < Some(&receipt.first_missing);
         let lacked = message.missing.len();
         for pieces in [&mut message.missing, &mut message.unsent] {
             *pieces = pieces.split_off(&receipt.first_missing);

@@ -289,3 +289,23 @@ fn a_recipe_is_saved_beside_any_cut_link_or_copy_that_gets_no_long_datagrams() {
         }
     }
 }
+
+#[test]
+fn a_stream_of_recipes_is_saved_whichever_copy_gets_no_long_datagrams() {
+    over_seeds(15, |seed| {
+        let mut story = line(Conditions::HEALTHY, seed);
+        let mut others = story.copies();
+        let victim = others.remove(seed as usize / 3 % others.len());
+        let links = Links { from: others.clone(), to: vec![victim], only: Some(Plane::Points) };
+        story.inject(Fault::Narrow(links, 500));
+        let sizes = [100, 1, 101, 300, 60, 1, 1_000].into_iter().cycle();
+        let writes =
+            Vec::from_iter(others.repeat(10).into_iter().zip(sizes).map(|(at, points)| {
+                story.wait(70);
+                (story.write_recipe_at(at, points), points)
+            }));
+        for (write, points) in writes {
+            assert!(story.time_to_save(write).is_some(), "seed {seed}: {points} points");
+        }
+    });
+}
