@@ -38,6 +38,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A fence and a write in flight](decisions/a-fence-and-a-write-in-flight.md): a gateway shows a new fence only once its Modbus writes have settled, and the safe state needs no permit. *Current.*
 - [Gateways in pairs](decisions/gateways-in-pairs.md): the holder chooses which of two gateways writes, by short permits, so that a switch needs no election. *Current.*
 - [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Current.*
+- [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
 
 ## What is true
 

@@ -217,3 +217,23 @@ fn a_dose_that_one_partner_ran_is_not_run_by_the_other_after_a_reseed_has_forgot
         story.end();
     }
 }
+
+#[test]
+fn cuts_from_home_that_follow_the_writers_within_seconds_cost_no_cycle() {
+    let gaps = over_seeds(6, |seed| {
+        let (mut story, mut dice) = (line(seed), fastrand::Rng::with_seed(seed));
+        for _ in 0..10 {
+            let cut = story.part(&[A], &story.machine_of(story.writer(G1)));
+            story.wait(dice.u64(20..1_800));
+            story.heal(cut);
+            story.wait(dice.u64(20..2_200));
+        }
+        let gap = story.gap_at_devices();
+        story.end_undisturbed(seed);
+        gap
+    });
+    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "{gaps:?}");
+    baton_known::still_fails("a-flapping-link-slows-a-switch", "cycles were lost", || {
+        assert!(gaps.iter().all(|&gap| gap < ms(200)), "cycles were lost: {gaps:?}");
+    });
+}
