@@ -10,8 +10,9 @@ A model that had written none of the log read it, placed faults by hand, ran an 
 | **A reseed started three stopped motors** | the outside check | It gave up their stops. The state then took the log's older values afresh, with their dates, and the starts were 4.3 s old: within their deadline | An entry that a state has passed comes again with no date | `reseeded_orders` |
 | **A survivor drove a valve by a write that had been refused with 412** | reading | A disk learns of a commit only with its next save, and the survivor took its last entries at face value | It applies them to a copy of the state, by the same function as the line. That replaced three partial imitations of it | `survivors_last_entries` |
 | A survivor lacked a trip that it had shown | reading | The same code left out control's replies, and merges | The same | the same |
-| **An earlier write opened a valve that an unsaved halt had shut,** or lifted such an interlock. One cut link is enough | reading | Only motors and modes had cutoffs | See [control follows the log](../decisions/control-follows-the-log.md) | `undone_halts` |
+| **An earlier write opened a valve that an unsaved halt had shut,** or lifted such an interlock. One cut link is enough | reading | Only motors and modes had cutoffs | Such points' writes are dated too, and until the halt is saved it gives way only to a later date. Resisting every write was simpler, but would undo a later saved one | `undone_halts` |
 | A write of 100 points or more failed beside one cut link, and a copy did not catch up in 12 s under a storm of batches | the outside check | | See [the log](../decisions/the-ordered-logs-progress.md) | |
+| A `good` read lacked a failed write 30 ms before it landed | the outside check | When hung disks returned, the first commit restarted the wait of all later entries | Entries keep their own times, until they are shown | `a_failed_write_keeps_its_point_stale_while_the_entries_before_it_are_committed` |
 | A dose was `unknown` if every copy was killed during it | the outside check | A copy vouched for a dose's length by its process's clock | It vouches by its machine's uptime, under that boot's id. After a reboot `unknown` is still the truth. The simulator keeps no such clock, so only real processes test this | `a_dose_during_which_every_copy_is_killed_is_done_by_their_machines_clocks` |
 | The largest snapshot could not be carried, so its asker would never catch up | a deleted test | Snapshots gained names and keys, and 250,000 long names alone can pass the limit of 32 MB | The limit is 128 MB | `the_largest_snapshot_that_a_line_can_have_can_be_carried` |
 | Of two dated writes of a point that were held up together, the first failed | a deleted test | The second had it dropped, lest it land last | The second waits | `dated_writes` |

@@ -61,6 +61,8 @@ pub struct Section {
     pub(crate) other_alarms: AlarmQueue,
     /// See [`Scan::orders`].
     orders: Box<[Cell<Millis>]>,
+    /// When it last took a halt that could not be saved, of a point that no block keeps.
+    halted_at: Cell<Millis>,
     /// Present if its gateway has a partner.
     relief: Option<Relief>,
 }
@@ -124,6 +126,7 @@ impl Section {
             blocks,
             other_alarms: AlarmQueue::new(others, layout),
             orders: actuators.map(|id| layout.cell_of(Scope::Actuator(id))).collect(),
+            halted_at: layout.cell(),
             words: layout.words as usize,
             ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
             signals: layout.signals().collect(),
@@ -444,6 +447,13 @@ impl Section {
         });
         let age = age.filter(|&age| age < self.timing.action_deadline);
         let issued = age.map(|age| scan.now.saturating_sub(age.as_millis() as Millis));
+        // Until such a halt is saved, it gives way only to a write that is known to be later.
+        let is_halted = !slot.is_kept && held.author == Author::Control && held.value != value;
+        if route == Route::Unsaved && !slot.is_kept {
+            scan.set(self.halted_at, scan.now);
+        } else if is_halted && issued < Some(scan.get(self.halted_at)) {
+            return slot.set(&mut scan.next.state, Held { serial, ..held });
+        }
         let turn = (setting.position, setting.serial);
         scan.written.insert(index, Written { issued, turn, since: repeats.unwrap_or(turn), route });
         slot.set(&mut scan.next.state, Held { value, author, serial });

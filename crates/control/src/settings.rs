@@ -151,7 +151,8 @@ impl Settings {
         let position = section.position(state);
         let unsaved = |&(point, slot): &(_, Slot)| {
             let (held, saved) = (slot.get(state), self.value(slot));
-            let is_owed = held.value != saved
+            // An unsaved halt resists other writes until its own entry comes, so it needs one.
+            let is_owed = (held.value != saved || held.author == Author::Control && !slot.is_kept)
                 && (held.author == Author::Control
                     || held.author == Author::Survivor && halts.halts(point, saved, held.value))
                 && self

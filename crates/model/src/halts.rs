@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use crate::{BlockId, Command, Line, Mode, PointId, PointKind, Purpose, Reading, Test};
+use crate::{BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, Test};
 
 /// What a write of each of a line's points means to the blocks that use it.
 #[derive(Clone, Debug)]
 pub struct Halts {
     roles: BTreeMap<PointId, Role>,
     uses: BTreeMap<PointId, Vec<Use>>,
+    /// For each other point that can halt, a gateway whose blocks read it.
+    readers: BTreeMap<PointId, GatewayId>,
 }
 
 /// What a point is to its own block.
@@ -47,10 +49,16 @@ impl Halts {
             line.programs.iter().flat_map(|it| [(it.fault, Role::Fault), (it.locked, Role::Mark)]);
         let alarms = (line.alarms.iter())
             .flat_map(|it| [(it.acknowledged, Role::Acknowledged), (it.shelve, Role::Shelve)]);
-        Self {
-            roles: motors.chain(loops).chain(programs).chain(alarms).collect(),
-            uses: uses(line),
-        }
+        let roles = motors.chain(loops).chain(programs).chain(alarms).collect();
+        let mut halts = Self { roles, uses: BTreeMap::new(), readers: BTreeMap::new() };
+        note_uses(line, &mut halts);
+        halts
+    }
+
+    /// If a setting can halt, the gateway on whose clock its writes are dated. That tells whether one came after a
+    /// halt which could not be saved.
+    pub fn dated_by(&self, point: PointId) -> Option<GatewayId> {
+        self.readers.get(&point).copied()
     }
 
     /// Whether this stops or locks out a motor or a program, or puts a loop in manual.
@@ -115,8 +123,7 @@ impl Use {
 }
 
 /// An alarm that a block reads is taken to stand in that block's way while it is raised.
-fn uses(line: &Line) -> BTreeMap<PointId, Vec<Use>> {
-    let mut uses = BTreeMap::<_, Vec<_>>::new();
+fn note_uses(line: &Line, Halts { uses, readers, .. }: &mut Halts) {
     for block in line.schedule().blocks {
         let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
         for &Reading { point, test } in block.readings.iter().filter(is_written) {
@@ -125,13 +132,16 @@ fn uses(line: &Line) -> BTreeMap<PointId, Vec<Use>> {
                 station.map(|id| &line.actuators[id.index()]).filter(|it| it.follows.is_some());
             let (min, max) = line.catalog.span(point);
             let value_at = |percent: f32| min + (max - min) * f64::from(percent) / 100.0;
-            uses.entry(point).or_default().push(match (test, follower.and_then(|it| it.safe)) {
+            let used = match (test, follower.and_then(|it| it.safe)) {
                 (Some(Test { purpose: Purpose::Feedback, .. }), _) => continue,
                 (Some(test), _) => Use::Condition(test),
                 (None, Some(safe)) => Use::SafeAt(value_at(safe) as f32),
                 (None, None) => Use::Opaque,
-            });
+            };
+            uses.entry(point).or_default().push(used);
+            if !matches!(used, Use::Opaque) {
+                readers.entry(point).or_insert(block.gateway);
+            }
         }
     }
-    uses
 }

@@ -168,8 +168,8 @@ impl State {
     pub(super) fn reply(&mut self, reply: &Reply, change: &mut Change) {
         for &Replied { register, value, serial, ref voids } in &reply.values {
             let follows = matches!(self.orders.origins.get(&register), Some(&Origin::Reply(last)) if last < reply.number);
-            let present = self[register];
-            if present.value == value && present.version != Version::INITIAL
+            let is_replied = matches!(self.orders.origins.get(&register), Some(Origin::Reply(_)));
+            if self[register].value == value && is_replied
                 || self.written_at(register) > Version::of(reply.seen) && !follows
             {
                 continue;

@@ -1,5 +1,6 @@
 //! How old our written points may be. A survey of a majority says so, a few times a second.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_model::LocalTime;
@@ -21,13 +22,19 @@ pub(super) struct Freshness {
     levelled_at: Option<LocalTime>,
     /// When we last heard a leader.
     led_at: LocalTime,
-    /// The last commit, and since when later entries have waited.
-    waiting: Option<(u64, LocalTime)>,
+    /// The uncommitted entries, a tick's at a time: the last index, and since when they have waited.
+    waiting: VecDeque<(u64, LocalTime)>,
 }
 
 impl Freshness {
     pub fn new(now: LocalTime) -> Self {
-        Self { surveyed_at: now, level_at: None, levelled_at: None, led_at: now, waiting: None }
+        Self {
+            surveyed_at: now,
+            level_at: None,
+            levelled_at: None,
+            led_at: now,
+            waiting: VecDeque::new(),
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -51,9 +58,12 @@ impl Freshness {
         let now = cx.now.local;
         let heard_at = |leader| if leader == cx.me { Some(now) } else { cx.log.heard_at(leader) };
         self.led_at = log.leader.and_then(heard_at).unwrap_or(self.led_at);
-        self.waiting.take_if(|it| it.0 != log.committed.index || log.tip == log.committed);
-        if log.tip != log.committed {
-            self.waiting.get_or_insert((log.committed.index, now));
+        let (committed, tip) = (log.committed.index, log.tip.index);
+        self.waiting.retain(|it| it.0.min(tip) > committed);
+        match self.waiting.back_mut() {
+            _ if tip == committed => {}
+            Some(last) if tip <= last.0 || now - last.1 < super::TICK => last.0 = tip,
+            _ => self.waiting.push_back((tip, now)),
         }
     }
 
@@ -73,7 +83,7 @@ impl Freshness {
 
     /// Since when the log's uncommitted entries may have been committed without our knowing.
     pub fn in_doubt_since(&self) -> Option<LocalTime> {
-        self.waiting.map(|it| it.1)
+        self.waiting.front().map(|it| it.1)
     }
 
     /// A copy that hears a majority and is not heard can neither fetch what it missed nor save. One that

@@ -285,7 +285,10 @@ impl Replica {
 
     fn apply(&mut self, change: Change) {
         let Change { position, through, values, own_versions, is_merge, lost, action, .. } = change;
-        let wait = (self.disk.save_with(position), self.freshness.current_at(&self.cx));
+        let current_at = self.freshness.current_at(&self.cx);
+        let current_at =
+            self.freshness.in_doubt_since().map_or(current_at, |it| it.min(current_at));
+        let wait = (self.disk.save_with(position), current_at);
         for &(register, value) in &values {
             match self.cx.registers.purpose(register) {
                 Some(Purpose::Point(point)) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_log::{LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict};
-use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
+use baton_model::{GatewayId, Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
 use super::dated::Dated;
@@ -206,6 +206,10 @@ fn register_of(cx: &Context, point: PointId) -> Result<Register, Error> {
     cx.registers.of(Purpose::Point(point)).ok_or(Error::CatchingUp)
 }
 
+fn dated_by(cx: &Context, point: PointId) -> Option<GatewayId> {
+    cx.registers.dated_by(point).or(cx.halts.dated_by(point))
+}
+
 /// When each of a batch's orders was given. One gets no date if its gateway has not been `heard`, and is then too late
 /// from the start.
 fn dates(
@@ -213,7 +217,7 @@ fn dates(
     values: &BTreeMap<PointId, f64>,
     heard: &[Option<Stamp>],
 ) -> BTreeMap<PointId, Issued> {
-    let stamp = |point| *heard.get(cx.registers.dated_by(point)?.index())?;
+    let stamp = |point| *heard.get(dated_by(cx, point)?.index())?;
     values.keys().filter_map(|&point| Some((point, Issued::after(stamp(point)?)))).collect()
 }
 
@@ -225,7 +229,7 @@ fn operation(
 ) -> Result<Operation, Error> {
     let values = batch.iter().map(|(&point, &value)| Ok((register_of(cx, point)?, value)));
     let values = values.collect::<Result<_, Error>>()?;
-    let dated = batch.iter().filter(|it| cx.registers.dated_by(*it.0).is_some());
+    let dated = batch.iter().filter(|it| dated_by(cx, *it.0).is_some());
     if dated.clone().next().is_none() {
         return Ok(Operation::Write { values, conditions });
     }

@@ -75,6 +75,7 @@ mod tokens;
 mod two_bad_disks;
 mod two_networks;
 mod undelivered_orders;
+mod undone_halts;
 mod unsaved;
 mod unsaved_halts;
 mod unused_parts;

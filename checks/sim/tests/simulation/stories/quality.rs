@@ -124,3 +124,19 @@ fn an_output_from_before_a_gateway_was_cut_off_is_not_good_when_it_is_heard_agai
         assert_eq!(was_good, !is_deaf);
     }
 }
+
+#[test]
+fn a_failed_write_keeps_its_point_stale_while_the_entries_before_it_are_committed() {
+    let mut story = Story::serving(Setup { sync_time: ms(20), ..small(3) });
+    let hung = story.inject_at(&[A, B, C], Fault::DiskStall);
+    story.world.write(copy(A), &[story.recipe(1)]);
+    story.wait(100);
+    let (failed, answer) = story.write(A, &[story.recipe(0)]);
+    assert!(answer.is_err());
+    story.heal(hung);
+    story.the_moment(1_000, |story| {
+        let shown = [A, B, C].map(|node| story.shown(node));
+        assert!(!shown.contains(&(0.0, Quality::Good)), "{shown:?}");
+        shown == [(failed, Quality::Good); 3]
+    });
+}

@@ -1,0 +1,75 @@
+//! A halt that has been carried out, though it could not be saved, is undone by no write from before it.
+
+use baton_points::Error;
+use baton_sim::{Answer, MOTOR, STATION};
+
+use super::*;
+
+fn line() -> Story {
+    let amendments = &[
+        (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']"),
+        (r#"safe = "hold", follows"#, "safe = 0, follows"),
+    ];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    story.plane = Some(Plane::Points);
+    story
+}
+
+/// The holder misses a write that the others save. It carries out a later halt of that point, and then hears them again.
+fn halted_after_a_missed_write(point: &str, [earlier, halt]: [f64; 2]) -> Story {
+    let mut story = line();
+    let cut = story.part(&[A], &[B, C]);
+    let write = story.order(B, &[(point, earlier)]);
+    assert!(story.await_answer(write).saved().is_some());
+    story.wait(300);
+    let write = story.order(A, &[(point, halt)]);
+    assert_eq!(story.await_answer(write), Answer::Failed(Error::HaltedUnsaved));
+    story.heal(cut);
+    story
+}
+
+#[track_caller]
+fn assert_that_it_stays_at_zero(mut story: Story, output: usize) {
+    for _ in 0..100 {
+        story.wait(50);
+        assert_eq!(story.outputs(G1)[output], 0.0, "the halt was undone");
+    }
+    story.end();
+}
+
+#[test]
+fn an_earlier_start_does_not_undo_an_unsaved_stop() {
+    assert_that_it_stays_at_zero(halted_after_a_missed_write("T1-M.CMD", [1.0, 0.0]), MOTOR);
+}
+
+#[test]
+fn an_earlier_write_does_not_open_a_valve_that_an_unsaved_halt_has_shut() {
+    assert_that_it_stays_at_zero(halted_after_a_missed_write("T1-HS", [1.0, 0.0]), STATION);
+}
+
+#[test]
+fn an_earlier_write_does_not_undo_an_unsaved_lock_out_interlock_or_change_to_manual() {
+    let halts =
+        [("T1-M.TRIP", [0.0, 1.0]), ("T1-RCP0001", [0.0, 1.0]), ("T1-FIC.MODE", [1.0, 0.0])];
+    let is_undone = |&(point, values): &(&str, [f64; 2])| {
+        let mut story = halted_after_a_missed_write(point, values);
+        story.wait(5_000);
+        story.value_at(B, point) != Some(values[1])
+    };
+    assert_eq!(Vec::from_iter(halts.into_iter().filter(is_undone)), [], "the halt was undone");
+}
+
+#[test]
+fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it() {
+    let mut story = line();
+    let cut = story.part(&[A], &[B, C]);
+    let halt = story.order(A, &[("T1-RCP0001", 1.0)]);
+    assert_eq!(story.await_answer(halt), Answer::Failed(Error::HaltedUnsaved));
+    let later = story.order(B, &[("T1-RCP0001", 0.0)]);
+    assert!(story.await_answer(later).saved().is_some());
+    story.heal(cut);
+    story.wait(5_000);
+    assert_eq!(story.value_at(A, "T1-RCP0001"), Some(0.0));
+    story.order(B, &[("T1-M.CMD", 1.0)]);
+    story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
+}
