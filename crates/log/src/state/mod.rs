@@ -451,11 +451,11 @@ impl State {
                 let (present, own) =
                     (self[register].version, Version::of_survivor(replaced, merge.serial));
                 self.write(register, value, change);
-                // Its client has been told that version. But readers may have seen later ones on a branch that was given up.
-                let branch = own.position().unwrap_or_default().view.branch();
+                // Its client has been told that version. But readers may have seen later ones that a reseed has given up.
+                let reseed = own.position().unwrap_or_default().view.reseed();
                 if present < own
                     && own < self[register].version
-                    && branch == change.position.view.branch()
+                    && reseed == change.position.view.reseed()
                 {
                     self.cells[register.0 as usize].version = own;
                     change.own_versions.insert(register, own);
