@@ -37,6 +37,9 @@ On the congested one, none of 5,200 runs of thirteen blows was late or approxima
 With that queue always full, 1 run of 780 was late, by 50 ms. In 10,881 switches during doses none ran twice, and none that was short or long was `done`.
 `PAIR_SEEDS` sets the number of runs in both stories, and `PAIR_CASES` the network.
 
+**Random seeds with `--hazards Pairs` do not all pass yet,** so CI runs no sweep of them. Of 3,000, 11 failed, and none had two writers. Four were late; the two that were traced by under 0.1 s, as a majority restarted.
+One was the bump below, one had a successor's clock ten times too fast, and five had copies that stayed stuck or a survivor that read an old value. After later changes 2 of the first 200 are late, by up to 0.33 s.
+
 ## What it costs
 
 - A spare sends its beacons every cycle, so a line of four pairs sends about 33 datagrams a cycle, where 21 were planned.
@@ -54,6 +57,8 @@ With that queue always full, 1 run of 780 was late, by 50 ms. In 10,881 switches
 | Valves bumped | A gateway fell safe in its own mind, and moved nothing | Only the watchdog gives a pair's safe state |
 | A machine's loss elected a new holder in 4 lossy runs of 10 | Unanswered probes to its gateways looked like a queue | They no longer count as one |
 | Draining a machine with the holder on it cost 0.7 s | Its gateways left at the successor's fence, before it had their states | They stay for up to a lease |
+| An old state passed for exact after a holder's clock had stood still | It dated that state by its own clock | The gateway's counts too |
+| An approximate start bumped a valve | The state was lost after the partner's writes had been taken out of the read-back | They are put back |
 | A short dose was `unknown` | It waited for a command, and the request's word on the clock was spent meanwhile | That word waits with it |
 
 A single gateway's messages kept their sizes. One byte more in a report changes every seed's draws on a link with a queue.

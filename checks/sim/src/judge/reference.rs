@@ -127,7 +127,8 @@ impl Reference {
         let mut scans: Vec<_> = self.scans_behind(id).map(|sample| sample.taken).collect();
         // A pair goes on from the last step that an earlier turn was sent, as a restarted gateway does.
         scans.retain(|scan| !self.stood_down.iter().any(|&end| scan.precedes(end)));
-        scans.iter().filter_map(|&scan| scans[0].since(scan)).max().unwrap_or_default()
+        let in_this_turn = scans.iter().take_while(|scan| scan.boot() == scans[0].boot());
+        in_this_turn.filter_map(|&scan| scans[0].since(scan)).max().unwrap_or_default()
     }
 
     /// Whether any of those found this actuator's device in reach.

@@ -24,18 +24,20 @@ impl World {
         let (at, theirs) = (self.position(gateway), &self.hosts[self.position(partner)]);
         let their_time = theirs.process.is_some().then(|| theirs.drive_time(self.now));
         let now = self.hosts[at].drive_time(self.now);
+        let stamp = Stamp::new(self.hosts[at].boot().expect("it runs"), now);
         match *effect {
             GatewayEffect::Duty(duty) => {
                 trace!(self, Story, Some(gateway.into()), "is {duty:?}");
                 self.field(gateway).devices.set_duty(now, duty);
+                // Its turn may have ended before any command of it was obeyed.
+                if duty == baton_model::Duty::Spare {
+                    self.judge.stood_down(gateway, stamp);
+                }
             }
             GatewayEffect::LimitRetreats(until) => {
                 self.field(gateway).devices.limit_retreats(until)
             }
-            GatewayEffect::Log(Record::StoodDown { .. }) => {
-                let life = self.hosts[at].boot().expect("it runs");
-                self.judge.stood_down(gateway, Stamp::new(life, now));
-            }
+            GatewayEffect::Log(Record::StoodDown { .. }) => self.judge.stood_down(gateway, stamp),
             GatewayEffect::Move(..) => {
                 if self.field(gateway).devices.may_write(Some(now))
                     && self.field(partner).devices.may_write(their_time)

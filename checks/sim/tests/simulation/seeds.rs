@@ -30,6 +30,12 @@ fn revisions_change_no_output_and_reach_every_node_through_any_storm() {
     run_all(0..100, &[Hazard::Revisions, Hazard::Pairs, Hazard::Logic]);
 }
 
+/// The holder lost the state between a called spare's scan and its step, which bumped a valve.
+#[test]
+fn a_pairs_approximate_start_begins_from_its_outputs() {
+    run_all(539..540, &[Hazard::ALL, &[Hazard::Pairs]].concat());
+}
+
 #[test]
 fn machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to() {
     run_all(0..300, &[Hazard::Flapping, Hazard::Logic, Hazard::Watchdogs, Hazard::LateWrites]);

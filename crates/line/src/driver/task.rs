@@ -73,6 +73,8 @@ pub(super) struct Task {
     lineage: Option<Lineage>,
     /// The one that another copy's election has ended, until the gateway obeys somebody.
     ended: Option<Lineage>,
+    /// The read-back of a called spare's scan, before what its partner wrote was taken out.
+    whole_readback: Option<(Stamp, baton_control::Readback)>,
     /// The life of the gateway that we last heard.
     life: Option<BootId>,
     /// What a life that was ready said of its past. It says so only until it obeys, be that only a hold.
@@ -146,6 +148,7 @@ impl Task {
             fetched: None,
             lineage: None,
             ended: None,
+            whole_readback: None,
             life: None,
             start: None,
             bequest: None,
@@ -494,6 +497,7 @@ impl Task {
         let Some(id) = named else {
             let blank = Named::given(None, blank);
             self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
+            self.restore_readback();
             return Followed::Committed(Vec::new());
         };
         let fetched =

@@ -58,7 +58,8 @@ impl Pair {
         let ages = known.filter_map(|(stamp, earliest)| {
             Some(cx.now.local - earliest + cx.timing.on_another_clock(stamp.since(it.at)?))
         });
-        ages.min()
+        // Our clock may have stood still since.
+        Some(ages.min()?.max(heard.report.quote.stamp.since(it.at)?))
     }
 
     /// For how long a gateway has surely begun no turn that we know nothing of, given what its partner obeyed last.

@@ -250,6 +250,7 @@ impl Pair {
         task.learn_clock(watch.last_receipt(), cx.timing);
         // A step from the blank state has nothing else to go by.
         let goes_on = is_called && !task.would_begin_afresh(scan.state);
+        task.keep_readback(&scan.sample);
         if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
             let last = task.relieved_at(scan.sample.taken.boot());
             let read_at = watch.earliest(scan.sample.taken.earlier_by(scan.input_lag), cx.timing);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_control::State;
+use baton_control::{Sample, State};
 use baton_model::{BootId, Epoch, GatewayId, LocalTime, Stamp, Timing};
 
 use super::Task;
@@ -41,6 +41,21 @@ impl Task {
     /// Whether a gateway that holds this state, or none, would be given a step from the blank one.
     pub fn would_begin_afresh(&self, held: Option<StateId>) -> bool {
         held.is_none() && self.lineage.as_ref().is_none_or(|lineage| lineage.is_in_doubt())
+    }
+
+    pub fn keep_readback(&mut self, sample: &Sample) {
+        self.whole_readback = Some(sample.taken).zip(sample.readback.clone());
+    }
+
+    /// The state can be lost between a scan's arrival and its step, which then has only the outputs to go by.
+    pub(super) fn restore_readback(&mut self) {
+        if self.would_begin_afresh(None)
+            && let (Some((scan, _)), Some((taken, whole))) =
+                (&mut self.scan, self.whole_readback.take())
+            && scan.sample.taken == taken
+        {
+            scan.sample.readback = Some(whole);
+        }
     }
 
     /// The state from which this life of the new writer goes on, until it has committed one.
