@@ -43,6 +43,7 @@ The output gap after a kill is as it was [before the log](one-table-of-links.md)
 | A recipe reached one copy three times | It went by every route, and the fetch changed its source | One route. The source stays while pieces come, and leaves out the bodies that the asker holds |
 | A restarted copy never served under a storm | That cure: a follower as its source stayed ahead for ever, and only the leader's log lets it join | The source is chosen afresh after each answer |
 | A large write failed beside a cut link, or a leader that got no long datagrams | It waited a second before it went round, or had no way at all | It goes round after a cycle if nothing has arrived. Such a leader resigns |
+| A starting copy that was cut from its leader never caught up | Its fetch went round, and the large answer did not. Probably each loss of the leader began its wait for a stall anew; that was not traced | It asks for the way round once the link has been late for a second |
 | A new holder lacked three recipes | Only a quorum got them in time, and the shortest message went first | The leader admits none while a follower lacks two recent ones. The holder's fetch goes first, with twice the window |
 
 To hold recipes back only during a takeover came too late: 8 sets of twelve runs in 16 had a late one, as against 6 with the standing limit.
@@ -70,6 +71,7 @@ That a timeout could follow its link's mean: on a link that has just narrowed, r
 
 ## What remains
 
+- **Under a recipe of 5,000 points every 300 ms on the congested network, about 1 takeover in 80 is late** at a gateway that has lost its state. The new holder must fetch whole entries, where it once fetched only what control uses. `scripts/other-draws` shows it.
 - **About one storm in 120 is still late,** so [that bug](../bugs/a-burst-fills-a-deep-queue.md) stays open. No kind of message is then over a third of the queue. Most begin as a cut heals, and the leases' pings, probes and questions are a large part.
 - **One pacer was not reached.** The word for a narrow link, the retries' own round trip, the turns' budget and the wait for a tick are gone.
   The gateway's and the leases' `QueueWatch` stay, because they see a queue a cycle sooner than the log can. `congestion.rs` stays to refuse writes and slow the displays.

@@ -12,6 +12,7 @@ After the switch, two dozen stories of survivors and reseeds showed what that ru
 | Does a reseed end older unsaved writes? | Only at a copy that first hears of it when it is done | A rule in the log would have dropped the seed's own too, and after a made-up reseed everybody's |
 | Where are the settings that a survivor has only from a gateway's state? | Beside its own writes on its disk, under the token zero, and never merged | It needs no new format |
 | A survivor's disk fails a write | It is taken back, and replaces nothing until it is synced | It used to count when the disk recovered. Control's own writes stay |
+| Its write is merged, and that entry is not yet on its disk | It still reads as unsaved | It showed the value before, for the length of a sync |
 | Ids of doses that a reseed gave up | Each copy reads the gateways' lists, and saves what the log lacks, a page at a time | The gap and its end are in the state, so a copy that was away needs no rule |
 
 **What remains.** If the first survivor returns much later, and had replaced the very write that beat the second's, then its write stands or the saved one does. The second's has lost fairly by then, and its conflict is logged.

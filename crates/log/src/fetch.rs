@@ -77,6 +77,9 @@ impl Fetcher {
         let timeout =
             node.peers.timeout(source) + if asking.has_begun { CYCLE * 2 } else { Duration::ZERO };
         if asking.repeat.poll(&node.timer, timeout).is_some() {
+            // Only that copy can let us join, and the wait for a stall begins anew whenever we lose it.
+            let is_cut = for_view.is_some_and(|it| !node.is_in(it))
+                && node.peers.links().lateness(source) >= STALLED_AFTER;
             let (held, is_holder) =
                 (node.large.newest(node.now()), node.holder == Some(node.me.copy));
             node.peers.ask(
@@ -86,7 +89,7 @@ impl Fetcher {
                     for_view,
                     held,
                     is_holder,
-                    is_stalled: node.now() >= asking.advanced_at + STALLED_AFTER,
+                    is_stalled: is_cut || node.now() >= asking.advanced_at + STALLED_AFTER,
                 }),
             );
         }

@@ -88,3 +88,13 @@ fn a_seed_replays_exactly_however_closely_it_is_watched() {
     }
     assert_ne!(run(0, &[], Detail::Story).trace, run(1, &[], Detail::Story).trace);
 }
+
+#[test]
+fn a_starting_copy_that_is_cut_from_its_leader_catches_up_through_another() {
+    run_all([431].into_iter(), &[&[Hazard::Revisions], Hazard::ALL].concat());
+}
+
+#[test]
+fn a_survivor_shows_its_write_between_its_merge_and_the_sync_of_that() {
+    run_all([713].into_iter(), &[&[Hazard::Pairs], Hazard::ALL].concat());
+}
