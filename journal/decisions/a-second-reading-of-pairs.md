@@ -47,6 +47,7 @@ The outside check then showed the same gap with no dose, from a network's flap. 
 - Ignoring heartbeats that answer the same stamp left 251 ms in 3 seeds of 12. A receipt had given the deaf holder one newer stamp, so heartbeats now name only a scan's or a beacon's.
 - Keeping the first answer of a backlog left 212 ms, since it still widened the next permits. Ignoring every late answer kept a holder from learning that its links take 150 ms: 898 ms, and needless switches. Only the first late round is ignored.
 - A holder that fell silent at a new writer only was not enough: it took its own silence for that gateway's failure, and switched back.
+- An older state was still kept if the last scan named it. A copy that had held the line before had such a scan left over, as 1 of 400 random seeds showed.
 - Expected, and not found: a dose that the partner runs again after a reseed, and a gateway that kills itself without having been frozen.
 
 ## The outside check
@@ -65,5 +66,6 @@ Two of its rules were wrong at first, as the records showed. R3 and R4 charged a
 - Cutting home from whichever machine writes, again and again within seconds, costs up to 0.8 s (`a-flapping-link-slows-a-switch`). The cause is not traced.
 - A device that takes 12 ms for each request makes a switch take 280 ms, and one with a single connection cannot be switched by plan. The guide says so.
 - In 3 of the 2,100 storms the simulator's judge reported G10. In the two that were read, a step that no gateway had obeyed seems to have been carried into a later turn, as the promise allows. The judge excuses that only after a gateway has stood down, and was left as it is.
-- That judge allows a paired line any approximate start that is announced, so only stories and R5 would notice a needless one.
+- Another of those 400 seeds was 0.3 s late on the congested network, when two copies and a gateway started together. It looks like `waiting-gateways-are-driven-late`, and was not traced.
+- The simulator's judge allows a paired line any approximate start that is announced, so only stories and R5 would notice a needless one.
 - The models were not compared with the code.

@@ -189,7 +189,10 @@ impl Task {
 
     pub fn handle_snapshot(&mut self, snapshot: Snapshot) {
         // Both gateways of a pair may think that they write, and neither soon sends again what has arrived.
-        let is_named = self.scan.as_ref().is_some_and(|(scan, _)| scan.state == Some(snapshot.id));
+        // A scan from the epoch that made a state is left over from then, and does not ask for it.
+        let is_named = self.scan.as_ref().is_some_and(|(scan, _)| {
+            scan.state == Some(snapshot.id) && scan.report.quote.fence != snapshot.id.epoch
+        });
         let is_better = |kept: &Snapshot| match kept.id == snapshot.id {
             true => kept.revision > snapshot.revision,
             false => self.is_paired && kept.id > snapshot.id && !is_named,

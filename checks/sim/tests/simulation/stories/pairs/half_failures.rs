@@ -237,3 +237,29 @@ fn cuts_from_home_that_follow_the_writers_within_seconds_cost_no_cycle() {
         assert!(gaps.iter().all(|&gap| gap < ms(200)), "cycles were lost: {gaps:?}");
     });
 }
+
+#[test]
+fn a_returning_holder_does_not_prefer_the_state_of_the_writer_that_it_once_had() {
+    over_seeds(6, |seed| {
+        let mut story =
+            Story::of_pairs(Setup { gateways: 1, ..paired() }, Conditions::HEALTHY, seed);
+        let old = story.writer(G1);
+        story.until(Path::CommandReady);
+        let away =
+            [story.part(&[A], &story.all_but(&[A])), story.part(&[old], &story.all_but(&[old]))];
+        story.wait(4_000);
+        story.part(&[old], &[B, C]);
+        story.inject(Fault::Delay(Links { from: vec![old], to: vec![A], only: None }, ms(3)));
+        let slow = Links { from: vec![B, C], to: vec![A], only: None };
+        story.inject(Fault::Delay(slow, ms(10)));
+        story.heal(away.concat());
+        story.wait(1_000);
+        story.forget();
+        story.wait(300);
+        story.world.hand_over(copy(A), Some(copy(A)));
+        story.wait(3_000);
+        assert!(story.was_elected(A));
+        assert!(story.gap_at_devices() < ms(200), "{seed}: {:?}", story.gap_at_devices());
+        story.end();
+    });
+}
