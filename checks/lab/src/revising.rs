@@ -7,9 +7,10 @@ use anyhow::Result;
 use baton_admin::apply::{Running, await_nodes, plants_key};
 use baton_admin::client::LineClient;
 use baton_admin::init::LineFile;
+use baton_admin::manifest::Manifest;
 
 /// Adds a unit before the others, or takes it away again. Gives the revision's number as soon as it is saved.
-pub(crate) async fn revise(dir: &Path, line: &LineClient) -> Result<u64> {
+pub(crate) async fn revise(dir: &Path, manifest: &Manifest, line: &LineClient) -> Result<u64> {
     let path = dir.join("lines").join(line.name()).join("line.toml");
     let (running, mut file) = (Running::of(line).await?, LineFile::load(&path)?);
     if running.is(&file) {
@@ -23,7 +24,7 @@ pub(crate) async fn revise(dir: &Path, line: &LineClient) -> Result<u64> {
         file = LineFile::load(&path)?;
     }
     await_nodes(line, running.revision.number(), |_| ()).await?;
-    let proposal = running.propose(dir, &file, "lab").await?;
+    let proposal = running.propose(dir, manifest, &file, "lab").await?;
     proposal.apply(line, &plants_key(dir)?).await?;
     Ok(proposal.number())
 }

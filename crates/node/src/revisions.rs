@@ -54,7 +54,8 @@ impl<T: Send + 'static> Reviser<T> {
             Some(deed) => Succession::starting_on(deed.revision, line.revision),
             None => Succession::starting_on((*node.file).clone(), line.revision),
         };
-        let mut check = move |Offer { signed, is_live, .. }: &Offer| {
+        let of_last_life = RevisionFile::new(data).load();
+        let mut check = move |Offer { signed, is_live, logged }: &Offer| {
             if !signed.is_signed(|text, signature| keys.load().verify_any_arbiter(text, signature))
             {
                 tracing::error!(
@@ -64,7 +65,9 @@ impl<T: Send + 'static> Reviser<T> {
             }
             let deed = signed.deed()?;
             let number = deed.revision.number();
-            match succession.step(deed, *is_live, &line) {
+            // A log commits its last entries again after a blackout, which is no sign that the line has gone on.
+            let is_replayed = logged.is_some() && of_last_life.as_ref() == Some(signed);
+            match succession.step(deed, *is_live && !is_replayed, &line) {
                 Ok(transition) => return Some(transition),
                 Err(Declined::Outdated) => {}
                 Err(why) => tracing::warn!("this node does not run revision {number}: {why}"),

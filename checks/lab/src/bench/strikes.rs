@@ -206,7 +206,9 @@ impl Stage<'_> {
 
     async fn apply(&self, line: &str) -> Result<()> {
         let line = LineClient::new(self.rig.manifest(), line);
-        await_nodes(&line, revise(&self.rig.dir, &line).await?, |_| ()).await.map(drop)
+        await_nodes(&line, revise(&self.rig.dir, self.rig.manifest(), &line).await?, |_| ())
+            .await
+            .map(drop)
     }
 
     /// The copy that leads the log, as soon as `witness` knows of one.

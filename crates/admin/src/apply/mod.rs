@@ -6,12 +6,12 @@
 mod progress;
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_api::{SignedRevision, WhatRuns};
-use baton_files::layout::PlantDir;
+use baton_files::layout::{LineDir, PlantDir};
 use baton_files::{load, provision};
 use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed};
 pub use baton_wire::ArbiterKey;
@@ -46,6 +46,8 @@ pub struct Proposal {
     /// What it would do.
     pub plan: Plan,
     deed: Deed,
+    /// Edits of the plant's own files that were never applied.
+    drafts: Vec<(LineDir, LineFile)>,
 }
 
 impl Running {
@@ -94,7 +96,13 @@ impl Running {
     }
 
     /// Reads the points that control uses, and works out what `file` would do.
-    pub async fn propose(mut self, dir: &Path, file: &LineFile, author: &str) -> Result<Proposal> {
+    pub async fn propose(
+        mut self,
+        dir: &Path,
+        manifest: &Manifest,
+        file: &LineFile,
+        author: &str,
+    ) -> Result<Proposal> {
         let revision = self.revision.clone();
         let old = tokio::task::spawn_blocking(move || revision.line()).await??;
         check_fits(dir, &old, &file.line)?;
@@ -102,10 +110,11 @@ impl Running {
             self.present.0.extend(Present::of(&old, self.copy.read(names).await?.points).0);
         }
         let (file, author) = (file.clone(), author.to_owned());
-        tokio::task::spawn_blocking(move || self.proposal(&file, author)).await?
+        let dirs = dirs_of(dir, manifest, &file.line.name);
+        tokio::task::spawn_blocking(move || self.proposal(&file, author, dirs)).await?
     }
 
-    fn proposal(self, file: &LineFile, author: String) -> Result<Proposal> {
+    fn proposal(self, file: &LineFile, author: String, dirs: Vec<LineDir>) -> Result<Proposal> {
         let serving = Vec::from_iter(self.serving.iter().map(String::as_str));
         let (next, plan) = Plan::of_revision(&self.revision, file, &self.present, &serving)?;
         let next = next.above(self.logged);
@@ -118,7 +127,19 @@ impl Running {
                 deed.settled.push(Settlement { point: value.point.clone(), from: value.now, to });
             }
         }
-        Ok(Proposal { plan, deed })
+        // Left in place, an edit from before this revision would pass for a later one at the next blackout.
+        let found =
+            dirs.into_iter().filter_map(|it| Some((LineFile::load(&it.config()).ok()?, it)));
+        let (mut drafts, mut stale) = (Vec::new(), Vec::new());
+        for (found, line_dir) in found {
+            let revision = Revision::first(&found.text, &found.line);
+            if !deed.supersedes(revision.digest()) {
+                drafts.push((line_dir, found));
+            }
+            stale.push(revision);
+        }
+        stale.into_iter().for_each(|it| deed.supersede(it));
+        Ok(Proposal { plan, deed, drafts })
     }
 
     /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
@@ -131,6 +152,15 @@ impl Proposal {
     /// The number that it would have.
     pub fn number(&self) -> u64 {
         self.deed.revision.number()
+    }
+
+    /// Copies aside the unapplied edits that it is about to overwrite, and says where to.
+    pub fn keep_drafts(&self) -> Result<Vec<PathBuf>> {
+        let keep = |(line_dir, draft): &(LineDir, LineFile)| {
+            let aside = LineDir::new(line_dir.path().join(format!("unapplied.{}", self.number())));
+            write_file(&aside, draft).map(|()| aside.config())
+        };
+        self.drafts.iter().map(keep).collect()
     }
 
     /// Signs it, and has it saved in the line's log.
@@ -200,20 +230,30 @@ fn used_points<'a>(old: &'a Line, new: &'a Line) -> Vec<&'a str> {
         .collect()
 }
 
-/// A file that someone is editing is left alone.
-fn write_files(dir: &Path, manifest: &Manifest, deed: &Deed, file: &LineFile) -> Result<()> {
-    let shares = manifest.nodes().filter(|it| it.line == file.line.name).map(|it| it.line_dir(dir));
-    let mut dirs = Vec::from_iter(shares.chain([PlantDir::new(dir).line(&file.line.name)]));
+/// The line's own directory, and those in the hosts' shares.
+fn dirs_of(dir: &Path, manifest: &Manifest, line: &str) -> Vec<LineDir> {
+    let shares = manifest.nodes().filter(|it| it.line == line).map(|it| it.line_dir(dir));
+    let mut dirs = Vec::from_iter(shares.chain([PlantDir::new(dir).line(line)]));
     dirs.sort_by_key(|it| it.config());
     dirs.dedup_by_key(|it| it.config().canonicalize().ok());
-    for line_dir in dirs {
+    dirs
+}
+
+/// In the order that [`Deed::supersede`] expects.
+fn write_file(line_dir: &LineDir, file: &LineFile) -> Result<()> {
+    files::write_sources(line_dir, &file.line)?;
+    files::write_public(&line_dir.config(), file.text.as_bytes())
+}
+
+/// A file that someone has edited since the plan is left alone.
+fn write_files(dir: &Path, manifest: &Manifest, deed: &Deed, file: &LineFile) -> Result<()> {
+    for line_dir in dirs_of(dir, manifest, &file.line.name) {
         let found =
             LineFile::load(&line_dir.config()).map(|it| Revision::first(&it.text, &it.line));
         if found
             .is_ok_and(|it| deed.supersedes(it.digest()) && !it.has_files(&file.text, &file.line))
         {
-            files::write_sources(&line_dir, &file.line)?;
-            files::write_public(&line_dir.config(), file.text.as_bytes())?;
+            write_file(&line_dir, file)?;
         }
     }
     Ok(())

@@ -27,7 +27,7 @@ pub(super) async fn save(line: &LineClient, revision: &SignedRevision) -> Result
             Err(_) if began.elapsed() < PATIENCE_FOR_A_MAJORITY => sleep(LOOK_EVERY).await,
             Err(error) => {
                 return Err(error)
-                    .context("the revision may or may not have been saved: run this again");
+                    .context("the revision may or may not have been saved: see `baton revisions` before you run this again");
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use baton_control::Trip;
-use baton_model::{ActuatorId, Binding, Line, Motor, Program, ROUNDING};
+use baton_model::{ActuatorId, Binding, Command, Line, Motor, Program, ROUNDING};
 use serde::Serialize;
 
 use super::{Fate, Present, Value};
@@ -32,6 +32,8 @@ pub enum Doubt {
     LostTrip(String),
     /// This motor stays tripped, by an interlock whose number is now another's.
     RenumberedTrip(String),
+    /// This motor is new, or comes back, with a command to run. A revision is no order to start.
+    Unstarted(String),
 }
 
 /// An actuator that goes is put in its safe state. A new one is listed unless it would be in its own.
@@ -68,6 +70,7 @@ pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Ve
         Binding::Point(id) => new.catalog.point(id).name.to_owned(),
         Binding::Actuator(ActuatorId(id)) => new.actuators[usize::from(id)].name.clone(),
     };
+    let unstarted = unstarted(old, new, present).map(|it| Doubt::Unstarted(it.name.clone()));
     (unread.map(|(_, tag)| Doubt::Reading(tag.into())))
         .chain(changed.map(|it| Doubt::Program(it.name.clone(), it.targets().map(tag).collect())))
         .chain(
@@ -75,7 +78,20 @@ pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Ve
                 .iter()
                 .filter_map(|was| of_trip(was, new, Trip::of(present.value(old, was.trip)?)?)),
         )
+        .chain(unstarted)
         .collect()
+}
+
+/// The added motors whose command, the file's or one saved earlier, is to run.
+pub fn unstarted<'a>(
+    old: &Line,
+    new: &'a Line,
+    present: &Present,
+) -> impl Iterator<Item = &'a Motor> {
+    new.motors.iter().filter(move |it| {
+        let command = present.value(new, it.command).unwrap_or(new.catalog.initial(it.command));
+        command == Command::Run.value() && !old.motors.iter().any(|was| was.name == it.name)
+    })
 }
 
 fn essence(line: &Line, it: &Program) -> String {

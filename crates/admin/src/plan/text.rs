@@ -88,6 +88,9 @@ fn doubt(doubt: &Doubt) -> (&String, String) {
         Doubt::LostTrip(tag) => {
             (tag, "is tripped or locked out, which no motor of another tag inherits".into())
         }
+        Doubt::Unstarted(tag) => {
+            (tag, "is not started by a revision: unless found running, it stops or trips".into())
+        }
         Doubt::RenumberedTrip(tag) => {
             (tag, "stays tripped, but `.TRIP` no longer names the cause".into())
         }

@@ -6,6 +6,7 @@ use baton_model::{Binding, Command, Line, PointId, PointKind, Steps};
 use serde::Serialize;
 
 use super::Present;
+use super::outputs::unstarted;
 use crate::trial::Trial;
 
 /// A written point that the revision bears on.
@@ -56,12 +57,14 @@ pub fn fates(
     settled: &[(PointId, f64)],
     revised: &Trial,
 ) -> Vec<Value> {
-    let marks = BTreeSet::from_iter(new.motors.iter().map(|it| it.held));
+    let mut unlisted = BTreeSet::from_iter(new.motors.iter().map(|it| it.held));
+    // What becomes of these depends on how the motor is found, so they are among the doubts.
+    unlisted.extend(unstarted(old, new, present).map(|it| it.command));
     let value = |(was, id, now)| {
         let file = new.catalog.initial(id);
         let fate = match settled.binary_search_by_key(&id, |it| it.0) {
             Ok(at) => Fate::Settled(settled[at].1),
-            _ if Some(file) == was || file == now || marks.contains(&id) => {
+            _ if Some(file) == was || file == now || unlisted.contains(&id) => {
                 return None;
             }
             // Control takes back what would be an order.

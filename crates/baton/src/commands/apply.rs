@@ -102,9 +102,9 @@ pub async fn change(
         let (file, running) = (file_for(name, &found)?, found.revision.number());
         let work = match found.is(&file) {
             true => Work::Finish(found.into()),
-            false => {
-                Work::Apply(found.propose(dir, &file, &author).await.context(name.clone())?.into())
-            }
+            false => Work::Apply(
+                found.propose(dir, manifest, &file, &author).await.context(name.clone())?.into(),
+            ),
         };
         anyhow::Ok(Job { line, file, running, work })
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_files::layout::PlantDir;
 use serde_json::Value;
 
-use crate::harness::{Plant, RECIPE, SMALL, Site, eventually, files_under, text};
+use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, files_under, text};
 
 const FILE: &str = "plant/lines/line-01/line.toml";
 const APPLY: &str = "apply plant new.toml --yes";
@@ -225,4 +225,155 @@ fn a_rollout_stops_at_the_first_line_that_is_not_healthy() {
     plant.site.wait_for_health("healthy");
     assert!(plant.site.ok(both).contains("line-02 runs revision 2."));
     assert_eq!(plant.revision(), 2);
+}
+
+impl Plant {
+    fn black_out(&self) {
+        // A later write leaves no copy in doubt that the revision was saved.
+        self.site.ok("set X-P=7");
+        self.supervisor.stop_all(Duration::ZERO);
+        self.supervisor.start_all().unwrap();
+        self.site.wait_for_health("healthy");
+    }
+
+    /// Every value that g1's rack has been given at the address which the first file has for `actuator`.
+    fn written_to(&self, actuator: &str) -> Vec<f64> {
+        let files = files_under(self.process("g1-rack").log.as_ref().unwrap());
+        let log = String::from_iter(files.iter().map(|it| fs::read_to_string(it).unwrap()));
+        let records = Vec::from_iter(log.lines().flat_map(serde_json::from_str::<Value>));
+        let tags = records[0]["actuators"].as_array().unwrap();
+        let at = tags.iter().position(|it| it == actuator).unwrap();
+        let value =
+            |it: &Value| it["values"][at.checked_sub(it["first"].as_u64()? as usize)?].as_f64();
+        records.iter().filter_map(value).collect()
+    }
+}
+
+#[test]
+fn an_edit_that_was_never_applied_is_kept_aside_and_undoes_no_later_revision() {
+    let plant = Plant::start("");
+    plant.propose(&plant.file_with("X", 100));
+    let draft = plant.file_with("DRAFT", 100);
+    fs::write(plant.site.path(FILE), &draft).unwrap();
+    let said = text(plant.site.output(APPLY).stderr);
+    plant.black_out();
+    assert_eq!(plant.revision(), 2);
+    let kept = "plant/lines/line-01/unapplied.2/line.toml";
+    assert!(said.contains(kept), "{said}");
+    assert_eq!(fs::read_to_string(plant.site.path(kept)).unwrap(), draft);
+    plant.site.ok("check plant");
+}
+
+#[test]
+fn a_blackout_between_rewriting_a_program_and_the_lines_file_undoes_no_revision() {
+    let plant = Plant::start("");
+    let program = |n| format!("PROGRAM P VAR n : INT; END_VAR n := {n}; END_PROGRAM");
+    let with_program = plant.file_with("X", 100).replacen(
+        "name = 'X'",
+        "name = 'X'\nprograms = [{ name = 'SEQ', file = 'p.st' }]",
+        1,
+    );
+    fs::write(plant.site.path("p.st"), program(1)).unwrap();
+    plant.propose(&with_program);
+    plant.site.ok(APPLY);
+    fs::write(plant.site.path("p.st"), program(2)).unwrap();
+    plant.add_unit("Y");
+    fs::write(plant.site.path(FILE), with_program).unwrap();
+    plant.black_out();
+    assert_eq!(plant.revision(), 3);
+}
+
+#[test]
+fn an_edit_of_a_stopped_line_wins_though_nothing_was_written_after_its_last_revision() {
+    let plant = Plant::start("");
+    plant.add_unit("X");
+    plant.supervisor.stop_all(Duration::ZERO);
+    fs::write(plant.site.path(FILE), plant.file_with("Y", 100)).unwrap();
+    plant.supervisor.start_all().unwrap();
+    plant.site.wait_for_health("healthy");
+    assert_eq!(plant.site.value("Y-P"), 1.0);
+}
+
+#[test]
+fn one_copy_that_restarts_on_an_edited_file_takes_up_the_running_revision() {
+    let plant = Plant::start("");
+    plant.add_unit("X");
+    plant.kill(&["c"]);
+    fs::write(plant.site.path(FILE), plant.file_with("Y", 100)).unwrap();
+    plant.restart(&["c"]);
+    eventually(|| match block_on(plant.client("c").revisions()).map(|it| it.running) {
+        Ok(2) => Ok(()),
+        other => Err(format!("c to run revision 2, and not {other:?}")),
+    });
+}
+
+#[test]
+fn a_motor_that_a_rollback_brings_back_stays_off_as_the_plan_said() {
+    let plant = Plant::start("");
+    let motor = "name = 'X'\nactuators = [{ name = 'M', safe = 0 }]\nmotors = [{ actuator = 'M' }]";
+    let wait_for = |point, wanted: f64| {
+        eventually(|| (plant.site.value(point) == wanted).then_some(()).ok_or(point.to_string()));
+    };
+    plant.propose(&plant.file_with("X", 100).replacen("name = 'X'", motor, 1));
+    plant.site.ok(APPLY);
+    plant.site.ok("set X-M.CMD=1");
+    wait_for("X-M.STATE", 1.0);
+    plant.site.ok("rollback --yes");
+    let plan = plant.site.ok("rollback --yes");
+    wait_for("X-M.CMD", 0.0);
+    wait_for("X-M.STATE", 0.0);
+    assert!(!plan.contains("stays 1") && plan.contains("X-M: is not started"), "{plan}");
+}
+
+#[test]
+fn a_gateway_that_starts_on_an_old_file_writes_nothing_by_its_map() {
+    let plant = Plant::start("--modbus");
+    let first = fs::read_to_string(plant.site.path(FILE)).unwrap();
+    let [pump, heater] = ["DP401", "EH403"].map(|it| format!("tag = \"R01-{it}\""));
+    plant.propose(&first.replace(&pump, "@@").replace(&heater, &pump).replace("@@", &heater));
+    plant.site.ok(APPLY);
+    // The heater is now wired to the dosing pump's address.
+    let wait_for_heat = |from: usize| {
+        eventually(|| {
+            let values = plant.written_to("R01-DP401").split_off(from);
+            (values.len() > 3 && values.last() > Some(&0.0)).then_some(values).ok_or("heat".into())
+        })
+    };
+    wait_for_heat(0);
+    plant.kill(&["g1"]);
+    fs::write(plant.site.path(FILE), first).unwrap();
+    fs::remove_dir_all(&plant.process("g1").data).unwrap();
+    let before = plant.written_to("R01-DP401").len();
+    plant.restart(&["g1"]);
+    let values = wait_for_heat(before);
+    baton_known::still_fails(
+        "a-stale-gateway-writes-by-its-old-map",
+        "the heater was shut",
+        || {
+            assert!(!values.contains(&0.0), "the heater was shut: {values:?}");
+        },
+    );
+}
+
+// Limit: a-survivor-drives-a-forgotten-revision
+#[test]
+fn a_survivor_drives_an_old_revision_only_if_its_gateways_have_forgotten_the_new_one_too() {
+    for (emptied, driven) in [(&["g1"][..], 2), (&["g1", "g2"], 1)] {
+        let plant = Plant::start("");
+        let first = fs::read(plant.site.path(FILE)).unwrap();
+        plant.kill(&["c"]);
+        plant.site.wait_for_health("degraded");
+        plant.add_unit("X");
+        plant.kill(&["a", "b", "g1", "g2"]);
+        fs::write(plant.site.path(FILE), first).unwrap();
+        emptied.iter().for_each(|it| fs::remove_dir_all(&plant.process(it).data).unwrap());
+        plant.restart(&["c", "g1", "g2"]);
+        eventually(|| match plant.site.output("revisions") {
+            it if text(it.stdout.clone()).contains(&format!("runs revision {driven}")) => Ok(()),
+            it => Err(format!("{it:?}")),
+        });
+        plant.site.ok("arbiter grant plant --survivor c --yes");
+        plant.wait_for_command("g1", "c");
+        plant.wait_until_obeyed("g1", if driven == 2 { &[1, 2] } else { &[1, 2, 1] });
+    }
 }

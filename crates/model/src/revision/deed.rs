@@ -29,7 +29,7 @@ pub struct Deed {
     pub settled: Vec<Settlement>,
     /// The latest revisions, ending with this one.
     pub history: Vec<Applied>,
-    /// The [digests](Revision::digest) of all that the line has ever run.
+    /// The [digests](Revision::digest) of all that the line has ever run, or had on disk before a revision.
     files: BTreeSet<u32>,
 }
 
@@ -76,7 +76,19 @@ impl Deed {
         Self { identity, revision, replaces, settled: Vec::new(), history, files }
     }
 
-    /// Whether the line has run the files of this digest. Any others have been edited by hand since.
+    /// Makes it replace files that were found on a disk, though the line may never have run them. They are
+    /// rewritten one at a time, programs first, so it also replaces each mixture that a blackout could leave.
+    pub fn supersede(&mut self, mut found: Revision) {
+        self.files.insert(found.digest());
+        for (name, text) in &self.revision.sources {
+            if let Some(source) = found.sources.get_mut(name) {
+                source.clone_from(text);
+                self.files.insert(found.digest());
+            }
+        }
+    }
+
+    /// Whether the files of this digest are no newer than it. Any others have been edited by hand since.
     pub fn supersedes(&self, files: u32) -> bool {
         self.files.contains(&files)
     }

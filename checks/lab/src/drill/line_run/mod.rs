@@ -222,7 +222,11 @@ impl<'a> LineRun<'a> {
 
     fn revise(&mut self) -> Result<()> {
         let began = clock::now();
-        let number = self.runtime.block_on(revise(&self.plant.drill.dir, &self.client))?;
+        let number = self.runtime.block_on(revise(
+            &self.plant.drill.dir,
+            self.plant.rig.manifest(),
+            &self.client,
+        ))?;
         self.last_fault = (began, clock::now());
         self.say(&format!("revision {number} is saved"));
         Ok(())

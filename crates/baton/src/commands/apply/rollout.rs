@@ -76,6 +76,12 @@ impl Rollout<'_> {
             Work::Apply(proposal) => {
                 // An output that moves in two revisions must have left before it arrives.
                 await_nodes(line, job.running, |_| ()).await?;
+                for kept in proposal.keep_drafts()? {
+                    print::warning(format!(
+                        "{name}: this replaces an edit that was never applied, which is kept as {}",
+                        kept.display()
+                    ));
+                }
                 proposal.apply(line, &self.key).await?;
                 print::remark(format!("{name}: revision {number} is saved"));
                 proposal.write_files(self.dir, self.manifest, file)
