@@ -88,7 +88,11 @@ impl Scrutiny {
         match notice {
             Notice::Settings(writes) => writes.settings.iter().try_for_each(|&(point, setting)| {
                 let before = seen.settings.insert(point, setting.position);
-                let is_given_up = self.given_up.is_some();
+                // A reseed excuses no setting from the first write that was saved after it, or from a later one.
+                let is_given_up = self.given_up.is_some_and(|GivenUp { below, .. }| {
+                    let kept = below.and_then(|it| it.position()).map(LogPosition::from);
+                    kept.is_none() || before < kept
+                });
                 check(before <= Some(setting.position) || is_given_up, || {
                     format!("{point:?} was set back")
                 })
@@ -130,9 +134,11 @@ impl Judge {
         let Some(mut scrutiny) = self.scrutiny.take() else { return };
         let last = std::mem::take(&mut scrutiny.copies.entry(copy).or_default().last_readings);
         let shown = |it: &Reading| (it.value, it.version);
-        // A point that is as it was has been judged. If the rest of its batch has gone back, that shows there.
-        let has_changed =
-            |at: &PointId| last.get(at.index()).map(shown) != Some(shown(&readings[at.index()]));
+        // A point that is as it was has been judged, unless the rest of its batch has gone back, as a reseed allows.
+        let any_went_back = last.iter().zip(&readings).any(|(old, new)| new.version < old.version);
+        let has_changed = |at: &PointId| {
+            any_went_back || last.get(at.index()).map(shown) != Some(shown(&readings[at.index()]))
+        };
         for point in self.line.catalog.ids().filter(has_changed) {
             let finding = self.check_reading(&mut scrutiny, copy, point, &readings);
             self.note(t, finding);

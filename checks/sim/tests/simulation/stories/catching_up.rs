@@ -206,13 +206,13 @@ fn a_copy_that_cannot_sync_what_it_fetched_is_not_serving() {
 
 /// D's answers are held up for seconds, and go on arriving after it has died and all else is quick again.
 /// Each shows a long round trip. Until C has its snapshot there is no majority.
-#[test]
-fn late_answers_from_a_queue_that_has_gone_do_not_hold_up_a_snapshot() {
+fn catch_up_beside_a_dead_copys_late_messages(leader: Option<NodeId>, phase: u64) -> Duration {
     let mut story = Story::serving(Setup { copies: 4, ..with_points(200) });
     for point in story.world.writable_points() {
         story.write(A, &[point]).1.unwrap();
     }
-    story.lead_from(A);
+    leader.into_iter().for_each(|it| story.lead_from(it));
+    story.wait(phase * 23);
     let links = Links { from: vec![D], to: vec![A, B], only: Some(Plane::Points) };
     let queue = story.inject(Fault::Delay(links, ms(2_500)));
     let cut = story.cut(&[A, B, C], &[A, B]);
@@ -226,8 +226,17 @@ fn late_answers_from_a_queue_that_has_gone_do_not_hold_up_a_snapshot() {
     story.wait(300);
     story.restart_with(C, Damage::Empty);
     let took = story.expect(C, Standing::Serving);
-    assert!(took < ms(200), "it took {took:?}");
     story.end();
+    took
+}
+
+#[test]
+fn late_answers_from_a_queue_that_has_gone_do_not_hold_up_a_snapshot() {
+    for leader in [None, Some(A), Some(B), Some(C), Some(D)] {
+        let took =
+            over_seeds(12, |phase| catch_up_beside_a_dead_copys_late_messages(leader, phase));
+        assert!(took.iter().all(|&it| it < ms(200)), "led by {leader:?}, it took {took:?}");
+    }
 }
 
 #[test]

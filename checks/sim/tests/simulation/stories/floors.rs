@@ -231,3 +231,32 @@ fn a_majority_stays_below_a_forgotten_era_if_the_survivor_is_on_an_image_too() {
     // Limit: a-token-can-be-below-a-forgotten-era
     assert!(!epoch.is_token() && epoch < forgotten, "{epoch:?} after {forgotten:?}");
 }
+
+/// A starting copy's question reaches the gateways just ahead of the fence, and their word to it bars that fence's date.
+#[test]
+fn an_era_opens_a_cycle_after_every_gateway_has_refused_its_first_fence() {
+    for (is_paired, holder_dies) in [(false, false), (false, true), (true, false), (true, true)] {
+        over_seeds(8, |seed| {
+            let mut story = Story::seeded(Setup { copies: 5, is_paired, ..Setup::default() }, seed);
+            story.wait(9_000);
+            let (holder, gateways) = (story.holder().unwrap(), story.gateways());
+            let (starting, era) = (story.next_after(holder), story.epoch().next_era());
+            let questions = story.clog(&[starting], &gateways);
+            story.cut(&story.copies(), &[starting]);
+            story.respawn(starting);
+            story.wait(2_000 + seed * 13);
+            gateways.iter().for_each(|&it| story.respawn(it));
+            if holder_dies {
+                story.kill(&[holder]);
+            }
+            story.until(Path::Claimed);
+            story.heal(questions);
+            story.until(Path::FenceSent);
+            story.wait(50);
+            let has_entered = |&it: &NodeId| story.world.epoch_on_disk(it) >= Some(era);
+            assert!(!gateways.iter().any(has_entered), "the fence was not refused");
+            story.within(100, |story| gateways.iter().any(|&it| story.epoch_at(it) >= Some(era)));
+            story.end();
+        });
+    }
+}
