@@ -84,3 +84,5 @@ Its own stories, its test with real processes and 1,000 seeds pass. But it chang
 ## For changes of members
 
 `State::ceiling` is a pure function of the entries, so a step can open the generation above it. Take a reseed's generation into account, as `Node::ceiling` does. `Notice::Ceiling` is the one way by which the lease hears of it.
+
+One fix was taken from the branch by itself. On a provisional line with an old disk, a copy could say that it serves before it showed a write that had been salvaged meanwhile. Only the branch's draws reach that case, so it has no test here.

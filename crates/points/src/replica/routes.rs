@@ -359,7 +359,10 @@ impl Replica {
         if self.cx.standing < Standing::Serving && has_joined {
             let save =
                 *self.catching_up_to.get_or_insert(self.shown.last_save().unwrap_or_default());
-            if self.disk.has_synced(save) && self.start.rise(&mut self.cx, log.joined) {
+            // If we may not rise yet, more may have been saved by the time that we may.
+            let has_shown_all =
+                self.catching_up_to.take_if(|_| self.disk.has_synced(save)).is_some();
+            if has_shown_all && self.start.rise(&mut self.cx, log.joined) {
                 self.streams.open(&self.eras);
                 self.opening.note_progress(self.cx.now.local);
                 self.freshness.survey(&mut self.cx);
