@@ -346,3 +346,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The OPC UA server's RSA takes a time that depends on its secrets](opc-ua-rsa-is-not-constant-time.md)
 - [Trusting one OPC UA client's certificate trusts a stranger's too](look-alike-certificate-is-trusted.md)
 - [Slips that the new language took in silence](slips-that-the-new-language-took-in-silence.md)
+- [Four storms on paired lines](four-storms-on-paired-lines.md)

@@ -309,3 +309,14 @@ fn a_stream_of_recipes_is_saved_whichever_copy_gets_no_long_datagrams() {
         }
     });
 }
+
+/// About one draw in 80 is late, so some of these will be, however the draws move. It stops at the first.
+#[test]
+fn no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway() {
+    baton_known::still_fails("recipes-can-delay-a-takeover", "it is late", || {
+        for seed in 0..800 {
+            let (wait, _) = under_recipes_at(&[A, C, D, E], seed);
+            assert!(wait < ms(2_000), "it is late: {wait:?} with seed {seed}");
+        }
+    });
+}

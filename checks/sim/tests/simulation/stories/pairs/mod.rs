@@ -2,6 +2,7 @@
 
 mod doses;
 mod half_failures;
+mod several_faults;
 mod successors;
 mod switches;
 

@@ -1,0 +1,76 @@
+//! What storms have found on paired lines, with each fault placed by hand.
+
+use baton_sim::Device;
+
+use super::*;
+
+fn one_pair() -> Setup {
+    Setup { copies: 4, gateways: 1, is_paired: true, ..Setup::default() }
+}
+
+/// The writer's scans show the trip, but it hears no command. The spare hears, but cannot see the trip.
+#[test]
+fn dropped_commands_do_not_explain_away_a_watchdogs_work_after_a_switch_and_back() {
+    baton_known::still_fails("a-double-switch-undoes-a-watchdog", "the valve leapt", || {
+        for (deaf_for, spare_lives) in (5..17).flat_map(|it| [(it * 100, 50), (it * 100, 210)]) {
+            let setup = Setup { is_paired: true, ..Setup::default() };
+            let mut story = Story::of_pairs(setup, Conditions::HEALTHY, 0);
+            let (writer, spare) = (story.writer(G1), story.spare(G1));
+            story.part(&[writer, spare], &[B, C]);
+            story.inject(Fault::DeviceLost(gateway(spare), Device::Valves));
+            let [writer_is_deaf, spare_is_deaf] = [writer, spare].map(|it| story.cut(&[A], &[it]));
+            story.wait(150);
+            story.world.trip_watchdog(gateway(writer), Device::Valves);
+            story.wait(deaf_for);
+            story.heal(spare_is_deaf);
+            story.wait(spare_lives);
+            story.heal(writer_is_deaf);
+            story.kill(&[spare]);
+            story.wait(2_000);
+            assert!(story.outputs(G1)[VALVE] < 10.0, "the valve leapt: {deaf_for}, {spare_lives}");
+            story.end();
+        }
+    });
+}
+
+/// The spare takes over unknown to its partner, and dies. The copies' clocks then say how long ago that was.
+fn after_an_unheard_switch(clock_error_percent: i32) -> Story {
+    let mut story = Story::of_pairs(one_pair(), Conditions::HEALTHY, 0);
+    let spare = story.spare(G1);
+    let cut = story.part(&[A, D, spare], &story.all_but(&[A, D, spare]));
+    story.wait(1_500);
+    assert_eq!(story.writer(G1), spare);
+    story.kill(&[spare, C]);
+    story.inject_at(&[A, B, D], |it| Fault::ClockRate(it, clock_error_percent));
+    story.wait(1_100);
+    story.heal(cut);
+    story.wait(3_000);
+    assert_ne!(story.writer(G1), spare);
+    story
+}
+
+// Limit: a-fast-clock-hides-a-switch
+#[test]
+fn a_relieved_writers_state_passes_for_exact_only_if_clocks_are_beyond_their_margin() {
+    let story = after_an_unheard_switch(10);
+    assert_eq!(story.approximate_starts(), 1);
+    story.end();
+    assert_eq!(after_an_unheard_switch(900).approximate_starts(), 0);
+}
+
+#[test]
+fn a_new_holder_does_not_wait_for_a_partner_whose_floor_is_above_its_epoch() {
+    let (takeover, restart) = (Takeover::Wait, baton_model::Restart::Provisional);
+    let network = Conditions { latency: ms(30), ..QUIET };
+    let mut story = Story::of_pairs(Setup { takeover, restart, ..one_pair() }, network, 0);
+    story.kill(&[C]);
+    let dead = story.kill(&[A, D, story.writer(G1)]);
+    story.inject_at(&[A, D], |it| Fault::ClockRate(it, -7));
+    story.wait(3_000);
+    story.heal(dead);
+    story.forget();
+    let wait = story.within(3_000, |story| story.writes(G1).any(|it| it.0 > story.since));
+    baton_known::still_fails("a-restarted-partner-holds-up-its-pair", "it is late", || {
+        assert!(wait < ms(2_000), "it is late: {wait:?}");
+    });
+}
