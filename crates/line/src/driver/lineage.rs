@@ -192,6 +192,12 @@ impl Lineage {
         all.find(|it| it.id == Some(id)).map(|it| &*it.state)
     }
 
+    /// Whether this step of ours was never committed, and nothing rests on it.
+    pub fn has_dropped(&self, id: StateId) -> bool {
+        let is_later = self.anchor.id.is_some_and(|anchor| id > anchor);
+        is_later && !self.has_lost_steps && self.state(id).is_none()
+    }
+
     /// Takes every state to the next revision.
     pub fn carry(&mut self, carry: &Carry) {
         self.is_carried = !self.in_flight.is_empty();

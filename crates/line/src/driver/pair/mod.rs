@@ -281,6 +281,7 @@ impl Pair {
         let until = self.permits.give(cx, (self.turn, id), &heard, allowance);
         if let Some(outputs) = task.outputs_of(id) {
             self.unobeyed_since.get_or_insert((now, id));
+            self.outputs.forget(|id| task.has_dropped(id));
             self.outputs.note_sent(id, outputs);
         }
         let is_clear = spare.is_some_and(|it| it.pair.turn == self.turn && !it.pair.is_dosing);

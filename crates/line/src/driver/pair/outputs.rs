@@ -48,6 +48,11 @@ impl Outputs {
         }
     }
 
+    /// A dropped command moved nothing. If it had seen a watchdog's work, it would explain that to a state that has not.
+    pub fn forget(&mut self, is_dropped: impl Fn(StateId) -> bool) {
+        self.sent.retain(|it| !is_dropped(it.id));
+    }
+
     /// No command explains where a new actuator stands.
     pub fn renumber(&mut self, positions: &[Option<usize>]) {
         let count = positions.iter().flatten().max().map_or(0, |last| last + 1);

@@ -63,6 +63,10 @@ impl Task {
         self.lineage.as_ref()?.to_go_on_from(life).id
     }
 
+    pub fn has_dropped(&self, id: StateId) -> bool {
+        self.lineage.as_ref().is_some_and(|lineage| lineage.has_dropped(id))
+    }
+
     pub fn has_scan_of(&self, life: BootId) -> bool {
         self.scan.as_ref().is_some_and(|(scan, _)| scan.sample.taken.boot() == life)
     }

@@ -11,26 +11,24 @@ fn one_pair() -> Setup {
 /// The writer's scans show the trip, but it hears no command. The spare hears, but cannot see the trip.
 #[test]
 fn dropped_commands_do_not_explain_away_a_watchdogs_work_after_a_switch_and_back() {
-    baton_known::still_fails("a-double-switch-undoes-a-watchdog", "the valve leapt", || {
-        for (deaf_for, spare_lives) in (5..17).flat_map(|it| [(it * 100, 50), (it * 100, 210)]) {
-            let setup = Setup { is_paired: true, ..Setup::default() };
-            let mut story = Story::of_pairs(setup, Conditions::HEALTHY, 0);
-            let (writer, spare) = (story.writer(G1), story.spare(G1));
-            story.part(&[writer, spare], &[B, C]);
-            story.inject(Fault::DeviceLost(gateway(spare), Device::Valves));
-            let [writer_is_deaf, spare_is_deaf] = [writer, spare].map(|it| story.cut(&[A], &[it]));
-            story.wait(150);
-            story.world.trip_watchdog(gateway(writer), Device::Valves);
-            story.wait(deaf_for);
-            story.heal(spare_is_deaf);
-            story.wait(spare_lives);
-            story.heal(writer_is_deaf);
-            story.kill(&[spare]);
-            story.wait(2_000);
-            assert!(story.outputs(G1)[VALVE] < 10.0, "the valve leapt: {deaf_for}, {spare_lives}");
-            story.end();
-        }
-    });
+    for (deaf_for, spare_lives) in (5..17).flat_map(|it| [(it * 100, 50), (it * 100, 210)]) {
+        let setup = Setup { is_paired: true, ..Setup::default() };
+        let mut story = Story::of_pairs(setup, Conditions::HEALTHY, 0);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.part(&[writer, spare], &[B, C]);
+        story.inject(Fault::DeviceLost(gateway(spare), Device::Valves));
+        let [writer_is_deaf, spare_is_deaf] = [writer, spare].map(|it| story.cut(&[A], &[it]));
+        story.wait(150);
+        story.world.trip_watchdog(gateway(writer), Device::Valves);
+        story.wait(deaf_for);
+        story.heal(spare_is_deaf);
+        story.wait(spare_lives);
+        story.heal(writer_is_deaf);
+        story.kill(&[spare]);
+        story.wait(2_000);
+        assert!(story.outputs(G1)[VALVE] < 10.0, "the valve leapt: {deaf_for}, {spare_lives}");
+        story.end();
+    }
 }
 
 /// The spare takes over unknown to its partner, and dies. The copies' clocks then say how long ago that was.
