@@ -128,7 +128,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Commands that computed nothing](decisions/commands-that-computed-nothing.md): a command that only holds the outputs is logged as a `hold`, and ends no gap. *Current.*
 - [Performance, when holds still counted](decisions/performance-when-holds-counted.md): every early run on one machine, by commit, with gaps that are too short. *Replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md).*
 - [Performance before 0.2.0](decisions/performance-before-0-2.md): the guide's old tables, of five versions side by side. *Replaced by [measuring 0.2.0](decisions/measuring-0-2.md).*
-- [Measuring 0.2.0](decisions/measuring-0-2.md): the guide shows one comparison, whose healthy runs wait out the detector's first minute. A rare lost cycle is traced, and not mended. *Current.*
+- [Measuring 0.2.0](decisions/measuring-0-2.md): the guide shows one comparison, whose healthy runs wait out the detector's first minute. A rare lost cycle is traced, and not mended. *Its figures are replaced by the next.*
+- [Measuring the log and pairs](decisions/measuring-the-log-and-pairs.md): the pause at a leader's death is the longest wait of a write, and pairs are shown on 18 lines beside 60, which miss their aims. *Current.*
 - [Measured on several machines](decisions/measured-on-several-machines.md): every early run across hosts, up to 600 lines. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): its gaps, which are too short.*
 - [Injecting faults from outside](decisions/injecting-faults-from-outside.md): routing rules, a relay and a preloaded library make the faults, and the product has no switch for them. *Current.*
 - [Measuring from outside](decisions/measuring-from-outside.md): figures come from the audited records, and all lines fail at once. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): judging a bump without a twin.*
