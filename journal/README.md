@@ -8,12 +8,12 @@
 1. [Timing a lease under drift and pauses](decisions/lease-timing.md): why a paused holder cannot move a valve.
 2. [The gateways clock the cycle](decisions/gateways-clock-the-cycle.md): what happens every 100 ms.
 3. [Revoking a lease instead of outliving it](decisions/takeover-by-fence.md): why a takeover need not wait for the lease.
-4. [One table of links](decisions/one-table-of-links.md): how a failure is noticed.
+4. [Gateways in pairs](decisions/gateways-in-pairs.md): how a line outlives a gateway, with no election.
 5. [A token is a change of voters](decisions/tokens-as-leases.md): how a line is driven without a majority.
 6. [Every gateway takes a floor](decisions/floors.md): how a gateway starts when its disk may be old.
 7. [State travels with the command](decisions/state-travels-with-the-command.md): why a takeover does not disturb a loop.
 8. [The ordered log](decisions/the-ordered-log.md): how a write is saved, and why not by Raft.
-9. [Control follows the log](decisions/control-follows-the-log.md): why no write overtakes another.
+9. [Applying a revision](decisions/applying-a-revision.md): how a line changes while it runs.
 10. [Commands that computed nothing](decisions/commands-that-computed-nothing.md): how five checks agreed on a wrong figure, and what the gap now counts.
 
 Below, each decision is marked *current* if its choice still holds, or *replaced*, wholly or in part. Even a current entry has the figures and names of its day.
@@ -47,22 +47,20 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Conditions, keys and deadlines](decisions/conditions-keys-and-deadlines.md): the log judges all three, and a client gives its deadline on the clock of the copy that it asks. *Current.*
 - [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than leaderless writes did, and a leader's death pauses writes for 43 ms on a healthy network. *Current.*
 - [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. *Current.*
-- [The ordered log's progress](decisions/the-ordered-logs-progress.md): go on with it. Simulated, it saves sooner than today's points, and a leader's death pauses writes for 43 ms on a healthy network. *Current, not yet in use.*
-- [Switching to the ordered log](decisions/switching-to-the-ordered-log.md): switch in one step, behind the interface of `points`. The switch itself is only planned. *Current, not yet in use.*
 - [Survivors on the log](decisions/survivors-on-the-log.md): their writes are ordered by the token's number, which the line itself keeps rising. *Current.*
 - [A survivor that restarts](decisions/a-survivor-that-restarts.md): a read waited for the copy's own disk, and a survivor with a lost disk withheld older values. *Replaced by [giving only saved values](decisions/only-saved-values.md).*
 - [A value is what is saved](decisions/only-saved-values.md): a copy gives as a `value` only what a majority has saved, and all else as `unsaved` or `last_known`. *Current.*
 - [A write that failed](decisions/a-write-that-failed.md): its writer withdraws it, or a restart drops it, unless somebody may rely on it. *Replaced by [the ordered log](decisions/the-ordered-log.md).*
 - [Large messages](decisions/large-messages.md): a large batch goes once, in acknowledged pieces, and is then named by its version. *Partly replaced by [loss judged by order](decisions/a-queue-keeps-the-order.md): its timer, and its fixed window.*
-- [A machine may stay dead](decisions/a-machine-may-stay-dead.md): the lease's ceiling is to be an entry of the log, so that no restart waits for a copy that has been silent for 30 s. A note in memory cannot vouch for a disk. *Built, and not merged.*
+- [A machine may stay dead](decisions/a-machine-may-stay-dead.md): the lease's ceiling is to be an entry of the log, so that no restart waits for a copy that has been silent for 30 s. A note in memory cannot vouch for a disk. *Not in the product: built, and not merged.*
 - [Migrating old plants](decisions/migrating-old-plants.md): one offline step merges every copy's old file into the log's first state, and keeps no record of its progress. *Current.*
 - [What a save costs](decisions/what-a-save-costs.md): ration the note of the synced length, keep the receipt at every save, and do not preallocate. *Current.*
-- [Storing points](decisions/storing-points.md): a checksummed log of our own, with a seal after each sync, and not redb. *Current.*
+- [Storing points](decisions/storing-points.md): a checksummed log of our own, with a seal after each sync, and not redb. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): what the file holds.*
 - [Catching up](decisions/catching-up.md): fetch the bulk first, and then a majority's snapshots in one round that any restart ends. *Replaced by [the ordered log](decisions/the-ordered-log.md).*
 - [A vote before the sensors](decisions/a-vote-before-the-sensors.md): a restarting copy votes once it has the written points, and waits for sensors only before it serves. *Current.*
 - [One record for each action](decisions/one-record-for-each-action.md): each action's id is an instance of Paxos, because "look, then save" doses twice. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): how the record is agreed.*
 - [How an action ended](decisions/how-an-action-ended.md): the gateway logs and reports how each dose ended, and keeps verdicts by id and stamp. *Current.*
-- [Whose logic is the line's](decisions/whose-logic-is-the-lines.md): the gateways'. A fingerprint covers all that can reach an output, and a copy that differs cannot drive. *Current.*
+- [Whose logic is the line's](decisions/whose-logic-is-the-lines.md): the gateways'. A fingerprint covers all that can reach an output, and a copy that differs cannot drive. *Partly replaced by [revisions](decisions/applying-a-revision.md): stopping the line for an edit.*
 - [Sharing a congested network](decisions/sharing-a-congested-network.md): only lost pages were sent again, and under heavy loss a copy asked for a trickle. *Replaced by [the carousel](decisions/a-carousel-for-displays.md).*
 - [Behind a deep queue](decisions/behind-a-deep-queue.md): heartbeats time the round trip, and the point plane makes room when a queue stands. *Partly replaced by [the carousel](decisions/a-carousel-for-displays.md), for how sensors are fetched, and by [pacing the log](decisions/pacing-the-log.md), for retries.*
 - [The end of congestion](decisions/the-end-of-congestion.md): copies caught up at a limited pace after congestion, and the drill's relay was given priority. *Partly replaced by [the carousel](decisions/a-carousel-for-displays.md): that pace.*
@@ -83,13 +81,13 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Holding an unstable reactor](decisions/holding-an-unstable-reactor.md): an outer loop owns its inner one, and after the safe state its setpoint ramps from the measurement. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): how a successor takes up a loop.*
 - [State travels with the command](decisions/state-travels-with-the-command.md): control is a pure step, and the gateway commits its memory together with its outputs. *Current.*
 - [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
-- [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *The deadline is current; the rest is replaced by the next.*
+- [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Partly replaced by [control following the log](decisions/control-follows-the-log.md): all but the deadline.*
 - [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Current.*
 - [Tags are the stable ids](decisions/tags-are-the-stable-ids.md): other ids are positions in one revision, joined by a table, and only nodes keep a number. *Current.*
-- [Carrying state, and planning with it](decisions/carrying-state.md): a word is named by the place that asks for it, and the plan tries both revisions with control's own code. *Current; `baton diff` is now `baton apply --dry-run`.*
-- [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): a sketch of `baton apply`. *Replaced by the next.*
+- [Carrying state, and planning with it](decisions/carrying-state.md): a word is named by the place that asks for it, and the plan tries both revisions with control's own code. *Current; the plan is now shown by `baton apply --dry-run`.*
+- [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): a sketch of `baton apply`. *Replaced by [applying a revision](decisions/applying-a-revision.md).*
 - [Applying a revision](decisions/applying-a-revision.md): one signed entry, pulled on the lease plane, and each gateway changes over between two scans. *Current.*
 - [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
