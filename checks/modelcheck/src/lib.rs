@@ -8,6 +8,7 @@
 
 pub mod action;
 pub mod bequest;
+pub mod ceiling;
 pub mod chain;
 pub mod commit;
 pub mod drift;

@@ -8,7 +8,7 @@ use crate::set::Set;
 use crate::specification::require;
 use crate::{Guarantee, Observer, Specification};
 
-const COPIES: usize = 5;
+pub(crate) const COPIES: usize = 5;
 /// The first is open from the start, with every copy in it.
 const VIEWS: usize = 4;
 const ENTRIES: usize = 5;
@@ -28,8 +28,22 @@ pub struct Log {
     pub changes: u8,
     /// Whether every copy syncs in the step that changes it, which makes room for the other bounds.
     pub syncs_at_once: bool,
+    /// Whether a restarted copy vouches on a note in its machine's memory. Baton's do not.
+    pub notes: Notes,
     /// The rule to leave out.
     pub without: Option<Rule>,
+}
+
+/// A note of each save, made in memory-backed storage before it is acknowledged, and gone after a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notes {
+    /// None counts.
+    Ignored,
+    /// A copy vouches if its note matches its disk, and no note ever goes back.
+    Faithful,
+    /// The same, but the note may be as old as the disk: the copy has run on another machine meanwhile, or its own
+    /// has gone back to a snapshot with memory.
+    AsOldAsTheDisk,
 }
 
 /// What keeps a committed entry.
@@ -117,6 +131,8 @@ struct Node {
     disk: Label,
     /// Whether this life has joined a view.
     is_running: bool,
+    /// Whether it started with a note that matches its disk.
+    is_noted: bool,
     /// The views whose elections know of this life.
     named_by: Set,
     /// Whether its disk is empty or old. Only the checker knows.
@@ -127,6 +143,7 @@ struct Node {
 struct Ballot {
     label: Label,
     is_running: bool,
+    is_noted: bool,
     is_synced: bool,
     /// The voters that had promised when it last answered.
     after: Set,
@@ -157,6 +174,30 @@ pub struct State {
     changes: u8,
 }
 
+impl State {
+    /// The most entries that any leader has committed.
+    pub(crate) fn committed(&self) -> u8 {
+        self.views.iter().filter_map(|it| it.committed).max().unwrap_or(0)
+    }
+
+    /// The most that any has had.
+    pub(crate) fn appended(&self) -> u8 {
+        self.views.iter().map(|it| it.log.length).max().unwrap_or(0)
+    }
+
+    /// How many the view began with that this life of a copy has joined, if that is open.
+    pub(crate) fn opened_with(&self, copy: usize) -> Option<u8> {
+        let node = Some(self.nodes[copy]).filter(|it| it.is_running)?;
+        let view = &self.views[usize::from(node.memory.joined)];
+        view.committed.and(view.start)
+    }
+
+    /// How many are on a copy's disk, unless that is empty or old.
+    pub(crate) fn on_sound_disk(&self, copy: usize) -> Option<u8> {
+        Some(self.nodes[copy]).filter(|it| !it.is_bad).map(|it| it.disk.length)
+    }
+}
+
 impl Entries {
     fn until(mut self, length: u8) -> Self {
         self.entries[usize::from(length)..].fill(Entry::default());
@@ -177,6 +218,7 @@ impl Log {
         restarts: 1,
         changes: 0,
         syncs_at_once: true,
+        notes: Notes::Ignored,
         without: None,
     };
 
@@ -184,7 +226,7 @@ impl Log {
         self.without != Some(rule)
     }
 
-    fn majority(&self) -> usize {
+    pub(crate) fn majority(&self) -> usize {
         self.copies / 2 + 1
     }
 
@@ -233,7 +275,8 @@ impl Log {
 
     fn ballot_of(node: &Node, after: Set) -> Ballot {
         let is_synced = node.disk.promised == node.memory.promised;
-        Ballot { label: node.memory, is_running: node.is_running, is_synced, after, is_alive: true }
+        let Node { memory: label, is_running, is_noted, .. } = *node;
+        Ballot { label, is_running, is_noted, is_synced, after, is_alive: true }
     }
 
     fn answer(&self, state: &mut State, view: usize, voter: usize) -> Option<()> {
@@ -339,8 +382,9 @@ impl Log {
             0
         };
         let voters = set.iter().filter_map(|it| ballots[it]);
-        let running = voters.clone().filter(|it| it.is_running).count();
-        let restarted = voters.clone().filter(|it| !it.is_running && !it.label.is_lost).count();
+        let is_sure = |it: &Ballot| it.is_running || it.is_noted;
+        let running = voters.clone().filter(is_sure).count();
+        let restarted = voters.clone().filter(|it| !is_sure(it) && !it.label.is_lost).count();
         let vouching = running + restarted.saturating_sub(images);
         voters.filter(is_synced).count() >= self.majority()
             && set.len() - vouching < self.majority()
@@ -460,12 +504,13 @@ impl Log {
                 Label { promised: number, joined: view as u8, length, is_lost: false }
             }
         };
-        state.nodes[copy] = Node {
-            memory: disk,
-            disk,
-            is_bad: node.is_bad || found != Found::Synced,
-            ..Node::default()
+        let is_bad = node.is_bad || found != Found::Synced;
+        let is_noted = match self.notes {
+            Notes::Ignored => false,
+            Notes::Faithful => !is_bad,
+            Notes::AsOldAsTheDisk => !disk.is_lost,
         };
+        state.nodes[copy] = Node { memory: disk, disk, is_bad, is_noted, ..Node::default() };
         for view in &mut state.views {
             view.ballots[copy].iter_mut().for_each(|it| it.is_alive = false);
             if view.owner.take_if(|owner| usize::from(*owner) == copy).is_some() {
@@ -547,7 +592,7 @@ impl Specification for Log {
     fn milestones(&self) -> Vec<&'static str> {
         let all = [
             ("the last view opens", true),
-            ("an uncommitted entry is dropped", true),
+            ("an uncommitted entry is dropped", self.writes > 0),
             ("a bad disk's copy votes", self.restarts > 0),
             ("a smaller set opens a view", self.changes > 0),
         ];

@@ -2,8 +2,8 @@
 
 mod common;
 
-use baton_modelcheck::log::{Log, Rule};
-use baton_modelcheck::wander;
+use baton_modelcheck::log::{Log, Notes, Rule};
+use baton_modelcheck::{Guarantee, wander};
 
 const LINE: Log = Log::BASE;
 const ONE_ELECTION: Log = Log { elections: 1, ..LINE };
@@ -33,6 +33,13 @@ fn no_committed_entry_is_lost_on_random_paths_with_all_of_that() {
         }
     }
     assert!(wander(&Log { without: Some(Rule::JoinOnlyIfNamed), ..model }, 10_000).is_some());
+}
+
+#[test]
+fn a_note_in_memory_could_vouch_for_a_disk_only_if_it_never_went_back_with_it() {
+    common::holds(Log { notes: Notes::Faithful, restarts: 3, ..ONE_ELECTION });
+    let gone_back = Log { notes: Notes::AsOldAsTheDisk, ..ONE_ELECTION };
+    common::breaks(Guarantee::SavedIsNeverLost, gone_back);
 }
 
 /// It takes too many steps for a search of every state.

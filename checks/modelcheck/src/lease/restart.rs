@@ -158,7 +158,7 @@ impl Leases {
         let voter = &mut state.voters[copy];
         let learning = voter.learning.take()?;
         let needed = if self.keeps(Rule::EveryGatewayWitnesses) { self.gateways } else { 1 };
-        require(learning.witnesses.len() >= needed && voter.ceiling.is_some())?;
+        require(learning.witnesses.len() >= needed)?;
         seen.reach(BY_GATEWAYS, true);
         voter.promised = learning.fence;
         Some(())
