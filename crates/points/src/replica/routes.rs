@@ -130,6 +130,7 @@ impl Replica {
                 self.control.refresh(&mut self.cx, epoch);
             }
             Request::Revised => cx.revisions.note_driver_revised(),
+            Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
             Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
@@ -355,11 +356,15 @@ impl Replica {
 /// Starting.
 impl Replica {
     fn advance_start(&mut self, log: &baton_log::Status) {
+        self.ceiling.advance(&mut self.cx, log);
         let has_joined = log.is_serving && self.disk.has_joined() && self.salvage.is_done();
         if self.cx.standing < Standing::Serving && has_joined {
             let save =
                 *self.catching_up_to.get_or_insert(self.shown.last_save().unwrap_or_default());
-            if self.disk.has_synced(save) && self.start.rise(&mut self.cx, log.joined) {
+            // If we may not rise yet, more may have been saved by the time that we may.
+            let has_shown_all =
+                self.catching_up_to.take_if(|_| self.disk.has_synced(save)).is_some();
+            if has_shown_all && self.start.rise(&mut self.cx, log.joined) {
                 self.streams.open(&self.eras);
                 self.opening.note_progress(self.cx.now.local);
                 self.freshness.survey(&mut self.cx);

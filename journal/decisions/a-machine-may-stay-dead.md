@@ -1,0 +1,73 @@
+# A machine may stay dead
+
+## The problem
+
+A line of three with one dead machine ran on, but any restart of another copy then needed a person: writes stopped at once, and output after 30 s. A replacement can take days, and a plant has a power cut or a reboot in that time.
+
+[The log](the-ordered-log.md) could already take a silent copy out of its in-sync set. That was switched off, because the lease had a rule of its own. Each copy synced a ceiling in its own file, and a restarted copy needed running voters, every gateway's word, or every copy's file.
+
+## The choice
+
+**The ceiling is an entry of the log, and a copy that has been silent for 30 s leaves the in-sync set.** So one rule decides whether a restart may go on.
+
+- A voter signs only below a ceiling that is committed. It is raised when half of its 65,536 rounds are used, so no takeover waits for it.
+- A restarted copy that too few voters answer takes as promised the ceiling with which its first view opened, and has it raised.
+- A voter whose ceiling has little room asks the other copies over the lease's own sockets. What it hears lets it sign, and never spares a raise.
+- A reseed's view implies a ceiling at the start of its generation. Nothing need be saved after it, so a reseed can no longer be half done.
+- No copy stands against a survivor that drives until the log has a leader.
+- A migrated line starts in the era after all its old ceilings and fences. If most ceilings are lost, it starts in the next generation.
+
+The `ceiling` file went, with its thread, the ordering of its removal against the point log's saves, the copies' pooling of their files, the survivor's answers for a reseed, and the state "most ceilings are lost".
+
+## What it gives
+
+In the simulator, on a quiet network, 74 outages of lines with 3, 4 and 5 copies and of a paired line, each with one or two machines dead for 31 s: reboots, empty disks, and blackouts with an empty or old disk.
+Output and saved writes were back 1.2 to 1.6 s after the start, which is the silence of one lease. With no removal, all of these need a person.
+
+`checks/modelcheck/src/ceiling.rs` puts the lease's promises on top of the log's whole model. A blackout of three copies with a bad disk takes 2,674,653 states. It also holds beside a copy that is out of sync, and on random paths with up to five copies.
+An epoch is elected twice if a voter signs under a ceiling that is only appended, or reads it from its own disk, *even a sound one* (7 steps): it can know of a commit that its disk lacks.
+
+## What no design removes
+
+| These two histories look the same | So |
+|---|---|
+| C dies in a blackout. Or B and C saved a write that A missed, and B is now an image from before it | A and B wait for a copy that is in sync |
+| A and an image of B return from a blackout. Or the same, after B and C had gone on without A | Either A and B may resume without C, or B and C without A, and never both. We chose the first: dead machines are commoner than long cuts that end just as another machine dies |
+
+In the second case B and C still drive, and carry out a stop. An empty disk at A ends the wait and loses nothing.
+
+## What was tried, and wrong guesses
+
+| Try | Result |
+|---|---|
+| The ceiling as a named register, as streams' eras are | Not built. A change of members must open a generation inside `State::apply`, so it is a field, with an operation of its own |
+| The ceiling in every renewal | Not built. It costs bytes in every cycle for something that changes once in 32,768 rounds, and a claim would need it too |
+| A stand-in gets no word from a gateway that only a token has driven, since it has no ceiling to take | A machine that rebooted beside a copy which had just died stayed dark once its token ended. The stand-in now takes the ceiling less a quarter of its headroom, which needs no raise. That is an estimate, and is not in the model. It is too low only if epochs reached that quarter while the log saved nothing, *and* the gateway's disk has lost an era. The limits say so |
+| Raising the ceiling only when a copy takes it | A takeover on a slow provisional line took 2.02 s. A copy that hears too few others now raises it during its silence |
+| A stand-in that answers no starting node | Not built, for [the reasons found with floors](floors.md) |
+
+The one takeover that now waits for the log is on a provisional line whose holder dies while a standby restarts and a gateway is dead. On the congested network, so many took over 2 s, with each change added to those above it:
+
+| Change | Late, of 120 | Of 480 |
+|---|---|---|
+| None | 9 | |
+| The provisional election begins at once if a gateway is missing. We guessed that its start was the cause | 7 | |
+| A view's first appends repeat as fast as its election's messages | 6 | |
+| A new life's election does not take the network for lossless, which it cannot know for two seconds | 3 | 13 |
+| Nor do its other repeats, and a claim that waited for the ceiling is answered when that comes (not measured apart) | 1 | 4 |
+
+The last two were measured with five seconds in place of two. With all of them, [gateways that wait after a blackout](../bugs/waiting-gateways-are-driven-late.md) were driven late in none of 600 draws, against 17 before, and in none with a slow clock.
+
+A survivor cannot append, so a token that opens a generation is no longer noted on its disk. The gateways' fences and the arbiter's records have it, and a full disk no longer keeps such a token from driving.
+
+## Vouching on a note in memory
+
+A copy that crashes and restarts within 30 s of another's death still waits. Could it vouch for its disk, if a note in memory-backed storage, made before each acknowledgement, matches?
+
+The log's model has that option (`Notes`). It holds in 176,518 states if a note never goes back. It loses a committed write in 9 steps if the note is as old as the disk, and that takes only one bad node:
+a virtual machine that goes back to a snapshot with its memory, or a copy that ran on a spare machine and returns to the first, which never rebooted.
+Nothing in the machine tells either from a crash. Baton promises to survive one old image, so **this was not built.** `restart = "provisional"` remains for plants that accept the risk.
+
+## For changes of members
+
+`State::ceiling` is a pure function of the entries, so a step can open the generation above it. Take a reseed's generation into account, as `Node::ceiling` does. `Notice::Ceiling` is the one way by which the lease hears of it.
