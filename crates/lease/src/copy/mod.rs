@@ -105,7 +105,8 @@ impl Elector {
     pub fn new(line: &Line, me: CopyId, boot: BootId, notary: Box<dyn Notary>, now: Now) -> Self {
         let mut out = Outbox::new(line, me.into(), boot, notary);
         let others = line.roster().node_ids().filter(|&node| node != me.into());
-        out.links = LinkTable::with_heartbeats(now.local, others);
+        out.links = LinkTable::with_heartbeats(now.local, others)
+            .staggered(me.0.into(), line.roster().copies.into());
         Self {
             me,
             restart: line.restart,

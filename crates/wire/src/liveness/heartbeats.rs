@@ -89,6 +89,15 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
         Self { links: (0..).zip(&peers).map(|(nth, &peer)| (peer, link(nth))).collect() }
     }
 
+    /// Gives the `nth` of so many nodes its own part of each turn, since nodes often start together.
+    pub fn staggered(mut self, nth: u32, nodes: u32) -> Self {
+        let delay = FULL_EVERY * nth / (nodes * self.links.len() as u32);
+        for full in self.links.values_mut().filter_map(|link| link.full_size.as_mut()) {
+            (full.first, full.due) = (full.first + delay, full.due + delay);
+        }
+        self
+    }
+
     /// The heartbeats to send now, in this order, from this life of ours.
     pub fn poll_heartbeats(&mut self, now: LocalTime, boot: BootId) -> Vec<(Peer, Heartbeat)> {
         let (sent, mut heartbeats) = (Stamp::new(boot, now), Vec::new());
