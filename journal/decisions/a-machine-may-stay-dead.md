@@ -1,6 +1,6 @@
 # A machine may stay dead
 
-**Only the model is in this tree.** The rest is built, on the branch `ceiling-in-the-log`, and this entry describes that. [Some stories fail there](#why-it-is-not-merged).
+**Only the model is in this tree.** The rest is built, on a branch that is in the history with none of its changes taken: cherry-pick 3f662d23, and perhaps 7658a10f. This entry describes that. [Some stories fail there](#why-it-is-not-merged).
 
 ## The problem
 
