@@ -18,6 +18,17 @@ A model that had written none of the log read it, placed faults by hand, ran an 
 | Of two dated writes of a point that were held up together, the first failed | a deleted test | The second had it dropped, lest it land last | The second waits | `dated_writes` |
 | A key whose write a survivor had failed to keep got that 503 for ever | reading | The first answer was kept, whatever it was | The write is taken back, so its key is free | `a_write_that_a_survivor_failed_to_keep_can_be_repeated_under_its_key` |
 
+## What remains
+
+The guides stated two faults of the halt that cannot be saved, and no test showed them. Both err towards stopping. Neither is a limit, since running nodes hold what would tell the histories apart.
+
+| Known issue | Story | Cause | Who could tell |
+|---|---|---|---|
+| `a-repeated-stop-is-carried-out-again` | A keyed stop and then a start are saved while one copy is cut off from the log. The stop is repeated there, with and without a restart | The halt goes to the holder without its key | The holder's own log has the key |
+| `an-unsaved-halt-takes-back-a-later-write` | The holder is cut off from the log and sets an interlock. The others then save a write that lifts it. The cut heals 6 s later, or at once with two gateways reading the point | Control drops a date that is over 5 s old. A write is dated on one gateway's clock, so the others see no date. The halt is then saved over the write | The late write still bears its date, and its copy had heard every gateway's clock |
+
+A cut alone did not show the late case: the holder handed the line over 1.5 s after the write, in time for it to count. Cutting the others from each other too changed nothing. The story therefore also cuts them from the gateways.
+
 ## A survivor's version
 
 A survivor's first versions sorted above every later write of the same view, and its merge then got another. So its 202 was given none, which broke programs that read them.

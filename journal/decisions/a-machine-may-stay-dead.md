@@ -77,7 +77,7 @@ Its own stories, its test with real processes and 1,000 seeds pass. But it chang
 | Story | Finding |
 |---|---|
 | `a_gateway_that_dies_during_a_takeover_on_a_saturated_network…` | 2.08 s in 1 draw of 2,400, and the story has 400. Not traced, and not measured without the change |
-| `recipes_one_after_another_on_a_slow_link_cost_no_cycle` | Fails in 5 draws of 24, with and without the change. The copies' heartbeats of full size coincide with two windows of pieces. Staggering them helped little: 3 draws of 24 reach 200 ms, against 4. Four variants of the pacer's growth changed nothing |
+| `recipes_one_after_another_on_a_slow_link_cost_no_cycle` | Fails in 5 draws of 24, with and without the change. The copies' heartbeats of full size coincide with two windows of pieces. Staggering them helped little: 3 draws of 24 reach 200 ms, against 4. Four variants of the pacer's growth changed nothing. It is the known issue `recipes-on-a-slow-link-cost-a-cycle`: of 24 seeds, 5 have a gap of 200 to 205 ms |
 | `a_successor_keeps_the_line_while…`, `a_stream_of_recipes_does_not_keep…` | Each failed in one of the four runs. Not traced |
 | `a_line_set_to_wait_does_not_take_a_dead_holder…`, `a_spell_that_takes_all_that_the_wait_leaves…` | Failed in the last run, the only one with staggered heartbeats. Not traced |
 

@@ -37,8 +37,18 @@ impl World {
 
     /// Writes values of the caller's choosing. The audit can judge that only if the write is refused.
     pub fn write_values(&mut self, copy: CopyId, batch: &[(PointId, f64)]) -> CallId {
+        self.write_values_on(copy, batch, Write::default())
+    }
+
+    /// The same, with the key and the conditions of `terms`.
+    pub fn write_values_on(
+        &mut self,
+        copy: CopyId,
+        batch: &[(PointId, f64)],
+        terms: Write,
+    ) -> CallId {
         let (points, values): (Vec<_>, _) = batch.iter().copied().unzip();
-        let call = self.write_batch(copy, &points, Write::default(), |_| values);
+        let call = self.write_batch(copy, &points, terms, |_| values);
         self.judge.values_written(call, batch);
         call
     }

@@ -121,6 +121,24 @@ fn recipes_one_after_another_on_a_slow_link_cost_no_cycle() {
 }
 
 #[test]
+fn recipes_one_after_another_on_a_slow_link_cost_no_cycle_in_any_draw() {
+    let gaps = over_seeds(24, |draw| {
+        // Each of these seeds gives five copies.
+        let mut story = line(Conditions::deep_queue(HEALTHY_RATE * 1.25), 2 + 3 * draw);
+        for _ in 0..10 {
+            let write = story.write_recipe_at(B, MAX_BATCH);
+            assert!(story.time_to_save(write).is_some());
+        }
+        let gap = story.gap();
+        story.end();
+        gap
+    });
+    baton_known::still_fails("recipes-on-a-slow-link-cost-a-cycle", "the gaps are", || {
+        assert!(gaps.iter().all(|&gap| gap < ms(200)), "the gaps are {gaps:?}");
+    });
+}
+
+#[test]
 fn a_pending_recipe_is_not_sent_again_to_a_copy_that_holds_it() {
     let mut story = line(Conditions::HEALTHY, 0);
     story.inject_at(&[A, B, C], Fault::DiskFull);

@@ -73,3 +73,39 @@ fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it() {
     story.order(B, &[("T1-M.CMD", 1.0)]);
     story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
 }
+
+/// The holder carries out a halt, and hears only `late_ms` afterwards of a later write that the others have saved.
+fn still_takes_back_a_later_write(mut story: Story, late_ms: u64) {
+    let cut = story.part(&[A], &[B, C]);
+    let halt = story.order(A, &[("T1-RCP0001", 1.0)]);
+    assert_eq!(story.await_answer(halt), Answer::Failed(Error::HaltedUnsaved));
+    let later = story.order(B, &[("T1-RCP0001", 0.0)]);
+    assert!(story.await_answer(later).saved().is_some());
+    // If the others heard the gateways, the holder would soon hand the line to one of them.
+    story.plane = None;
+    let second_cut = story.part(&[B, C], &[G1, G2]);
+    story.wait(late_ms);
+    story.heal(cut);
+    story.heal(second_cut);
+    story.wait(5_000);
+    let value = story.value_at(B, "T1-RCP0001").expect("the line has healed");
+    baton_known::still_fails("an-unsaved-halt-takes-back-a-later-write", "taken back", || {
+        assert_eq!(value, 0.0, "the later write was taken back");
+    });
+}
+
+#[test]
+fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it_however_late_the_holder_hears() {
+    still_takes_back_a_later_write(line(), 6_000);
+}
+
+#[test]
+fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it_behind_two_gateways() {
+    // Both tanks' motors then read the first tank's point.
+    const SHARED: (&str, &str) =
+        (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['T1-RCP0001 > 0.5']");
+    let setup = Setup { has_logic: true, amendments: &[SHARED], ..Setup::default() };
+    let mut story = Story::steady(setup, 0);
+    story.plane = Some(Plane::Points);
+    still_takes_back_a_later_write(story, 0);
+}

@@ -1,6 +1,6 @@
 //! While a line drives, a halt gets through even if it cannot be saved.
 
-use baton_points::Error;
+use baton_points::{Error, Write};
 use baton_sim::{Answer, MOTOR};
 
 use super::*;
@@ -70,6 +70,36 @@ fn a_copy_that_cannot_catch_up_passes_a_stop_on() {
     assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
     assert!(!runs(&mut story));
     story.end();
+}
+
+#[test]
+fn a_keyed_stop_that_is_repeated_at_a_copy_which_lacks_its_key_is_not_carried_out_again() {
+    for is_catching_up in [false, true] {
+        let mut story = running();
+        let stop = [(story.world.point(STOP.0), STOP.1)];
+        let stop_at = |story: &mut Story, at| {
+            let key = Some(baton_log::Key { name: "stop-1".into(), digest: 0 });
+            let terms = Write { key, ..Write::default() };
+            let write = story.world.write_values_on(copy(at), &stop, terms);
+            story.await_answer(write)
+        };
+        story.plane = Some(Plane::Points);
+        story.part(&[C], &[A, B]);
+        assert!(stop_at(&mut story, A).saved().is_some());
+        story.wait(500);
+        assert!(!runs(&mut story));
+        assert!(answer_to(&mut story, A, &[START]).saved().is_some());
+        if is_catching_up {
+            story.restart(&[C]);
+        }
+        assert!(stop_at(&mut story, B).saved().is_some());
+        story.wait(3_000);
+        assert!(runs(&mut story), "a copy that knows the key changes nothing");
+        let answer = stop_at(&mut story, C);
+        baton_known::still_fails("a-repeated-stop-is-carried-out-again", "stopped again", || {
+            assert!(runs(&mut story), "the motor was stopped again: {answer:?}");
+        });
+    }
 }
 
 #[test]
