@@ -109,3 +109,38 @@ fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it_behind_two_gateways()
     story.plane = Some(Plane::Points);
     still_takes_back_a_later_write(story, 0);
 }
+
+/// A hidden majority saves a reset and a start. The survivor halts the motor, and hears of them within their deadline.
+fn halted_by_a_survivor_after_a_missed_start(halt: (&str, f64)) -> Story {
+    let mut story = line();
+    story.plane = None;
+    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.survive(A, false);
+    story.wait(2_000);
+    let start = [("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)];
+    story.order(A, &start);
+    story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
+    let missed = story.order(B, &start);
+    assert!(story.await_answer(missed).saved().is_some());
+    story.wait(300);
+    story.order(A, &[halt]);
+    story.within(500, |story| story.outputs(G1)[MOTOR] == 0.0);
+    story.heal(cut);
+    story
+}
+
+#[test]
+fn an_earlier_start_does_not_undo_a_survivors_stop() {
+    let story = halted_by_a_survivor_after_a_missed_start(("T1-M.CMD", 0.0));
+    baton_known::still_fails("an-older-start-undoes-a-survivors-stop", "was undone", || {
+        assert_that_it_stays_at_zero(story, MOTOR);
+    });
+}
+
+#[test]
+fn an_earlier_reset_does_not_undo_a_survivors_lock_out() {
+    let story = halted_by_a_survivor_after_a_missed_start(("T1-M.TRIP", 1.0));
+    baton_known::still_fails("an-older-start-undoes-a-survivors-stop", "was undone", || {
+        assert_that_it_stays_at_zero(story, MOTOR);
+    });
+}
