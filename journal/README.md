@@ -148,7 +148,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Checks that were changed](decisions/checks-that-were-changed.md): a second reader judges each fault test that was edited after it failed. *Current.*
 - [A second reading of the checks that changed](decisions/a-second-reading-of-changed-checks.md): eleven checks got back what they had lost, and those still weaker are listed. *Current.*
 - [The last check of 0.2.0](decisions/the-last-check-of-0-2.md): no overlap, falling epoch, lost write or repeated dose; three promises are broken, and a very large line is sometimes late. *Current.*
-- [The last check of the ordered log](decisions/the-last-check-of-the-log.md): no overlap, falling epoch, lost write or repeated dose; once, an older start undid a survivor's stop. *Current.*
+- [The last check of the ordered log](decisions/the-last-check-of-the-log.md): no overlap, falling epoch, lost write or repeated dose; once, an older start undid a survivor's stop, which is fixed since. *Current.*
 - [A second reading for 0.2.0](decisions/a-second-reading-for-0-2.md): each changed test and each limit has a verdict, what was lost is restored, and a sound dose may stay `unknown` on a bad network. *Current.*
 - [Checking across machines](decisions/checking-across-machines.md): clocks are compared by round trips to one reference, and gateways get hosts apart from the copies. *Current.*
 - [What the fixes cost](decisions/what-the-fixes-cost.md): keep each fix even where it costs speed. It lists every difference between the four releases numbered 0.1.0. *Partly replaced by [the changelog](../CHANGELOG.md): its use as a guide.*

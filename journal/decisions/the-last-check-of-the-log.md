@@ -34,7 +34,13 @@ Eighteen are writes that got 503, and five are statuses of `degraded`. The other
 
 A survivor's write [gives way to a saved one that it had missed](../../docs/points.md#a-survivor), since no node can tell which came first. That much is meant.
 But the write that wins then acts as a start, though whoever gave it never saw the stop. Nothing was late, and no copy restarted, so `restart` seems to play no part.
-**It is not fixed, and no test places it.** Why control did not take that start back was not traced, nor whether it did before the log.
+
+**The cause, found afterwards.** The log refuses an order from before a halt that it holds, and control one from before its own trip or a halt that could not be saved.
+A survivor's halt was neither, so a missed start counted while within its deadline of 5 s. Two stories in `undone_halts.rs` showed that, for a stop and for a lock-out.
+
+**The fix.** A motor notes when a survivor halted it, and takes back any order from the log that is not dated later. Control then saves the halt again.
+To move the motor's existing cutoff was not tried: it could void the survivor's own next start. The price is two words of state for each motor, and that a start saved within about a cycle after the halt may be taken back too.
+Only motors' orders are covered: a hand station, a loop's mode or an interlock's point still gives way to the missed write. The outside checks were not run again.
 
 ## Stories of old bugs
 

@@ -132,15 +132,21 @@ fn halted_by_a_survivor_after_a_missed_start(halt: (&str, f64)) -> Story {
 #[test]
 fn an_earlier_start_does_not_undo_a_survivors_stop() {
     let story = halted_by_a_survivor_after_a_missed_start(("T1-M.CMD", 0.0));
-    baton_known::still_fails("an-older-start-undoes-a-survivors-stop", "was undone", || {
-        assert_that_it_stays_at_zero(story, MOTOR);
-    });
+    assert_that_it_stays_at_zero(story, MOTOR);
 }
 
 #[test]
 fn an_earlier_reset_does_not_undo_a_survivors_lock_out() {
     let story = halted_by_a_survivor_after_a_missed_start(("T1-M.TRIP", 1.0));
-    baton_known::still_fails("an-older-start-undoes-a-survivors-stop", "was undone", || {
-        assert_that_it_stays_at_zero(story, MOTOR);
-    });
+    assert_that_it_stays_at_zero(story, MOTOR);
+}
+
+#[test]
+fn a_survivors_stop_that_lost_its_merge_is_saved_and_a_later_start_counts() {
+    let mut story = halted_by_a_survivor_after_a_missed_start(("T1-M.CMD", 0.0));
+    story.wait(2_000);
+    assert_eq!(story.value_at(B, "T1-M.CMD"), Some(0.0));
+    story.order(B, &[("T1-M.CMD", 1.0)]);
+    story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
+    story.end();
 }
