@@ -44,7 +44,7 @@ pub use queue_watch::QueueWatch;
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
-pub const PROTOCOL_VERSION: u8 = 12;
+pub const PROTOCOL_VERSION: u8 = 13;
 
 /// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
 pub const MAX_DATAGRAM: usize = 1200;
