@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, CopyId, Outcome, Stamp, bounded};
+use baton_model::{ActionId, Append, CopyId, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +87,8 @@ pub enum Operation {
     },
     /// Gives the line a later revision.
     Revise(Box<Revise>),
+    /// Adds lines to a [book](crate::Book).
+    Append(Append),
 }
 
 /// One write that a survivor took without a majority.
@@ -197,9 +199,11 @@ impl Operation {
             Self::Revise(revise) => Box::new(revise.registers()),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
-            Self::Merge(_) | Self::Declare(_) | Self::Report(..) | Self::Refill(_) => {
-                Box::new([].into_iter())
-            }
+            Self::Merge(_)
+            | Self::Declare(_)
+            | Self::Report(..)
+            | Self::Refill(_)
+            | Self::Append(_) => Box::new([].into_iter()),
         }
     }
 }

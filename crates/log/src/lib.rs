@@ -53,8 +53,8 @@ pub use position::{Mark, Position, Version, View};
 pub use quorum::{InSync, Trust};
 pub use replica::{Replica, Status};
 pub use state::{
-    Bounds, Cell, Change, KEY_HONOURED, LogTime, MOST_ACTIONS, MOST_KEYS, RETENTION, Refusal,
-    Replied, Reply, Revise, State, Terms, UsedIds, Verdict,
+    ALL_BOOKS_BYTES, BOOK_BYTES, Book, Bounds, Cell, Change, KEY_HONOURED, LogTime, MOST_ACTIONS,
+    MOST_KEYS, RETENTION, Refusal, Replied, Reply, Revise, State, Terms, UsedIds, Verdict,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store};
 pub use writes::{LONGEST_KEY, LONGEST_WAIT};

@@ -7,6 +7,7 @@ pub mod strict;
 mod action;
 mod adapters;
 mod blocks;
+mod book;
 mod catalog;
 mod config;
 mod device_warnings;
@@ -42,6 +43,7 @@ pub use blocks::{
     Priority, Program, Purpose, Reading, Remote, Schedule, Select, Sources, Stop, Target, Test,
     Total, Tracking, value_of,
 };
+pub use book::{Append, BookLine};
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, Entries, device_addresses, entries, example};
 pub use domain::{Domain, Misfit, Steps};

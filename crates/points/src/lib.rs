@@ -35,7 +35,7 @@ pub use answer::{
 };
 pub use baton_log::disk::{Disk, Extent, FileDisk, MemoryDisk, Provenance, lies_at};
 pub use baton_log::{
-    Key, LONGEST_WAIT, Loss, MOST_ACTIONS as MAX_IDS, OpenError, Position,
+    Book, Key, LONGEST_WAIT, Loss, MOST_ACTIONS as MAX_IDS, OpenError, Position,
     RETENTION as ACTION_RETENTION, Recovered, Save, Version, View,
 };
 pub use effect::{Basis, Effect, Event};

@@ -1,6 +1,8 @@
 //! What the committed entries add up to. [`State::apply`] is a pure function, so every copy reaches the same
 //! values and the same verdicts.
 
+mod annex;
+mod books;
 mod gap;
 mod keys;
 mod orders;
@@ -11,12 +13,13 @@ mod tests;
 mod writers;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, CopyId, Outcome, Roster, Signed};
+use baton_model::{ActionId, CopyId, Outcome, Roster};
 use serde::{Deserialize, Serialize};
 
+use self::annex::Annex;
+pub use self::books::{ALL_BOOKS_BYTES, BOOK_BYTES, Book};
 use self::gap::Gap;
 pub use self::gap::UsedIds;
 use self::keys::Keys;
@@ -61,8 +64,7 @@ pub struct State {
     /// By copy.
     sessions: Vec<Session>,
     writers: Writers,
-    /// The newest, with its number.
-    revision: Option<(u64, Arc<Signed>)>,
+    annex: Annex,
 }
 
 /// A register's value. Until it is first written its version is [`Version::INITIAL`], and its value means nothing.
@@ -117,6 +119,9 @@ pub enum Refusal {
     /// The line has a later revision than its request knew of.
     #[error("the line has been given another revision meanwhile; nothing was changed")]
     Revised,
+    /// A book has another line under one of these numbers.
+    #[error("the record has other lines in the place of these; nothing was changed")]
+    Contradicted,
 }
 
 /// What one entry changed.
@@ -136,6 +141,8 @@ pub struct Change {
     pub lost: Vec<(Register, f64)>,
     /// The action that it recorded, or whose outcome it changed.
     pub action: Option<ActionId>,
+    /// The book that it added to.
+    pub book: Option<String>,
 }
 
 /// What one life of a copy may still ask about. No clock decides when a request is forgotten, so none lands twice.
@@ -162,7 +169,7 @@ impl State {
             actions: Recent::default(),
             gap: Gap::default(),
             writers: Writers::default(),
-            revision: None,
+            annex: Annex::default(),
             sessions: vec![Session::default(); roster.copies.into()],
         };
         registers.into_iter().for_each(|(name, cell)| _ = state.declare(&name, cell));
@@ -254,6 +261,7 @@ impl State {
         (self.cells.len() + self.orders.len()) * 40
             + (self.keys.len() + self.actions.len()) * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
+            + self.annex.books.weight()
     }
 
     /// Whether it can be a state of a line of this size.
@@ -300,6 +308,7 @@ impl State {
             is_merge: false,
             lost: Vec::new(),
             action: None,
+            book: None,
         };
         match &entry.content {
             Content::InSync(in_sync) => self.in_sync = *in_sync,
@@ -389,6 +398,9 @@ impl State {
                 self.order(values, conditions.iter().map(|it| it.1).max(), terms, change)?;
             }
             Operation::Revise(revise) => self.revise(revise, change)?,
+            Operation::Append(append) => {
+                change.book = self.annex.books.append(append)?.then(|| append.book.clone());
+            }
             Operation::Confirm(_) => {}
             Operation::Refill(ids) => {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?

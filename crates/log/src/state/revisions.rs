@@ -57,7 +57,7 @@ impl Revise {
 impl State {
     /// The newest revision that the line has been given, and its number.
     pub fn revision(&self) -> Option<(u64, &Arc<Signed>)> {
-        self.revision.as_ref().map(|(number, signed)| (*number, signed))
+        self.annex.revision.as_ref().map(|(number, signed)| (*number, signed))
     }
 
     pub(super) fn revise(&mut self, revise: &Revise, change: &mut Change) -> Result<(), Refusal> {
@@ -71,7 +71,7 @@ impl State {
         }
         revise.names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
         revise.values.iter().for_each(|&(register, value)| self.write(register, value, change));
-        self.revision = Some((revise.number, revise.signed.clone()));
+        self.annex.revision = Some((revise.number, revise.signed.clone()));
         Ok(())
     }
 }

@@ -3,6 +3,7 @@ use baton_model::{BootId, CopyId, LocalTime, Stamp};
 use super::*;
 use crate::history::History;
 
+mod books;
 mod orders;
 mod revisions;
 

@@ -5,8 +5,8 @@ use std::fs;
 use std::time::Duration;
 
 use baton_model::{
-    ActionId, BootId, CopyId, Cut, Domain, Epoch, Identity, Issued, Line, LocalTime, Outcome,
-    Signed, Stamp,
+    ActionId, Append, BookLine, BootId, CopyId, Cut, Domain, Epoch, Identity, Issued, Line,
+    LocalTime, Outcome, Signed, Stamp,
 };
 
 use super::tests::ROSTER;
@@ -16,6 +16,7 @@ use crate::entry::{Content, RequestId};
 use crate::*;
 
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-7.bin");
+const SAMPLE_OF_ADDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-7-added.bin");
 
 const X: Register = Register(0);
 const Y: Register = Register(1);
@@ -57,12 +58,18 @@ fn operations(view: View) -> Vec<Operation> {
     ]
 }
 
+/// One of each kind that came after the first disks of this format were written.
+fn added() -> Vec<Operation> {
+    let lines = vec![BookLine { number: 22, unix_ms: 23, body: [24].into() }];
+    vec![Operation::Append(Append { book: "b".into(), lines, keep_from: Some(22) })]
+}
+
 fn merge() -> Merge {
     Merge { serial: (14, 15), values: vec![("x".into(), 16.0, Version::INITIAL)] }
 }
 
-/// An image of the state after every kind of entry, with every kind once more after it.
-fn image() -> Save {
+/// An image of the state after these entries, with them once more after it.
+fn image(operations: fn(View) -> Vec<Operation>) -> Save {
     let view = View::of_reseed(1).next_for(CopyId(1));
     let first = State::first(ROSTER, [("x".into(), Cell::default())]);
     let requests = (0..).zip(operations(view)).map(|(serial, operation)| {
@@ -97,17 +104,26 @@ fn image() -> Save {
 
 #[test]
 fn format_7_is_written_and_read_as_it_always_was() {
+    assert_is_sample(image(operations), SAMPLE);
+}
+
+#[test]
+fn what_was_added_to_format_7_is_written_and_read_as_it_always_was() {
+    assert_is_sample(image(|_| added()), SAMPLE_OF_ADDED);
+}
+
+fn assert_is_sample(image: Save, sample: &str) {
     let line = Line { identity: Some(Identity(18)), ..baton_model::example(3) };
     let open = |disk| Store::open(disk, Owner::of(&line, CopyId(0)), ROSTER).unwrap();
-    let (image, (mut store, _)) = (image(), open(MemoryDisk::default()));
+    let (mut store, _) = open(MemoryDisk::default());
     store.save(&image).unwrap();
     store.save(&Save { snapshot: None, unsaved: None, ..image.clone() }).unwrap();
     let written = store.disk.read().unwrap();
     if std::env::var_os("UPDATE_GOLDENFILES").is_some() {
-        fs::write(SAMPLE, &written).unwrap();
+        fs::write(sample, &written).unwrap();
     }
     assert!(
-        written == fs::read(SAMPLE).unwrap(),
+        written == fs::read(sample).unwrap(),
         "the format has changed; see the top of this file"
     );
     let (_, found) = open(MemoryDisk::holding(&written));
@@ -121,5 +137,8 @@ fn format_7_has_no_operation_that_its_sample_lacks() {
     let decodes = |&variant: &u8| {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };
-    assert_eq!((0..).take_while(decodes).count(), operations(View::default()).len());
+    assert_eq!(
+        (0..).take_while(decodes).count(),
+        operations(View::default()).len() + added().len()
+    );
 }

@@ -17,6 +17,7 @@
 //! | [`link`], [`peers`] | the way to the others, and what they say of themselves |
 
 mod actions;
+mod books;
 mod chores;
 mod context;
 mod control;

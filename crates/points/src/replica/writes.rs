@@ -178,7 +178,7 @@ pub(super) fn accepted(
         Some(Refusal::Undeclared(_)) => Error::CatchingUp,
         Some(Refusal::Revised) => Error::Revised,
         Some(Refusal::KeyReused) => Error::KeyReused,
-        Some(Refusal::Overtaken) => Error::Overtaken,
+        Some(Refusal::Overtaken | Refusal::Contradicted) => Error::Overtaken,
         Some(Refusal::IdReused) => Error::Conflict,
         Some(Refusal::TooManyActions) => Error::LedgerFull,
         Some(Refusal::TooManyKeys) => Error::Busy,

@@ -1,0 +1,57 @@
+//! The end of the state, where a format can grow. The first disks of format 7 end in an optional revision, whose tag
+//! is 0 or 1. A higher tag is followed by a list of parts, and a part that is empty is left out.
+
+use std::sync::Arc;
+
+use baton_model::Signed;
+use serde::{Deserialize, Serialize};
+
+use super::books::Books;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub(super) struct Annex {
+    /// The newest, with its number.
+    pub revision: Option<(u64, Arc<Signed>)>,
+    pub books: Books,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    Empty,
+    Revision((u64, Arc<Signed>)),
+    WithParts(Option<(u64, Arc<Signed>)>, Vec<Part>),
+}
+
+/// Disks hold these by number, so a new one goes last.
+#[derive(Serialize, Deserialize)]
+enum Part {
+    Books(Books),
+}
+
+impl From<Annex> for Stored {
+    fn from(Annex { revision, books }: Annex) -> Self {
+        let parts = [(books != Books::default()).then_some(Part::Books(books))];
+        match Vec::from_iter(parts.into_iter().flatten()) {
+            parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
+            parts => Self::WithParts(revision, parts),
+        }
+    }
+}
+
+impl From<Stored> for Annex {
+    fn from(stored: Stored) -> Self {
+        let (revision, parts) = match stored {
+            Stored::Empty => (None, Vec::new()),
+            Stored::Revision(revision) => (Some(revision), Vec::new()),
+            Stored::WithParts(revision, parts) => (revision, parts),
+        };
+        let mut annex = Self { revision, ..Self::default() };
+        for part in parts {
+            match part {
+                Part::Books(books) => annex.books = books,
+            }
+        }
+        annex
+    }
+}

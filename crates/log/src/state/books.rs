@@ -1,0 +1,124 @@
+//! Records, such as a batch's. They are part of the state, so they outlive compaction, and a copy that has lost its
+//! disk gets them with its snapshot. That is also why they have a bound: every snapshot carries them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use baton_model::{Append, BookLine};
+use serde::{Deserialize, Serialize};
+
+use super::{Refusal, State};
+
+/// One book may weigh so many bytes. Beyond that, its oldest lines go.
+pub const BOOK_BYTES: usize = 256 << 10;
+
+/// All books together may weigh so many. Beyond that, the heaviest loses its oldest lines, unless they are in use.
+pub const ALL_BOOKS_BYTES: usize = 1 << 20;
+
+/// What a line's number, time and length add to its body, roughly.
+const LINE_BYTES: usize = 10;
+
+/// The newest lines of one record, in rising order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Book {
+    lines: VecDeque<BookLine>,
+    last: u64,
+    keep_from: Option<u64>,
+    weight: usize,
+}
+
+impl Book {
+    /// All that it still has.
+    pub fn lines(&self) -> impl DoubleEndedIterator<Item = &BookLine> + Clone {
+        self.lines.iter()
+    }
+
+    /// Those after this number.
+    pub fn after(&self, number: u64) -> impl DoubleEndedIterator<Item = &BookLine> + Clone {
+        self.lines.range(self.lines.partition_point(|it| it.number <= number)..)
+    }
+
+    /// Those that are [in use](Append::keep_from).
+    pub fn in_use(&self) -> impl Iterator<Item = &BookLine> {
+        self.after(self.keep_from.map_or(self.last, |first| first.saturating_sub(1)))
+    }
+
+    /// The highest number that it has ever had.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    /// A line that has gone, or was skipped, cannot be compared.
+    fn contradicts(&self, line: &BookLine) -> bool {
+        let at = self.lines.binary_search_by_key(&line.number, |it| it.number);
+        at.is_ok_and(|at| self.lines[at].body != line.body)
+    }
+
+    fn add(&mut self, line: BookLine) {
+        self.last = if line.number == 0 { self.last + 1 } else { line.number };
+        self.weight += line.body.len() + LINE_BYTES;
+        self.lines.push_back(BookLine { number: self.last, ..line });
+        while self.weight > BOOK_BYTES && self.drop_oldest() {}
+    }
+
+    fn has_spare_lines(&self) -> bool {
+        self.lines.front().is_some_and(|it| self.keep_from.is_none_or(|first| it.number < first))
+    }
+
+    fn drop_oldest(&mut self) -> bool {
+        let Some(line) = self.lines.pop_front() else { return false };
+        self.weight = self.weight.saturating_sub(line.body.len() + LINE_BYTES);
+        true
+    }
+}
+
+/// By name. Each is shared, since the state is copied whenever it changes during a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Books(BTreeMap<String, Arc<Book>>);
+
+impl Books {
+    pub fn weight(&self) -> usize {
+        self.0.values().map(|it| it.weight).fold(0, usize::saturating_add)
+    }
+
+    /// Returns whether the book has grown.
+    pub fn append(&mut self, append: &Append) -> Result<bool, Refusal> {
+        let book = Arc::make_mut(self.0.entry(append.book.clone()).or_default());
+        if append.lines.iter().any(|line| book.contradicts(line)) {
+            return Err(Refusal::Contradicted);
+        }
+        let last = book.last;
+        for line in &append.lines {
+            if line.number == 0 || line.number > book.last {
+                book.add(line.clone());
+            }
+        }
+        let has_grown = book.last > last;
+        if has_grown {
+            book.keep_from = append.keep_from;
+            self.make_room();
+        }
+        Ok(has_grown)
+    }
+
+    fn make_room(&mut self) {
+        while self.weight() > ALL_BOOKS_BYTES
+            && let Some(book) =
+                self.0.values_mut().filter(|it| it.has_spare_lines()).max_by_key(|it| it.weight)
+        {
+            Arc::make_mut(book).drop_oldest();
+        }
+    }
+}
+
+impl State {
+    /// The book of this name, if it has been begun.
+    pub fn book(&self, name: &str) -> Option<&Arc<Book>> {
+        self.annex.books.0.get(name)
+    }
+
+    /// Every book, with its name.
+    pub fn books(&self) -> impl Iterator<Item = (&str, &Arc<Book>)> {
+        self.annex.books.0.iter().map(|(name, book)| (name.as_str(), book))
+    }
+}

@@ -1,0 +1,33 @@
+//! Records that are kept in the log's state. A *book* is a named run of numbered lines, which only its users can read.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bounded;
+
+/// One line of a book.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookLine {
+    /// Counted from 1. In an [`Append`], 0 asks for the next.
+    #[serde(deserialize_with = "bounded::count")]
+    pub number: u64,
+    /// Since 1970, by its author's clock, or 0 if that is not known. It is for people, and decides nothing.
+    pub unix_ms: u64,
+    /// What it says.
+    pub body: Arc<[u8]>,
+}
+
+/// Lines for a book, which is begun if there is none.
+///
+/// A line that has a number lands once, whoever sends it and however often. If the book has another body under
+/// that number, none of the lines is added. Numbers that are skipped stay missing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    /// Its name.
+    pub book: String,
+    /// In order.
+    pub lines: Vec<BookLine>,
+    /// Lines from this number on are still in use, and make room for no other book's. With `None`, none is.
+    pub keep_from: Option<u64>,
+}
