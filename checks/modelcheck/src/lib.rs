@@ -19,11 +19,13 @@ pub mod handback;
 pub mod lease;
 pub mod lineage;
 pub mod log;
+pub mod members;
 pub mod pair;
 pub mod partners;
 pub mod revision;
 pub mod rollback;
 pub mod standing_in;
+pub mod surveys;
 pub mod token;
 pub mod vouching;
 

@@ -26,6 +26,8 @@ pub struct Log {
     pub restarts: u8,
     /// How many changes of the in-sync set may begin.
     pub changes: u8,
+    /// The copies that vote at first, and those that one of the changes may put in their place. Otherwise all do.
+    pub voters: Option<[&'static [u8]; 2]>,
     /// Whether every copy syncs in the step that changes it, which makes room for the other bounds.
     pub syncs_at_once: bool,
     /// Whether a restarted copy vouches on a note in its machine's memory. Baton's do not.
@@ -94,6 +96,8 @@ pub enum Step {
     Write { view: usize },
     /// A leader begins to change the in-sync set to this, or ends the change.
     Change { view: usize, to: Set },
+    /// A leader begins to change to the next voters, with these in sync.
+    Move { view: usize, to: Set },
     /// A copy takes so much of a view's log into its memory, and joins the view if it has not.
     Take { copy: usize, view: usize, length: u8 },
     /// A copy syncs, and acknowledges.
@@ -108,7 +112,14 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Entry {
     view: u8,
-    sets: [Set; 2],
+    sets: [Side; 2],
+}
+
+/// Some voters, and those of them that are in sync.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Side {
+    voters: Set,
+    in_sync: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -217,6 +228,7 @@ impl Log {
         writes: 1,
         restarts: 1,
         changes: 0,
+        voters: None,
         syncs_at_once: true,
         notes: Notes::Ignored,
         without: None,
@@ -226,16 +238,23 @@ impl Log {
         self.without != Some(rule)
     }
 
+    /// The first voters, and the next.
+    pub(crate) fn voters(&self) -> [Set; 2] {
+        self.voters.map_or([(0..self.copies).collect(); 2], |it| it.map(Set::of))
+    }
+
+    /// Whether the entry that leaves the next voters to themselves is committed.
+    pub(crate) fn has_moved(&self, state: &State) -> bool {
+        let committed = state.views.iter().filter_map(|it| Some(it.log.until(it.committed?)));
+        committed.map(|log| self.sets(&log)[0].voters).any(|it| it == self.voters()[1])
+    }
+
     pub(crate) fn majority(&self) -> usize {
         self.copies / 2 + 1
     }
 
-    fn minority(&self) -> usize {
-        self.copies - self.majority()
-    }
-
-    fn sets(&self, log: &Entries) -> [Set; 2] {
-        let everyone = (0..self.copies).collect();
+    fn sets(&self, log: &Entries) -> [Side; 2] {
+        let everyone = Side { voters: self.voters()[0], in_sync: self.voters()[0] };
         let [old, new] = log.all().last().map_or([everyone; 2], |it| it.sets);
         [if self.has(Rule::JointStage) { old } else { new }, new]
     }
@@ -364,20 +383,26 @@ impl Log {
                 && self.sets(&log.until(it.label.length)) == [new, new]
         };
         let mut lengths = Vec::from_iter(
-            new.iter().filter_map(|it| ballots[it]).filter(can_deny).map(|it| it.label.length),
+            new.in_sync
+                .iter()
+                .filter_map(|it| ballots[it])
+                .filter(can_deny)
+                .map(|it| it.label.length),
         );
         lengths.sort_unstable();
         lengths
-            .get(new.len() - self.majority())
+            .get(new.in_sync.len() - new.voters.majority())
             .filter(|_| old == new)
             .map_or(best.length, |&it| it.min(best.length))
     }
 
-    fn can_elect(&self, set: Set, ballots: &[Option<Ballot>; COPIES]) -> bool {
+    fn can_elect(&self, side: Side, ballots: &[Option<Ballot>; COPIES]) -> bool {
         let is_synced = |it: &Ballot| it.is_synced;
-        let lost = ballots.iter().flatten().filter(|it| it.label.is_lost).count();
+        let (set, quorum) = (side.in_sync, side.voters.majority());
+        let lost =
+            side.voters.iter().filter_map(|it| ballots[it]).filter(|it| it.label.is_lost).count();
         let images = if self.has(Rule::DoubtRestartedDisks) {
-            self.minority().saturating_sub(lost)
+            minority(side.voters).saturating_sub(lost)
         } else {
             0
         };
@@ -386,8 +411,7 @@ impl Log {
         let running = voters.clone().filter(is_sure).count();
         let restarted = voters.clone().filter(|it| !is_sure(it) && !it.label.is_lost).count();
         let vouching = running + restarted.saturating_sub(images);
-        voters.filter(is_synced).count() >= self.majority()
-            && set.len() - vouching < self.majority()
+        voters.filter(is_synced).count() >= quorum && set.len() - vouching < quorum
     }
 
     fn join(&self, state: &mut State, copy: usize, view: usize, length: u8) {
@@ -397,7 +421,7 @@ impl Log {
         self.sync_if_at_once(state, copy);
     }
 
-    fn append(&self, state: &mut State, view: usize, sets: [Set; 2]) -> Option<()> {
+    fn append(&self, state: &mut State, view: usize, sets: [Side; 2]) -> Option<()> {
         let View { owner, committed, log, .. } = &mut state.views[view];
         let leader = usize::from(committed.and(*owner)?);
         *log.entries.get_mut(usize::from(log.length))? = Entry { view: view as u8, sets };
@@ -408,10 +432,14 @@ impl Log {
     }
 
     /// Each of its two entries waits until the one before is committed.
-    fn change(&self, state: &mut State, view: usize, to: Set) -> Option<()> {
+    fn change(&self, state: &mut State, view: usize, to: Set, moves: bool) -> Option<()> {
         let View { log, committed, .. } = state.views[view];
         let [old, new] = self.sets(&log);
-        require(self.sets(&log.until(committed?)) == [old, new] && to.len() >= self.majority())?;
+        let to = Side { voters: if moves { self.voters()[1] } else { new.voters }, in_sync: to };
+        require(
+            to.in_sync.within(to.voters) == to.in_sync && to.in_sync.len() >= to.voters.majority(),
+        )?;
+        require(self.sets(&log.until(committed?)) == [old, new])?;
         if old != new {
             require(to == new)?;
             return self.append(state, view, [new, new]);
@@ -442,6 +470,14 @@ impl Log {
         Some(())
     }
 
+    /// Has every copy that can take all of a view's log, and then counts.
+    pub(crate) fn spread(&self, state: &mut State, view: usize, seen: &mut Observer) -> Option<()> {
+        for copy in 0..self.copies {
+            self.take_log(state, copy, view, state.views[view].log.length);
+        }
+        self.count(state, view, seen)
+    }
+
     fn sync_if_at_once(&self, state: &mut State, copy: usize) {
         if self.syncs_at_once {
             Self::sync(state, copy);
@@ -460,9 +496,9 @@ impl Log {
     fn count(&self, state: &mut State, view: usize, seen: &mut Observer) -> Option<()> {
         let it = state.views[view];
         require(it.owner.is_some() || !self.has(Rule::OnlyTheLeaderCounts))?;
-        let has_quorum = |length: u8, set: Set| {
-            set.iter().filter(|&copy| it.acknowledged[copy] >= Some(length)).count()
-                >= self.majority()
+        let has_quorum = |length: u8, side: Side| {
+            side.in_sync.iter().filter(|&copy| it.acknowledged[copy] >= Some(length)).count()
+                >= side.voters.majority()
         };
         let is_committed =
             |&length: &u8| self.sets(&it.log).into_iter().all(|set| has_quorum(length, set));
@@ -484,7 +520,11 @@ impl Log {
         seen.reach("the last view opens", view == self.elections);
         seen.reach(
             "a smaller set opens a view",
-            view > 0 && self.sets(&it.log)[0].len() < self.copies,
+            view > 0 && self.sets(&it.log)[0].in_sync.len() < self.copies,
+        );
+        seen.reach(
+            "the next voters open a view",
+            view > 0 && self.sets(&it.log.until(it.start?))[0].voters != self.voters()[0],
         );
         Some(())
     }
@@ -493,8 +533,10 @@ impl Log {
         require(state.restarts < self.restarts)?;
         state.restarts += 1;
         let node = state.nodes[copy];
-        let others = (0..self.copies).filter(|&it| it != copy && state.nodes[it].is_bad).count();
-        require(found == Found::Synced || others < self.minority())?;
+        let bad: Set =
+            (0..self.copies).filter(|&it| it == copy || state.nodes[it].is_bad).collect();
+        let is_bearable = |voters: Set| bad.within(voters).len() <= minority(voters);
+        require(found == Found::Synced || self.voters().into_iter().all(is_bearable))?;
         let disk = match found {
             Found::Synced => node.disk,
             Found::Empty => Label { is_lost: true, ..Label::default() },
@@ -519,6 +561,10 @@ impl Log {
         }
         Some(())
     }
+}
+
+fn minority(voters: Set) -> usize {
+    voters.len() - voters.majority()
 }
 
 impl Specification for Log {
@@ -556,7 +602,10 @@ impl Specification for Log {
         }
         for view in views {
             steps.extend([Step::Write { view }, Step::Count { view }]);
-            for set in Set::all_below(self.copies).filter(|it| it.len() + 1 >= self.majority()) {
+            for set in Set::all_below(self.copies)
+                .filter(|it| self.voters().iter().any(|all| it.len() + 1 >= all.majority()))
+            {
+                steps.extend(self.voters.map(|_| Step::Move { view, to: set }));
                 steps.extend((self.changes > 0).then_some(Step::Change { view, to: set }));
                 let wins = [false, true].map(|hears_of_ending| Step::Win {
                     view,
@@ -581,7 +630,8 @@ impl Specification for Log {
                 state.writes += 1;
                 self.append(state, view, self.sets(&state.views[view].log))
             }
-            Step::Change { view, to } => self.change(state, view, to),
+            Step::Change { view, to } => self.change(state, view, to, false),
+            Step::Move { view, to } => self.change(state, view, to, true),
             Step::Take { copy, view, length } => self.take_log(state, copy, view, length),
             Step::Sync { copy } => require(!self.syncs_at_once).map(|()| Self::sync(state, copy)),
             Step::Count { view } => self.count(state, view, seen),
@@ -595,6 +645,7 @@ impl Specification for Log {
             ("an uncommitted entry is dropped", self.writes > 0),
             ("a bad disk's copy votes", self.restarts > 0),
             ("a smaller set opens a view", self.changes > 0),
+            ("the next voters open a view", self.voters.is_some()),
         ];
         all.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }

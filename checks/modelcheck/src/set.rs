@@ -7,6 +7,29 @@ use std::fmt;
 pub struct Set(u8);
 
 impl Set {
+    /// The set of these.
+    pub const fn of(members: &[u8]) -> Self {
+        match members {
+            [] => Self(0),
+            [first, rest @ ..] => Self(1 << *first | Self::of(rest).0),
+        }
+    }
+
+    /// The fewest of its members that are more than half.
+    pub fn majority(self) -> usize {
+        self.len() / 2 + 1
+    }
+
+    /// The members that `other` has too.
+    pub fn within(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// Whether it has a majority of `other`.
+    pub fn has_most_of(self, other: Self) -> bool {
+        self.within(other).len() >= other.majority()
+    }
+
     /// Every set of numbers below `bound`, but the empty one.
     pub fn all_below(bound: usize) -> impl Iterator<Item = Self> + Clone {
         (1..1 << bound).map(Self)

@@ -1,0 +1,63 @@
+# Changing a line's members while it runs
+
+A node's id was its place in the file, and a majority was a count. Going from three copies to five took a new plant, which opened valves that had been shut. A dead machine could be replaced only at its own address.
+
+## The steps
+
+Each step is [a revision](applying-a-revision.md), so it is signed, saved in the log, and brought to every node, gateways included. Beside the line's text, a revision lists its nodes: seat, addresses and public key, and which copies vote.
+`baton apply` works out each step from the running revision and the file, so it keeps no record of its own, and is simply run again.
+
+| Step | Who is on the line | A quorum | May follow once |
+|---|---|---|---|
+| Join | the old nodes and the newcomers, which follow the log and sign leases but do not count | most of the old voters | at once |
+| Joint | the same | most of the old voters *and* most of the new | the newcomers serve. This is for the output's sake |
+| Final | those that leave are told to stop, and are then forgotten | most of the new voters | rules 3 and 8 are met. The copy that takes the revision checks those, so no tool can hurry them |
+
+Each set of voters has a *number*. A node *knows* the number of the newest set in its revision, so the joint and the final step have the same one. A node may forget its revisions at any restart.
+
+## The lease
+
+1. A claimant or holder counts by its own revision. It keeps its epoch across the steps. Only a copy of the newest set stands, and a holder outside it hands over.
+2. **No word for the past.** A pre-vote, a claim and a request for a lease carry their sender's number. A copy that knows a higher one does not answer.
+3. **The joint step lasts** until the holder has had a joint lease whose signers all knew the new number, a gateway that it drives has shown that number, and one more lease has passed. Then most old voters refuse the old set, its leases have ended, and most new voters have the promise and the grants.
+4. **A starting node takes no answer from one that knows a higher number:** not a copy's promise, a gateway's word or a floor. It fetches the revision and asks again, of both sets if they are joint. It takes the log's ceiling only once it knows the log's revision. So the number survives restarts just as a promise does.
+5. The arbiter signs no token unless the survivor and its gateways know the plant's newest number. A copy that does not vote can be no survivor.
+6. A gateway obeys a certificate of most of *either* set that it knows. That guards against a stolen key, and lets it follow a holder one step ahead or behind. Safety rests on the voters, so no step waits for a dead gateway.
+
+## The log
+
+7. The leader changes the voters by the two entries that change the in-sync set, once it has the joint revision. Each side of such an entry names its set by number, and has that set's own majority and its own allowance for old disks. The second entry waits until the first is *saved*.
+8. The final revision waits until the second is committed.
+9. "Saved" and a survey count by the sets as of the copy's last committed entry.
+10. A copy counts only by sets that its revision names. It elects nobody on a log with any other, be that older or newer. So a seat's earlier owner never passes for its next.
+
+Bad disks must be a minority of each set, and that includes a set that has gone: an image from before a change also counts against the voters of that time.
+
+## A node that moves
+
+A copy with a new address leaves, and then joins under a new key and another seat, since its old self may still be making grants. A line of three has two voters meanwhile.
+
+A gateway keeps its seat, because its section does, and gets a new key. To the lease that is a new life: it takes a floor, and the next epoch waits out the grants for the last one. The old one is first told to stop. If it cannot be told, it must be switched off, or it writes its safe state beside the new one.
+
+## The model
+
+`checks/modelcheck/src/members.rs` has rules 1 to 6 and 8, over the whole of the log's model, which has rule 7. `surveys.rs` has rule 9.
+It leaves out rule 10, a second change, claims that no lease follows, tenures, reseeds, `provisional`, and changes of gateways. A lease is signed and obeyed in one step, and the arbiter knows of a revision as soon as it is committed.
+
+| Search | States |
+|---|---|
+| The lease: a copy is replaced, and a copy and the gateway restart | 1,840,000 |
+| Three to five, and five to three | 360,000 and 290,000 |
+| The log: a copy is replaced, with one election; with a bad disk too, which CI leaves out | 73,000; 2,400,000 |
+| Both together, with two gateways, three elections and four restarts | 4,000 random paths for each of five changes. Only 3% get to the final step |
+
+Each of fourteen rules breaks a guarantee when it is left out, in 4 to 19 steps. A wrong guess: a fifteenth, that four voters need a quorum of three, breaks nothing, since an election then waits for more of them.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| One voter at a time, with no joint step | It needs rule 3 between steps all the same, so three to five would wait twice |
+| A newcomer votes at once, as a copy with an empty disk | Of four voters, only three would work for some seconds, and one more failure would stop the line |
+| Each set has a generation of epochs, so that a promise shuts out earlier sets | Tokens and reseeds open generations too, so an epoch cannot say whose it is, and the answers to a starting node would still need the number. It also costs two elections |
+| One revision, whose steps the nodes take by themselves | A gateway could not check which step is in force |
