@@ -20,7 +20,7 @@ A survivor that was accepted with a lost disk may lack a write that it once help
 
 ## What remains
 
-`a-restart-after-a-token-stays-dark`: a line stays dark if the survivor is its only copy that has caught up, or on a line of five if only one other has. That takes a new token, or the absent copy.
+`a-restart-after-a-token-stays-dark`: a line stays dark if the survivor is its only copy that has caught up, or on a line of five if only one other has. That takes a new token, or the absent copy. Since [a machine may stay dead](../decisions/a-machine-may-stay-dead.md), it is so only while that copy is in sync, which is a limit.
 
 A is cut off and drives under a token, which expires. C dies, and B restarts and meets A. Either B and C saved a write meanwhile, or they did not.
 B's disk may be an image from before that write, so nothing that A and B hold can rule it out. To drive is right in one history, and keeps a superseded setting in use in the other.

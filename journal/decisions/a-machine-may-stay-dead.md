@@ -1,7 +1,5 @@
 # A machine may stay dead
 
-**Only the model is in this tree.** The rest is built, on a branch that is in the history with none of its changes taken: cherry-pick 3f662d23, and perhaps 7658a10f. This entry describes that. [Some stories fail there](#why-it-is-not-merged).
-
 ## The problem
 
 A line of three with one dead machine ran on, but any restart of another copy then needed a person: writes stopped at once, and output after 30 s. A replacement can take days, and a plant has a power cut or a reboot in that time.

@@ -38,7 +38,7 @@ thread_local! {
 #[derive(arbitrary::Arbitrary)]
 enum Case {
     PointLog { edits: Vec<(u8, Edit)>, damage: Option<Edit>, more_frames: Vec<Vec<u8>> },
-    Ceiling(Vec<Edit>),
+    Fence(Vec<Edit>),
     Positions(Vec<Edit>),
 }
 
@@ -56,7 +56,7 @@ pub fn run(bytes: &[u8]) {
             disk.replace(&file, file.len() + ZEROS).unwrap();
             start_from(&mut disk, BootId(0x9e37_79b9_7f4a_7c15));
         }
-        Some(Case::Ceiling(edits)) => DIR.with(|dir| load_ceiling(dir, &edits)),
+        Some(Case::Fence(edits)) => DIR.with(|dir| load_fence(dir, &edits)),
         Some(Case::Positions(edits)) => DIR.with(|dir| load_positions(dir, &edits)),
         None => {}
     }
@@ -114,14 +114,12 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     assert!(is_written);
 }
 
-fn load_ceiling(dir: &TempDir, edits: &[Edit]) {
-    let ceiling = EpochFile::new(dir.path(), &LINE, ME.into());
+fn load_fence(dir: &TempDir, edits: &[Edit]) {
+    let fence = EpochFile::new(dir.path(), &LINE, ME.into());
     for contents in with_and_without_checksum("example/a 00000000000000008192", edits) {
-        fs::write(ceiling.path(), contents).unwrap();
-        drop(ceiling.check_owner());
-        assert!(
-            ceiling.load().is_none_or(|ceiling| ceiling.generation() <= Epoch::LAST_GENERATION)
-        );
+        fs::write(fence.path(), contents).unwrap();
+        drop(fence.check_owner());
+        assert!(fence.load().is_none_or(|fence| fence.generation() <= Epoch::LAST_GENERATION));
     }
 }
 

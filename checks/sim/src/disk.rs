@@ -17,14 +17,14 @@ pub enum Damage {
     Empty,
     /// A byte has changed in one of its files, or in both.
     Corrupt,
-    /// The file with its ceiling or fence is gone, and nothing else.
+    /// A gateway's fence is gone, and nothing else.
     NoEpoch,
     /// It is as it was at a backup. Such an image of a whole disk comes with a reboot.
     Old,
 }
 
 pub(crate) struct DataDir {
-    /// A copy's ceiling or a gateway's fence. A file that fails its checksum holds none.
+    /// A gateway's fence. A file that fails its checksum holds none.
     pub epoch: Option<Epoch>,
     points: Rc<RefCell<MemoryDisk>>,
     /// What a gateway knows of the copies' logs.
@@ -35,8 +35,6 @@ pub(crate) struct DataDir {
     pub revision: Option<u64>,
     backups: Vec<(Option<Epoch>, MemoryDisk, KnownPositions)>,
     store: Option<Store<Handle>>,
-    /// Whether the point log waits for the epoch's file to be removed.
-    pub epoch_is_condemned: bool,
     pub epoch_in_flight: Option<Epoch>,
     pub points_in_flight: Option<Save>,
     pub then_send: Option<(NodeId, baton_points::Message)>,
@@ -60,7 +58,6 @@ impl DataDir {
             revision: None,
             backups: Vec::new(),
             store: None,
-            epoch_is_condemned: false,
             epoch_in_flight: None,
             points_in_flight: None,
             then_send: None,
@@ -94,10 +91,6 @@ impl DataDir {
         opened.expect("a copy can open its own disk").1.position()
     }
 
-    pub fn forget_epoch(&mut self) {
-        (self.epoch, self.epoch_in_flight, self.epoch_is_condemned) = (None, None, false);
-    }
-
     pub fn finish_points(&mut self) -> Option<io::Result<()>> {
         let save = self.points_in_flight.take()?;
         Some(self.store.as_mut()?.save(&save))
@@ -113,7 +106,7 @@ impl DataDir {
             self.finish_points();
         }
         (self.store, self.epoch_in_flight, self.points_in_flight) = (None, None, None);
-        (self.epoch_is_condemned, self.positions_in_flight) = (false, None);
+        self.positions_in_flight = None;
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng) {

@@ -242,7 +242,6 @@ fn feed_driver(driver: &mut Driver, now: Now, input: Input) -> Option<Output> {
     match input {
         Input::Lease(from, message) => driver.handle_message(now, from, message),
         Input::Notice(notice) => driver.handle_notice(now, notice),
-        Input::EpochSaved(ceiling) => driver.handle_ceiling_saved(now, ceiling),
         // The order may come at a time when there is nothing to hand over.
         Input::HandOver(to) => driver.elector_mut().hand_over(now, to).unwrap_or_default(),
         Input::AskToYield(writer) => driver.elector_mut().ask_to_yield(writer),

@@ -116,6 +116,9 @@ pub struct LogStatus {
     pub view: u64,
     /// How many entries it knows to be committed.
     pub position: u64,
+    /// The copies that were silent for 30 s and have not caught up since. No restart waits for them, and they help to save no write.
+    #[serde(default)]
+    pub out_of_sync: Vec<String>,
 }
 
 /// Something that a copy is waiting for.

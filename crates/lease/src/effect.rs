@@ -13,7 +13,7 @@ use crate::{Cause, Message, TokenError};
 pub enum Effect {
     /// Send a message, or lose it.
     Send(NodeId, Message),
-    /// Sync this epoch to disk, as a copy's ceiling or a gateway's fence, and say when it is done.
+    /// Save this epoch, as the ceiling in a copy's log or the fence on a gateway's disk, and say when it is done.
     Save(Epoch),
     /// Something has happened that the rest of the node acts on, or that is worth a log line.
     Event(Event),

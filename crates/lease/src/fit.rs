@@ -71,6 +71,7 @@ impl Message {
             | Self::ClaimAbove(epoch)
             | Self::TokenRefused { epoch, .. }
             | Self::Reminder { token: epoch, .. }
+            | Self::Ceiling { epoch, .. }
             | Self::Invite { epoch, .. } => roster.could_draw(*epoch),
         }
     }
@@ -110,6 +111,7 @@ impl Message {
             | Self::ClaimAbove(epoch)
             | Self::TokenRefused { epoch, .. }
             | Self::Reminder { token: epoch, .. }
+            | Self::Ceiling { epoch, .. }
             | Self::Invite { epoch, .. } => *epoch,
         }
     }

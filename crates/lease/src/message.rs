@@ -116,6 +116,9 @@ pub enum Message {
         tenure: Tenure,
         quotes: Vec<LastQuote>,
     },
+
+    /// A copy knows this ceiling to be saved, on this `branch` of the log. One that knows a higher answers with that.
+    Ceiling { branch: u64, epoch: Epoch },
 }
 
 /// Why a copy is invited to take the line.
@@ -165,22 +168,15 @@ impl Message {
 pub enum Memory {
     /// It votes, and has promised this epoch.
     Live(Epoch),
-    /// It drives under a token that lets lost disks be written off, and this starts the generation that follows.
-    Reseed(Epoch),
-    /// It is starting too, and has only its disk.
-    Disk {
-        /// Its ceiling, if the disk still has it.
-        saved: Option<Epoch>,
-        /// Whether its points have caught up, which they do not from a disk known to be old.
-        caught_up: bool,
-    },
+    /// It is starting too.
+    Starting,
 }
 
 impl Memory {
     pub(crate) fn epoch(self) -> Option<Epoch> {
         match self {
-            Self::Live(epoch) | Self::Reseed(epoch) => Some(epoch),
-            Self::Disk { saved, .. } => saved,
+            Self::Live(epoch) => Some(epoch),
+            Self::Starting => None,
         }
     }
 }

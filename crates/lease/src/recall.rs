@@ -16,7 +16,7 @@ use crate::outbox::Outbox;
 pub(crate) struct Recall {
     silent_until: PatientTime,
     next_ask: LocalTime,
-    answers: BTreeMap<CopyId, (Memory, LocalTime)>,
+    answers: BTreeMap<CopyId, Memory>,
 }
 
 impl Recall {
@@ -43,10 +43,6 @@ impl Recall {
         if self.is_silent(now) {
             return out.wake_at(now.local + self.silence_left(now).max(Duration::from_millis(1)));
         }
-        // Disks that were never all in that state together must not add up to a cold start.
-        let is_fresh = |at: LocalTime| now.local - at < out.timing.cycle * 5;
-        let is_of_disk = |memory: &Memory| matches!(memory, Memory::Disk { .. });
-        self.answers.retain(|_, (memory, at)| !is_of_disk(memory) || is_fresh(*at));
         if out.fires(now.local, &mut self.next_ask, out.timing.retry) {
             for source in sources {
                 out.send(source, Message::Recall { asker: out.boot });
@@ -62,14 +58,13 @@ impl Recall {
     }
 
     pub fn hear(&mut self, now: Now, source: CopyId, memory: Memory) {
-        let is_news = !self.is_live(source) || matches!(memory, Memory::Reseed(_));
-        if is_news && !self.is_silent(now) {
-            self.answers.insert(source, (memory, now.local));
+        if !self.is_live(source) && !self.is_silent(now) {
+            self.answers.insert(source, memory);
         }
     }
 
-    pub fn answer_of(&self, source: CopyId) -> Option<Memory> {
-        self.answers.get(&source).map(|&(memory, _)| memory)
+    fn answer_of(&self, source: CopyId) -> Option<Memory> {
+        self.answers.get(&source).copied()
     }
 
     pub fn is_live(&self, source: CopyId) -> bool {
@@ -77,7 +72,7 @@ impl Recall {
     }
 
     pub fn answers(&self) -> impl Iterator<Item = Memory> + Clone {
-        self.answers.values().map(|&(memory, _)| memory)
+        self.answers.values().copied()
     }
 
     /// The newest epoch in any answer.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, Append, CopyId, Outcome, Stamp, bounded};
+use baton_model::{ActionId, Append, CopyId, Epoch, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,8 @@ pub enum Operation {
     Revise(Box<Revise>),
     /// Adds lines to a [book](crate::Book).
     Append(Append),
+    /// Raises the lease's [ceiling](crate::Status::ceiling) to this.
+    RaiseCeiling(Epoch),
 }
 
 /// One write that a survivor took without a majority.
@@ -203,6 +205,7 @@ impl Operation {
             | Self::Declare(_)
             | Self::Report(..)
             | Self::Refill(_)
+            | Self::RaiseCeiling(_)
             | Self::Append(_) => Box::new([].into_iter()),
         }
     }

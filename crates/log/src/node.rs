@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, LocalTime, Roster};
+use baton_model::{Copies, CopyId, Epoch, LocalTime, Roster, SanityLimit};
 
 use crate::history::History;
 use crate::message::{News, Promise, Rank};
@@ -101,6 +101,13 @@ impl Node {
             true => InSync::of(self.roster().copy_ids().collect()),
             false => self.history.in_sync(),
         }
+    }
+
+    /// A reseed may have lost the ceiling, so it opens the generation of its token's number. A number that
+    /// a stolen key has made up must leave room for later epochs.
+    pub fn ceiling(&self) -> Epoch {
+        let reseeded = Epoch::of_generation(self.open.reseed()).min(SanityLimit::HALFWAY);
+        self.history.state().ceiling().max(reseeded.past_tokens())
     }
 
     pub fn is_newly_branched(&self) -> bool {

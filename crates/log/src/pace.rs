@@ -32,6 +32,8 @@ const REST: Duration = Duration::from_millis(200);
 /// A cut that heals shows as one loss. A network is lossy if it has had so many, in so long.
 const LOSSES: usize = 4;
 const LOSSES_WITHIN: Duration = Duration::from_secs(10);
+/// Nearer ones count as one.
+const LOSSES_APART: Duration = Duration::from_millis(500);
 
 /// All peers together get so many turns in a round trip.
 const TURNS: u32 = 4;
@@ -81,7 +83,7 @@ impl Pace {
     }
 
     pub fn note_loss(&mut self, now: LocalTime) {
-        if self.losses.front().is_none_or(|&last| now - last >= CYCLE * 5) {
+        if self.losses.front().is_none_or(|&last| now - last >= LOSSES_APART) {
             self.losses.truncate(LOSSES - 1);
             self.losses.push_front(now);
         }
@@ -89,6 +91,11 @@ impl Pace {
 
     pub fn is_lossy(&self) -> bool {
         self.losses.get(LOSSES - 1).is_some_and(|&first| self.heard_at - first < LOSSES_WITHIN)
+    }
+
+    /// Whether this life has been too short to show that the network is lossy.
+    pub fn is_untried(&self) -> bool {
+        self.heard_at - LocalTime::default() < LOSSES_APART * LOSSES as u32
     }
 
     pub fn make_room(&mut self, until: LocalTime) {

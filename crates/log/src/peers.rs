@@ -136,7 +136,8 @@ impl Peers {
 
     /// Whether the network is slow and loses nothing, so that a late answer is almost surely in a queue.
     pub fn only_delays(&self) -> bool {
-        self.pace.has_queue() || self.pace.is_slow() && !self.pace.is_lossy()
+        self.pace.has_queue()
+            || self.pace.is_slow() && !self.pace.is_lossy() && !self.pace.is_untried()
     }
 
     pub fn least_timeout(&self) -> Duration {

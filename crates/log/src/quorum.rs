@@ -55,6 +55,11 @@ impl InSync {
             && [self.old, self.new].iter().all(|it| it.without(all).is_empty())
     }
 
+    /// Whether a copy counts toward the quorums of both sets.
+    pub fn counts_fully(self, copy: CopyId) -> bool {
+        self.old.contains(copy) && self.new.contains(copy)
+    }
+
     pub(crate) fn contains(self, copy: CopyId) -> bool {
         self.old.contains(copy) || self.new.contains(copy)
     }

@@ -1,7 +1,7 @@
 //! The merged files, as the state that the log begins with.
 
 use baton_log::{Cell, Dose, State};
-use baton_model::{ActionId, Line};
+use baton_model::{ActionId, Epoch, Line, NodeId, SanityLimit};
 use baton_points::registers;
 
 use crate::merge::Merged;
@@ -36,6 +36,23 @@ pub fn state(line: &Line, merged: &Merged) -> State {
     });
     let doses = doses.collect();
     state.with_actions(doses)
+}
+
+/// A ceiling above each node's old ceiling or fence, every epoch that the points name, and any token in their eras.
+pub fn ceiling(line: &Line, merged: &Merged, found: &[(NodeId, Option<Epoch>)]) -> Epoch {
+    let computed = merged.values.iter().filter(|(name, _)| matches!(name, Name::Epoch(_)));
+    let computed = computed.map(|(_, cell)| Epoch(cell.version.0));
+    let reseeded = Epoch::of_generation(merged.reseed).min(SanityLimit::HALFWAY);
+    let highest = found.iter().filter_map(|it| it.1).chain(computed).fold(reseeded, Epoch::max);
+    let lost = found.iter().filter(|it| matches!(it, (NodeId::Copy(_), None))).count();
+    match highest {
+        Epoch::NONE => Epoch::NONE,
+        // Those copies may have elected any epoch of this generation by themselves.
+        _ if lost >= line.roster().majority() => {
+            Epoch::of_generation(highest.generation() + 1).past_tokens()
+        }
+        _ => highest.next_era().past_tokens(),
+    }
 }
 
 /// The reseed that the log's first view comes after. That makes the copies ask the gateways for ids that they may lack,

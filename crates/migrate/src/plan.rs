@@ -10,7 +10,7 @@ use baton_files::layout::LineDir;
 use baton_files::load;
 use baton_log::disk::{Disk, MemoryDisk, frames};
 use baton_log::{Loss, Recovered, State, Store};
-use baton_model::{CopyId, GatewayId, Line, NodeId, Owner};
+use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner};
 use baton_os::retry::once_released;
 use baton_wire::PublicKeys;
 use serde::Serialize;
@@ -22,6 +22,7 @@ use crate::verdicts::{Verdict, are_enough, judge};
 use crate::{first, line_file};
 
 const POINTS: &str = "points.log";
+const CEILING: &str = "ceiling";
 const POSITIONS: &str = "positions";
 
 /// What a migration of one line will do. No node can start on a directory that it has read, while this exists.
@@ -166,7 +167,7 @@ impl Planner<'_> {
     /// Returns the positions that it remembered under the old release. They mean nothing to the log.
     fn gateway(&mut self, gateway: GatewayId) -> Result<Vec<u64>> {
         let (line, node) = (self.line, gateway.into());
-        let has_fence = self.epoch_file(node, true)?;
+        let has_fence = self.fence(node)?;
         let path = (self.data)(node).join(POSITIONS);
         let read = |path: &Path| match checked::read(path) {
             Some(text) => PositionsText::parse(&text, line, node).with_context(|| cannot_use(path)),
@@ -181,8 +182,8 @@ impl Planner<'_> {
         Ok(present.or(read(&kept(&path))?).unwrap_or_default().each)
     }
 
-    /// Converts a fence or a ceiling, or sets it aside. Returns whether the node will have one.
-    fn epoch_file(&mut self, node: NodeId, is_trusted: bool) -> Result<bool> {
+    /// Converts a fence. Returns whether the node will have one.
+    fn fence(&mut self, node: NodeId) -> Result<bool> {
         let file = EpochFile::new(&(self.data)(node), self.line, node);
         let (path, text) = (file.path(), checked::read(file.path()).unwrap_or_default());
         let old = EpochText::parse(&text, self.line, node).with_context(|| cannot_use(path))?;
@@ -190,11 +191,27 @@ impl Planner<'_> {
             file.check_owner().with_context(|| cannot_use(path))?;
             return Ok(file.load().is_some());
         };
-        self.keep_and(match is_trusted {
-            true => Step::Write(path.into(), checked::with_checksum(&file.text(epoch)).into()),
-            false => Step::Remove(path.into()),
-        })?;
-        Ok(is_trusted)
+        self.keep_and(Step::Write(path.into(), checked::with_checksum(&file.text(epoch)).into()))?;
+        Ok(true)
+    }
+
+    /// A node's fence or ceiling under the old release, even if an interrupted migration has set it aside.
+    fn old_epoch(&self, node: NodeId) -> Result<Option<Epoch>> {
+        let path = match node {
+            NodeId::Copy(_) => (self.data)(node).join(CEILING),
+            NodeId::Gateway(_) => EpochFile::new(&(self.data)(node), self.line, node).path().into(),
+        };
+        let read = |path: &Path| {
+            let text = checked::read(path).unwrap_or_default();
+            EpochText::parse(&text, self.line, node).with_context(|| cannot_use(path))
+        };
+        Ok(read(&path)?.or(read(&kept(&path))?).map(|EpochText(epoch)| epoch))
+    }
+
+    /// The log has taken the place of this file.
+    fn set_ceiling_aside(&mut self, copy: CopyId) -> Result<()> {
+        let path = (self.data)(copy.into()).join(CEILING);
+        if path.exists() { self.keep_and(Step::Remove(path)) } else { Ok(()) }
     }
 
     fn copies(&mut self, memories: &[Vec<u64>], own: &[NodeId], running: &[NodeId]) -> Result<()> {
@@ -212,7 +229,9 @@ impl Planner<'_> {
             line.catalog.find(name).is_some_and(|it| line.gateway_ordered_by(it, value).is_some())
         };
         let merged = merge(&files, &verdicts, is_order);
-        let first = first::state(line, &merged);
+        let epochs = line.roster().node_ids().map(|node| Ok((node, self.old_epoch(node)?)));
+        let ceiling = first::ceiling(line, &merged, &epochs.collect::<Result<Vec<_>>>()?);
+        let first = first::state(line, &merged).with_ceiling(ceiling);
         let has_moved_on = has_moved_on(&disks, &first);
         self.summarise(&merged, &first, has_moved_on, &verdicts);
         let mut each = Vec::from_iter(copies.into_iter().zip(&disks).zip(&verdicts));
@@ -223,8 +242,7 @@ impl Planner<'_> {
                 continue;
             }
             let verdict = if has_moved_on { Verdict::Old } else { verdict };
-            // A ceiling is believed whenever the log beside it is, and an image's is too low.
-            self.epoch_file(copy.into(), !matches!(verdict, Verdict::Old | Verdict::Unrelated))?;
+            self.set_ceiling_aside(copy)?;
             let loss = loss_of(verdict).filter(|_| has_moved_on || !are_enough(&verdicts));
             let reseed = if has_moved_on { 0 } else { first::reseed(&merged) };
             self.install(copy, disk, &first, (reseed, loss))?;
@@ -276,7 +294,7 @@ impl Planner<'_> {
 
     /// Leaves a copy's log as it is. An old ceiling beside it can only have come from a backup.
     fn pass_over(&mut self, copy: CopyId, disk: &CopyDisk) -> Result<()> {
-        self.epoch_file(copy.into(), false)?;
+        self.set_ceiling_aside(copy)?;
         self.note(copy.into(), if disk.log.is_some() { Verdict::Sound } else { Verdict::Empty });
         Ok(())
     }

@@ -141,17 +141,27 @@ fn a_removed_point_keeps_the_value_that_format_6_kept_for_it() {
 }
 
 #[test]
-fn every_ceiling_is_kept_and_the_fence_is_at_the_last_token() {
+fn the_first_ceiling_is_above_every_old_epoch_and_the_fence_is_at_the_last_token() {
     for (release, token) in
         RELEASES.into_iter().zip([137_438_953_472, 137_438_953_472, 68_720_015_360])
     {
         let plant = Plant::of(release);
         plant.migrate();
         let line = load::line(&plant.dir()).unwrap();
-        for node in line.roster().node_ids() {
-            let epoch =
-                EpochFile::new(&plant.data(line.name_of(node)), &line, node).load().unwrap();
-            assert!(node != GatewayId(0).into() || epoch.0 == token, "{release}: {epoch:?}");
+        let fence = EpochFile::new(&plant.data("g1"), &line, GatewayId(0).into()).load();
+        assert_eq!(fence.map(|it| it.0), Some(token), "{release}");
+        let old_epochs = line.roster().node_ids().map(|node| {
+            let name =
+                if matches!(node, baton_model::NodeId::Copy(_)) { "ceiling" } else { "fence" };
+            let path = plant.data(line.name_of(node)).join(format!("{name}.before-upgrade"));
+            let text = baton_files::disk::checked::read(&path).unwrap();
+            text.rsplit_once(' ').unwrap().1.parse().unwrap()
+        });
+        let highest = old_epochs.fold(token, u64::max);
+        for copy in line.roster().copy_ids() {
+            let disk = baton_points::FileDisk::new(plant.data(line.name_of(copy)));
+            let (_, log) = baton_points::Store::open(disk, &line, copy).unwrap();
+            assert!(log.state().ceiling().0 > highest, "{release}");
         }
     }
 }

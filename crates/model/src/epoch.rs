@@ -108,6 +108,17 @@ impl Epoch {
     }
 }
 
+/// The *ceiling* as one copy's log has it: an epoch that is saved ahead of need, below which voters may sign.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LoggedCeiling {
+    /// The highest that is committed.
+    pub epoch: Epoch,
+    /// The log's branch. A later one may have given a ceiling up.
+    pub branch: u64,
+    /// Whether the log has every entry that was committed before the copy started.
+    pub is_current: bool,
+}
+
 impl Roster {
     /// Whether a copy of this line could have drawn `epoch`.
     pub fn could_draw(self, epoch: Epoch) -> bool {

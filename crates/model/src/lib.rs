@@ -47,7 +47,7 @@ pub use book::{Append, BookLine};
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, Entries, device_addresses, entries, example};
 pub use domain::{Domain, Misfit, Steps};
-pub use epoch::Epoch;
+pub use epoch::{Epoch, LoggedCeiling};
 pub use fingerprint::{Digests, fingerprint_of_bytes};
 pub use founding::{Founding, Member};
 pub use halts::Halts;

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | `drive` | the lease socket and the driver | the lease socket, the gateway, its log and its I/O |
 //! | main, the *point thread* | the point socket, the replica and HTTP | the point socket and the publisher |
-//! | `epoch-file` | syncs the ceiling | syncs the fence |
+//! | `epoch-file` | | syncs the fence |
 //! | `modbus` | | talks to the devices, if it has any |
 //! | `point-log` | syncs the point log | |
 //! | `positions` | | syncs how far each copy's log has come, and so tries the disk |

@@ -1,8 +1,8 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
 use baton_model::{
-    Action, ActionId, Copies, Epoch, GatewayId, Outcome, PointId, Reply, RevisionId, Stamp,
-    Transition, Writes,
+    Action, ActionId, Copies, Epoch, GatewayId, LoggedCeiling, Outcome, PointId, Reply, RevisionId,
+    Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,10 @@ pub enum Notice {
     /// The disk is known to be old, so nothing else on it is to be relied on. This comes before
     /// any standing that was reached without the disk.
     OldDisk,
+    /// The lease's ceiling has changed. One that is current comes before any standing above CatchingUp.
+    Ceiling(LoggedCeiling),
+    /// Whether the log now has an open view, whose leader this copy hears.
+    HasLeader(bool),
     /// Catching up is held up by copies that have fallen silent, though a majority of disks look sound,
     /// or by slow disks. The copy may lend its vote meanwhile.
     HeldUp,
@@ -72,6 +76,8 @@ pub enum Request {
     /// We have won this epoch: merge a majority's saved writes, without waiting for any disk.
     /// Under a token's epoch there is no majority, and what this copy has must do.
     Refresh(Epoch),
+    /// Have the ceiling raised to this, however long that takes.
+    RaiseCeiling(Epoch),
     /// What one cycle computed for one gateway's actuators.
     Computed {
         /// The holder's epoch.

@@ -48,3 +48,7 @@ pub use refill::{Refill, RefillReader};
 pub use replica::{Command, Replica, SaveNumber};
 pub use status::{Status, Waiting};
 pub use store::Store;
+
+/// After so long a silence, restarts cease to wait for a copy. From then until it has caught up it cannot take
+/// another's place, so this is longer than a passing fault.
+pub const OUT_OF_SYNC_AFTER: std::time::Duration = std::time::Duration::from_secs(30);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, GatewayId, Gateways};
+use baton_model::{Copies, CopyId, GatewayId, Gateways};
 
 use crate::{Loss, Standing, View};
 
@@ -38,6 +38,8 @@ pub struct Status {
     pub is_disk_stalled: bool,
     /// The log's leader, if it hears one. That may be itself.
     pub leader: Option<CopyId>,
+    /// The copies that the log has gone on without, as far as this one knows. None of them helps to save a write.
+    pub out_of_sync: Copies,
     /// The last view that it joined.
     pub view: View,
     /// How many entries it knows to be committed.

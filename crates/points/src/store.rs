@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use baton_log::Cell;
-use baton_model::{CopyId, Line, Owner, PointId};
+use baton_model::{CopyId, Line, NodeId, Owner, PointId};
 
 use crate::registers::first_state;
 use crate::{Disk, OpenError, Position, Recovered, Save, Version};
@@ -44,8 +44,8 @@ impl<D: Disk> Store<D> {
     }
 
     /// Checks only whose the disk is, which spares decoding the rest.
-    pub fn check_owner(disk: D, line: &Line, copy: CopyId) -> Result<(), OpenError> {
-        baton_log::Store::check_owner(disk, &Owner::of(line, copy))
+    pub fn check_owner(disk: D, line: &Line, node: NodeId) -> Result<(), OpenError> {
+        baton_log::Store::check_owner(disk, &Owner::of(line, node))
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.

@@ -296,7 +296,7 @@ impl<'a> Chance<'a> {
     }
 
     /// Whether a survivor and other copies that have caught up meet every majority. They must reach every
-    /// node that runs, so that any majority can have them in it. Otherwise see the known issue `a-restart-after-a-token-stays-dark`.
+    /// node that runs, so that any majority can have them in it. Otherwise see the limit `a-restart-waits-for-a-copy-that-is-in-sync`.
     fn can_make_up_for(&self, survivor: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let others = || copies.iter().filter(|&copy| copy != survivor && self.is_fit(copy));

@@ -37,7 +37,7 @@ paths! {
     ElectedOutranked: "a holder moves above an epoch with no rival behind it",
     Leased: "a claimant has its first lease",
     Recalled: "a starting copy begins to vote",
-    RecalledCeiling: "it takes a disk's ceiling as promised",
+    RecalledCeiling: "it takes the log's ceiling as promised",
     EpochSaveBegun: "a ceiling or fence is on its way to the disk",
     Left: "a copy that was asked to stop does so",
     GatewayReady: "a starting gateway has learned the newest epoch",

@@ -13,7 +13,7 @@ impl Path {
         Some(match output {
             Output::Driver(DriverEffect::Send(_, message)) => return Self::of_message(message),
             Output::Driver(DriverEffect::Event(event)) => return Self::of_lease_event(*event),
-            Output::Driver(DriverEffect::SaveCeiling(_))
+            Output::Driver(DriverEffect::Points(baton_points::Request::RaiseCeiling(_)))
             | Output::Gateway(GatewayEffect::SaveFence(_)) => Self::EpochSaveBegun,
             Output::Gateway(GatewayEffect::Ready(_)) => Self::GatewayReady,
             Output::Gateway(GatewayEffect::Log(record)) => return Self::of_record(record),

@@ -5,18 +5,21 @@
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{CopyId, GatewayId};
+use baton_model::{CopyId, GatewayId, Restart};
 
 use super::dice::Dice;
 use super::healthy_rate;
 use crate::agenda::Agenda;
 use crate::network::MOST_NODES;
-use crate::{Conditions, Device, Fault, FaultId, Queue, Setup, World, ms};
+use crate::{Conditions, Device, Fault, FaultId, Links, Queue, Setup, World, ms};
 
 /// About what a healthy line of the standard load sends, in bytes a second.
 const HEALTHY_RATE: f64 = 200_000.0;
 /// Twice this, the most that two readings differ by, stays under what counts as a bump.
 const NOISE_PERCENT: f32 = 0.25;
+
+/// The storm of a line with dead copies begins so much later.
+const LONG_ABSENCE: Duration = ms(34_000);
 
 /// What operators write to a tank that has logic.
 const ORDERS: &[&[(&str, f64)]] = &[
@@ -69,6 +72,8 @@ pub enum Hazard {
     Pairs,
     /// Engineers apply revisions that change every id, at any copy and often two at once.
     Revisions,
+    /// A minority of a strict line's copies have been away for so long that they are out of sync. Some return in the storm.
+    DeadCopies,
 }
 
 impl Hazard {
@@ -91,6 +96,7 @@ impl Hazard {
         Self::Programs,
         Self::Pairs,
         Self::Revisions,
+        Self::DeadCopies,
     ];
 
     /// Whether a seed has it, when it is switched on.
@@ -110,7 +116,8 @@ impl Hazard {
             | Self::OwnLink
             | Self::Programs
             | Self::Pairs
-            | Self::Revisions => 1,
+            | Self::Revisions
+            | Self::DeadCopies => 1,
         }
     }
 }
@@ -143,11 +150,12 @@ impl Hazards {
         drawn.extend(Hazard::ON_REQUEST);
         drawn.retain(|hazard| enabled.contains(hazard));
         let mut agenda = Agenda::new();
-        for &hazard in
-            drawn.iter().filter(|&&hazard| !matches!(hazard, Hazard::Noise | Hazard::RealState))
-        {
+        let begins = Time(0) + LONG_ABSENCE * u32::from(drawn.contains(&Hazard::DeadCopies));
+        for &hazard in drawn.iter().filter(|&&hazard| {
+            !matches!(hazard, Hazard::Noise | Hazard::RealState | Hazard::DeadCopies)
+        }) {
             let wait = if hazard == Hazard::Watchdogs { ms(0) } else { dice.up_to(ms(5_000)) };
-            agenda.push(Time(0) + wait, Task::Strike(hazard));
+            agenda.push(begins + wait, Task::Strike(hazard));
         }
         Self { dice, drawn, agenda }
     }
@@ -155,6 +163,9 @@ impl Hazards {
     pub fn amend(&mut self, mut setup: Setup) -> Setup {
         if self.drawn.contains(&Hazard::Noise) {
             setup.noise_percent = NOISE_PERCENT;
+        }
+        if self.drawn.contains(&Hazard::DeadCopies) {
+            setup.restart = Restart::Strict;
         }
         setup.has_logic = self.drawn.contains(&Hazard::Logic);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
@@ -181,6 +192,28 @@ impl Hazards {
         setup
     }
 
+    /// Comes before the storm. Returns the copies that stay dead throughout it.
+    pub fn lose_copies(&mut self, world: &mut World) -> Vec<CopyId> {
+        if !self.drawn.contains(&Hazard::DeadCopies) {
+            return Vec::new();
+        }
+        world.run_for(ms(3_000));
+        let (roster, stay_dead) = (world.line.roster(), self.dice.one_in(2));
+        let count = self.dice.pick(&[1, usize::from(roster.copies) - roster.majority()]);
+        let lost = self.dice.some(&Vec::from_iter(roster.copy_ids()), count);
+        for node in lost.iter().map(|&copy| copy.into()) {
+            let mute = Links { from: vec![node], to: roster.node_ids().collect(), only: None };
+            let is_dead = stay_dead || self.dice.one_in(2);
+            let id = world.inject(if is_dead { Fault::PowerCut(node) } else { Fault::Cut(mute) });
+            if !stay_dead {
+                let returns = Time(0) + LONG_ABSENCE + self.dice.up_to(ms(12_000));
+                self.agenda.push(returns, Task::Heal(id));
+            }
+        }
+        world.run_to(Time(0) + LONG_ABSENCE, &[]);
+        if stay_dead { lost } else { Vec::new() }
+    }
+
     pub fn next_time(&self) -> Time {
         self.agenda.next_time()
     }
@@ -201,7 +234,11 @@ impl Hazards {
                         Hazard::Pairs => self.strike_a_pair(world),
                         Hazard::Revisions => self.apply(world),
                         Hazard::LateWrites => self.delay_write(world),
-                        Hazard::Noise | Hazard::RealState | Hazard::Watchdogs | Hazard::OwnLink => {
+                        Hazard::Noise
+                        | Hazard::RealState
+                        | Hazard::Watchdogs
+                        | Hazard::OwnLink
+                        | Hazard::DeadCopies => {
                             unreachable!("it stays")
                         }
                     };

@@ -35,8 +35,10 @@ pub fn run(seed: u64, hazards: &[Hazard], detail: Detail) -> Verdict {
         && !setup.is_revised;
     let mut world = World::new(Setup { scrutinises, ..setup }, dice.seed(), detail);
     let ending = catch_unwind(AssertUnwindSafe(|| {
+        let dead = hazards.lose_copies(&mut world);
         let mut nemesis = Nemesis::new(&mut world, dice.fork());
         storm(&mut world, &mut nemesis, &mut hazards, &mut dice);
+        recovery::require_without(&mut world, &dead)?;
         recovery::require(&mut world, nemesis.dead_gateway, &mut dice)
     }));
     let complaint = ending.unwrap_or_else(|panic| {

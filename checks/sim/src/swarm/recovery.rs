@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use baton_audit::{State, Time};
-use baton_lease::Readiness;
 use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind, Restart};
 use baton_points::{Quality, Reading, Waiting};
 
@@ -28,7 +27,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
 
     let storm_ended = world.now();
     heal(world, &majority, &living);
-    if is_owed(world, &majority, &living) {
+    if is_owed(world, &majority, &living) && are_in_sync(world, &majority) {
         works(world, &majority, &living)
             .map_err(|what| format!("stuck with {majority:?}: {what}"))?;
         world.reach(Path::ProgressWithFaults, majority[0].into());
@@ -40,6 +39,20 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
         .and_then(|()| doses(world, dice.pick(&copies), dice.pick(&gateways), storm_ended))
         .and_then(|()| settles(world, &copies))
         .map_err(|what| format!("stuck with all healed: {what}"))
+}
+
+/// The others need no copy that has been out of sync all along, unless too many of their disks are bad.
+pub(super) fn require_without(world: &mut World, dead: &[CopyId]) -> Progress {
+    if dead.is_empty() || world.judge.is_beyond_assumptions() {
+        return Ok(());
+    }
+    let roster = world.line.roster();
+    let living = Vec::from_iter(roster.copy_ids().filter(|copy| !dead.contains(copy)));
+    let gateways = Vec::from_iter(roster.gateway_ids());
+    heal(world, &living, &gateways);
+    serves(world, &living)
+        .and_then(|()| works(world, &living, &gateways))
+        .map_err(|what| format!("stuck without {dead:?}: {what}"))
 }
 
 /// Mends these nodes and the links between them. Clocks stay as wrong as they may be.
@@ -89,6 +102,12 @@ fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
     meet_every_majority
         || copies.iter().all(|&copy| is_sound(copy.into()))
             && (caught_up.count() == copies.len() || may_settle)
+}
+
+/// One that is out of sync replaces no other.
+fn are_in_sync(world: &mut World, copies: &[CopyId]) -> bool {
+    let mut statuses = copies.iter().filter_map(|&copy| world.status(copy));
+    statuses.all(|status| !copies.iter().any(|&copy| status.out_of_sync.contains(copy)))
 }
 
 /// A majority's epoch drives every gateway from their setpoints, and each copy can save a write.
@@ -142,9 +161,7 @@ fn serves(world: &mut World, copies: &[CopyId]) -> Progress {
 
 fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
     let statuses: Vec<_> = copies.iter().filter_map(|&c| Some((c, world.status(c)?))).collect();
-    let lack_points = statuses.iter().any(|(_, s)| matches!(s.waiting, Some(Waiting::Reseed(_))));
-    let mut readiness = copies.iter().filter_map(|&c| Some(world.lease_status(c)?.readiness));
-    let is_asked = lack_points || readiness.any(|it| matches!(it, Readiness::CeilingsLost(_)));
+    let is_asked = statuses.iter().any(|(_, s)| matches!(s.waiting, Some(Waiting::Reseed(_))));
     let best = statuses.iter().max_by_key(|(_, status)| (status.standing, status.loss.is_none()));
     let terms =
         best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));

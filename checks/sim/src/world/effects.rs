@@ -106,10 +106,7 @@ impl World {
         let host = &mut self.hosts[at];
         let (node, faults) = (host.node, host.faults);
         // A failed write of an epoch is tried again until it succeeds. The replica retries its own.
-        let must_wait = match plane {
-            Plane::Lease => faults.disk_is_full,
-            Plane::Points => host.disk.epoch_is_condemned,
-        };
+        let must_wait = plane == Plane::Lease && faults.disk_is_full;
         if faults.disk_is_stalled || must_wait {
             return self.sync_after(at, plane, SYNC_RETRY);
         }
@@ -168,10 +165,8 @@ impl World {
             DriverEffect::Send(to, message) => {
                 self.send(at, to, Plane::Lease, message, Input::Lease)
             }
-            DriverEffect::SaveCeiling(ceiling) => self.save_epoch(at, ceiling),
             // The judge saw it when it was decided.
             DriverEffect::Trace(_) => {}
-            DriverEffect::ForgetCeiling => self.hosts[at].disk.forget_epoch(),
             DriverEffect::HolderHistory(from, history) => {
                 self.history.histories.insert((from, copy), history);
             }
@@ -278,7 +273,6 @@ impl World {
                 self.begin_sync(at, Plane::Points);
             }
             Effect::Notice(notice) => {
-                self.hosts[at].disk.epoch_is_condemned |= notice == Notice::OldDisk;
                 if let Notice::Standing(_) = notice {
                     self.see_points_standing(at);
                 }

@@ -100,7 +100,7 @@ impl Host {
             NodeId::Copy(me) => {
                 let recovered = self.disk.open_points(line, me);
                 let replica = Replica::new(line.clone(), me, boot, recovered, now);
-                let mut driver = Driver::new(line.clone(), me, boot, epoch, notary, now);
+                let mut driver = Driver::new(line.clone(), me, boot, notary, now);
                 driver.trace();
                 [
                     Machine::Driver { driver: driver.into(), leaving_since: None },

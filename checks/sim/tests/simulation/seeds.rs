@@ -98,3 +98,8 @@ fn a_starting_copy_that_is_cut_from_its_leader_catches_up_through_another() {
 fn a_survivor_shows_its_write_between_its_merge_and_the_sync_of_that() {
     run_all([713].into_iter(), &[&[Hazard::Pairs], Hazard::ALL].concat());
 }
+
+#[test]
+fn seeds_in_which_copies_have_long_been_dead() {
+    run_all(0..200, &[Hazard::ALL, &[Hazard::DeadCopies]].concat());
+}

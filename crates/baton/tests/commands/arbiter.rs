@@ -324,26 +324,6 @@ fn copies_with_lost_disks_start_from_the_survivor_only_with_reseed() {
     plant.assert_audit_is_clean();
 }
 
-#[test]
-fn a_line_that_has_lost_most_ceilings_starts_again_as_its_status_advises() {
-    let plant = Plant::start("");
-    plant.site.ok(&format!("set {RECIPE}=77"));
-    plant.kill(&["a", "b", "c"]);
-    for copy in ["a", "b"] {
-        fs::remove_file(plant.process(copy).data.join("ceiling")).unwrap();
-    }
-    plant.restart(&["a", "b", "c"]);
-    eventually(|| {
-        let waits = plant.site.status()["copies"][2]["status"]["waiting"].to_string();
-        waits.contains("--survivor c --reseed").then_some(()).ok_or(waits)
-    });
-
-    plant.site.ok(&format!("{GRANT} --yes --reseed"));
-    plant.site.wait_for_health("healthy");
-    wait_for_value_at_every_copy(&plant, 77.0);
-    plant.assert_audit_is_clean();
-}
-
 /// `c` drives under a token and everything stops. `c` loses its data, and `g1` its data and its log.
 /// The copies and `g1` start again. Returns the token's epoch.
 fn forget_a_token(plant: &Plant) -> u64 {

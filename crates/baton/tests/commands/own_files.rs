@@ -191,13 +191,9 @@ fn any_file_that_an_earlier_plant_of_the_same_name_has_left_is_refused() {
     site.ok(&format!("init plant {SMALL} {}", site.base()));
     fs::rename(site.path("earlier/output"), site.path("plant/output")).unwrap();
 
-    for (node, left) in [
-        ("c", "data/points.log"),
-        ("c", "data/ceiling"),
-        ("g1", "data/fence"),
-        ("g1", "data/positions"),
-        ("g1", "log"),
-    ] {
+    for (node, left) in
+        [("c", "data/points.log"), ("g1", "data/fence"), ("g1", "data/positions"), ("g1", "log")]
+    {
         let ours = site.path(&format!("{LINE}/{node}"));
         copy_tree(&ours, &site.path("sound"));
         copy_tree(&site.path(&format!("earlier/lines/line-01/{node}/{left}")), &ours.join(left));

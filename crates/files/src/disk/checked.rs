@@ -41,14 +41,6 @@ pub fn overwrite(path: &Path, text: &str) -> io::Result<()> {
     file.sync_data()
 }
 
-/// On `Ok` the file is gone, and no power cut brings it back.
-pub fn remove(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => sync_entry(path),
-    }
-}
-
 /// All that the file holds.
 pub fn with_checksum(text: &str) -> String {
     format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))

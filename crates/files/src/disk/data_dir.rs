@@ -16,7 +16,7 @@ use super::{EpochFile, positions_file, receipt_link, run_dir, sync_entry};
 pub struct DataDir {
     /// Where it lies.
     pub path: PathBuf,
-    /// A copy's ceiling, or a gateway's fence.
+    /// A gateway's fence.
     pub epoch_file: EpochFile,
     _lock: File,
 }
@@ -26,10 +26,10 @@ impl DataDir {
     pub fn mark_as_member(path: &Path, line: &Line, node: NodeId) -> Result<()> {
         let mark = || -> io::Result<()> {
             fs::create_dir(path)?;
-            if let NodeId::Copy(copy) = node {
-                Store::init(FileDisk::new(path), line, copy)?;
+            match node {
+                NodeId::Copy(copy) => Store::init(FileDisk::new(path), line, copy)?,
+                NodeId::Gateway(_) => EpochFile::new(path, line, node).save(Epoch::NONE)?,
             }
-            EpochFile::new(path, line, node).save(Epoch::NONE)?;
             sync_entry(path)
         };
         mark().with_context(|| format!("cannot create the data directory {}", path.display()))
@@ -54,13 +54,12 @@ impl DataDir {
     pub fn has_been_used(&self, line: &Line, copy: CopyId) -> bool {
         let open = || Store::open(FileDisk::new(&self.path), line, copy);
         self.path.join(receipt_link::FILE_NAME).exists()
-            || self.epoch_file.load() != Some(Epoch::NONE)
             || !open().is_ok_and(|(_, recovered)| recovered.is_untouched())
     }
 
     /// A copy's point log, with a receipt by which a faithful copy of it is told from a backup.
     pub fn point_log(&self, line: &Line, copy: CopyId) -> FileDisk {
-        let disk = FileDisk::new(&self.path).with_companion(self.epoch_file.path());
+        let disk = FileDisk::new(&self.path);
         let receipt = Self::receipt_of(&self.path, line, copy);
         match receipt_link::point_to(&self.path, receipt).zip(run_dir::host_boot()) {
             Some((receipt, boot)) => disk.with_receipt(&receipt, boot),
@@ -92,9 +91,7 @@ impl DataDir {
 /// Any one file may be all that is left of another's, so each is asked before the node writes anything.
 fn check_owner(path: &Path, line: &Line, node: NodeId) -> Result<()> {
     EpochFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
-    if let NodeId::Copy(copy) = node {
-        Store::check_owner(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
-    }
+    Store::check_owner(FileDisk::new(path), line, node).with_context(|| cannot_use(path))?;
     positions_file::check_owner(path, line, node).with_context(|| cannot_use(path))
 }
 
@@ -119,39 +116,29 @@ mod tests {
     use super::*;
 
     const A: NodeId = NodeId::Copy(CopyId(0));
+    const G1: NodeId = NodeId::Gateway(GatewayId(0));
 
-    fn marked() -> (tempfile::TempDir, PathBuf, Line) {
+    fn marked(node: NodeId) -> (tempfile::TempDir, PathBuf, Line) {
         let (root, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
         let path = root.path().join("data");
-        DataDir::mark_as_member(&path, &line, A).unwrap();
+        DataDir::mark_as_member(&path, &line, node).unwrap();
         (root, path, line)
     }
 
     #[test]
     fn a_marked_directory_is_new_and_a_damaged_or_missing_one_is_lost() {
-        let (_root, path, line) = marked();
-        let ceiling = || DataDir::open(path.clone(), &line, A).unwrap().epoch_file.load();
-        assert_eq!(ceiling(), Some(Epoch::NONE));
-        fs::write(path.join("ceiling"), "rubbish").unwrap();
-        assert_eq!(ceiling(), None);
+        let (_root, path, line) = marked(G1);
+        let fence = || DataDir::open(path.clone(), &line, G1).unwrap().epoch_file.load();
+        assert_eq!(fence(), Some(Epoch::NONE));
+        fs::write(path.join("fence"), "rubbish").unwrap();
+        assert_eq!(fence(), None);
         fs::remove_dir_all(&path).unwrap();
-        assert_eq!(ceiling(), None);
-    }
-
-    #[test]
-    fn no_ceiling_is_saved_in_a_directory_that_has_taken_the_place_of_ours() {
-        let (root, path, line) = marked();
-        let ceiling = DataDir::open(path.clone(), &line, A).unwrap().epoch_file;
-        let away = root.path().join("away");
-        fs::rename(&path, &away).and_then(|()| fs::create_dir(&path)).unwrap();
-        ceiling.save(Epoch(8)).or_else(|_| ceiling.save_again(Epoch(8))).unwrap_err();
-        fs::rename(&away, &path).unwrap();
-        ceiling.save(Epoch(8)).unwrap();
+        assert_eq!(fence(), None);
     }
 
     #[test]
     fn another_nodes_directory_is_refused() {
-        let (_root, path, line) = marked();
+        let (_root, path, line) = marked(A);
         for other in [CopyId(1).into(), GatewayId(0).into()] {
             let error = format!("{:#}", DataDir::open(path.clone(), &line, other).unwrap_err());
             assert!(error.contains(&format!("belongs to {}/a;", line.name)), "{error}");
@@ -159,12 +146,12 @@ mod tests {
     }
 
     #[test]
-    fn a_ceiling_of_another_format_is_refused_and_an_earlier_one_names_the_migration() {
-        let (_root, path, line) = marked();
+    fn a_fence_of_another_format_is_refused_and_an_earlier_one_names_the_migration() {
+        let (_root, path, line) = marked(G1);
         let open_with = |owner: &str| {
-            let text = format!("{}/a{owner} {:020}", line.name, 8);
-            super::super::checked::replace(&path.join("ceiling"), &text).unwrap();
-            DataDir::open(path.clone(), &line, A).map(|data| data.epoch_file.load())
+            let text = format!("{}/g1{owner} {:020}", line.name, 8);
+            super::super::checked::replace(&path.join("fence"), &text).unwrap();
+            DataDir::open(path.clone(), &line, G1).map(|data| data.epoch_file.load())
         };
         assert_eq!(open_with("/format-4/-/a,b,c/g1,g2").unwrap(), Some(Epoch(8)));
         for earlier in ["", "/format-2/-/a,b,c/g1,g2", "/format-3/-/a,b,c/g1,g2"] {
@@ -177,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_directory_in_use_is_refused() {
-        let (_root, path, line) = marked();
+        let (_root, path, line) = marked(A);
         let _first = DataDir::open(path.clone(), &line, A).unwrap();
         assert!(DataDir::open(path, &line, A).unwrap_err().to_string().contains("in use"));
     }

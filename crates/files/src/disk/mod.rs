@@ -21,7 +21,7 @@ use anyhow::{Context, Result};
 
 pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
-pub use epoch_saver::{EpochSaver, Forgotten};
+pub use epoch_saver::EpochSaver;
 pub use kept_file::KeptFile;
 pub use outputs_file::OutputsFile;
 pub use positions_file::PositionsFile;

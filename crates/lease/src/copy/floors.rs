@@ -122,7 +122,7 @@ impl Elector {
         }
         let promised = self.role.voter().map(Voter::promised).or(self.ceiling_to_guess_by(now));
         let Some(promised) = promised.map(|it| it.max(self.floors.backed)) else { return };
-        // While our disk hangs, a gateway that keeps restarting must not use up the epochs that its siblings need.
+        // While the log saves nothing, a gateway that keeps restarting must not use up the epochs that its siblings need.
         let room = promised.next_era().next_era();
         if self.is_line_dark(now)
             || self.role.voter().is_some() && self.ceiling.covers(room, &mut self.out)

@@ -29,8 +29,8 @@ mod witnesses;
 use std::time::Duration;
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
-    Stamp,
+    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, LoggedCeiling, NodeId, Now,
+    Restart, SanityLimit, Stamp,
 };
 use baton_wire::LinkTable;
 
@@ -71,14 +71,16 @@ pub struct Elector {
     sanity_limit: SanityLimit,
     rng: fastrand::Rng,
     role: Role,
-    /// The bound on what we have forgotten promising, unless the disk was empty or old.
-    ceiling_found: Option<Epoch>,
     is_caught_up: bool,
+    is_provisional: bool,
+    log_has_leader: bool,
     stand_in: StandIn,
     rivals: Rivals,
     /// The newest epoch that this life signed for before it started again. The others see no new [life](crate::lives) in that.
     signed_before: Epoch,
     ceiling: Ceiling,
+    /// The last claim or request for a lease that was above it, and when that came.
+    above_ceiling: Option<(LocalTime, CopyId, Message)>,
     floors: Floors,
     detector: Detector,
     /// By gateway.
@@ -99,32 +101,26 @@ pub struct Elector {
 }
 
 impl Elector {
-    /// Starts a copy, with the ceiling on its disk if it has one.
-    pub fn new(
-        line: &Line,
-        me: CopyId,
-        boot: BootId,
-        ceiling: Option<Epoch>,
-        notary: Box<dyn Notary>,
-        now: Now,
-    ) -> Self {
-        let ceiling = Ceiling::new(ceiling);
+    /// Starts a copy.
+    pub fn new(line: &Line, me: CopyId, boot: BootId, notary: Box<dyn Notary>, now: Now) -> Self {
         let mut out = Outbox::new(line, me.into(), boot, notary);
         let others = line.roster().node_ids().filter(|&node| node != me.into());
         out.links = LinkTable::with_heartbeats(now.local, others);
         Self {
             me,
             restart: line.restart,
-            sanity_limit: SanityLimit::new(ceiling.saved().unwrap_or_default(), now.local),
-            role: Role::start(now, ceiling.saved(), false, &out),
+            sanity_limit: SanityLimit::new(Epoch::NONE, now.local),
+            role: Role::start(now, false, &out),
             out,
             rng: fastrand::Rng::with_seed(boot.0),
-            ceiling_found: ceiling.saved(),
             is_caught_up: false,
+            is_provisional: false,
+            log_has_leader: false,
             stand_in: StandIn::No,
             rivals: Rivals::default(),
             signed_before: Epoch::NONE,
-            ceiling,
+            ceiling: Ceiling::default(),
+            above_ceiling: None,
             floors: Floors::default(),
             detector: Detector::new(line, me),
             aging: vec![Aging::default(); line.gateways.len()],
@@ -252,9 +248,20 @@ impl Elector {
         self.detector.is_lossy(now)
     }
 
-    /// The ceiling of a [`Effect::Save`] is on disk.
-    pub fn handle_saved(&mut self, now: Now, ceiling: Epoch) {
-        self.ceiling.handle_saved(ceiling);
+    /// Takes the ceiling that the copy's log has, whenever that changes.
+    pub fn handle_ceiling(&mut self, now: Now, ceiling: LoggedCeiling) {
+        self.sanity_limit.extend_to(ceiling.epoch);
+        self.ceiling.handle_logged(ceiling);
+        if let Some(voter) = self.role.voter() {
+            // A new branch may have given up the ceiling over our promise.
+            self.ceiling.covers(voter.promised(), &mut self.out);
+        }
+        self.out.wake_at(now.local);
+    }
+
+    /// Whether the copy's log has a leader, so that a majority can save writes.
+    pub fn handle_log_leader(&mut self, now: Now, has_leader: bool) {
+        self.log_has_leader = has_leader;
         self.out.wake_at(now.local);
     }
 
@@ -276,6 +283,7 @@ impl Elector {
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
+            self.step_ceiling(now);
             self.step_floors(now);
             self.step_offer(now.local);
             self.step_survival(now);
@@ -391,7 +399,7 @@ impl Elector {
 
     fn handle_recall(&mut self, now: Now, from: CopyId, asker: BootId) {
         self.home.hear_start(from);
-        if let Some(memory) = self.memory_for(now, from, asker) {
+        if let Some(memory) = self.memory(now) {
             self.out.send(from, Message::Memory { asker, memory });
         }
         if let Some(recall) = self.role.recall() {
@@ -468,6 +476,9 @@ impl Elector {
                     self.answer_as_voter(now, from, message);
                 }
             }
+            Message::Ceiling { branch, epoch } => {
+                self.ceiling.hear(from, branch, epoch, &mut self.out)
+            }
             Message::AtHome => self.hear_from_home(now.local, from),
             Message::Invite { epoch, occasion }
                 if is_in_touch || occasion != Occasion::OutOfTouch =>
@@ -487,7 +498,7 @@ impl Elector {
             Message::PreVote(PreVote { attempt, .. }) => self.back_early(now, from, attempt),
             Message::Claim(epoch, _) => {
                 let out = &mut self.out;
-                // If it has to rise, it is synced by the time of our vote.
+                // If it has to rise, it is saved by the time of our vote.
                 self.ceiling.covers(epoch, out);
                 self.floors.backed = self.floors.backed.max(epoch);
                 let (signature, tenure) = (out.sign(&epoch), out.lives.ours);
@@ -503,9 +514,28 @@ impl Elector {
         }
     }
 
+    /// A request that has only just had to wait for the ceiling need not wait for its repeat too.
+    fn step_ceiling(&mut self, now: Now) {
+        if self.role.voter().is_some() || self.is_about_to_vote(now) {
+            self.ceiling.ask(now.local, self.me, &mut self.out);
+        }
+        if let Some((at, from, request)) =
+            self.above_ceiling.take_if(|_| !self.ceiling.is_unsaved())
+            && now.local - at < self.out.timing.renew
+        {
+            self.handle_peer(now, from, request);
+        }
+    }
+
     fn answer_as_voter(&mut self, now: Now, from: CopyId, message: Message) {
         let Some(Member { voter, .. }) = self.role.member_mut() else { return };
         let (stands_in, ceiling, out) = (!self.is_caught_up, &mut self.ceiling, &mut self.out);
+        if let Message::Claim(epoch, _) | Message::Renew { lease: Lease { epoch, .. }, .. } =
+            message
+            && epoch >= ceiling.saved()
+        {
+            self.above_ceiling = Some((now.local, from, message.clone()));
+        }
         match message {
             Message::PreVote(pre_vote) => {
                 voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);

@@ -13,7 +13,6 @@ use crate::{Certificate, Lease, Signature};
 pub(super) struct Request {
     pub certificate: Certificate<Lease>,
     pub at: LocalTime,
-    pub number: u64,
     /// Those that we had heard when we made it.
     pub tenures: Tenures,
     /// For each vote, what its voter had granted to older epochs. The vote counts once none of that
@@ -22,14 +21,8 @@ pub(super) struct Request {
 }
 
 impl Request {
-    pub fn new(at: LocalTime, number: u64, lease: Lease, tenures: Tenures) -> Self {
-        Self {
-            certificate: Certificate::unsigned(lease),
-            at,
-            number,
-            tenures,
-            inherited: Vec::new(),
-        }
+    pub fn new(at: LocalTime, lease: Lease, tenures: Tenures) -> Self {
+        Self { certificate: Certificate::unsigned(lease), at, tenures, inherited: Vec::new() }
     }
 
     pub fn add_vote(

@@ -1,11 +1,11 @@
 //! What a copy is to its line. Each role owns the data that has a meaning only in it.
 //!
 //! ```text
-//!              most disks                       the rest confirm
+//!              a provisional log                 the rest confirm
 //!   Starting ------------> Voting, unconfirmed ------------------> Voting
 //!      |  ^                        |                               | ^
 //!      |  '------- its points no longer count as caught up --------' |
-//!      '------- enough voters, every gateway, or every disk ---------'
+//!      '------- enough voters, every gateway, or the log ------------'
 //! ```
 //!
 //! Only a voter has an [`Office`]. A token stands apart from all of this: a survivor may be in any role.
@@ -54,11 +54,11 @@ pub(super) struct Member {
 }
 
 impl Role {
-    /// Begins the silence, with the ceiling that is on the disk.
-    pub fn start(now: Now, ceiling: Option<Epoch>, is_vote_wanted: bool, out: &Outbox) -> Self {
+    /// Begins the silence.
+    pub fn start(now: Now, is_vote_wanted: bool, out: &Outbox) -> Self {
         Self::Starting(Box::new(Starting {
             recall: Recall::new(now, out.timing.lease),
-            witnesses: Witnesses::new(now.local, ceiling, out),
+            witnesses: Witnesses::new(now.local, out),
             is_vote_wanted,
             early_request: None,
         }))

@@ -49,8 +49,8 @@ impl Elector {
         (now < until && !self.would_unseat_a_survivor(now)).then(|| until - now)
     }
 
-    /// A survivor that drives is left alone: it can take writes, and a majority that rests on us cannot.
-    fn would_unseat_a_survivor(&self, now: LocalTime) -> bool {
+    /// A survivor that drives is left alone: it can take writes, and a majority that rests on us, or has no leader, cannot.
+    pub(super) fn would_unseat_a_survivor(&self, now: LocalTime) -> bool {
         let fence = self.detector.newest_fence();
         fence.is_token() && self.may_drive_on(now, fence)
     }

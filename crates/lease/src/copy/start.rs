@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Epoch, LocalTime, Now, Restart, Roster};
+use baton_model::{Epoch, LocalTime, Now, Restart};
 
 use super::Elector;
 use super::quoted::Quoted;
@@ -15,25 +15,19 @@ use crate::{Closure, Event, Message, figures};
 
 impl Elector {
     /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
-    /// starts again as if from a crash.
-    pub fn handle_caught_up(&mut self, now: Now, is_caught_up: bool) {
+    /// starts again as if from a crash. A provisional log may lack the last ceiling.
+    pub fn handle_caught_up(&mut self, now: Now, is_caught_up: bool, is_provisional: bool) {
         if !is_caught_up {
             self.start_again(now);
         }
-        self.is_caught_up = is_caught_up;
+        (self.is_caught_up, self.is_provisional) = (is_caught_up, is_provisional);
         self.out.wake_at(now.local);
     }
 
-    /// The copy's disk has turned out to be old, so the ceiling on it bounds nothing. The caller
-    /// removes it, and it is saved again once the newest epoch is known for certain.
+    /// The copy's disk has turned out to be old, so a provisional vote that rested on it is void.
     pub fn handle_old_disk(&mut self, now: Now) {
         if self.role.recall().is_some() || !self.is_caught_up {
             self.start_again(now);
-            self.ceiling_found = None;
-        }
-        self.ceiling.forget();
-        if let Some(voter) = self.role.voter() {
-            self.ceiling.covers(voter.promised(), &mut self.out);
         }
         self.out.wake_at(now.local);
     }
@@ -42,10 +36,10 @@ impl Elector {
         self.stand_in = StandIn::No;
         if let Some(voter) = self.role.voter() {
             self.signed_before = self.signed_before.max(voter.signed());
-            self.ceiling_found = self.ceiling_found.and(self.ceiling.saved());
+            self.ceiling.start_again();
             self.end_term(Closure::Expired);
             // A line that we have voted in may well rest on our vote.
-            self.role = Role::start(now, self.ceiling.saved(), true, &self.out);
+            self.role = Role::start(now, true, &self.out);
         }
     }
 
@@ -55,21 +49,22 @@ impl Elector {
                 self.handle_peer(now, from, Message::PreVote(pre_vote));
             }
         }
-        let asks_gateways = self.asks_gateways();
+        if self.expects_too_few_answers(now) {
+            self.ceiling.prepare_to_be_taken(&mut self.out);
+        }
         let Some(recall) = self.role.recall_mut() else { return };
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
         recall.ask(now, others, &mut self.out);
         let is_silent = recall.is_silent(now);
-        if let Some(starting) = self.role.starting_mut().filter(|_| asks_gateways) {
-            starting.witnesses.probe(now.local, &self.detector, &mut self.out);
+        if let Some(starting) = self.role.starting_mut() {
+            let has_run = self.ceiling.saved() > Epoch::NONE;
+            starting.witnesses.probe(now.local, has_run, &self.detector, &mut self.out);
         }
         // The gateways' word shows what the silence is to make sure of, and usually a little sooner.
         if is_silent && !(self.gateways_word(true).is_some() && self.is_line_dark(now.local)) {
             return;
         }
-        let reseed = (!is_silent).then(|| self.reseed_for(self.me, self.out.boot)).flatten();
-        let ours = reseed.unwrap_or(self.disk_memory());
-        let Some((promised, is_certain)) = self.learned(now, ours) else { return };
+        let Some((promised, is_certain)) = self.learned(now) else { return };
         let early_request = self.role.starting_mut().and_then(|it| it.early_request.take());
         let voter = self.role.advance(is_certain);
         voter.recall(promised.max(self.signed_before));
@@ -85,6 +80,15 @@ impl Elector {
         }
     }
 
+    /// Whether we will probably take the ceiling as promised. By now we would have heard the others' heartbeats.
+    fn expects_too_few_answers(&self, now: Now) -> bool {
+        let (roster, third) = (self.out.roster, self.out.timing.lease / 3);
+        let is_heard = |&copy: &_| self.out.links.link(copy).heard_at() > Some(now.local - third);
+        self.role.starting().is_some_and(|it| it.recall.silence_left(now) < third * 2)
+            && roster.copy_ids().filter(is_heard).count() < roster.witnesses()
+            && self.gateways_word(false).is_none()
+    }
+
     /// Whether to back a candidate, and its claim, though we cannot vote yet. That lets it fence, which
     /// is always safe, and not drive. Its request for a lease is then waiting for us, and a line that
     /// stands still gains two round trips.
@@ -95,27 +99,28 @@ impl Elector {
             |it: &Recall| it.silence_left(now) < span && it.asked_for(now) < self.out.timing.lease;
         self.role.recall().is_some_and(is_near)
             && (self.is_caught_up || self.would_stand_in(now.local))
-            && self.asks_gateways()
+            && self.role.voter().is_none()
             && (self.witnesses().is_some_and(Witnesses::have_all_answered)
                 || self.restart == Restart::Provisional)
             && self.is_line_dark(now.local)
     }
 
     /// What we expect to take as promised, for such a candidate to claim above. Without the gateways' word
-    /// that is our ceiling, which costs every voter a sync, so we wait until it is plain that we are needed.
+    /// that is the ceiling, which must then be raised, so we wait until it is plain that we are needed.
     pub(super) fn expected_promise(&self, now: LocalTime) -> Option<Epoch> {
         if self.expects_to_guess() {
-            self.ceiling_found.filter(|_| self.detector.is_output_overdue(now))
+            let ceiling = self.ceiling.bound().unwrap_or(self.ceiling.saved());
+            self.detector.is_output_overdue(now).then_some(ceiling)
         } else {
             Some(self.detector.newest_fence())
         }
     }
 
-    /// What a provisional line's copy tells a starting gateway before it can vote. Its ceiling bounds what it promised as
+    /// What a provisional line's copy tells a starting gateway before it can vote. The ceiling bounds what it promised as
     /// well now as then, and the election during its silence can meet the floor.
     pub(super) fn ceiling_to_guess_by(&self, now: LocalTime) -> Option<Epoch> {
         let is_sound = self.is_caught_up || self.would_stand_in(now);
-        self.ceiling_found.filter(|_| is_sound && self.expects_to_guess())
+        self.ceiling.bound().filter(|_| is_sound && self.expects_to_guess())
     }
 
     /// A gateway that has obeyed nobody since it started may answer us, but has no word to give.
@@ -128,36 +133,38 @@ impl Elector {
     }
 
     fn gateways_word(&self, is_silent: bool) -> Option<Epoch> {
-        self.witnesses()?.newest(is_silent)
+        self.witnesses()?.newest(is_silent, self.ceiling.bound_or_estimate())
     }
 
     pub(super) fn is_line_dark(&self, now: LocalTime) -> bool {
         self.detector.served(now, |_| true).is_empty()
     }
 
-    /// A provisional voter may have led the gateways astray, so only the copies can confirm it.
-    fn asks_gateways(&self) -> bool {
-        self.role.voter().is_none() && self.ceiling_found.is_some()
-    }
-
     /// The epoch to take as promised, if we may vote now, and whether that is certain.
-    fn learned(&self, now: Now, ours: Memory) -> Option<(Epoch, bool)> {
+    fn learned(&self, now: Now) -> Option<(Epoch, bool)> {
         let recall =
             self.role.recall().filter(|_| self.is_caught_up || self.would_stand_in(now.local))?;
-        let roster = self.out.roster;
-        let is_short = recall.answers().count() + 1 < roster.copies.into();
-        let has_waited = self.is_caught_up && recall.asked_for(now) >= self.patience(now, recall);
-        let guess = by_bare_majority(recall, ours, roster).filter(|_| has_waited);
-        // Unless somebody waits for our vote, the gateways' word is only a last resort.
-        let is_stuck = guess.is_some() && is_short && self.restart == Restart::Strict;
         let is_vote_wanted = self.role.starting().is_some_and(|it| it.is_vote_wanted);
-        let needs_gateways = self.asks_gateways() && (is_vote_wanted || is_stuck);
-        let by_gateways = self.gateways_word(recall.is_silent(now)).filter(|_| needs_gateways);
-        if let Some(epoch) = by_gateways.or_else(|| certain(recall, ours, roster)) {
-            return Some((epoch, true));
+        let by_gateways = self.gateways_word(recall.is_silent(now)).filter(|_| is_vote_wanted);
+        // One of these was in every majority that we were in.
+        let live = recall.answers().filter_map(Memory::epoch).count();
+        let by_voters = (live >= self.out.roster.witnesses()).then(|| recall.newest());
+        match (by_gateways.or(by_voters), self.role.voter()) {
+            (Some(epoch), _) => Some((epoch, true)),
+            (None, Some(_)) => (!self.is_provisional).then(|| (recall.newest(), true)),
+            (None, None) => Some((self.by_ceiling(now, recall)?, !self.is_provisional)),
         }
-        let may_guess = self.role.voter().is_none() && self.restart == Restart::Provisional;
-        guess.filter(|_| may_guess).map(|epoch| (epoch, false))
+    }
+
+    /// The ceiling is the last resort, since nobody can then have our vote until the log has raised it.
+    fn by_ceiling(&self, now: Now, recall: &Recall) -> Option<Epoch> {
+        let roster = self.out.roster;
+        let starting = 1 + recall.answers().filter(|&it| it == Memory::Starting).count();
+        let may_hear_enough = usize::from(roster.copies) - starting >= roster.witnesses()
+            && recall.asked_for(now) < self.patience(now, recall);
+        let hears_a_majority = 1 + recall.answers().count() >= roster.majority();
+        let is_due = self.is_caught_up && hears_a_majority && !may_hear_enough;
+        self.ceiling.bound().filter(|_| is_due).map(|ceiling| ceiling.max(recall.newest()))
     }
 
     /// After a blackout the missing copies are likely to be starting too. But a line that has a
@@ -173,41 +180,10 @@ impl Elector {
     }
 
     /// Our answer to a starting copy.
-    pub(super) fn memory_for(&mut self, now: Now, asker: CopyId, boot: BootId) -> Option<Memory> {
-        self.reseed_for(asker, boot).or_else(|| match self.role.voter() {
+    pub(super) fn memory(&self, now: Now) -> Option<Memory> {
+        match self.role.voter() {
             Some(voter) => Some(Memory::Live(voter.promised().max(self.floors.backed))),
-            None => self.role.recall().filter(|it| !it.is_silent(now)).map(|_| self.disk_memory()),
-        })
+            None => self.role.recall().filter(|it| !it.is_silent(now)).map(|_| Memory::Starting),
+        }
     }
-
-    pub(super) fn disk_memory(&self) -> Memory {
-        Memory::Disk { saved: self.ceiling_found, caught_up: self.is_caught_up }
-    }
-}
-
-/// The epoch to take as promised, whatever a minority of disks hold.
-fn certain(recall: &Recall, ours: Memory, roster: Roster) -> Option<Epoch> {
-    let live = recall.answers().filter(|memory| matches!(memory, Memory::Live(_)));
-    // One of these was in every majority that we were in, so no ceiling need be taken as promised.
-    if live.clone().count() >= roster.witnesses() {
-        return live.filter_map(Memory::epoch).max();
-    }
-    let all = recall.answers().chain([ours]);
-    // Every gateway was co-signing for this token after our silence, so nothing later had driven.
-    if all.clone().any(|memory| matches!(memory, Memory::Reseed(_))) {
-        return all.filter_map(Memory::epoch).max();
-    }
-    let readable = all.clone().filter_map(Memory::epoch);
-    let is_cold_start =
-        all.count() == roster.copies.into() && readable.clone().count() >= roster.majority();
-    readable.max().filter(|_| is_cold_start)
-}
-
-/// The epoch to take as promised, unless one of these disks is old and nobody has noticed.
-fn by_bare_majority(recall: &Recall, ours: Memory, roster: Roster) -> Option<Epoch> {
-    let all = recall.answers().chain([ours]);
-    let sound = all.filter(|memory| !matches!(memory, Memory::Disk { caught_up: false, .. }));
-    let sound = sound.filter_map(Memory::epoch);
-    let is_enough = ours.epoch().is_some() && sound.clone().count() >= roster.majority();
-    sound.max().filter(|_| is_enough).map(|newest| newest.max(recall.newest()))
 }

@@ -6,7 +6,6 @@ use baton_model::{Copies, CopyId, Epoch, GatewayId, Line, NodeId, Now};
 
 use super::Elector;
 use super::role::Role;
-use crate::message::Memory;
 use crate::recall::Recall;
 use crate::{Report, TokenError};
 
@@ -46,10 +45,7 @@ pub enum Readiness {
     StandingIn(Duration),
     /// It waits for these copies to say what the newest epoch is.
     Recalling(Copies),
-    /// Every copy has answered, but these have lost their ceilings and too few have not. Only a
-    /// token that allows reseeding gets the line going again.
-    CeilingsLost(Copies),
-    /// It waits for its disk to sync a ceiling.
+    /// It waits for the log to save a higher ceiling.
     SavingCeiling,
     /// It votes on the word of a bare majority of disks, until these copies confirm it.
     Provisional(Copies),
@@ -129,7 +125,7 @@ impl Elector {
             Role::Starting(it) if it.recall.is_silent(now) => {
                 Readiness::Silent(it.recall.silence_left(now))
             }
-            Role::Starting(it) if self.is_caught_up => self.what_recall_lacks(&it.recall),
+            Role::Starting(it) if self.is_caught_up => Readiness::Recalling(unheard(&it.recall)),
             Role::Starting(_) => Readiness::CatchingUp,
             _ if !self.is_caught_up => {
                 self.standing_in_for(now.local).map_or(Readiness::CatchingUp, Readiness::StandingIn)
@@ -141,19 +137,5 @@ impl Elector {
                 .map(unheard)
                 .map_or(Readiness::Voting, Readiness::Provisional),
         }
-    }
-
-    fn what_recall_lacks(&self, recall: &Recall) -> Readiness {
-        let answer_of = |copy| match copy == self.me {
-            true => Some(self.disk_memory()),
-            false => recall.answer_of(copy),
-        };
-        let copies = self.out.roster.copy_ids();
-        let silent: Copies = copies.clone().filter(|&copy| answer_of(copy).is_none()).collect();
-        if !silent.is_empty() {
-            return Readiness::Recalling(silent);
-        }
-        let lost = copies.filter(|&copy| answer_of(copy).and_then(Memory::epoch).is_none());
-        Readiness::CeilingsLost(lost.collect())
     }
 }

@@ -205,7 +205,8 @@ impl Elector {
         let failure = self
             .detector
             .suspicion(now)
-            .filter(|it| !self.only_await_their_floors(now, it.unserved));
+            .filter(|it| !self.only_await_their_floors(now, it.unserved))
+            .filter(|_| self.log_has_leader || !self.would_unseat_a_survivor(now));
         invitation
             .map(|(epoch, _)| for_all(epoch, Cause::Handover))
             .or(failure.map(|it| self.with_all_that_will_lapse(now, it)))

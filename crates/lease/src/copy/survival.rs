@@ -1,12 +1,9 @@
 //! Driving alone, under the arbiter's token.
 
-use std::collections::BTreeMap;
-
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, Now};
+use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Now};
 
 use super::Elector;
 use super::term::Term;
-use crate::message::Memory;
 use crate::{Closure, Event, Message, Petition, Terms, Token, TokenError};
 
 /// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
@@ -14,8 +11,6 @@ use crate::{Closure, Event, Message, Petition, Terms, Token, TokenError};
 pub(super) struct Survival {
     pub term: Term,
     token: Terms,
-    /// For each starting copy, its life, and how many leases we had asked for when it first asked.
-    questions: BTreeMap<CopyId, (BootId, u64)>,
 }
 
 /// A token that we take up only once all its gateways would, since that ends any token in use.
@@ -34,7 +29,7 @@ impl Elector {
             line: self.out.line_name.clone(),
             survivor: self.me,
             asked: self.out.stamp(now.local),
-            newest: self.newest_epoch().max(self.ceiling.saved().unwrap_or_default()),
+            newest: self.newest_epoch().max(self.ceiling.saved()),
             stamps: reports.clone().map(|it| (it.quote.gateway, it.quote.stamp)).collect(),
             fence: self.detector.newest_fence(),
             is_any_driven: reports.clone().any(|report| report.has_obeyed()),
@@ -45,7 +40,7 @@ impl Elector {
     pub fn handle_token(&mut self, now: Now, token: Token) -> Result<(), TokenError> {
         token.authenticate(&self.out.line_name, &*self.out.notary)?;
         let terms = token.terms.clone();
-        // No gateway would heed an epoch beyond the limit, and our ceiling would keep it for good.
+        // No gateway would heed an epoch beyond the limit, and the ceiling would keep it for good.
         if !terms.fits(self.out.roster) || !self.sanity_limit.admits(now.local, terms.epoch) {
             return Err(TokenError::Malformed);
         }
@@ -89,7 +84,7 @@ impl Elector {
             let token = offer.token.terms.clone();
             self.floors.hear_of(token.epoch);
             let term = Term::of_token(now, offer.token, &self.out);
-            self.survival = Some(Survival { term, token, questions: BTreeMap::new() });
+            self.survival = Some(Survival { term, token });
             self.token_refusal = None;
         } else {
             if self.out.fires(now, &mut offer.next_ask, self.out.timing.retry) {
@@ -98,22 +93,6 @@ impl Elector {
             }
             self.offer = Some(offer);
         }
-    }
-
-    /// What we tell a starting copy while we drive under a token that allows reseeding. It rests on
-    /// a lease asked for after that life's first question, and so on no clock of ours.
-    pub(super) fn reseed_for(&mut self, asker: CopyId, boot: BootId) -> Option<Memory> {
-        let newest = self.newest_epoch();
-        let survival = self.survival.as_mut().filter(|survival| survival.token.reseed)?;
-        let question = (boot, survival.term.requests_made());
-        let first = survival.questions.entry(asker).or_insert(question);
-        if first.0 != boot {
-            *first = question;
-        }
-        let is_confirmed = survival.term.was_granted_since(first.1);
-        // The lost ceilings may have been anywhere in the generations before.
-        let generation = Epoch::of_generation(survival.token.number).past_tokens();
-        is_confirmed.then_some(Memory::Reseed(newest.max(generation)))
     }
 
     fn check_token(&self, now: LocalTime, terms: &Terms) -> Result<(), TokenError> {
@@ -147,10 +126,7 @@ impl Elector {
             return self.end_survival(closure(why));
         }
         let Some(Survival { term, token, .. }) = &mut self.survival else { return };
-        // If it opens a generation, our ceiling tells the other copies of that after a blackout.
-        if self.ceiling.covers(token.epoch, &mut self.out) {
-            term.step(now, &self.detector, &mut self.rng, &mut self.out);
-        }
+        term.step(now, &self.detector, &mut self.rng, &mut self.out);
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
             self.token_used = Some(token.epoch);
             let Terms { epoch, number, reseed, .. } = *token;

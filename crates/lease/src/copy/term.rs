@@ -76,15 +76,6 @@ impl Term {
         self.claim.get_or_insert_with(|| claim.clone());
     }
 
-    pub fn requests_made(&self) -> u64 {
-        self.newest_request().map_or(0, |request| request.number + 1)
-    }
-
-    /// Whether we were granted a lease that we asked for after making so many requests.
-    pub fn was_granted_since(&self, requests_made: u64) -> bool {
-        self.granted.as_ref().is_some_and(|granted| granted.number >= requests_made)
-    }
-
     /// When our newest lease ends, counted from when we asked for it.
     pub fn leased_until(&self, out: &Outbox) -> Option<LocalTime> {
         self.granted.as_ref().map(|granted| granted.at + out.timing.usable_lease())
@@ -301,7 +292,7 @@ impl Term {
 
     fn begin_request(&mut self, now: LocalTime, quotes: Vec<Quote>, out: &Outbox) {
         let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
-        let request = Request::new(now, self.requests_made(), lease, out.lives.heard.clone());
+        let request = Request::new(now, lease, out.lives.heard.clone());
         if self.requests.len() == MOST_REQUESTS {
             self.requests.pop_front();
         }
@@ -423,9 +414,9 @@ mod tests {
             for voter in [A, B] {
                 term.handle_vote(now, voter.into(), asked, signature, remainders, &detector);
             }
-            assert!(term.was_granted_since(0) && !term.was_granted_since(1));
+            assert_eq!(term.granted.as_ref().unwrap().at, at(0).local);
         }
         term.take_up(at(600), &detector);
-        assert!(term.was_granted_since(1));
+        assert_eq!(term.granted.unwrap().at, at(100).local);
     }
 }

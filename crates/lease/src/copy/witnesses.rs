@@ -19,13 +19,13 @@ use crate::{Message, Quote, Report, figures};
 pub(super) struct Witnesses {
     /// An echo of an earlier probe may be older than our last vote.
     began: Stamp,
-    /// The one on our disk.
-    ceiling: Epoch,
     next_probe: LocalTime,
     /// At first we have heard no gateway, and cannot wait to.
     probes_unheard_until: LocalTime,
     /// By gateway.
     words: Vec<Word>,
+    /// Those that only a token had driven since they started. That may be below an era which their disks have lost.
+    without_floor: Gateways,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,28 +43,26 @@ enum Word {
 }
 
 impl Witnesses {
-    /// A copy that has never voted is in no hurry: no line has come to rest on its vote.
-    pub fn new(now: LocalTime, ceiling: Option<Epoch>, out: &Outbox) -> Self {
-        let hurry = if ceiling > Some(Epoch::NONE) { figures::DOWN_CYCLES } else { 0 };
-        let probes_unheard_until = now + out.timing.cycle * hurry;
+    pub fn new(now: LocalTime, out: &Outbox) -> Self {
+        let probes_unheard_until = now + out.timing.cycle * figures::DOWN_CYCLES;
         let words = vec![Word::Unheard; out.roster.gateways.into()];
         Self {
             began: out.stamp(now),
-            ceiling: ceiling.unwrap_or_default(),
             next_probe: now,
             probes_unheard_until,
             words,
+            without_floor: Gateways::default(),
         }
     }
 
     /// Only a gateway that has obeyed is worth asking. One whose word is due is asked again,
-    /// since its next report may be a cycle away.
-    pub fn probe(&mut self, now: LocalTime, detector: &Detector, out: &mut Outbox) {
+    /// since its next report may be a cycle away. A line that has never run is in no hurry.
+    pub fn probe(&mut self, now: LocalTime, has_run: bool, detector: &Detector, out: &mut Outbox) {
         let timing = out.timing;
         let able = detector.audible(now).filter(|heard| heard.report.has_obeyed());
         let able: Gateways = able.map(|heard| heard.report.quote.gateway).collect();
         let is_due = |&gateway: &GatewayId| match self.words[gateway.index()] {
-            Word::Unheard => now < self.probes_unheard_until || able.contains(gateway),
+            Word::Unheard => has_run && now < self.probes_unheard_until || able.contains(gateway),
             Word::Echoed { at, .. } => {
                 able.contains(gateway) && now - at >= timing.usable_lease() - timing.cycle
             }
@@ -82,7 +80,7 @@ impl Witnesses {
     }
 
     pub fn hear_word(&mut self, now: LocalTime, asked: Stamp, report: &Report) {
-        let (Quote { gateway, stamp, .. }, fence) = (report.quote, self.bound_in(report));
+        let (Quote { gateway, stamp, .. }, fence) = (report.quote, self.fence_in(report));
         let is_ours = asked.boot() == self.began.boot() && !asked.precedes(self.began);
         if is_ours && let word @ Word::Unheard = &mut self.words[gateway.index()] {
             *word = Word::Echoed { stamp, at: now, fence };
@@ -90,7 +88,7 @@ impl Witnesses {
     }
 
     pub fn hear_report(&mut self, report: &Report, out: &Outbox) {
-        let bound = self.bound_in(report);
+        let bound = self.fence_in(report);
         let (word, stamp) = (&mut self.words[report.quote.gateway.index()], report.quote.stamp);
         let Word::Echoed { stamp: echoed, ref mut fence, .. } = *word else { return };
         *fence = (*fence).max(bound);
@@ -103,20 +101,21 @@ impl Witnesses {
         }
     }
 
-    /// No epoch that we helped to drive at this gateway is higher. If only a token has driven it, that may be below an
-    /// era which its disk has lost, so our own disk must bound that too.
-    fn bound_in(&self, report: &Report) -> Option<Epoch> {
-        let least = if report.has_met_its_floor() { Epoch::NONE } else { self.ceiling };
-        report.has_obeyed().then(|| report.quote.fence.max(least))
+    fn fence_in(&mut self, report: &Report) -> Option<Epoch> {
+        if report.has_obeyed() && !report.has_met_its_floor() {
+            self.without_floor.insert(report.quote.gateway);
+        }
+        report.has_obeyed().then_some(report.quote.fence)
     }
 
     pub fn have_all_answered(&self) -> bool {
         !self.words.iter().any(|word| matches!(word, Word::Unheard))
     }
 
-    /// The highest fence, once every gateway has given its word.
-    pub fn newest(&self, is_silent: bool) -> Option<Epoch> {
-        self.words.iter().try_fold(Epoch::NONE, |newest, word| match word {
+    /// The highest fence, once every gateway has given its word. `forgotten` stands for the eras that one may have lost.
+    pub fn newest(&self, is_silent: bool, forgotten: Epoch) -> Option<Epoch> {
+        let least = if self.without_floor.is_empty() { Epoch::NONE } else { forgotten };
+        self.words.iter().try_fold(least, |newest, word| match word {
             Word::Given(fence) => Some(newest.max(*fence)),
             Word::Echoed { fence: Some(fence), .. } if !is_silent => Some(newest.max(*fence)),
             _ => None,

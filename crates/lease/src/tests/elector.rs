@@ -1,30 +1,31 @@
-use baton_model::{Gateways, Restart};
+use baton_model::{Gateways, LoggedCeiling, Restart};
 
 use super::*;
 use crate::message::{Case, PreVote};
 
-/// Copy A, with a disk that syncs only when it is told to.
+/// Copy A, with a log that saves only when it is told to.
 struct Copy {
     elector: Elector,
     now: Now,
-    on_disk: Option<Epoch>,
+    logged: Epoch,
     unsynced: Option<Epoch>,
 }
 
 impl Copy {
     /// Its points have caught up, and its silence is over.
-    fn starting(on_disk: Option<Epoch>) -> Self {
-        Self::starting_on(&line(), on_disk)
+    fn starting(logged: Epoch) -> Self {
+        Self::starting_on(&line(), logged)
     }
 
-    fn starting_on(line: &Line, on_disk: Option<Epoch>) -> Self {
-        let mut elector = Elector::new(line, A, OURS, on_disk, seal_of(A), at(0));
-        elector.handle_caught_up(at(0), true);
-        Self { elector, now: at(1_500), on_disk, unsynced: None }
+    fn starting_on(line: &Line, logged: Epoch) -> Self {
+        let mut elector = Elector::new(line, A, OURS, seal_of(A), at(0));
+        elector.handle_ceiling(at(0), current(logged));
+        elector.handle_caught_up(at(0), true, line.restart == Restart::Provisional);
+        Self { elector, now: at(1_500), logged, unsynced: None }
     }
 
-    fn voting(on_disk: Option<Epoch>) -> Self {
-        let mut copy = Self::starting(on_disk);
+    fn voting(logged: Epoch) -> Self {
+        let mut copy = Self::starting(logged);
         for witness in [B, C] {
             copy.hear(witness, answer(Memory::Live(epoch(5, B))));
         }
@@ -44,6 +45,7 @@ impl Copy {
                 Effect::Send(
                     _,
                     Message::Recall { .. }
+                    | Message::Ceiling { .. }
                     | Message::Probe(_)
                     | Message::Witness(_)
                     | Message::Ping(_),
@@ -57,8 +59,8 @@ impl Copy {
 
     fn sync(&mut self) {
         if let Some(ceiling) = self.unsynced.take() {
-            self.on_disk = self.on_disk.max(Some(ceiling));
-            self.elector.handle_saved(self.now, ceiling);
+            self.logged = self.logged.max(ceiling);
+            self.elector.handle_ceiling(self.now, current(self.logged));
         }
     }
 
@@ -74,10 +76,14 @@ impl Copy {
     }
 }
 
+fn current(epoch: Epoch) -> LoggedCeiling {
+    LoggedCeiling { epoch, branch: 0, is_current: true }
+}
+
 #[test]
 fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_have() {
-    assert!(!Copy::starting(Some(Epoch::NONE)).promises(epoch(6, C)));
-    let mut copy = Copy::voting(Some(Epoch::NONE));
+    assert!(!Copy::starting(Epoch::NONE).promises(epoch(6, C)));
+    let mut copy = Copy::voting(Epoch::NONE);
     assert_eq!(
         copy.hear(C, Message::Claim(epoch(4, C), ms(0))),
         Some(Message::ClaimAbove(epoch(5, B)))
@@ -92,7 +98,7 @@ fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_ha
 
 #[test]
 fn what_it_is_told_during_its_silence_does_not_count() {
-    let mut copy = Copy { now: at(1_499), ..Copy::starting(Some(Epoch::NONE)) };
+    let mut copy = Copy { now: at(1_499), ..Copy::starting(Epoch::NONE) };
     for witness in [B, C] {
         copy.hear(witness, answer(Memory::Live(epoch(5, B))));
     }
@@ -109,7 +115,7 @@ fn what_it_is_told_during_its_silence_does_not_count() {
 
 #[test]
 fn a_voters_tenure_ends_each_time_that_a_new_life_asks_it_for_the_epoch() {
-    let mut copy = Copy::voting(Some(Epoch::NONE));
+    let mut copy = Copy::voting(Epoch::NONE);
     let mut tenure_after = |asker| {
         copy.hear(B, Message::Recall { asker });
         match copy.hear(C, Message::Claim(epoch(6, C), ms(0))) {
@@ -123,18 +129,18 @@ fn a_voters_tenure_ends_each_time_that_a_new_life_asks_it_for_the_epoch() {
 }
 
 #[test]
-fn a_promise_above_the_ceiling_waits_for_the_disk() {
-    let (mut copy, far) = (Copy::voting(Some(Epoch::NONE)), epoch(500_000, C));
+fn a_promise_above_the_ceiling_waits_for_the_log() {
+    let (mut copy, far) = (Copy::voting(Epoch::NONE), epoch(500_000, C));
     assert!(!copy.promises(far));
     assert_eq!(copy.readiness(), Readiness::SavingCeiling);
     copy.sync();
-    assert!(copy.promises(far) && copy.on_disk > Some(far));
+    assert!(copy.promises(far) && copy.logged > far);
 }
 
 #[test]
 fn a_provisional_voter_keeps_its_promises_when_it_is_confirmed() {
     let line = Line { restart: Restart::Provisional, ..line() };
-    let mut copy = Copy::starting_on(&line, Some(Epoch::NONE));
+    let mut copy = Copy::starting_on(&line, Epoch::NONE);
     copy.now = at(2_000);
     copy.hear(B, answer(Memory::Live(epoch(5, B))));
     copy.sync();
@@ -146,12 +152,23 @@ fn a_provisional_voter_keeps_its_promises_when_it_is_confirmed() {
 }
 
 #[test]
-fn by_default_one_other_copy_is_not_enough_to_vote_on() {
-    let mut copy = Copy::starting(Some(Epoch::NONE));
+fn beside_one_other_copy_it_votes_only_above_the_ceiling_and_once_that_is_raised() {
+    let mut copy = Copy::starting(epoch(70_000, A));
     copy.now = at(9_000);
     copy.hear(B, answer(Memory::Live(epoch(5, B))));
-    assert_eq!(copy.readiness(), Readiness::Recalling([C].into_iter().collect()));
-    assert!(!copy.promises(epoch(9, B)));
+    assert!(!copy.promises(epoch(9, B)) && !copy.promises(epoch(70_001, B)));
+    copy.sync();
+    assert!(copy.promises(epoch(70_001, B)) && !copy.promises(epoch(9, B)));
+}
+
+#[test]
+fn another_copys_ceiling_counts_unless_it_is_from_a_branch_that_was_given_up() {
+    let (mut copy, far) = (Copy::voting(Epoch::NONE), epoch(500_000, C));
+    copy.elector.handle_ceiling(copy.now, LoggedCeiling { branch: 1, ..current(copy.logged) });
+    for branch in [0, 1] {
+        copy.hear(B, Message::Ceiling { branch, epoch: epoch(600_000, A) });
+        assert_eq!(copy.promises(far), branch == 1);
+    }
 }
 
 #[test]
@@ -176,7 +193,7 @@ const SILENT: u64 = 1_300;
 
 /// Whether a copy votes at `now`, when it has heard these gateways for so long on their clocks.
 fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, now: u64) -> bool {
-    let mut copy = Copy::starting(Some(epoch(1_000, A)));
+    let mut copy = Copy::starting(epoch(1_000, A));
     copy.now = at(now);
     for (&gateway, round) in gateways.iter().zip(5..) {
         let report = |millis| Report {
@@ -209,23 +226,23 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
 
 #[test]
 fn a_voter_whose_points_turn_out_to_be_old_starts_again() {
-    let mut copy = Copy::voting(Some(Epoch::NONE));
-    copy.elector.handle_caught_up(copy.now, false);
+    let mut copy = Copy::voting(Epoch::NONE);
+    copy.elector.handle_caught_up(copy.now, false, false);
     assert_eq!(copy.readiness(), Readiness::Silent(ms(1_500)));
     assert!(!copy.promises(epoch(6, C)));
 }
 
 #[test]
 fn but_it_does_not_forget_what_it_has_signed() {
-    let mut copy = Copy::voting(Some(Epoch::NONE));
+    let mut copy = Copy::voting(Epoch::NONE);
     let (lease, release) =
         (lease(epoch(8, C), quote(THEIRS, 0, epoch(5, B))), crate::grants::Release::Fence);
     let (reach, serving, present, round_trip) = Default::default();
     let (sent, case) = (lease.asked, Case { release, reach, serving, present, round_trip });
     let vote = copy.hear(C, Message::Renew { lease, sent, case });
     assert!(matches!(vote, Some(Message::Vote { .. })));
-    copy.elector.handle_caught_up(copy.now, false);
-    copy.elector.handle_caught_up(copy.now, true);
+    copy.elector.handle_caught_up(copy.now, false, false);
+    copy.elector.handle_caught_up(copy.now, true, false);
     copy.now = at(3_000);
     for witness in [B, C] {
         copy.hear(witness, answer(Memory::Live(epoch(5, B))));
@@ -235,7 +252,7 @@ fn but_it_does_not_forget_what_it_has_signed() {
 
 #[test]
 fn a_token_beyond_the_sanity_limit_never_reaches_the_ceiling() {
-    let (mut copy, asked) = (Copy::voting(Some(Epoch::NONE)), Stamp::new(OURS, at(0).local));
+    let (mut copy, asked) = (Copy::voting(Epoch::NONE), Stamp::new(OURS, at(0).local));
     let (epoch, stamps) = (Epoch::of_token(100_000, A), vec![(G1, asked)]);
     let terms = Terms {
         line: line().name,
@@ -253,7 +270,7 @@ fn a_token_beyond_the_sanity_limit_never_reaches_the_ceiling() {
 #[test]
 fn complaints_count_only_if_they_are_as_far_apart_as_the_slowest_gateway_expects_answers() {
     let stands_after_complaints_every = |interval: u64| {
-        let mut copy = Copy::voting(Some(Epoch::NONE));
+        let mut copy = Copy::voting(Epoch::NONE);
         for number in 1..=6 {
             let millis = 1_500 + interval * u64::from(number);
             copy.now = at(millis);
@@ -281,7 +298,7 @@ fn complaints_count_only_if_they_are_as_far_apart_as_the_slowest_gateway_expects
 #[test]
 fn a_copy_takes_its_ceiling_as_promised_if_only_a_token_has_driven_a_witness() {
     let (ceiling, token) = (epoch(70_000, A), Epoch::NONE.next_token_for(B).unwrap());
-    let mut copy = Copy::starting(Some(ceiling));
+    let mut copy = Copy::starting(ceiling);
     copy.now = at(2_000);
     for gateway in [G1, G2] {
         let report = Report {

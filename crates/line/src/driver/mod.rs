@@ -51,12 +51,6 @@ use crate::{HaltAnswer, HolderHistory, Message, Scan, StateId};
 pub enum DriverEffect {
     /// Send a message, or lose it.
     Send(NodeId, Message),
-    /// Sync the ceiling to disk, then call [`Driver::handle_ceiling_saved`]. Nothing need wait for it.
-    SaveCeiling(Epoch),
-    /// Remove the ceiling from the disk, with any save of it that has not been made. From
-    /// [`Notice::OldDisk`] until this is synced, the point plane's saves must wait: they may clear
-    /// the only evidence against the ceiling.
-    ForgetCeiling,
     /// Pass this to the point plane.
     Points(Request),
     /// Log or count this.
@@ -128,12 +122,11 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Starts a copy, with the ceiling on its disk if it has one.
+    /// Starts a copy.
     pub fn new(
         line: Arc<Line>,
         me: CopyId,
         boot: BootId,
-        ceiling: Option<Epoch>,
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
@@ -144,7 +137,7 @@ impl Driver {
         Self {
             me,
             boot,
-            elector: Elector::new(&line, me, boot, ceiling, notary, now),
+            elector: Elector::new(&line, me, boot, notary, now),
             read_remotely: read_remotely(&line, tasks.iter().map(|it| &it.section)),
             chains: Chains::new(&line),
             prepared: VecDeque::new(),
@@ -271,13 +264,16 @@ impl Driver {
     pub fn handle_notice(&mut self, now: Now, notice: Notice) {
         match notice {
             Notice::Standing(standing) => {
-                self.elector.handle_caught_up(now, standing != Standing::CatchingUp);
+                let is_provisional = standing == Standing::Provisional;
+                self.elector.handle_caught_up(
+                    now,
+                    standing != Standing::CatchingUp,
+                    is_provisional,
+                );
             }
-            Notice::OldDisk => {
-                self.drain_elector();
-                self.effects.push_back(DriverEffect::ForgetCeiling);
-                self.elector.handle_old_disk(now);
-            }
+            Notice::OldDisk => self.elector.handle_old_disk(now),
+            Notice::Ceiling(ceiling) => self.elector.handle_ceiling(now, ceiling),
+            Notice::HasLeader(has_leader) => self.elector.handle_log_leader(now, has_leader),
             Notice::HeldUp => self.elector.handle_points_held_up(now),
             Notice::InTouch => {
                 self.currency.note_in_touch(now.local);
@@ -320,11 +316,6 @@ impl Driver {
                 self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Refill(refill)));
             }
         }
-    }
-
-    /// The ceiling of a [`DriverEffect::SaveCeiling`] is on disk.
-    pub fn handle_ceiling_saved(&mut self, now: Now, ceiling: Epoch) {
-        self.elector.handle_saved(now, ceiling);
     }
 
     /// Does what is due.
@@ -740,7 +731,9 @@ impl Driver {
                     }
                     DriverEffect::Send(to, Message::Lease(message))
                 }
-                lease::Effect::Save(ceiling) => DriverEffect::SaveCeiling(ceiling),
+                lease::Effect::Save(ceiling) => {
+                    DriverEffect::Points(Request::RaiseCeiling(ceiling))
+                }
                 lease::Effect::Event(event) => {
                     self.tell_points(event);
                     DriverEffect::Event(event)

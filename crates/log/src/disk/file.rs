@@ -87,8 +87,6 @@ pub struct FileDisk {
     note: Option<String>,
     notes: Ration,
     receipt: Option<Receipt>,
-    /// Another file in the directory, which is trusted whenever this one is.
-    companion: Option<PathBuf>,
 }
 
 impl FileDisk {
@@ -96,15 +94,7 @@ impl FileDisk {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         let directory = directory.into();
         let found = File::open(&directory).ok();
-        Self {
-            directory,
-            found,
-            file: None,
-            note: None,
-            notes: Ration::default(),
-            receipt: None,
-            companion: None,
-        }
+        Self { directory, found, file: None, note: None, notes: Ration::default(), receipt: None }
     }
 
     /// Lets a faithful copy of the file be told from an old one, for as long as this `boot` lasts.
@@ -112,20 +102,12 @@ impl FileDisk {
         Self { receipt: Receipt::open(receipt, boot), ..self }
     }
 
-    /// Names a file that is trusted whenever this one is, and so must be there if this one is written anew.
-    pub fn with_companion(self, companion: &Path) -> Self {
-        Self { companion: Some(companion.into()), ..self }
-    }
-
-    /// A lost file is written anew only if it alone has gone. A new one would otherwise pass off
-    /// an emptied directory as whole, or the rest of a backup as current.
+    /// A lost file is written anew only in our own directory, and never over another that has been put there.
     fn check_place(&self) -> io::Result<()> {
         let is_lost = self.file.as_ref().is_some_and(|it| !lies_at(it, &self.path()));
         let is_elsewhere = self.found.as_ref().is_some_and(|it| !lies_at(it, &self.directory));
-        let is_emptied = || self.companion.as_ref().is_some_and(|it| !it.exists());
-        if is_elsewhere || is_lost && (self.path().exists() || is_emptied()) {
-            let problem =
-                "the data directory has been moved, emptied or replaced; restart this copy";
+        if is_elsewhere || is_lost && self.path().exists() {
+            let problem = "the data directory has been moved or replaced; restart this copy";
             return Err(io::Error::other(problem));
         }
         Ok(())
@@ -302,12 +284,11 @@ mod tests {
 
     #[test]
     fn nothing_is_saved_while_the_directory_is_elsewhere_and_its_successor_is_left_alone() {
-        for successor in [None, Some("ceiling"), Some("points.log")] {
+        for successor in [None, Some("other"), Some("points.log")] {
             let root = tempfile::tempdir().unwrap();
             let [data, away] = ["data", "away"].map(|name| root.path().join(name));
             fs::create_dir(&data).unwrap();
-            fs::write(data.join("ceiling"), "ours").unwrap();
-            let mut disk = FileDisk::new(&data).with_companion(&data.join("ceiling"));
+            let mut disk = FileDisk::new(&data);
             disk.draft().and_then(|_| disk.replace(b"heading", 64)).unwrap();
 
             fs::rename(&data, &away).unwrap();
@@ -325,18 +306,15 @@ mod tests {
     }
 
     #[test]
-    fn a_deleted_file_is_written_anew_only_if_it_alone_has_gone() {
-        for (has_companion, is_put_back) in [(true, false), (true, true), (false, false)] {
+    fn a_deleted_file_is_written_anew_unless_another_has_taken_its_place() {
+        for is_put_back in [false, true] {
             let directory = tempfile::tempdir().unwrap();
-            let companion = directory.path().join("ceiling");
-            let mut disk = FileDisk::new(directory.path()).with_companion(&companion);
+            let mut disk = FileDisk::new(directory.path());
             disk.draft().and_then(|_| disk.replace(b"heading", 64)).unwrap();
             fs::remove_file(disk.path()).unwrap();
-            for (path, is_there) in [(companion, has_companion), (disk.path(), is_put_back)] {
-                is_there.then(|| fs::write(path, "old").unwrap());
-            }
+            is_put_back.then(|| fs::write(disk.path(), "old").unwrap());
             for _ in 0..2 {
-                assert_eq!(disk.draft().is_ok(), has_companion && !is_put_back);
+                assert_eq!(disk.draft().is_ok(), !is_put_back);
             }
         }
     }

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use std::{io, mem};
 
-use baton_model::{BootId, Copies, CopyId, LocalTime, Now};
+use baton_model::{BootId, Copies, CopyId, Epoch, LocalTime, Now};
 use baton_wire::LinkTable;
 
 use self::candidate::Candidate;
@@ -84,6 +84,8 @@ pub struct Status {
     pub synced: Option<Position>,
     /// The copies from which quorums are drawn.
     pub in_sync: InSync,
+    /// The lease's voters sign only below this. It is committed.
+    pub ceiling: Epoch,
     /// What is wrong with its disk, until it has joined a view.
     pub loss: Option<Loss>,
 }
@@ -533,6 +535,7 @@ impl Replica {
             committed: node.history.committed().position,
             synced: node.saver.synced().map(|it| it.tip.position),
             in_sync: node.in_sync(),
+            ceiling: node.ceiling(),
             loss: node.label.loss,
         }
     }

@@ -169,11 +169,14 @@ impl Progress {
         moment: Option<Moment>,
         urgency: Urgency,
     ) {
-        let timeout = node.peers.timeout(self.copy) + node.saver.allowance();
-        let is_late = self
-            .repeat
-            .as_mut()
-            .is_some_and(|it| it.poll_patiently(&node.timer, timeout).is_some());
+        // Until the view opens, this is the last round of its election.
+        let (timeout, poll): (_, fn(&mut Repeat, &_, _) -> _) = match node.open < view {
+            true => (node.peers.election_timeout(), Repeat::poll),
+            false => (node.peers.timeout(self.copy), Repeat::poll_patiently),
+        };
+        let timeout = timeout + node.saver.allowance();
+        let is_late =
+            self.repeat.as_mut().is_some_and(|it| poll(it, &node.timer, timeout).is_some());
         let is_idle = node.timer.has_come(self.sent_at.min(self.heard_at) + HEARTBEAT)
             && (self.repeat.is_none() && !self.is_barred
                 || node.timer.has_come(self.sent_at + HEARTBEAT));
@@ -205,7 +208,7 @@ impl Progress {
                 self.send(node, view, moment, urgency, false);
             }
         }
-        self.repeat.as_mut().map(|it| it.poll_patiently(&node.timer, timeout));
+        self.repeat.as_mut().map(|it| poll(it, &node.timer, timeout));
         node.timer.has_come(self.sent_at + HEARTBEAT);
     }
 

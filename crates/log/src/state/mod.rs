@@ -15,7 +15,7 @@ mod writers;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_model::{ActionId, CopyId, Outcome, Roster};
+use baton_model::{ActionId, CopyId, Epoch, Outcome, Roster};
 use serde::{Deserialize, Serialize};
 
 use self::annex::Annex;
@@ -52,6 +52,7 @@ pub struct State {
     /// The last branches, oldest first, each with the entry before its first.
     branches: VecDeque<(u64, Position)>,
     in_sync: InSync,
+    ceiling: Epoch,
     names: BTreeMap<String, Register>,
     cells: Vec<Cell>,
     /// The last merge that was judged for each register that has had one, and the entry that saved its present value,
@@ -161,6 +162,7 @@ impl State {
             time: 0,
             branches: VecDeque::new(),
             in_sync: InSync::of(roster.copy_ids().collect()),
+            ceiling: Epoch::NONE,
             names: BTreeMap::new(),
             cells: Vec::new(),
             merges: BTreeMap::new(),
@@ -190,6 +192,19 @@ impl State {
         }
         self.mark.checksum = checksum_after(0, &self);
         self
+    }
+
+    /// A first state for a line that has used the epochs below this.
+    pub fn with_ceiling(mut self, ceiling: Epoch) -> Self {
+        assert_eq!(self.mark.index(), 0, "only a first state is added to");
+        self.ceiling = ceiling;
+        self.mark.checksum = checksum_after(0, &self);
+        self
+    }
+
+    /// The highest that the lease's ceiling has been raised to.
+    pub fn ceiling(&self) -> Epoch {
+        self.ceiling
     }
 
     /// The last entry that has been applied.
@@ -402,6 +417,8 @@ impl State {
                 change.book = self.annex.books.append(append)?.then(|| append.book.clone());
             }
             Operation::Confirm(_) => {}
+            // The first epoch of a round is one that any line can have.
+            Operation::RaiseCeiling(to) => self.ceiling = self.ceiling.max(to.rounds_later(0)),
             Operation::Refill(ids) => {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?
             }

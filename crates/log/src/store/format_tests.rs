@@ -55,6 +55,7 @@ fn operations(view: View) -> Vec<Operation> {
         Operation::Reply(Reply { seen, number: (Epoch(12), 13), values: vec![replied] }),
         Operation::Order { values: vec![(X, 1.0)], conditions: Vec::new(), terms },
         Operation::Revise(revise.into()),
+        Operation::RaiseCeiling(Epoch(24)),
     ]
 }
 

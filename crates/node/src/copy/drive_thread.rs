@@ -2,7 +2,6 @@
 
 use std::os::fd::AsFd;
 
-use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
 use baton_line::{Courier, Driver, DriverEffect, DriverRevision, HolderHistory, Message};
 use baton_model::{BootId, GatewayId, LocalTime, Now, Stamp, Writes};
@@ -91,7 +90,6 @@ pub struct DriveThread {
     pub transport: Transport,
     pub clock: SystemClock,
     pub host_boot: Option<BootId>,
-    pub ceiling_saver: EpochSaver,
     pub waker: Waker,
     pub heartbeat: Heartbeat,
     pub inbox: queue::Receiver<ToDrive>,
@@ -131,9 +129,6 @@ impl DriveThread {
 
     /// Takes all that has arrived, so that after a pause we act on the present and not the past.
     fn take_inputs(&mut self) -> Vec<Reply> {
-        if let Some(ceiling) = self.ceiling_saver.take_saved() {
-            self.driver.handle_ceiling_saved(self.clock.now(), ceiling);
-        }
         for (from, message) in self.transport.drain(self.clock.now().local) {
             match message {
                 Message::Parcel(parcel) => self.courier.handle_parcel(from, parcel),
@@ -165,8 +160,6 @@ impl DriveThread {
         while let Some(effect) = self.driver.poll_effect() {
             match effect {
                 DriverEffect::Send(to, message) => self.transport.send(now.local, to, &message),
-                DriverEffect::SaveCeiling(ceiling) => self.ceiling_saver.save(ceiling),
-                DriverEffect::ForgetCeiling => self.ceiling_saver.forget(),
                 // The point thread publishes these on its own tick.
                 DriverEffect::Points(request @ Request::Computed { .. }) => {
                     self.outbox.post(FromDrive::Request(request));

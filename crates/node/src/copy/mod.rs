@@ -12,7 +12,7 @@ mod service;
 mod start;
 
 use anyhow::{Context, Result};
-use baton_files::disk::{DataDir, EpochSaver, host_boot};
+use baton_files::disk::{DataDir, host_boot};
 use baton_line::Driver;
 use baton_model::{BootId, CopyId, fingerprint_of_bytes};
 use baton_os::clock::SystemClock;
@@ -54,15 +54,14 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let lease_transport = Transport::bind(node, Plane::Lease, &traffic)?;
     let transport = Transport::bind(node, Plane::Points, &traffic)?;
     let (disk, path) = (data.point_log(&node.line, me), data.path.clone());
-    let ceiling = data.epoch_file.load();
-    tracing::info!(ceiling = ceiling.map(|ceiling| ceiling.0), "copy {} starts", node.name());
+    tracing::info!("copy {} starts", node.name());
 
     let (drive_waker, waker) = (Waker::new()?, Waker::new()?);
     let (to_drive, inbox) = queue::to(&drive_waker);
     let (outbox, from_drive) = queue::to(&waker);
     let (boot, mut clock) = (BootId(random::number()), SystemClock::start());
     let now = clock.now();
-    let driver = Driver::new(node.line.clone(), me, boot, ceiling, node.notary(), now);
+    let driver = Driver::new(node.line.clone(), me, boot, node.notary(), now);
     let view = View::of(&driver, now);
     let drive_thread = DriveThread {
         driver,
@@ -70,13 +69,11 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         transport: lease_transport,
         clock: clock.clone(),
         host_boot: host_boot().map(|it| BootId(fingerprint_of_bytes(it.as_bytes()))),
-        ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
         heartbeat: node.heartbeat.clone(),
         inbox,
         outbox,
     };
-    let old_ceiling = drive_thread.ceiling_saver.forgotten();
     // It goes first, so that its silence passes while the points are loaded. It cannot vote without them.
     threads::spawn_urgent("drive", node.priority, move || {
         // This thread lasts as long as the process, and so must the lock.
@@ -87,7 +84,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
 
     let (store, recovered) = Store::open(disk, &node.line, me)
         .with_context(|| format!("cannot use {}", path.display()))?;
-    let log = PointLog::start(store, old_ceiling, waker.clone())?;
+    let log = PointLog::start(store, waker.clone())?;
     let now = clock.now();
     let ports = transport.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)]);
     let links = LinkTable::with_heartbeats(now.local, ports);

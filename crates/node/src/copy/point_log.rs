@@ -6,7 +6,6 @@ use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use baton_files::disk::Forgotten;
 use baton_os::threads::{self, Waker};
 use baton_points::{FileDisk, Save, Store};
 
@@ -16,13 +15,11 @@ use crate::transport::Prepared;
 pub struct PointLog {
     jobs: SyncSender<Job>,
     progress: Arc<Mutex<Progress>>,
-    disk_is_old: bool,
 }
 
 struct Job {
     save: Save,
     acknowledgements: Prepared,
-    disk_is_old: bool,
 }
 
 #[derive(Default)]
@@ -33,19 +30,12 @@ struct Progress {
 
 impl PointLog {
     /// Starts the thread, which wakes `waker` after a save that has failed or is awaited.
-    pub fn start(
-        mut store: Store<FileDisk>,
-        old_ceiling: Forgotten,
-        waker: Waker,
-    ) -> io::Result<Self> {
+    pub fn start(mut store: Store<FileDisk>, waker: Waker) -> io::Result<Self> {
         let (jobs, to_do) = sync_channel(1);
         let progress = Arc::<Mutex<Progress>>::default();
         let theirs = progress.clone();
         threads::spawn("point-log", move || {
-            for Job { save, acknowledgements, disk_is_old } in to_do {
-                if disk_is_old {
-                    old_ceiling.wait();
-                }
+            for Job { save, acknowledgements } in to_do {
                 let result = store.save(&save);
                 let has_failed = result.is_err();
                 if !has_failed {
@@ -61,18 +51,11 @@ impl PointLog {
                 }
             }
         })?;
-        Ok(Self { jobs, progress, disk_is_old: false })
-    }
-
-    /// Holds later saves until the old ceiling is gone. One of them will say that the disk is sound
-    /// again, and a restart would then trust all that it found there.
-    pub fn handle_old_disk(&mut self) {
-        self.disk_is_old = true;
+        Ok(Self { jobs, progress })
     }
 
     pub fn save(&self, save: Save, acknowledgements: Prepared) {
-        let sent =
-            self.jobs.try_send(Job { save, acknowledgements, disk_is_old: self.disk_is_old });
+        let sent = self.jobs.try_send(Job { save, acknowledgements });
         assert!(sent.is_ok(), "the replica waits for each save's result");
     }
 

@@ -209,12 +209,7 @@ impl PointThread {
                 Effect::Notice(notice @ (Notice::InTouch | Notice::Settings(_))) => {
                     self.to_drive.post(ToDrive::Notice(notice));
                 }
-                Effect::Notice(notice) => {
-                    if notice == Notice::OldDisk {
-                        self.log.handle_old_disk();
-                    }
-                    self.to_drive.send(ToDrive::Notice(notice));
-                }
+                Effect::Notice(notice) => self.to_drive.send(ToDrive::Notice(notice)),
                 Effect::Revision { number, signed, is_live } => {
                     self.reviser.offer(Offer { signed, is_live, logged: Some(number) })
                 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use baton_log::{Cell, Options};
 use baton_model::{
-    BootId, CopyId, Halts, Line, LocalTime, LogPosition, Now, PointId, PointKind, Roster, Setting,
-    Writer,
+    BootId, CopyId, Halts, Line, LocalTime, LogPosition, Now, PointId, PointKind, Restart, Roster,
+    Setting, Writer,
 };
 
 use super::chores::Chores;
@@ -16,7 +16,7 @@ use super::link::Link;
 use super::peers::Peers;
 use super::revisions::Revisions;
 use crate::registers::{Purpose, Registers};
-use crate::{Recovered, Standing, Ticket, Version};
+use crate::{OUT_OF_SYNC_AFTER, Recovered, Standing, Ticket, Version};
 
 #[derive(Clone, Debug)]
 pub(super) struct Context {
@@ -44,13 +44,10 @@ pub(super) struct Context {
 impl Context {
     pub fn new(line: Arc<Line>, me: CopyId, boot: BootId, recovered: Recovered, now: Now) -> Self {
         let roster = line.roster();
-        let log = baton_log::Replica::new(
-            Options { roster, removes_after: None },
-            me,
-            boot,
-            recovered,
-            now,
-        );
+        // A provisional line resumes with any majority, and a removal would only take some of those away.
+        let removes_after = (line.restart == Restart::Strict).then_some(OUT_OF_SYNC_AFTER);
+        let log =
+            baton_log::Replica::new(Options { roster, removes_after }, me, boot, recovered, now);
         Self {
             me,
             boot,

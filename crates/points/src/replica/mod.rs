@@ -7,7 +7,7 @@
 //! | [`halts`] | their stops, which get through even if the log fails them |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
-//! | [`control`] | what control has been told |
+//! | [`control`], [`ceiling`] | what control and the lease have been told |
 //! | [`streams`], [`eras`] | measured and computed values |
 //! | [`revisions`] | the change from one revision of the line to the next |
 //! | [`start`], [`opening`] | how far a start has come |
@@ -18,6 +18,7 @@
 
 mod actions;
 mod books;
+mod ceiling;
 mod chores;
 mod context;
 mod control;
@@ -51,6 +52,7 @@ use baton_model::{ActionId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointI
 
 use self::actions::Actions;
 pub use self::actions::Command;
+use self::ceiling::Ceiling;
 use self::context::Context;
 use self::control::Control;
 use self::disk::OwnDisk;
@@ -86,6 +88,7 @@ pub struct Replica {
     shown: Shown,
     freshness: Freshness,
     control: Control,
+    ceiling: Ceiling,
     streams: Streams,
     eras: Eras,
     start: Start,
@@ -120,6 +123,7 @@ impl Replica {
             shown: Shown::new(&cx),
             freshness: Freshness::new(now.local),
             control: Control::new(&mut cx),
+            ceiling: Ceiling::default(),
             eras: Eras::new(&cx, streams.len()),
             streams,
             start: Start::new(cx.log.status().joined),
@@ -336,6 +340,11 @@ impl Replica {
             disk_error: self.disk.error().map(str::to_owned),
             is_disk_stalled: self.disk.is_stalled(now.local),
             leader: log.leader,
+            out_of_sync: cx
+                .roster()
+                .copy_ids()
+                .filter(|&it| !log.in_sync.counts_fully(it))
+                .collect(),
             view: log.joined,
             position: log.committed.index,
             pending: (log.tip.index - log.committed.index) as usize,

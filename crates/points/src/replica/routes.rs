@@ -130,6 +130,7 @@ impl Replica {
                 self.control.refresh(&mut self.cx, epoch);
             }
             Request::Revised => cx.revisions.note_driver_revised(),
+            Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
             Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
@@ -355,6 +356,7 @@ impl Replica {
 /// Starting.
 impl Replica {
     fn advance_start(&mut self, log: &baton_log::Status) {
+        self.ceiling.advance(&mut self.cx, log);
         let has_joined = log.is_serving && self.disk.has_joined() && self.salvage.is_done();
         if self.cx.standing < Standing::Serving && has_joined {
             let save =

@@ -81,8 +81,11 @@ impl Start {
         let is_bare = self.present(cx).len() < cx.others().count() && disks_look_sound(cx, reports);
         // The absent get the time for which we are silent anyway, less what the election will take.
         let round_trip = cx.log.links().present_round_trip(cx.started).unwrap_or_default();
+        // Without every gateway we cannot stand in, so a line that was running has 2 s for a view and a new ceiling.
+        let is_urgent = count_peers(cx, |it| it.standing > Standing::CatchingUp) > 0
+            && !reports.unanswered_gateways().is_empty();
         let may_guess = cx.line.restart == Restart::Provisional
-            && cx.uptime() + TICK + round_trip * ELECTION_ROUND_TRIPS >= lease;
+            && (is_urgent || cx.uptime() + TICK + round_trip * ELECTION_ROUND_TRIPS >= lease);
         self.would_guess = is_bare && may_guess && (self.is_stuck || !has_witnesses(cx));
         self.was_stuck |= self.would_guess && has_witnesses(cx);
         let are_disks_slow = has_witnesses(cx) && cx.uptime() >= lease / 2;

@@ -297,10 +297,7 @@ fn gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return
     };
     assert_eq!([Conditions::HEALTHY, Conditions::BUSY].map(|it| late_on(it, 0)), [[], []]);
     let late = [0, -10].map(|drift| late_on(Conditions::congested(HEALTHY_RATE), drift)).concat();
-    assert!(late.iter().all(|&(gap, _)| gap < ms(4_000)), "it stayed dark: {late:?}");
-    baton_known::still_fails("waiting-gateways-are-driven-late", "are late", || {
-        assert!(late.is_empty(), "{late:?} are late");
-    });
+    assert!(late.is_empty(), "{late:?} are late");
 }
 
 /// No blackout: the gateways run throughout. Every copy dies, A comes back, and later B does.

@@ -10,6 +10,7 @@ mod cannot_be_closed;
 mod catching_up;
 mod clients;
 mod dated_writes;
+mod dead_machines;
 mod deep_queues;
 mod denials;
 mod dense_faults;

@@ -28,11 +28,10 @@ fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
 }
 
 #[test]
-fn by_default_it_waits_while_neither_the_holder_nor_one_gateway_can_tell_it_the_epoch() {
-    let mut story = with_a_voter_that_restarts_at_once(Setup::default());
-    assert_eq!(story.holder_at(G2), None);
-    story.reconnect();
-    story.within(2_000, |story| story.holder_at(G2).is_some());
+fn a_voter_takes_the_logs_ceiling_when_neither_the_holder_nor_one_gateway_can_tell_it_the_epoch() {
+    let story = with_a_voter_that_restarts_at_once(Setup::default());
+    assert!(story.holder_at(G2).is_some_and(|holder| holder != A));
+    assert_eq!(story.times(Path::RecalledCeiling), 1);
     story.end();
 }
 

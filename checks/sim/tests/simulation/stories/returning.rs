@@ -2,7 +2,7 @@
 
 use baton_lease::Readiness;
 use baton_model::Takeover::{Fence, Wait};
-use baton_sim::Answer;
+use baton_points::Waiting;
 
 use super::*;
 
@@ -51,45 +51,23 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
 }
 
 #[test]
-fn copies_that_have_lost_most_ceilings_say_so_and_a_token_that_reseeds_restarts_them() {
-    let mut story = Story::of_line(provisional(Setup::default()));
-    let before = story.epoch();
-    let (down, longer) = (story.kill(&[A, C]), story.kill(&[B]));
-    [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::NoEpoch));
-    story.heal(down);
-    story.wait(3_000);
-    assert_eq!(story.readiness(C), Readiness::Recalling(set_of(&[B])));
+fn copies_that_have_lost_most_ceilings_with_their_logs_are_restarted_above_them_by_a_reseed() {
+    for restart in RESTARTS {
+        let mut story = Story::of_line(Setup { restart, ..Setup::default() });
+        let down = story.kill(&[A, B, C]);
+        [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+        story.heal(down);
+        story.wait(3_000);
+        assert_eq!(story.status(C).waiting, Some(Waiting::Reseed(vec![copy(A), copy(B)])));
 
-    story.heal(longer);
-    story.wait(3_000);
-    let lost = Readiness::CeilingsLost(set_of(&[A, B]));
-    assert_eq!([A, B, C].map(|node| story.readiness(node)), [lost; 3]);
-
-    let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
-    let token = story.world.grant(terms);
-    story.world.present(copy(C), token);
-    story.wait(3_000);
-    assert!(story.holder().is_some() && story.epoch() > before && !story.epoch().is_token());
-    story.end();
-}
-
-#[test]
-fn by_default_too_copies_that_have_lost_most_ceilings_say_so_and_a_reseed_restarts_them() {
-    let mut story = Story::of(3, Fence);
-    let before = story.epoch();
-    let down = story.kill(&[A, B, C]);
-    [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::NoEpoch));
-    story.heal(down);
-    story.wait(3_000);
-    let lost = Readiness::CeilingsLost(set_of(&[A, B]));
-    assert_eq!([A, B].map(|node| story.readiness(node)), [lost; 2]);
-
-    let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
-    let token = story.world.grant(terms);
-    story.world.present(copy(C), token);
-    story.wait(3_000);
-    assert!(story.holder().is_some() && story.epoch() > before && !story.epoch().is_token());
-    story.end();
+        let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
+        let token = story.world.grant(terms);
+        story.world.present(copy(C), token);
+        story.wait(3_000);
+        assert!(story.holder().is_some() && !story.epoch().is_token());
+        assert_eq!(story.epoch().generation(), 1);
+        story.end();
+    }
 }
 
 #[test]
@@ -126,15 +104,12 @@ fn a_bare_majority_votes_provisionally_and_is_confirmed_without_a_gap() {
 #[test]
 fn an_empty_disk_never_counts_toward_a_bare_majority() {
     for restart in RESTARTS {
-        // With its points intact, nothing but the missing ceiling keeps B from voting.
-        for damage in [Damage::Empty, Damage::NoEpoch] {
-            let mut story = Story::of_line(Setup { restart, ..Setup::default() });
-            story.kill(&[C]);
-            story.restart_with(B, damage);
-            story.wait(10_000);
-            assert_eq!(story.holder(), None);
-            story.end();
-        }
+        let mut story = Story::of_line(Setup { restart, ..Setup::default() });
+        story.kill(&[C]);
+        story.restart_with(B, Damage::Empty);
+        story.wait(10_000);
+        assert_eq!(story.holder(), None);
+        story.end();
     }
 }
 
@@ -149,66 +124,19 @@ fn a_restarted_gateway_is_driven_again_while_the_other_carries_on() {
     story.end();
 }
 
-/// B is about to learn from the others' points that its disk is from before a saved write.
-fn restart_b_from_a_backup(story: &mut Story) {
-    story.back_up(B);
-    let write = story.write_at(B);
-    story.wait(1_000);
-    assert!(story.world.answer(write).and_then(Answer::saved).is_some());
-    story.restart_with(B, Damage::Old);
-}
-
 #[test]
-fn an_old_ceiling_stays_off_the_disk_until_the_newest_epoch_is_certain() {
-    let mut story = on_the_lease_plane(Story::of(3, Fence));
-    let epoch = story.epoch();
-    restart_b_from_a_backup(&mut story);
-    story.part(&[B], &[C]);
-    assert_eq!(story.until(Path::DiskFoundOld), B);
-    story.wait(5_000);
-    assert_eq!(story.world.epoch_on_disk(B), None);
-    assert_eq!((story.holder(), story.epoch()), (Some(A), epoch));
-
-    story.reconnect();
-    story.wait(1_000);
-    assert!(story.world.epoch_on_disk(B) > Some(epoch));
-    story.end();
-}
-
-#[test]
-fn a_copy_that_is_certain_of_the_newest_epoch_replaces_an_old_ceiling_at_once() {
+fn the_ceiling_on_an_old_image_misleads_nobody_in_a_blackout() {
     let mut story = Story::of(3, Fence);
-    story.plane = Some(Plane::Points);
-    restart_b_from_a_backup(&mut story);
-    let late = story.part(&[B], &[A, C, G1, G2]);
+    story.back_up(A);
+    story.restart(&story.nodes());
     story.wait(3_000);
-    let ceiling = story.world.epoch_on_disk(B);
-
-    // Nobody could tell it the newest epoch a second time.
-    story.plane = Some(Plane::Lease);
-    story.part(&[B], &[A, C]);
-    story.heal(late);
-    assert_eq!(story.until(Path::DiskFoundOld), B);
-    story.wait(100);
-    assert!(ceiling.is_some() && story.world.epoch_on_disk(B) >= ceiling);
-    story.end();
-}
-
-#[test]
-fn a_copy_whose_old_ceiling_was_removed_is_not_ready_until_it_has_saved_another() {
-    let mut story = on_the_lease_plane(Story::of(3, Fence));
-    restart_b_from_a_backup(&mut story);
-    story.part(&[B], &[C]);
-    assert_eq!(story.until(Path::CaughtUpFromWitnesses), B);
-    story.wait(100);
-    let stall = story.inject(Fault::DiskStall(B));
-    story.reconnect();
-    story.wait(2_000);
-    // Were it called ready, another disk could be replaced, and a blackout would find only one.
-    assert_eq!(story.world.epoch_on_disk(B), None);
-    assert_eq!(story.readiness(B), Readiness::SavingCeiling);
-
-    story.heal(stall);
-    story.within(25, |story| story.readiness(B) == Readiness::Voting);
+    story.kill(&[C]);
+    story.wait(31_000);
+    let (before, down) = (story.epoch(), story.inject_at(&[A, B, G1, G2], Fault::PowerCut));
+    story.world.damage(A, Damage::Old);
+    [G1, G2].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    story.heal(down);
+    story.wait(3_000);
+    assert!(story.holder().is_some() && story.epoch() > before);
     story.end();
 }

@@ -276,7 +276,12 @@ fn tokens_that_never_take_effect_do_not_keep_a_copy_a_survivor() {
     story.world.present(copy(C), token);
     story.wait(4_000);
     assert!(story.world.status(copy(C)).unwrap().surviving);
-    story.inject_at(&[C], Fault::DiskFull);
+    story.world.forge(|plane, bytes| {
+        let message = postcard::from_bytes(bytes).ok().filter(|_| plane == Plane::Lease);
+        if let Some(baton_line::Message::Lease(baton_lease::Message::Cosign { .. })) = message {
+            bytes.clear();
+        }
+    });
     for _ in 0..40 {
         let token = story.token_that_opens_a_generation(C, ms(60_000));
         story.world.present(copy(C), token);

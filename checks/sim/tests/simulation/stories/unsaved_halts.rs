@@ -5,11 +5,11 @@ use baton_sim::{Answer, MOTOR};
 
 use super::*;
 
-const STOP: (&str, f64) = ("T1-M.CMD", 0.0);
-const START: (&str, f64) = ("T1-M.CMD", 1.0);
+pub(super) const STOP: (&str, f64) = ("T1-M.CMD", 0.0);
+pub(super) const START: (&str, f64) = ("T1-M.CMD", 1.0);
 const INTERLOCK: (&str, f64) = ("T1-RCP0001", 1.0);
 
-fn running() -> Story {
+pub(super) fn running() -> Story {
     let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']")];
     let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
     story.order(A, &[START]);
@@ -18,11 +18,11 @@ fn running() -> Story {
     story
 }
 
-fn runs(story: &mut Story) -> bool {
+pub(super) fn runs(story: &mut Story) -> bool {
     story.outputs(G1)[MOTOR] == 100.0
 }
 
-fn answer_to(story: &mut Story, at: NodeId, values: &[(&str, f64)]) -> Answer {
+pub(super) fn answer_to(story: &mut Story, at: NodeId, values: &[(&str, f64)]) -> Answer {
     let write = story.order(at, values);
     story.await_answer(write)
 }

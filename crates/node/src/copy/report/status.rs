@@ -64,6 +64,7 @@ impl PointThread {
                 leader: points.leader.map(|leader| line.name_of(leader).to_owned()),
                 view: points.view.0,
                 position: points.position,
+                out_of_sync: points.out_of_sync.iter().map(|it| line.name_of(it).into()).collect(),
             },
             revision: line.revision.number,
             keys: self.transport.editions(),

@@ -34,6 +34,7 @@ pub fn all(
         stopped(seen),
         standing(seen),
         redundancy(line, seen),
+        out_of_sync(line, seen, points),
         impairment.map(|wait| impaired(&seen.status.copy, wait)),
         waits::for_other_files(&seen.status).map(|wait| of_copy("FILES", &seen.status.copy, &wait)),
         waits::for_full_ledger(points).map(|wait| of_copy("ACTIONS", &seen.status.copy, &wait)),
@@ -103,6 +104,16 @@ fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<
     };
     let remedy = "start or reconnect any copy that is silent, and stop no other meanwhile";
     Some(alarm("REDUNDANCY", priority, format!("{loss}: {trouble}"), remedy))
+}
+
+/// A copy that is out of sync can keep the line driven, but cannot make up for another in saving writes.
+fn out_of_sync(line: &Line, seen: &Overview, points: &baton_points::Status) -> Option<SystemAlarm> {
+    let Wait { reason, remedy } = waits::for_copies_out_of_sync(line, &seen.status, points)?;
+    let (priority, effect) = match waits::lacking_for_a_quorum(line, &seen.status, points) {
+        Some(_) => (Priority::High, "No write can be saved"),
+        None => (Priority::Medium, "A copy is out of sync"),
+    };
+    Some(alarm("OUT-OF-SYNC", priority, format!("{effect}: {reason}"), &remedy))
 }
 
 fn away_from_home(line: &Line, Overview { status, .. }: &Overview) -> Option<SystemAlarm> {

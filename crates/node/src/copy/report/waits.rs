@@ -56,6 +56,7 @@ pub fn all(
         .flatten()
         .chain(for_serving(line, status, points, lease, drive.is_uncounted))
         .chain(for_neighbours(line, status, points, lease))
+        .chain(for_copies_out_of_sync(line, status, points))
         .chain(for_other_files(status))
         .chain(for_full_ledger(points))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
@@ -78,6 +79,44 @@ pub fn for_stale_values(points: &points::Status) -> Option<Wait> {
             "if this lasts, check the copies' disks, and that datagrams of full size pass both ways",
         )
     })
+}
+
+pub fn for_copies_out_of_sync(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+) -> Option<Wait> {
+    let (roster, out) = (line.roster(), Some(points.out_of_sync).filter(|it| !it.is_empty())?);
+    let rest = names(line, roster.copy_ids().filter(|&copy| !out.contains(copy)));
+    let (out, needed) = (names(line, out.iter()), roster.majority());
+    let remedy = match lacking_for_a_quorum(line, status, points) {
+        Some(silent) => format!(
+            "start or reconnect {silent}, with an empty disk if need be. Meanwhile a stop is \
+             carried out, but is not saved"
+        ),
+        None => format!(
+            "start or reconnect {out}, with an empty disk if need be, and stop no other copy \
+             until this has cleared"
+        ),
+    };
+    let reason = format!(
+        "the log has gone on without {out}, so a restart or a write needs {needed} of {rest}"
+    );
+    Some(wait(reason, remedy))
+}
+
+/// The silent copies that are in sync, if the others that are make no quorum.
+pub fn lacking_for_a_quorum(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+) -> Option<String> {
+    let in_sync = line.roster().copy_ids().filter(|&copy| !points.out_of_sync.contains(copy));
+    let (silent, heard): (Vec<_>, Vec<_>) = in_sync.partition(|&copy| {
+        status.peers.iter().any(|peer| peer.name == line.name_of(copy) && peer.link != Link::Up)
+    });
+    (heard.len() < line.roster().majority() && points.leader.is_none())
+        .then(|| names(line, silent.into_iter()))
 }
 
 pub fn for_other_files(status: &Status) -> Option<Wait> {
@@ -281,14 +320,10 @@ fn for_vote(
             format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
             end_the_wait_for_copies(line, status, points, lease),
         )),
-        Readiness::CeilingsLost(copies) => Some(wait(
-            format!(
-                "too many disks have lost their ceilings: those of {}",
-                names(line, copies.iter())
-            ),
-            reseed(status, lease),
+        Readiness::SavingCeiling => Some(wait(
+            "it cannot vote until the log has saved a higher ceiling for epochs",
+            "if this lasts, check the copies' disks, and that they reach each other's points ports",
         )),
-        Readiness::SavingCeiling => Some(wait("its disk has yet to sync a ceiling", CHECK_DISK)),
         Readiness::CatchingUp | Readiness::Voting => None,
     }
 }
@@ -521,6 +556,7 @@ mod tests {
             disk_error: None,
             is_disk_stalled: false,
             leader: Some(CopyId(1)),
+            out_of_sync: Default::default(),
             view: Default::default(),
             position: 0,
             pending: 0,
@@ -605,10 +641,10 @@ mod tests {
     }
 
     #[test]
-    fn a_line_that_has_lost_most_ceilings_asks_for_a_token_that_reseeds() {
-        let lost = Readiness::CeilingsLost([CopyId(1), CopyId(2)].into_iter().collect());
-        let [wait] = &waits(State::CatchingUp, lost)[..] else { panic!("one thing is amiss") };
-        assert!(wait.reason.ends_with("those of b, c"), "{wait:?}");
-        assert!(wait.remedy.contains("--survivor a --reseed"), "{wait:?}");
+    fn a_copy_says_who_is_out_of_sync_and_whom_a_write_then_needs() {
+        let waits = waits_after(State::Serving, Readiness::Voting, |it, _| {
+            it.out_of_sync.insert(CopyId(2));
+        });
+        assert!(waits[0].reason.ends_with("without c, so a restart or a write needs 2 of a, b"));
     }
 }

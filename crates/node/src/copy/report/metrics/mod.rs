@@ -85,6 +85,7 @@ pub struct Metrics {
     sensor_lag: By<Seconds>,
     log_leader: Gauge,
     log_view: Gauge,
+    out_of_sync: By<Gauge>,
     log_position: Gauge,
     pending: Gauge,
     unsaved: Gauge,
@@ -147,6 +148,7 @@ impl Metrics {
             sensor_lag: add(r, "sensor_lag_seconds", "The age of a gateway's readings here"),
             log_leader: add(r, "log_leader", "1 while this copy orders the line's writes"),
             log_view: add(r, "log_view", "The last view of the log that this copy joined"),
+            out_of_sync: add(r, "out_of_sync", "1 while the log goes on without that copy"),
             log_position: add(r, "log_position", "Entries that this copy knows to be committed"),
             pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
             unsaved: add(r, "unsaved_points", "Points written to this copy as a survivor"),
@@ -232,6 +234,10 @@ impl Metrics {
         let points = thread.replica.status(now);
         self.log_leader.set((points.leader == Some(thread.me)).into());
         self.log_view.set(points.view.0 as i64);
+        for copy in thread.line.roster().copy_ids() {
+            let label = [("node", thread.line.name_of(copy).to_owned())];
+            self.out_of_sync.get_or_create(&label).set(points.out_of_sync.contains(copy).into());
+        }
         self.log_position.set(points.position as i64);
         self.pending.set(points.pending as i64);
         self.unsaved.set(points.unsaved as i64);
