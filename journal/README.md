@@ -52,7 +52,6 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A value is what is saved](decisions/only-saved-values.md): a copy gives as a `value` only what a majority has saved, and all else as `unsaved` or `last_known`. *Current.*
 - [A write that failed](decisions/a-write-that-failed.md): its writer withdraws it, or a restart drops it, unless somebody may rely on it. *Replaced by [the ordered log](decisions/the-ordered-log.md).*
 - [Large messages](decisions/large-messages.md): a large batch goes once, in acknowledged pieces, and is then named by its version. *Partly replaced by [loss judged by order](decisions/a-queue-keeps-the-order.md): its timer, and its fixed window.*
-- [A machine may stay dead](decisions/a-machine-may-stay-dead.md): the lease's ceiling is to be an entry of the log, so that no restart waits for a copy that has been silent for 30 s. A note in memory cannot vouch for a disk. *Not in the product: built, and not merged.*
 - [A machine may stay dead](decisions/a-machine-may-stay-dead.md): the lease's ceiling is an entry of the log, in place of each copy's file, and no restart waits for a copy that has been silent for 30 s. *Current.*
 - [Migrating old plants](decisions/migrating-old-plants.md): one offline step merges every copy's old file into the log's first state, and keeps no record of its progress. *Current.*
 - [What a save costs](decisions/what-a-save-costs.md): ration the note of the synced length, keep the receipt at every save, and do not preallocate. *Current.*
