@@ -56,5 +56,5 @@ pub use state::{
     ALL_BOOKS_BYTES, BOOK_BYTES, Book, Bounds, Cell, Change, KEY_HONOURED, LogTime, MOST_ACTIONS,
     MOST_KEYS, RETENTION, Refusal, Replied, Reply, Revise, State, Terms, UsedIds, Verdict,
 };
-pub use store::{Loss, OpenError, Recovered, Save, Store};
+pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
 pub use writes::{LONGEST_KEY, LONGEST_WAIT};

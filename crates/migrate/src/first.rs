@@ -38,12 +38,16 @@ pub fn state(line: &Line, merged: &Merged) -> State {
     state.with_actions(doses)
 }
 
-/// A ceiling above each node's old ceiling or fence, every epoch that the points name, and any token in their eras.
-pub fn ceiling(line: &Line, merged: &Merged, found: &[(NodeId, Option<Epoch>)]) -> Epoch {
+/// The highest epoch that the points name.
+pub fn newest_epoch(merged: &Merged) -> Epoch {
     let computed = merged.values.iter().filter(|(name, _)| matches!(name, Name::Epoch(_)));
-    let computed = computed.map(|(_, cell)| Epoch(cell.version.0));
     let reseeded = Epoch::of_generation(merged.reseed).min(SanityLimit::HALFWAY);
-    let highest = found.iter().filter_map(|it| it.1).chain(computed).fold(reseeded, Epoch::max);
+    computed.map(|(_, cell)| Epoch(cell.version.0)).fold(reseeded, Epoch::max)
+}
+
+/// A ceiling above `newest`, each node's old ceiling or fence, and any token in their eras.
+pub fn ceiling(line: &Line, newest: Epoch, found: &[(NodeId, Option<Epoch>)]) -> Epoch {
+    let highest = found.iter().filter_map(|it| it.1).fold(newest, Epoch::max);
     let lost = found.iter().filter(|it| matches!(it, (NodeId::Copy(_), None))).count();
     match highest {
         Epoch::NONE => Epoch::NONE,

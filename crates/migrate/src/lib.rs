@@ -2,7 +2,7 @@
 //!
 //! Those releases kept no log. Each copy held some of the writes, and any majority held all that were saved. So
 //! every copy's file is read (`old`) and judged (`verdicts`), and they are merged (`merge`) into the one state that
-//! the log begins with (`first`).
+//! the log begins with (`first`). A log of format 7 only has to be given the ceiling.
 //!
 //! A [`Plan`] is a list of [`Step`]s, each of which happens whole or not at all. No record of progress is kept. An old
 //! file is given a second name before it is replaced, and is read under either, so a plan that is made after a crash

@@ -9,7 +9,7 @@ use baton_files::disk::{EpochFile, PositionsFile, checked, read_text};
 use baton_files::layout::LineDir;
 use baton_files::load;
 use baton_log::disk::{Disk, MemoryDisk, frames};
-use baton_log::{Loss, Recovered, State, Store};
+use baton_log::{Loss, Recovered, State, Store, convert_format_7, is_format_7};
 use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner};
 use baton_os::retry::once_released;
 use baton_wire::PublicKeys;
@@ -52,6 +52,8 @@ pub struct Summary {
     pub failed_writes: usize,
     /// Whether the other copies have gone on under this release, so that an old disk is only set aside.
     pub has_moved_on: bool,
+    /// Whether the copies had logs already, so that each keeps its own and nothing is merged.
+    pub keeps_logs: bool,
     /// Whether so many disks are bad that saved writes may be missing.
     pub needs_reseed: bool,
     /// The lines' files that get `simulate = true`.
@@ -201,26 +203,70 @@ impl Planner<'_> {
             NodeId::Copy(_) => (self.data)(node).join(CEILING),
             NodeId::Gateway(_) => EpochFile::new(&(self.data)(node), self.line, node).path().into(),
         };
-        let read = |path: &Path| {
+        let read = |path: &Path| -> Result<_> {
             let text = checked::read(path).unwrap_or_default();
-            EpochText::parse(&text, self.line, node).with_context(|| cannot_use(path))
+            let old = EpochText::parse(&text, self.line, node).with_context(|| cannot_use(path))?;
+            Ok(old.map(|it| it.0).or(EpochFile::at(path.into(), self.line, node).load()))
         };
-        Ok(read(&path)?.or(read(&kept(&path))?).map(|EpochText(epoch)| epoch))
+        Ok(read(&path)?.or(read(&kept(&path))?))
+    }
+
+    fn ceiling_above(&self, newest: Epoch) -> Result<Epoch> {
+        let found = self.line.roster().node_ids().map(|node| Ok((node, self.old_epoch(node)?)));
+        Ok(first::ceiling(self.line, newest, &found.collect::<Result<Vec<_>>>()?))
+    }
+
+    /// Gives each log of format 7 the ceiling, which was then in a file beside it.
+    fn add_ceilings(&mut self, logs: &mut [Vec<u8>]) -> Result<()> {
+        if !logs.iter().any(|log| is_format_7(log)) {
+            return Ok(());
+        }
+        let (line, roster) = (self.line, self.line.roster());
+        // These go first, so that the old release can use no more epochs. So a log that has a ceiling has the right one.
+        roster.copy_ids().try_for_each(|copy| self.set_ceiling_aside(copy))?;
+        let opened = roster.copy_ids().zip(&*logs).flat_map(|(copy, log)| self.open(copy, log));
+        let ceiling = match opened.map(|it| it.state().ceiling()).max().unwrap_or_default() {
+            Epoch::NONE => self.ceiling_above(Epoch::NONE)?,
+            logged => logged,
+        };
+        for (copy, log) in roster.copy_ids().zip(logs).filter(|(_, log)| is_format_7(log)) {
+            let path = self.log_path(copy);
+            let converted = convert_format_7(log, &Owner::of(line, copy), roster, ceiling);
+            *log = converted.with_context(|| cannot_use(&path))?;
+            self.keep_and(Step::Write(path, log.clone()))?;
+        }
+        Ok(())
+    }
+
+    fn log_path(&self, copy: CopyId) -> PathBuf {
+        (self.data)(copy.into()).join(POINTS)
+    }
+
+    /// From memory, since a file that was brought here would be taken for a backup.
+    fn open(&self, copy: CopyId, log: &[u8]) -> Result<Recovered> {
+        let owner = Owner::of(self.line, copy);
+        let opened = Store::open(MemoryDisk::holding(log), owner, self.line.roster());
+        Ok(opened.with_context(|| cannot_use(&self.log_path(copy)))?.1)
     }
 
     /// The log has taken the place of this file.
     fn set_ceiling_aside(&mut self, copy: CopyId) -> Result<()> {
         let path = (self.data)(copy.into()).join(CEILING);
-        if path.exists() { self.keep_and(Step::Remove(path)) } else { Ok(()) }
+        let is_due = path.exists() && !self.plan.steps.iter().any(|step| step.path() == path);
+        if is_due { self.keep_and(Step::Remove(path)) } else { Ok(()) }
     }
 
     fn copies(&mut self, memories: &[Vec<u64>], own: &[NodeId], running: &[NodeId]) -> Result<()> {
         let (line, copies) = (self.line, Vec::from_iter(self.line.roster().copy_ids()));
-        let read = copies.iter().map(|&it| self.read_copy(it, running));
+        let logs = copies.iter().map(|&copy| contents(&self.log_path(copy)));
+        let mut logs = logs.collect::<Result<Vec<_>>>()?;
+        self.add_ceilings(&mut logs)?;
+        let read = copies.iter().zip(logs).map(|(&it, log)| self.read_copy(it, log, running));
         let (disks, files): (Vec<_>, Vec<_>) = read.collect::<Result<_>>()?;
         self.check_gathered(&disks)?;
         // Old files are replaced last, so with none left there is nothing to finish.
         if !disks.iter().any(|disk| disk.is_old) {
+            self.plan.summary.keeps_logs = true;
             return copies.iter().zip(&disks).try_for_each(|(&it, disk)| self.pass_over(it, disk));
         }
         let verdicts = judge(&files, memories, |at| own.contains(&copies[at].into()))
@@ -229,8 +275,7 @@ impl Planner<'_> {
             line.catalog.find(name).is_some_and(|it| line.gateway_ordered_by(it, value).is_some())
         };
         let merged = merge(&files, &verdicts, is_order);
-        let epochs = line.roster().node_ids().map(|node| Ok((node, self.old_epoch(node)?)));
-        let ceiling = first::ceiling(line, &merged, &epochs.collect::<Result<Vec<_>>>()?);
+        let ceiling = self.ceiling_above(first::newest_epoch(&merged))?;
         let first = first::state(line, &merged).with_ceiling(ceiling);
         let has_moved_on = has_moved_on(&disks, &first);
         self.summarise(&merged, &first, has_moved_on, &verdicts);
@@ -251,17 +296,18 @@ impl Planner<'_> {
         Ok(())
     }
 
-    fn read_copy(&self, copy: CopyId, running: &[NodeId]) -> Result<(CopyDisk, PointFile)> {
-        let path = (self.data)(copy.into()).join(POINTS);
-        let mut bytes = contents(&path)?;
+    fn read_copy(
+        &self,
+        copy: CopyId,
+        mut bytes: Vec<u8>,
+        running: &[NodeId],
+    ) -> Result<(CopyDisk, PointFile)> {
+        let path = self.log_path(copy);
         let (is_old, mut log) = (is_old_format(&bytes), None);
         ensure!(!is_old || !running.contains(&copy.into()), self.is_running(copy.into()));
         if !is_old && frames::Reader::new(&bytes).frame().is_some() {
-            // From memory, since a file that was brought here would be taken for a backup.
-            let (disk, owner) = (MemoryDisk::holding(&bytes), Owner::of(self.line, copy));
-            let opened = Store::open(disk, owner, self.line.roster());
-            log = Some(opened.with_context(|| cannot_use(&path))?.1);
-            bytes = contents(&kept(&path))?;
+            log = Some(self.open(copy, &bytes)?);
+            bytes = Some(contents(&kept(&path))?).filter(|it| !is_format_7(it)).unwrap_or_default();
         }
         let file = PointFile::read(&bytes, self.line, copy).with_context(|| cannot_use(&path))?;
         Ok((CopyDisk { path, is_old, log }, file))

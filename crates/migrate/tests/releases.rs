@@ -14,7 +14,7 @@ use baton_files::load;
 use baton_log::disk::FileDisk;
 use baton_log::{Loss, Recovered, State, Store};
 use baton_migrate::{Plan, Step, Summary, Verdict, load_line};
-use baton_model::{ActionId, GatewayId, Outcome, Owner};
+use baton_model::{ActionId, Epoch, GatewayId, Outcome, Owner};
 use tempfile::TempDir;
 
 const RELEASES: [&str; 3] = ["format-3", "format-3-with-orders", "format-6"];
@@ -168,7 +168,7 @@ fn the_first_ceiling_is_above_every_old_epoch_and_the_fence_is_at_the_last_token
 
 #[test]
 fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
-    for release in RELEASES {
+    for release in RELEASES.into_iter().chain(["format-7"]) {
         let plant = Plant::of(release);
         plant.migrate();
         let files = plant.files();
@@ -182,7 +182,8 @@ fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
 
 #[test]
 fn a_migration_that_is_killed_within_any_step_and_repeated_leaves_the_same_files() {
-    for (release, wiped) in RELEASES.into_iter().zip([&[][..], &["c"], &["b", "c"]]) {
+    let releases = RELEASES.into_iter().chain(["format-7"]);
+    for (release, wiped) in releases.zip([&[][..], &["c"], &["b", "c"], &["b"]]) {
         let whole = Plant::of(release);
         wiped.iter().for_each(|copy| whole.wipe(copy));
         let steps = whole.plan().unwrap().steps.len();
@@ -256,6 +257,8 @@ fn a_line_with_any_node_running_is_refused() {
 fn another_plants_disk_is_refused_whether_or_not_either_plant_has_an_identity() {
     for (ours, theirs, words) in [
         ("format-6", "format-3", "of another plant"),
+        ("format-7", "format-6", "of another plant"),
+        ("format-6", "format-7", "of another plant"),
         ("format-3", "format-6", "of another plant"),
         ("format-3", "format-3-with-orders", "c/data may be another plant's"),
     ] {
@@ -293,4 +296,35 @@ fn a_minority_that_was_migrated_is_migrated_again_if_the_other_disks_have_more_b
     plant.put_back("format-6", "lines/bar/a");
     plant.migrate();
     assert_eq!((plant.value("T-UNSAVED"), plant.losses()), (Some(44.0), [None; 3]));
+}
+
+/// The ceiling in each copy's file of format 7.
+const OLD_CEILING: Epoch = Epoch(68_720_525_328);
+
+#[test]
+fn logs_of_format_7_all_get_one_ceiling_above_the_old_files_though_some_of_those_are_lost() {
+    for (lost, generations) in [(&[][..], 0), (&["a"], 0), (&COPIES, 1)] {
+        let plant = Plant::of("format-7");
+        lost.iter().for_each(|copy| fs::remove_file(plant.data(copy).join("ceiling")).unwrap());
+        assert!(plant.migrate().keeps_logs);
+        let [a, b, c] = COPIES.map(|copy| plant.log(copy).state().ceiling());
+        assert!(a > OLD_CEILING && a == b && b == c);
+        assert_eq!(
+            (a.generation() - OLD_CEILING.generation(), plant.losses()),
+            (generations, [None; 3])
+        );
+    }
+}
+
+/// With the old ceilings deleted, it would otherwise be given the next generation, and sign what no other log covers.
+#[test]
+fn a_late_log_of_format_7_gets_no_higher_ceiling_than_the_others_have() {
+    let plant = Plant::of("format-7");
+    plant.migrate();
+    COPIES
+        .iter()
+        .for_each(|it| fs::remove_file(plant.data(it).join("ceiling.before-upgrade")).unwrap());
+    plant.put_back("format-7", "lines/bar/c");
+    plant.migrate();
+    assert_eq!(plant.log("c").state().ceiling(), plant.log("a").state().ceiling());
 }

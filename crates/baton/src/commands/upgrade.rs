@@ -165,6 +165,9 @@ fn describe(summary: &Summary) -> String {
 }
 
 fn outcome(summary: &Summary) -> String {
+    if summary.keeps_logs {
+        return "Every copy keeps all that its log holds.".into();
+    }
     if summary.has_moved_on {
         return "The line has gone on without the old disks. Their copies will catch up from the others.".into();
     }

@@ -19,7 +19,12 @@ pub struct EpochFile {
 impl EpochFile {
     /// The file of `node`, in its data directory.
     pub fn new(data: &Path, line: &Line, node: NodeId) -> Self {
-        Self { path: data.join(FENCE), owner: Owner::of(line, node) }
+        Self::at(data.join(FENCE), line, node)
+    }
+
+    /// A file of the same kind under another name.
+    pub fn at(path: PathBuf, line: &Line, node: NodeId) -> Self {
+        Self { path, owner: Owner::of(line, node) }
     }
 
     /// Where it lies.

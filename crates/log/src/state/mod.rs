@@ -47,12 +47,13 @@ const MOST_BRANCHES: usize = 64;
 /// The registers and ledgers after some entry. It is also the snapshot that is sent and stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct State {
+    ceiling: Epoch,
+    /// Format 7 began here. Its conversion gives the fields above their first values.
     mark: Mark,
     time: u64,
     /// The last branches, oldest first, each with the entry before its first.
     branches: VecDeque<(u64, Position)>,
     in_sync: InSync,
-    ceiling: Epoch,
     names: BTreeMap<String, Register>,
     cells: Vec<Cell>,
     /// The last merge that was judged for each register that has had one, and the entry that saved its present value,

@@ -15,8 +15,7 @@ use crate::disk::MemoryDisk;
 use crate::entry::{Content, RequestId};
 use crate::*;
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-7.bin");
-const SAMPLE_OF_ADDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-7-added.bin");
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-8.bin");
 
 const X: Register = Register(0);
 const Y: Register = Register(1);
@@ -39,6 +38,7 @@ fn operations(view: View) -> Vec<Operation> {
         conditions: Vec::new(),
         bounds: vec![(bounds, vec![Register(2)])],
     };
+    let lines = vec![BookLine { number: 22, unix_ms: 23, body: [24].into() }];
     vec![
         Operation::Declare(vec!["y".into()]),
         Operation::Write { values: vec![(X, 1.5)], conditions: vec![(X, Version(1, 2, 3, 4))] },
@@ -55,22 +55,17 @@ fn operations(view: View) -> Vec<Operation> {
         Operation::Reply(Reply { seen, number: (Epoch(12), 13), values: vec![replied] }),
         Operation::Order { values: vec![(X, 1.0)], conditions: Vec::new(), terms },
         Operation::Revise(revise.into()),
+        Operation::Append(Append { book: "b".into(), lines, keep_from: Some(22) }),
         Operation::RaiseCeiling(Epoch(24)),
     ]
-}
-
-/// One of each kind that came after the first disks of this format were written.
-fn added() -> Vec<Operation> {
-    let lines = vec![BookLine { number: 22, unix_ms: 23, body: [24].into() }];
-    vec![Operation::Append(Append { book: "b".into(), lines, keep_from: Some(22) })]
 }
 
 fn merge() -> Merge {
     Merge { serial: (14, 15), values: vec![("x".into(), 16.0, Version::INITIAL)] }
 }
 
-/// An image of the state after these entries, with them once more after it.
-fn image(operations: fn(View) -> Vec<Operation>) -> Save {
+/// An image of the state after every kind of entry, with every kind once more after it.
+fn image() -> Save {
     let view = View::of_reseed(1).next_for(CopyId(1));
     let first = State::first(ROSTER, [("x".into(), Cell::default())]);
     let requests = (0..).zip(operations(view)).map(|(serial, operation)| {
@@ -103,28 +98,45 @@ fn image(operations: fn(View) -> Vec<Operation>) -> Save {
     }
 }
 
-#[test]
-fn format_7_is_written_and_read_as_it_always_was() {
-    assert_is_sample(image(operations), SAMPLE);
+fn owner() -> Owner {
+    Owner::of(&Line { identity: Some(Identity(18)), ..baton_model::example(3) }, CopyId(0))
+}
+
+fn open(disk: MemoryDisk) -> (Store<MemoryDisk>, Recovered) {
+    Store::open(disk, owner(), ROSTER).unwrap()
 }
 
 #[test]
-fn what_was_added_to_format_7_is_written_and_read_as_it_always_was() {
-    assert_is_sample(image(|_| added()), SAMPLE_OF_ADDED);
+fn format_7_is_refused_until_it_is_converted_and_then_has_all_that_it_had() {
+    let old = include_bytes!("format-7.bin");
+    let refusal = Store::open(MemoryDisk::holding(old), owner(), ROSTER).unwrap_err();
+    assert!(matches!(refusal, OpenError::Foreign(Foreign::Earlier)) && is_format_7(old));
+    let converted = |file: &[u8]| {
+        open(MemoryDisk::holding(&convert_format_7(file, &owner(), ROSTER, Epoch(80)).unwrap())).1
+    };
+    let found = converted(old);
+    let state = found.state();
+    assert_eq!(
+        (state.ceiling(), state.mark().index(), found.position().index),
+        (Epoch(80), 12, 24)
+    );
+    assert_eq!((found.label.promised, found.loss()), (image().label.promised, Some(Loss::Old)));
+    assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
+    assert_eq!(found.unsaved, [merge()]);
+    assert_eq!(converted(&old[..old.len() / 2]).loss(), Some(Loss::Corrupt));
 }
 
-fn assert_is_sample(image: Save, sample: &str) {
-    let line = Line { identity: Some(Identity(18)), ..baton_model::example(3) };
-    let open = |disk| Store::open(disk, Owner::of(&line, CopyId(0)), ROSTER).unwrap();
-    let (mut store, _) = open(MemoryDisk::default());
+#[test]
+fn format_8_is_written_and_read_as_it_always_was() {
+    let (image, (mut store, _)) = (image(), open(MemoryDisk::default()));
     store.save(&image).unwrap();
     store.save(&Save { snapshot: None, unsaved: None, ..image.clone() }).unwrap();
     let written = store.disk.read().unwrap();
     if std::env::var_os("UPDATE_GOLDENFILES").is_some() {
-        fs::write(sample, &written).unwrap();
+        fs::write(SAMPLE, &written).unwrap();
     }
     assert!(
-        written == fs::read(sample).unwrap(),
+        written == fs::read(SAMPLE).unwrap(),
         "the format has changed; see the top of this file"
     );
     let (_, found) = open(MemoryDisk::holding(&written));
@@ -134,12 +146,9 @@ fn assert_is_sample(image: Save, sample: &str) {
 
 /// One more variant changes no byte of the sample, and is still more than an earlier release can read.
 #[test]
-fn format_7_has_no_operation_that_its_sample_lacks() {
+fn format_8_has_no_operation_that_its_sample_lacks() {
     let decodes = |&variant: &u8| {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };
-    assert_eq!(
-        (0..).take_while(decodes).count(),
-        operations(View::default()).len() + added().len()
-    );
+    assert_eq!((0..).take_while(decodes).count(), operations(View::default()).len());
 }

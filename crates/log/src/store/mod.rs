@@ -1,6 +1,7 @@
 //! The log on disk, in one [file of frames](crate::disk). A save is one frame, so it is there whole or not at all.
 //! That is what makes joining a view atomic.
 
+mod format_7;
 #[cfg(test)]
 mod format_tests;
 #[cfg(test)]
@@ -15,14 +16,15 @@ use baton_model::{Foreign, Owner, Roster};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::format_7::{convert_format_7, is_format_7};
 use crate::disk::{Disk, Extent, Provenance, Writer, frames, is_old};
 use crate::entry::Entry;
 use crate::history::{History, Run};
 use crate::message::Ending;
 use crate::{Mark, Merge, Position, State, View};
 
-/// Formats 1 to 6 are those of the points before they had a log.
-const FORMAT: u32 = 7;
+/// Formats 1 to 6 are those of the points before they had a log. Format 7 had no ceiling.
+const FORMAT: u32 = 8;
 
 /// How a disk came to lose data. It stays marked until its copy joins a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,22 +175,33 @@ impl<D: Disk> Store<D> {
 
     /// The same for a line that had a life before its log, with the number of its last reseed, and what this copy had lost.
     pub fn init_as(
-        mut disk: D,
+        disk: D,
         owner: &Owner,
         first: State,
         reseed: u32,
         loss: Option<Loss>,
     ) -> io::Result<()> {
+        let mut log = Recovered::of(Arc::new(first));
+        log.label.promised = View::of_reseed(reseed.min(View::LAST_RESEED));
+        log.label.loss = loss;
+        Self::install(disk, owner, log)
+    }
+
+    fn install(mut disk: D, owner: &Owner, log: Recovered) -> io::Result<()> {
         if !disk.read()?.is_empty() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a log"));
         }
-        let promised = View::of_reseed(reseed.min(View::LAST_RESEED));
-        let label = Label { promised, loss, ..Label::default() };
-        let (entries, open, unsaved) = Default::default();
-        let (after, committed) = (first.mark(), first.mark().index());
-        let snapshot = Some(Arc::new(first));
-        let image =
-            Save { label, snapshot, after, entries, committed, open, unsaved, sets_aside: false };
+        let Recovered { label, history, open, unsaved } = log;
+        let image = Save {
+            label,
+            snapshot: Some(history.state().clone()),
+            after: history.committed(),
+            entries: history.uncommitted().map(|it| it.entry.clone()).collect(),
+            committed: history.committed().index(),
+            open,
+            unsaved: Some(unsaved),
+            sets_aside: false,
+        };
         // It names no birth, since it has yet to be carried to its host.
         Writer::default().write_image(&mut disk, &(FORMAT, owner, 0_u64), &image).map(drop)
     }
@@ -248,9 +261,19 @@ fn recover(
         return Ok(Some(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }));
     };
     let born = read_heading(heading, owner)?;
+    let damage = replay(&mut reader, recovered, decode)?;
+    Ok(damage.or(is_old(Extent { born, length: reader.offset() }, provenance).then_some(Loss::Old)))
+}
+
+/// Takes the saves that follow the heading, and says whether they are damaged.
+fn replay(
+    reader: &mut frames::Reader,
+    recovered: &mut Recovered,
+    decode: impl Fn(&[u8]) -> Result<Save, OpenError>,
+) -> Result<Option<Loss>, OpenError> {
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
-        let mut save: Save = decode(payload)?;
+        let mut save = decode(payload)?;
         if let Some(state) = save.snapshot.take() {
             (*recovered, has_image) = (Recovered::of(state), true);
         }
@@ -259,10 +282,7 @@ fn recover(
         }
         reader.skip_seal();
     }
-    if !has_image || reader.is_cut_short() || reader.is_sealed_ahead() {
-        return Ok(Some(Loss::Corrupt));
-    }
-    Ok(is_old(Extent { born, length: reader.offset() }, provenance).then_some(Loss::Old))
+    Ok((!has_image || reader.is_cut_short() || reader.is_sealed_ahead()).then_some(Loss::Corrupt))
 }
 
 /// Returns the birth that it names.
