@@ -7,6 +7,7 @@ import { longestGap } from "../model/line.js";
 import { handOver } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
 import { CAUSES, holders } from "./holders.js";
+import { machinesOfLine } from "./machines.js";
 import { revisions } from "./revisions.js";
 import { figure, guarded, link, meter, panel, symbol } from "./widgets.js";
 
@@ -18,7 +19,7 @@ export function linePage(line) {
       h(
         ".line",
         overview && panel("Copies, links and gateways", null, topology(line, overview)),
-        h(".stack", holders(line), overview && troubles(line), revisions(line.revisions)),
+        h(".stack", holders(line), overview && [machinesOfLine(overview.status), troubles(line)], revisions(line.revisions)),
       ),
     ];
   };
@@ -63,7 +64,8 @@ function troubles(line) {
 }
 
 function topology(line, overview) {
-  const { gateways } = overview.status;
+  const sections = [...Map.groupBy(overview.status.gateways, ({ name, partner_of }) => partner_of ?? name).values()];
+  const gateways = sections.map((both) => both.sort((a, b) => !!a.spare - !!b.spare)[0]);
   const centre = (at, all) => `${(100 * (at + 0.5)) / all.length}%`;
   const wires = line.copies.flatMap((copy, from) =>
     gateways.map(({ name }, to) => {
@@ -80,7 +82,7 @@ function topology(line, overview) {
     h("svg.wires", wires),
     h(
       ".nodes",
-      gateways.map((gateway) => gatewayCard(line, overview, gateway)),
+      sections.map((both) => h(".section", both.map((gateway) => gatewayCard(line, overview, gateway, both.length > 1)))),
     ),
     h(
       ".legend",
@@ -136,7 +138,7 @@ function hears(peers) {
   return h(".chips", "Hears", peers.map(chip));
 }
 
-function gatewayCard(line, { status }, { name, link, silent_ms, simulated, faulty_devices = {} }) {
+function gatewayCard(line, { status }, { name, link, silent_ms, simulated, spare, faulty_devices = {} }, isPaired) {
   const faults = Object.entries(faulty_devices);
   const isDriven = status.driven.includes(name);
   const trouble =
@@ -146,7 +148,8 @@ function gatewayCard(line, { status }, { name, link, silent_ms, simulated, fault
     ".node.gateway",
     { class: (!isDriven || faults.length > 0) && "high" },
     h("header", h("b", `Gateway ${name}`), simulated && h("small", "Simulated")),
-    h(".state", isDriven ? `Obeys ${status.holder ?? "the holder"}` : [symbol("high"), trouble]),
+    isPaired && h("span.role", spare ? "Spare" : isDriven && "Writer"),
+    h(".state", isDriven ? `${spare ? "Hears" : "Obeys"} ${status.holder ?? "the holder"}` : [symbol("high"), trouble]),
     faults.map(([device, fault]) => h(".state", symbol("high"), `${device}: ${words(fault)}`)),
     h("small", last ? `Last gap ${gap(last)}` : "No gap seen"),
   );

@@ -5,6 +5,7 @@ import { count, gap, plural, span, words } from "../format.js";
 import { PRIORITIES, isStopped, tally } from "../model/alarms.js";
 import { longestGap } from "../model/line.js";
 import { survey } from "../model/plant.js";
+import { machinesOfPlant } from "./machines.js";
 import { alarmCounts, figure, link, panel, searchBox, symbol } from "./widgets.js";
 
 const MOST_LISTED = 50;
@@ -32,7 +33,7 @@ export function plantPage(lines, signal) {
             shown.map((one) => tile(one, size)),
           ),
         ),
-        attention(shown),
+        h(".stack", machinesOfPlant(all.flatMap(({ overview }) => overview?.status ?? [])), attention(shown)),
       ),
     ];
   };

@@ -5,7 +5,7 @@ use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
@@ -38,6 +38,15 @@ pub struct Exit {
     pub id: ProcessId,
     /// How it ended.
     pub status: ExitStatus,
+}
+
+impl Exit {
+    /// Whether it is how a paired gateway ends itself when it has frozen with a write in hand. Nobody can tell
+    /// that from a person's SIGKILL.
+    pub fn may_be_a_fence(&self, manifest: &Manifest) -> bool {
+        let mut paired = manifest.sections(&self.id.line).filter(|it| it.len() > 1).flatten();
+        self.status.signal() == Some(Signal::SIGKILL as i32) && paired.any(|it| it.id == self.id.id)
+    }
 }
 
 /// The parent of a plant's processes. It restarts nothing by itself, and kills them all when dropped.

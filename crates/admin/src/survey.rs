@@ -69,6 +69,8 @@ pub struct GatewaySurvey {
     pub heard: bool,
     /// Whether it is taking commands.
     pub driven: bool,
+    /// Whether its partner is the one that writes.
+    pub spare: bool,
     /// Whether it simulates its devices.
     pub simulated: bool,
     /// Its devices that are silent, or refuse requests.
@@ -129,6 +131,7 @@ impl LineSurvey {
             GatewaySurvey {
                 heard: witnesses().any(hears),
                 driven,
+                spare: views().any(|g| g.spare),
                 simulated,
                 faulty_devices,
                 id,

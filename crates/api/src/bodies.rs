@@ -74,6 +74,9 @@ pub struct Status {
     /// Each network of a line that has two.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub networks: Vec<crate::NetworkStatus>,
+    /// Each machine that has a node of the line, and what its loss would cost.
+    #[serde(default)]
+    pub machines: Vec<crate::MachineStatus>,
     /// Whether its disk was found empty, corrupt or old, and has yet to be refilled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost_disk: bool,
@@ -151,6 +154,9 @@ pub struct Neighbour {
     /// Whether it is a gateway whose disk hangs, or takes no writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disk_fails: bool,
+    /// The gateway whose devices it shares, if its line's file makes it a partner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partner_of: Option<String>,
     /// Whether it is a gateway whose partner writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spare: bool,

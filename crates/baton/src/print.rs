@@ -98,3 +98,13 @@ pub fn table(heading: &str, rows: impl IntoIterator<Item = String>) -> String {
 pub fn count(number: usize, one: &str, many: &str) -> String {
     format!("{number} {}", if number == 1 { one } else { many })
 }
+
+/// "a, b", "a, b and 58 more".
+pub fn some_of(names: &[String]) -> String {
+    match names {
+        [first, second, rest @ ..] if rest.len() > 1 => {
+            format!("{first}, {second} and {} more", rest.len())
+        }
+        few => few.join(", "),
+    }
+}

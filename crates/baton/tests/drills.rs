@@ -88,6 +88,7 @@ mod on_one_line {
         either_of_two_networks_may_fail_and_raises_an_alarm: "two-networks", "G2";
         a_writer_that_dies_freezes_or_is_cut_off_is_replaced_by_its_partner: "lost-writers", "G4 G8 Writers";
         a_paired_line_outlasts_any_one_machine: "lost-machines", "G2 G4 Writers";
+        a_drained_machine_stays_idle_and_is_back_in_use_after_its_reboot: "drained-machines", "G2 G4 Writers";
         a_pair_keeps_its_rack_when_either_network_fails: "pair-networks", "Writers";
         a_silent_death_is_noticed: "power-cut", "G4";
         a_holder_that_believes_in_a_dead_lease_is_not_obeyed: "frozen-holder", "G3";

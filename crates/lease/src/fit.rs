@@ -20,6 +20,7 @@ impl Message {
             | Self::LongProbe(..)
             | Self::AtHome
             | Self::Yield
+            | Self::Drain(_)
             | Self::LongEcho(..) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|it| roster.could_draw(it)),
             Self::AskFloor(question) => {
@@ -88,6 +89,7 @@ impl Message {
             | Self::LongProbe(..)
             | Self::AtHome
             | Self::Yield
+            | Self::Drain(_)
             | Self::LongEcho(..) => Epoch::NONE,
             Self::AskFloor(_) => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),

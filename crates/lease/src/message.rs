@@ -119,6 +119,8 @@ pub enum Message {
 
     /// A copy knows this ceiling to be saved, on this `branch` of the log. One that knows a higher answers with that.
     Ceiling { branch: u64, epoch: Epoch },
+    /// A copy tells a paired gateway whether its machine is drained. If so, a writer also yields.
+    Drain(bool),
 }
 
 /// Why a copy is invited to take the line.

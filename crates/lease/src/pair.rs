@@ -51,6 +51,8 @@ pub struct PairReport {
     pub has_given_way: bool,
     /// Whether it is about to stop.
     pub is_leaving: bool,
+    /// Whether its machine is drained, so that it is to write only if its partner cannot.
+    pub is_drained: bool,
     /// Whether no life of it has ever been driven.
     pub is_new: bool,
 }

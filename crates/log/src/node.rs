@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub present: Copies,
     /// How many views have been promised since one opened.
     pub elections: u32,
+    /// Whether it is to lead only if no other copy does.
+    pub is_drained: bool,
     /// The copy that drives, and so needs every commit at once.
     pub holder: Option<CopyId>,
     /// The last word of any leader, even one that is lost.

@@ -4,6 +4,8 @@
 //! actuators, devices and blocks are one *section*, which has the id of the gateway that units and devices
 //! name. The partner's own [`GatewayConfig`] has none of these.
 
+use std::collections::BTreeSet;
+
 use crate::{Copies, GatewayConfig, GatewayId, Line, NodeId};
 
 impl Line {
@@ -41,6 +43,11 @@ impl Line {
             NodeId::Copy(copy) => &self.copies[copy.index()].host,
             NodeId::Gateway(gateway) => &self.gateways[gateway.index()].host,
         }
+    }
+
+    /// Every machine that has a node.
+    pub fn hosts(&self) -> BTreeSet<&str> {
+        self.roster().node_ids().map(|node| self.host_of(node)).collect()
     }
 
     /// The copies of a paired line whose machines have none of its gateways. While one of them holds the

@@ -123,6 +123,8 @@ pub enum Case {
     NetworkOneWay,
     /// The holder is asked to hand the line over
     Handover,
+    /// With --paired: a machine is drained, loses power and starts again, and another in the next round
+    Drain,
     /// The line is given a revision that adds a unit, or takes it away
     Apply,
     /// Each copy in turn gets SIGTERM, and is started again
@@ -183,8 +185,8 @@ impl Case {
 
     /// The flag that the plant would need for it.
     pub(super) fn lacks(self, plant: &PlantOptions) -> Option<&'static str> {
-        match self.group()? {
-            Self::Writers | Self::Machines if !plant.paired => Some("--paired"),
+        match self.group().unwrap_or(self) {
+            Self::Writers | Self::Machines | Self::Drain if !plant.paired => Some("--paired"),
             Self::Networks if plant.networks < 2 => Some("--networks 2"),
             _ => None,
         }
@@ -196,7 +198,9 @@ impl Case {
         let cut = |from, direction| NodeFault::Cut { from, direction };
         Some(match self {
             Self::Kill | Self::LeaderKill | Self::WriterKill => NodeFault::Kill,
-            Self::PowerCut | Self::LeaderPowerCut | Self::MachinePowerCut => NodeFault::PowerCut,
+            Self::PowerCut | Self::LeaderPowerCut | Self::MachinePowerCut | Self::Drain => {
+                NodeFault::PowerCut
+            }
             Self::Stall | Self::WriterStall | Self::MachineStall => NodeFault::Stall,
             Self::CutPeers | Self::WriterCutCopies => cut(Far::Peers, Direction::Both),
             Self::CutGateways => cut(Far::Gateways, Direction::Both),

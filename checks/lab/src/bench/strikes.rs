@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use baton_admin::apply::await_nodes;
 use baton_admin::client::{CopyClient, LineClient};
+use baton_admin::drain::Drain;
 use baton_admin::manifest::{Kind, Process, ProcessId};
 use baton_audit::{FaultKind, Name, Time};
 use fastrand::Rng;
@@ -141,6 +142,11 @@ impl Stage<'_> {
         match case {
             Case::Handover => self.hand_over(holder, next),
             Case::Apply => self.load.block_on(self.apply(&line)),
+            Case::Drain => {
+                self.drain(holder, &self.victims(case, round, holder)[0].machine())?;
+                strike.last = clock::now();
+                fail(OUTAGE)
+            }
             Case::RollingRestart => copies.iter().try_for_each(|copy| {
                 strike.last = clock::now();
                 self.inflict(&NodeFault::Terminate, &[copy], Duration::ZERO)?;
@@ -164,12 +170,12 @@ impl Stage<'_> {
 
     fn victims<'a>(&'a self, case: Case, round: usize, holder: &'a Process) -> Vec<&'a Process> {
         let nodes = self.rig.manifest().nodes().filter(|node| node.line == holder.line);
-        match case.group() {
-            Some(Case::Writers) => {
+        match case.group().unwrap_or(case) {
+            Case::Writers => {
                 let writers = self.log_tails.writers(&holder.line);
                 nodes.filter(|node| node.id == writers[round % writers.len()]).collect()
             }
-            Some(Case::Machines) => {
+            Case::Machines | Case::Drain => {
                 let machines = BTreeSet::from_iter(nodes.clone().map(Process::machine));
                 let struck = machines.iter().cycle().nth(round);
                 nodes.filter(|node| Some(&node.machine()) == struck).collect()
@@ -177,7 +183,7 @@ impl Stage<'_> {
             _ if case == Case::NetworkOneWay => {
                 self.rig.manifest().gateways(&holder.line).collect()
             }
-            Some(Case::Networks) => nodes.collect(),
+            Case::Networks => nodes.collect(),
             _ => vec![holder],
         }
     }
@@ -196,12 +202,25 @@ impl Stage<'_> {
 
     fn hand_over(&self, holder: &Process, next: &Process) -> Result<()> {
         let client = CopyClient::new(holder, &self.rig.manifest().token);
+        let answer = self.as_a_handover(holder, client.handover(&next.id));
+        answer.map(drop).with_context(|| format!("{} did not hand over", holder.process_id()))
+    }
+
+    fn drain(&self, holder: &Process, machine: &str) -> Result<()> {
+        let drain = Drain { manifest: self.rig.manifest(), machine, undo: false };
+        let obstacles = self.as_a_handover(holder, drain.run(&[&holder.line], PATIENCE))?;
+        ensure!(obstacles.is_empty(), "{machine} was not drained: {obstacles:?}");
+        Ok(())
+    }
+
+    /// Tells the audit that the line may change hands while `order` is carried out.
+    fn as_a_handover<T>(&self, holder: &Process, order: impl Future<Output = T>) -> T {
         let from = clock::now();
-        let answer = self.load.block_on(client.handover(&next.id));
+        let answer = self.load.block_on(order);
         let what = FaultKind::Handover(holder.id.as_str().into());
         let fault = baton_audit::Fault { from, until: clock::now(), slack_ms: 0, what };
         self.load.record_fault(&holder.line, fault);
-        answer.map(drop).with_context(|| format!("{} did not hand over", holder.process_id()))
+        answer
     }
 
     async fn apply(&self, line: &str) -> Result<()> {

@@ -30,7 +30,7 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "two-networks" "two-congested-networks" "reseed" "restarted-survivor"
     "actions" "clocks" "control-state"
-    "lost-writers" "lost-machines" "pair-networks" "congested-pairs"
+    "lost-writers" "lost-machines" "drained-machines" "pair-networks" "congested-pairs"
 };
 
 /// A drill.
@@ -82,6 +82,8 @@ pub enum Step {
     Snapshot(Who),
     /// Asks the holder to give the line to this copy.
     Handover(Who),
+    /// Drains the machine of this node, which must then be free to go down.
+    Drain(Who),
     /// Has the next revision saved, once every node that is heard runs the last.
     Revise,
     /// Has the arbiter sign and deliver a token.

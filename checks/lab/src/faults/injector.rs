@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -164,7 +163,7 @@ impl Injector {
             let entry = self.log.open(from, vec![(id.line.clone(), FaultKind::Down(name(id)))]);
             let down = Injected { undo: vec![Undo::Start(id.clone())], entry };
             let disk_failed = self.panels.get(id).is_some_and(Panel::disk_fails);
-            let was_fenced = exit.status.signal() == Some(libc::SIGKILL) && self.is_paired(id);
+            let was_fenced = exit.may_be_a_fence(self.supervisor.manifest());
             Some(Crash { exit, disk_failed, was_fenced, down })
         };
         self.supervisor.reap().into_iter().filter_map(crash).collect()
@@ -372,11 +371,6 @@ impl Injector {
 
     fn process(&self, id: &ProcessId) -> Result<&Process> {
         self.supervisor.manifest().process(id).with_context(|| format!("the plant has no {id}"))
-    }
-
-    fn is_paired(&self, id: &ProcessId) -> bool {
-        let mut sections = self.supervisor.manifest().sections(&id.line);
-        sections.any(|gateways| gateways.len() > 1 && gateways.iter().any(|it| it.id == id.id))
     }
 
     fn panel(&self, id: &ProcessId) -> Result<&Panel> {

@@ -224,6 +224,11 @@ impl CopyClient {
         self.call(Method::POST, "/v1/switch", &json!({ "to": to })).await
     }
 
+    /// Drains the paired gateways of a machine, and this copy if it is there; or undoes that.
+    pub async fn drain(&self, machine: &str, undo: bool) -> Result<Status, Error> {
+        self.call(Method::POST, "/v1/drain", &json!({ "machine": machine, "undo": undo })).await
+    }
+
     /// What the arbiter must sign to let this copy drive alone.
     pub async fn petition(&self) -> Result<Petition, Error> {
         self.get("/v1/arbiter/request").await

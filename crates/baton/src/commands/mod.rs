@@ -13,6 +13,7 @@ mod completions;
 mod console;
 mod copy;
 mod device;
+mod drain;
 mod drill;
 mod export;
 mod gateway;
@@ -75,6 +76,8 @@ pub enum Command {
     Handover(handover::Args),
     /// Make the other gateway of a pair its writer, without a gap
     Switch(switch::Args),
+    /// Move all work off a machine, and say whether it may go down
+    Drain(drain::Args),
     /// Write a line's setpoints, tuning and modes to a file
     Backup(backup::Args),
     /// Write the values that a line last knew to a file, when no majority can confirm a backup
@@ -134,6 +137,7 @@ impl Command {
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Switch(args) => switch::run(args),
+            Self::Drain(args) => drain::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Export(args) => export::run(args),
             Self::Restore(args) => restore::run(args),

@@ -1,5 +1,7 @@
 //! `baton status`.
 
+mod machines;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -50,7 +52,9 @@ pub fn run(Args { dir, wait, mut target, format }: Args) -> Result<ExitCode> {
     };
     let silent = lines.iter().all(|line| line.health == Health::Unreachable);
     if format.json || !silent {
-        format.report(&json!({ "lines": lines }), text + &advice(&lines))?;
+        let machines = baton_admin::machines::machines(&lines);
+        let text = text + &machines::table(&machines) + &advice(&lines);
+        format.report(&json!({ "lines": lines, "machines": machines }), text)?;
     }
     if silent {
         let why = lines.first().and_then(|line| line.copies.first()?.error.as_deref());
@@ -92,7 +96,8 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
             let state = gateway_state(gateway);
             let (pid, address) = (pid(gateway.pid), process.address);
             let note = if gateway.simulated { " (simulated)" } else { "" };
-            format!("{}\tgateway\t{state}\t{pid}\t{address}{note}", gateway.id)
+            let role = gateway_role(manifest, line, gateway);
+            format!("{}\t{role}\t{state}\t{pid}\t{address}{note}", gateway.id)
         });
     let adapters =
         line.copies.iter().zip(manifest.copies(&line.line)).flat_map(|(copy, process)| {
@@ -112,6 +117,16 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
         networks(line),
         print::table("NODE\tROLE\tSTATE\tPID\tADDRESS", copies.chain(gateways).chain(adapters))
     )
+}
+
+fn gateway_role(manifest: &Manifest, line: &LineSurvey, gateway: &GatewaySurvey) -> String {
+    let section =
+        manifest.sections(&line.line).find(|all| all.iter().any(|it| it.id == gateway.id));
+    match section.iter().flatten().find(|it| it.id != gateway.id) {
+        Some(partner) if gateway.spare => format!("spare of {}", partner.id),
+        Some(_) if gateway.driven => "writer".into(),
+        _ => "gateway".into(),
+    }
 }
 
 /// What the loss of a network would do. Nothing for a line with one.
@@ -174,7 +189,9 @@ fn many_lines(lines: &[LineSurvey]) -> String {
     }
     let tally: Vec<_> = tally.iter().map(|(&kind, n)| format!("{n} {}", health(kind))).collect();
     let table = print::table("LINE\tHEALTH\tHOLDER\tEPOCH\tSERVING\tDRIVEN\t", rows);
-    format!("{table}\n\n{} lines: {}", lines.len(), tally.join(", "))
+    let networks = BTreeSet::from_iter(lines.iter().map(networks));
+    let networks = networks.first().filter(|_| networks.len() == 1).cloned().unwrap_or_default();
+    format!("{table}\n\n{} lines: {}{networks}", lines.len(), tally.join(", "))
 }
 
 fn simulated(line: &LineSurvey) -> Option<String> {

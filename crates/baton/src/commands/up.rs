@@ -56,7 +56,7 @@ pub struct Args {
     /// Make the plant of these line files, unless it has been made
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "PlantOptions")]
     from: Vec<PathBuf>,
-    /// Start a node again a second after it ends, as an adapter always is [default: leave it down, and say so]
+    /// Start a node again a second after it ends, as an adapter or a killed gateway of a pair always is [default: leave it down, and say so]
     #[arg(long)]
     respawn: bool,
     /// For a share's very first start: the new disks that `init` made for it, which this uses up
@@ -171,7 +171,7 @@ async fn run_until_stopped(
                 if never_started && exit.status.code().is_some_and(|code| code != 0) {
                     bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
-                let respawn = args.respawn || is_adapter;
+                let respawn = args.respawn || is_adapter || exit.may_be_a_fence(supervisor.manifest());
                 output.warn(describe_exit(supervisor, &exit, respawn));
                 respawns.extend(respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
             },

@@ -17,6 +17,7 @@ mod costly_connections;
 mod deployment;
 mod devices;
 mod doses;
+mod drain;
 mod first_line;
 mod floods;
 mod founding;

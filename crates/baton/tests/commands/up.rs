@@ -108,6 +108,16 @@ fn with_respawn_a_killed_holder_comes_back() {
 }
 
 #[test]
+fn a_killed_gateway_of_a_pair_comes_back_unasked_since_it_may_have_fenced_itself() {
+    let site = Site::new();
+    let up = up(&site, &format!("{SMALL} {} --paired", site.base()));
+    let status = site.wait_for_health("healthy");
+    send(Signal::SIGKILL, status["gateways"][0]["pid"].as_u64().unwrap() as u32);
+    up.wait_for("Started line-01/g1 again");
+    site.wait_for_health("healthy");
+}
+
+#[test]
 fn a_plant_is_never_remade_or_run_twice() {
     let site = Site::new();
     let flags = format!("{SMALL} {} --copies 4", site.base());

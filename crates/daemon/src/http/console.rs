@@ -29,7 +29,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "model/orders.js" "model/outcomes.js" "model/plant.js" "model/roles.js" "model/tasks.js"
     "model/typing.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
-    "views/line.js" "views/loops.js" "views/outage.js" "views/plant.js"
+    "views/line.js" "views/loops.js" "views/machines.js" "views/outage.js" "views/plant.js"
     "views/places.js" "views/points.js" "views/programs.js" "views/receipts.js"
     "views/revisions.js" "views/trend.js" "views/widgets.js"
 };

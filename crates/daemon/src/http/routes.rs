@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use baton_api::{
-    ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog,
+    ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog, DrainRequest,
     HandoverRequest, Identity, Problem, ReadRequest, Readings, Status, SwitchRequest,
     TokenDelivery, TokenRequest, TokensInForce, WriteRequest, Written,
 };
@@ -47,6 +47,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(act))
         .routes(routes!(handover))
         .routes(routes!(switch))
+        .routes(routes!(drain))
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
         .routes(routes!(adapter))
@@ -181,6 +182,21 @@ async fn switch(
     FreshBody(request, ..): FreshBody<SwitchRequest>,
 ) -> Answer<Status> {
     Ok(Json(service.switch_to(&caller, &request.to).await?))
+}
+
+/// Drains a machine's paired gateways, and this copy if it is there, until they restart. It is safe to repeat.
+///
+/// It answers at once. Repeat it at each copy on that machine, or at any if it has none, until the status shows no `work` there.
+#[utoipa::path(
+    post, path = "/v1/drain", request_body = DrainRequest,
+    responses((status = OK, body = Status, description = "The status.")),
+)]
+async fn drain(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    FreshBody(request, ..): FreshBody<DrainRequest>,
+) -> Answer<Status> {
+    Ok(Json(service.drain(&caller, &request).await?))
 }
 
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.

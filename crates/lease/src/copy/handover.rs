@@ -63,10 +63,10 @@ impl Elector {
         Ok(())
     }
 
-    /// Offers the line that we hold to its home, unless it is on its way elsewhere.
-    pub(super) fn hand_back(&mut self, now: LocalTime, epoch: Epoch, home: CopyId) {
+    /// Offers the line that we hold to that copy, or to any, unless it is on its way elsewhere.
+    pub(super) fn give_away(&mut self, now: LocalTime, epoch: Epoch, to: Option<CopyId>) {
         if let Some(member) = self.role.member_mut() {
-            member.handover.get_or_insert(Handover::new(now, epoch, Some(home)));
+            member.handover.get_or_insert(Handover::new(now, epoch, to));
         }
     }
 

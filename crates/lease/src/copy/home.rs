@@ -88,7 +88,7 @@ impl Elector {
             case.reach.without(self.detector.reach(now)).is_empty() && !faulty.any(is_needed);
         let serves = self.is_caught_up && self.role.voter().is_some() && self.is_in_touch(now);
         drop(faulty);
-        if reaches_all && serves && !self.is_leaving {
+        if reaches_all && serves && !self.is_leaving && !self.is_drained {
             self.out.send(holder, Message::AtHome);
         }
     }
@@ -100,7 +100,7 @@ impl Elector {
             && !is_kept
             && self.home.hear_fit(now, from, self.detector.reach(now), &self.out.timing)
         {
-            self.hand_back(now, epoch, from);
+            self.give_away(now, epoch, Some(from));
         }
     }
 }

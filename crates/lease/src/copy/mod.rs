@@ -5,6 +5,7 @@ mod campaign;
 mod ceiling;
 mod claimant;
 mod detector;
+mod drain;
 mod floors;
 mod handover;
 mod heartbeats;
@@ -92,6 +93,7 @@ pub struct Elector {
     /// What the promises that we have been given say of the gateways' leases.
     quoted: Quoted,
     is_leaving: bool,
+    is_drained: bool,
     points_in_touch_at: LocalTime,
 
     offer: Option<Offer>,
@@ -129,6 +131,7 @@ impl Elector {
             home: Home::new(line.homes()),
             quoted: Quoted::default(),
             is_leaving: false,
+            is_drained: false,
             points_in_touch_at: now.local,
             offer: None,
             survival: None,
@@ -480,6 +483,7 @@ impl Elector {
                 self.ceiling.hear(from, branch, epoch, &mut self.out)
             }
             Message::AtHome => self.hear_from_home(now.local, from),
+            Message::Invite { .. } if self.is_drained => {}
             Message::Invite { epoch, occasion }
                 if is_in_touch || occasion != Occasion::OutOfTouch =>
             {

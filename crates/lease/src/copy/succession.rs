@@ -260,7 +260,8 @@ impl Elector {
         } else {
             self.detector.response_timeout(now) * figures::TURN_TIMEOUTS
         };
-        turn * ahead.count() as u32 + head_start * u32::from(only_holder_remembers)
+        let last_of_all = u32::from(self.is_drained) * present.len() as u32;
+        turn * (ahead.count() as u32 + last_of_all) + head_start * u32::from(only_holder_remembers)
     }
 
     /// The copies that vote for the holder, as far as we know.

@@ -260,6 +260,9 @@ impl Gateway {
         self.catch_up(now.local);
         match (from, message) {
             (NodeId::Copy(_), Message::Lease(lease::Message::Yield)) => self.handle_yield(now),
+            (NodeId::Copy(_), Message::Lease(lease::Message::Drain(on))) => {
+                self.handle_drain(now, on)
+            }
             (NodeId::Copy(copy), Message::Heartbeat(it)) => self.handle_heartbeat(now, copy, *it),
             (NodeId::Copy(copy), Message::Check(sent)) => self.handle_check(now.local, copy, sent),
             (_, Message::Lease(message)) => {

@@ -167,7 +167,7 @@ impl Follower {
         // The best log saves a fetch, so its copy has the first try.
         let has_waited =
             self.canvass.as_ref().is_some_and(|it| node.now() - it.begun > TERM_OF_GRACE / 2);
-        if rank >= node.rank() || has_waited {
+        if rank >= node.rank() || has_waited || node.is_drained {
             support(node, from.copy, question);
         }
     }
@@ -253,6 +253,9 @@ impl Follower {
             chief.advance(node);
             if chief.is_trusted(node) {
                 self.canvass = None;
+                if node.is_drained {
+                    self.quiet_until = node.now() + TERM_OF_GRACE;
+                }
                 return None;
             }
         }

@@ -107,6 +107,7 @@ impl Replica {
             trust: Trust::Strict,
             present: Copies::default(),
             elections: 0,
+            is_drained: false,
             holder: None,
             fetching_holder: None,
             last_moment: None,
@@ -396,6 +397,18 @@ impl Replica {
         }
     }
 
+    /// Drains this copy until it stops, or ends that. It gives up the view that it leads, and lets the others stand first.
+    pub fn set_drained(&mut self, now: Now, is_drained: bool) {
+        self.handle_timeout(now);
+        self.node.is_drained = is_drained;
+        let peers = &self.node.peers;
+        let heirs = peers.others().filter(|&copy| !peers.is_suspect(now.local, copy));
+        let has_heir = heirs.count() >= self.node.roster().majority();
+        if is_drained && has_heir && matches!(self.role, Role::Leader(_)) {
+            self.resign();
+        }
+    }
+
     /// Names the other copies that are known to run. A [relaxed](Self::relax) election waits for their logs.
     pub fn set_present(&mut self, copies: Copies) {
         self.node.present = copies;
@@ -611,10 +624,7 @@ impl Replica {
             },
             Role::Leader(leader) => match leader.advance(node) {
                 Some(End::Alone) => self.follow(Duration::ZERO),
-                Some(End::Deaf) => {
-                    self.follow(LONGEST_WAIT);
-                    follower::announce_resignation(&mut self.node);
-                }
+                Some(End::Deaf) => self.resign(),
                 // Its followers trust it, so it needs no pre-vote.
                 Some(End::Renewal(petitions)) => {
                     self.follow(Duration::ZERO);
@@ -628,6 +638,11 @@ impl Replica {
             },
         }
         true
+    }
+
+    fn resign(&mut self) {
+        self.follow(LONGEST_WAIT);
+        follower::announce_resignation(&mut self.node);
     }
 
     /// Gives up a view, and waits so long for another's.

@@ -48,6 +48,7 @@ pub enum Change<'a> {
     Switch {
         to: &'a str,
     },
+    Drain(&'a baton_api::DrainRequest),
     Handover {
         to: &'a str,
     },

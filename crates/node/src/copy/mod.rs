@@ -112,6 +112,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         looked_at: now.local,
         history: Default::default(),
         files: Files::new(&node.line),
+        drained: Default::default(),
         impairment: Default::default(),
         record_health: Default::default(),
         adapters: Adapters::new(&node.line),

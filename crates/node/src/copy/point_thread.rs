@@ -59,6 +59,8 @@ pub struct PointThread {
     pub looked_at: LocalTime,
     pub history: History,
     pub files: Files,
+    /// What each copy, this one too, last said of being drained.
+    pub drained: BTreeMap<NodeId, bool>,
     pub impairment: Impairment,
     /// Kept by the thread that records changes.
     pub record_health: RecordHealth,
@@ -79,7 +81,10 @@ impl PointThread {
                     self.files.hear(from, telemetry.file_digest);
                     self.metrics.gateways.hear(from, *telemetry);
                 }
-                Payload::FileDigest(digest) => self.files.hear(from, digest),
+                Payload::Presence(digest, is_drained) => {
+                    self.files.hear(from, digest);
+                    self.drained.insert(from, is_drained);
+                }
                 Payload::Ping(port, heartbeat) => {
                     self.transport.send_to(now.local, from, port, &Payload::Pong(port, heartbeat))
                 }
@@ -89,7 +94,7 @@ impl PointThread {
             }
         }
         self.send_pings(now.local);
-        self.send_file_digest(now.local);
+        self.send_presence(now.local);
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);
         }
@@ -117,10 +122,11 @@ impl PointThread {
         }
     }
 
-    fn send_file_digest(&mut self, now: LocalTime) {
+    fn send_presence(&mut self, now: LocalTime) {
         let Some(digest) = self.files.poll(now) else { return };
+        let is_drained = self.drained.get(&self.me.into()) == Some(&true);
         for copy in self.line.roster().copy_ids().filter(|&copy| copy != self.me) {
-            self.transport.post(now, copy.into(), &Payload::FileDigest(digest));
+            self.transport.post(now, copy.into(), &Payload::Presence(digest, is_drained));
         }
     }
 

@@ -61,7 +61,7 @@ impl PointThread {
                         let pong = Payload::Pong(port, heartbeat);
                         self.transport.send_to(clock.now().local, from, port, &pong);
                     }
-                    Payload::Telemetry(_) | Payload::FileDigest(_) | Payload::Pong(..) => {}
+                    Payload::Telemetry(_) | Payload::Presence(..) | Payload::Pong(..) => {}
                 }
             }
             for news in self.scans.drain() {

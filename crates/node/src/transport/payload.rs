@@ -17,8 +17,8 @@ pub enum Payload {
     Ping(Port, Heartbeat),
     /// The answer, of the same length, to the same port of that copy.
     Pong(Port, Heartbeat),
-    /// From a copy to the others: what it runs.
-    FileDigest(Running),
+    /// From a copy to the others: what it runs, and whether it is drained.
+    Presence(Running, bool),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.

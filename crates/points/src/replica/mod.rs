@@ -285,6 +285,12 @@ impl Replica {
         self.freshness.survey(&mut self.cx);
     }
 
+    /// Has the other copies lead the log while they can, or ends that.
+    pub fn set_drained(&mut self, now: Now, is_drained: bool) {
+        self.take_input(now);
+        self.cx.log.set_drained(now, is_drained);
+    }
+
     /// Whether it shows every write that was saved before this time.
     pub fn is_level_since(&self, time: LocalTime) -> bool {
         self.shown.is_level_since(time)

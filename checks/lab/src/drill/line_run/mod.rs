@@ -100,6 +100,7 @@ impl<'a> LineRun<'a> {
                 }
             }
             Step::Handover(to) => self.hand_over(to)?,
+            Step::Drain(node) => self.drain(node)?,
             Step::Revise => self.revise()?,
             Step::Grant(grant) => self.grant(grant)?,
             Step::Recover => self.recover()?,
@@ -218,6 +219,12 @@ impl<'a> LineRun<'a> {
         let (holder, to) = (self.roles.name(&Who("holder".into()))?, self.roles.name(to)?);
         let what = FaultKind::Handover(holder.as_str().into());
         self.operate(&["handover", "--to", &to, "--plant"], what, Duration::ZERO)
+    }
+
+    fn drain(&mut self, node: &Who) -> Result<()> {
+        let machine = self.roles.machines[&self.roles.name(node)?].clone();
+        let what = FaultKind::Handover(self.roles.name(&Who("holder".into()))?.as_str().into());
+        self.operate(&["drain", &machine, "--plant"], what, Duration::ZERO)
     }
 
     fn revise(&mut self) -> Result<()> {

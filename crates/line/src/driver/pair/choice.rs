@@ -42,8 +42,9 @@ impl Pair {
         let has_proven = self.reach.proven_at.is_some_and(|at| now >= at);
         let [we_lack, it_lacks] = [ours, spare].map(|it| it.pair.unreached.for_control());
         let does_as_well = it_lacks <= we_lack && !spare.pair.is_leaving;
+        let is_willing = !spare.pair.is_drained || ours.pair.is_leaving;
         // Displays are worth no dose.
-        let is_planned = does_as_well && (ours.pair.is_yielding || has_proven);
+        let is_planned = does_as_well && is_willing && (ours.pair.is_yielding || has_proven);
         let has_scanned = self.has_scanned(cx, 1 - writer, &spare);
         let is_waiting = is_planned
             && has_scanned

@@ -53,6 +53,7 @@ pub(super) struct Pair {
     /// Whether our last scan is from before the devices answered a call.
     lacks_readings: bool,
     is_yielding: bool,
+    is_drained: bool,
     leaving_since: Option<LocalTime>,
     doses: Doses,
     showing: Showing,
@@ -77,6 +78,7 @@ impl Pair {
             reach: Reach::default(),
             lacks_readings: true,
             is_yielding: false,
+            is_drained: false,
             leaving_since: None,
             doses: Doses::default(),
             showing: Showing::new(now),
@@ -163,6 +165,7 @@ impl Gateway {
             is_yielding: pair.is_writer() && (pair.is_yielding || pair.leaving_since.is_some()),
             has_given_way: pair.doses.has_given_way,
             is_leaving: pair.leaving_since.is_some(),
+            is_drained: pair.is_drained,
             is_new: self.is_new(),
         })
     }
@@ -178,6 +181,13 @@ impl Gateway {
     pub(super) fn handle_yield(&mut self, now: Now) {
         if let Some(pair) = self.pair.as_mut().filter(|pair| pair.is_writer()) {
             pair.is_yielding = true;
+            self.tell_all_copies(now);
+        }
+    }
+
+    pub(super) fn handle_drain(&mut self, now: Now, is_drained: bool) {
+        if let Some(pair) = &mut self.pair {
+            (pair.is_drained, pair.is_yielding) = (is_drained, is_drained && pair.is_writer());
             self.tell_all_copies(now);
         }
     }

@@ -8,6 +8,7 @@ mod devices;
 mod files;
 mod history;
 mod impairment;
+mod machines;
 mod metrics;
 mod networks;
 mod pairs;

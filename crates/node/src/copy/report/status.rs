@@ -73,6 +73,7 @@ impl PointThread {
             lost_disk: points.loss.is_some(),
             peers: Vec::new(),
             networks: Vec::new(),
+            machines: Vec::new(),
             gateways: Vec::new(),
             driven: driven.map(|gateway| line.name_of(gateway).to_owned()).collect(),
         };
@@ -91,6 +92,9 @@ impl PointThread {
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status.waiting.extend(self.unanswered_pings(now.local, &status));
         status.networks = self.networks(&status, now.local);
+        status.machines = self.machines(&status, &points, now);
+        let drains = Vec::from_iter(super::machines::drains(&status).map(|(_, wait)| wait));
+        status.waiting.extend(drains);
         let silent = Vec::from_iter(super::networks::troubles(&status).map(|(_, wait)| wait));
         status.waiting.extend(silent);
         let is_record_failing = self.record_health.is_failing(Instant::now());
@@ -131,7 +135,7 @@ impl PointThread {
         self.gateway(view.report.quote.gateway, now)
     }
 
-    fn is_driven(&self, gateway: GatewayId, now: Now) -> bool {
+    pub(super) fn is_driven(&self, gateway: GatewayId, now: Now) -> bool {
         self.gateway(gateway, now).is_some_and(|GatewayView { report, age }| {
             let is_recent = |idle| idle + age < self.line.timing.lease;
             let obeys = report.quote.fence == self.view.lease.epoch;
@@ -152,6 +156,12 @@ impl PointThread {
             link,
             silent_ms,
             spare: false,
+            partner_of: match node {
+                NodeId::Gateway(id) => {
+                    self.line.gateways[id.index()].partner_of.map(|it| self.line.name_of(it).into())
+                }
+                NodeId::Copy(_) => None,
+            },
             keys: telemetry.as_ref().map(|telemetry| telemetry.keys),
             simulated: telemetry.as_ref().is_some_and(|telemetry| telemetry.is_simulated),
             other_file: link == Link::Up && self.files.differs(node),

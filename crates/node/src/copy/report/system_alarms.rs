@@ -57,6 +57,14 @@ pub fn all(
         alarm(&name, Priority::Medium, format!("Redundancy is lost: {reason}"), &remedy)
     }));
     alarms.extend(adapters(seen));
+    alarms.extend(super::machines::drains(&seen.status).map(|(machine, wait)| {
+        alarm(
+            &format!("DRAINED-{machine}"),
+            Priority::Low,
+            format!("The {}", wait.reason),
+            &wait.remedy,
+        )
+    }));
     alarms.extend(history.faulted_loops(line).map(faulted));
     alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
     alarms

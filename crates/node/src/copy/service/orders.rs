@@ -1,5 +1,6 @@
 //! An operator's orders, which change who drives.
 
+mod drain;
 mod switch;
 
 use std::time::Duration;

@@ -29,6 +29,10 @@ impl Service {
             {
                 return Err(Refusal::Conflict(format!("{}; {}", it.reason, it.remedy)));
             }
+            if self.status().machines.iter().flat_map(|it| &it.drained).any(|it| it == name) {
+                let words = format!("{name} is drained; restart it, or run `baton drain --undo`");
+                return Err(Refusal::Conflict(words));
+            }
             self.order(timer, move |elector, _| elector.ask_to_yield(from)).await?;
             timer.sleep(line.timing.retry).await;
         }

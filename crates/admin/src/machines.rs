@@ -1,0 +1,66 @@
+//! A plant's machines, put together from what the copies of its lines say.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::client::{Job, MachineLoss, MachineStatus, State, Status};
+use crate::survey::LineSurvey;
+
+/// One machine, over all lines.
+#[derive(Debug, Default, Serialize)]
+pub struct MachineSurvey {
+    /// How many copies and gateways it has.
+    pub nodes: usize,
+    /// How many of them are not heard.
+    pub silent: usize,
+    /// How many are drained.
+    pub drained: usize,
+    /// How many lines it drives.
+    pub holders: usize,
+    /// How many logs it leads.
+    pub leaders: usize,
+    /// How many pairs it writes for.
+    pub writers: usize,
+    /// The lines that its loss would cost something, by what.
+    pub loss: BTreeMap<MachineLoss, Vec<String>>,
+}
+
+/// Every machine of these lines, by name.
+pub fn machines(lines: &[LineSurvey]) -> BTreeMap<String, MachineSurvey> {
+    let mut all = BTreeMap::<_, MachineSurvey>::new();
+    for line in lines {
+        for it in agreed(&Vec::from_iter(line.copies.iter().flat_map(|copy| &copy.status))) {
+            let count = |job| it.work.iter().filter(|work| work.does == job).count();
+            let sum = all.entry(it.name.clone()).or_default();
+            sum.nodes += it.nodes.len();
+            sum.silent += it.silent.len();
+            sum.drained += it.drained.len();
+            sum.holders += count(Job::Holds);
+            sum.leaders += count(Job::Leads);
+            sum.writers += count(Job::Writes);
+            if it.loss != MachineLoss::Nothing {
+                sum.loss.entry(it.loss).or_default().push(line.line.clone());
+            }
+        }
+    }
+    all
+}
+
+/// One line's machines, as its best informed copy sees them. The cost of a loss is the worst that any copy
+/// foresees which would have to carry on, since only that one knows of its own links and disk.
+pub(crate) fn agreed(statuses: &[&Status]) -> Vec<MachineStatus> {
+    let holds = |status: &Status| status.holder.as_ref() == Some(&status.copy);
+    let best =
+        statuses.iter().max_by_key(|it| (it.state != State::CatchingUp, it.epoch, holds(it)));
+    let mut machines = best.map(|it| it.machines.clone()).unwrap_or_default();
+    let informed = statuses.iter().filter(|it| it.state == State::Serving && it.holder.is_some());
+    for machine in &mut machines {
+        let elsewhere = informed.clone().filter(|it| !machine.nodes.contains(&it.copy));
+        let views = elsewhere.flat_map(|it| &it.machines).filter(|it| it.name == machine.name);
+        if let Some(worst) = views.max_by_key(|it| it.loss).filter(|it| it.loss > machine.loss) {
+            (machine.loss, machine.why) = (worst.loss, worst.why.clone());
+        }
+    }
+    machines
+}
