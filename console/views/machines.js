@@ -23,7 +23,7 @@ export function machinesOfLine(status) {
   const rows = shared([status]).map((views) => {
     const [{ name, nodes, why }] = views;
     const cost = h("td.text", loss(views, () => "the line"), why && h("small", sentence(why)));
-    return h("tr", { key: name }, h("td", h("b", name)), state(views), h("td.text", nodes.join(" ")), cost);
+    return h("tr", { key: name }, h("td", h("b", name)), state(views), h("td", nodes.join(" ")), cost);
   });
   return view(["Name", "State", "Nodes", "Its loss would"], rows, networks([status], () => h("td")));
 }

@@ -539,6 +539,7 @@ mod tests {
             driven: Vec::new(),
             adapters: Vec::new(),
             networks: Vec::new(),
+            machines: Vec::new(),
             lost_disk: false,
         };
         let mut points = points::Status {
