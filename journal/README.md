@@ -83,6 +83,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
 - [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Partly replaced by [control following the log](decisions/control-follows-the-log.md): all but the deadline.*
 - [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Current.*
+- [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Current.*
 - [Tags are the stable ids](decisions/tags-are-the-stable-ids.md): other ids are positions in one revision, joined by a table, and only nodes keep a number. *Current.*

@@ -20,7 +20,7 @@ A model that had written none of the log read it, placed faults by hand, ran an 
 
 ## What remains
 
-The guides stated two faults of the halt that cannot be saved, and no test showed them. Both err towards stopping. Neither is a limit, since running nodes hold what would tell the histories apart.
+The guides stated two faults of the halt that cannot be saved, and no test showed them. Both err towards stopping. Neither is a limit, since running nodes hold what would tell the histories apart. Both have [since been fixed](../decisions/a-halt-pins-its-point.md).
 
 | Known issue | Story | Cause | Who could tell |
 |---|---|---|---|

@@ -40,7 +40,7 @@ A survivor's halt was neither, so a missed start counted while within its deadli
 
 **The fix.** A motor notes when a survivor halted it, and takes back any order from the log that is not dated later. Control then saves the halt again.
 To move the motor's existing cutoff was not tried: it could void the survivor's own next start. The price is two words of state for each motor, and that a start saved within about a cycle after the halt may be taken back too.
-Only motors' orders are covered: a hand station, a loop's mode or an interlock's point still gives way to the missed write. The outside checks were not run again.
+Only motors' orders are covered: a hand station, a loop's mode or an interlock's point still gives way to the missed write. The outside checks were not run again. [Pins](a-halt-pins-its-point.md) have since replaced this fix, for every kind of halt.
 
 ## Stories of old bugs
 

@@ -94,6 +94,7 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     let inherited =
         Setting::new(2.0, LogPosition { view: 8, index: 1 << 20 }, Writer::Client(None));
     let in_use = baton_model::Writes {
+        reckoned: Default::default(),
         through: inherited.position,
         settings: vec![(PointId(1), inherited)],
     };

@@ -22,6 +22,7 @@ pub mod log;
 pub mod members;
 pub mod pair;
 pub mod partners;
+pub mod pins;
 pub mod revision;
 pub mod rollback;
 pub mod standing_in;

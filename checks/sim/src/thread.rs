@@ -36,7 +36,7 @@ pub(crate) enum Input {
     Leave,
     AskToYield(GatewayId),
     Token(Token),
-    Write(CallId, Box<baton_points::Write>, Vec<Option<Stamp>>),
+    Write(CallId, Box<baton_points::Write>, Vec<Option<(Stamp, Duration)>>),
     HangUp(CallId),
     Act(CallId, Dose, Option<Heard>),
 }

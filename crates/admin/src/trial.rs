@@ -186,6 +186,7 @@ impl<'a> Trial<'a> {
             through: settings.through(section, state),
             is_confirmed: true,
             unsettled: Vec::new(),
+            placed: Vec::new(),
         }
     }
 }

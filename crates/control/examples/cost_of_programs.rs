@@ -82,6 +82,7 @@ impl Gateway {
             is_confirmed: true,
             through: Some(Default::default()),
             unsettled: Vec::new(),
+            placed: Vec::new(),
         };
         let began = Instant::now();
         let next = self.section.step(&self.state, &step).state;

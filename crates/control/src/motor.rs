@@ -155,10 +155,6 @@ impl MotorBlock {
     /// To start and to reset are orders. To stop and to lock out hold whenever they arrive.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
         let (command, trip) = (&self.command, &self.trip);
-        [command, trip].into_iter().for_each(|halt| halt.take_unsaved(scan));
-        for (voided, halt) in [(command, command), (command, trip), (trip, trip)] {
-            voided.take_survivors(scan, halt);
-        }
         let lock_out = trip.is_news(scan).then(|| scan.setting(trip.mark));
         let was_tripped = lock_out.is_some() || trip.point.value(scan.before) != 0.0;
         let is_reset =

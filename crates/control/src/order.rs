@@ -5,7 +5,6 @@
 
 use baton_model::PointId;
 
-use crate::Route;
 use crate::layout::{Layout, Slot};
 use crate::scan::{Millis, Order, Scan, Turn};
 use crate::state::Cell;
@@ -41,15 +40,13 @@ pub struct Halt {
     pub point: Slot,
     pub mark: Slot,
     pub cutoff: Cutoff,
-    /// When a survivor last halted the motor. Its own orders come in turn, so this voids only those from the log.
-    halted_alone_at: Cell<Millis>,
 }
 
 impl Halt {
     pub fn new(layout: &mut Layout<'_>, point: PointId, mark: PointId) -> Self {
         let cutoff = Cutoff::new(layout, point);
         let (point, mark) = (layout.slot(point), layout.slot(mark));
-        Self { point, mark, cutoff, halted_alone_at: layout.cell() }
+        Self { point, mark, cutoff }
     }
 
     /// Whether this step is the first to know of a halt.
@@ -62,34 +59,10 @@ impl Halt {
         scan.write(self.mark).filter(|_| self.is_news(scan)).map(|it| it.turn)
     }
 
-    /// The log cannot refuse the orders from before a halt that it lacks.
-    pub fn take_unsaved(&self, scan: &mut Scan<'_>) {
-        if scan.is_halted_unsaved(self.point) {
-            self.cutoff.move_to_now(scan);
-        }
-    }
-
-    /// Nor can it refuse those from before a survivor's write of `halt`, which may then lose its merge to them.
-    pub fn take_survivors(&self, scan: &mut Scan<'_>, halt: &Self) {
-        if scan.write(halt.mark).is_some_and(|it| it.route == Route::Survivor) && halt.is_news(scan)
-        {
-            scan.set(self.halted_alone_at, scan.now);
-        }
-    }
-
-    /// Whether the log has just brought an order that is not known to be later than a survivor's halt.
-    fn was_missed(&self, scan: &Scan<'_>) -> bool {
-        let halted_at = Some(scan.get(self.halted_alone_at));
-        scan.write(self.point).is_some_and(|it| it.route == Route::Log && it.issued < halted_at)
-    }
-
     /// Returns whether the point's value is a new order that counts, which it does only from the turn `halt` on.
     /// If it is not, the point goes back to `halted`, if there is a halt to go back to, or else to what it was.
     pub fn take_order(&self, scan: &mut Scan<'_>, halt: Option<Turn>, halted: Option<f64>) -> bool {
-        let order = match self.cutoff.judge(scan, self.point, halt.max(self.turn(scan))) {
-            Order::Timely if self.was_missed(scan) => Order::Late,
-            order => order,
-        };
+        let order = self.cutoff.judge(scan, self.point, halt.max(self.turn(scan)));
         match (order, halted) {
             (Order::Timely, _) | (Order::None, None) => {}
             (_, Some(halted)) => scan.reply(self.point, halted),

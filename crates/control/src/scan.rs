@@ -7,7 +7,7 @@ use baton_model::{LogPosition, Serial, Timing};
 
 use crate::layout::{Author, Held, Signal, Slot, Source};
 use crate::state::{Cell, Word};
-use crate::{Route, State, Step, Stepped};
+use crate::{State, Step, Stepped};
 
 /// A time on a section's clock, in milliseconds. The clock goes on from holder to holder, and from
 /// one life of the gateway to the next. Zero is no time at all.
@@ -65,7 +65,6 @@ pub struct Written {
     pub turn: Turn,
     /// The turn of the first write of this step to give it this value.
     pub since: Turn,
-    pub route: Route,
 }
 
 pub struct Scan<'a> {
@@ -176,11 +175,6 @@ impl Scan<'_> {
         self.written.get(&slot.index).copied()
     }
 
-    /// Whether this step has taken a halt of this point that could not be saved.
-    pub fn is_halted_unsaved(&self, slot: Slot) -> bool {
-        self.write(slot).is_some_and(|it| it.route == Route::Unsaved)
-    }
-
     /// Whether this step has taken a new version of the point.
     pub fn is_written(&self, slot: Slot) -> bool {
         self.written.contains_key(&slot.index)
@@ -249,6 +243,10 @@ impl Scan<'_> {
     /// Whether this is the first step of a new line.
     pub fn has_no_past(&self) -> bool {
         self.is_start && !self.is_approximate
+    }
+
+    pub fn ago(&self, span: Duration) -> Millis {
+        self.now.saturating_sub(span.as_millis() as Millis)
     }
 
     pub fn seconds_since(&self, then: Millis) -> f64 {

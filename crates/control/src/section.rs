@@ -19,9 +19,10 @@ use crate::blocks::Block;
 use crate::carry::{Naming, Scope};
 use crate::layout::{Author, Held, Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
+use crate::pins::Pins;
 use crate::scan::{Millis, Scan, Upset, Written};
 use crate::state::Cell;
-use crate::{AlarmState, Latches, Offer, Route, State, Step, Stepped};
+use crate::{AlarmState, Latches, Offer, Placed, Route, State, Step, Stepped};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
 const LONGEST_STEP_CYCLES: u32 = 5;
@@ -61,10 +62,9 @@ pub struct Section {
     pub(crate) other_alarms: AlarmQueue,
     /// See [`Scan::orders`].
     orders: Box<[Cell<Millis>]>,
-    /// When it last took a halt that could not be saved, of a point that no block keeps.
-    halted_at: Cell<Millis>,
-    /// Present if its gateway has a partner.
-    relief: Option<Relief>,
+    pub(crate) pins: Pins,
+    relief: Relief,
+    is_paired: bool,
 }
 
 /// What a state holds that belongs to no block.
@@ -112,7 +112,7 @@ impl Section {
             lost_at: layout.cell(),
             confirmed_at: layout.cell(),
         };
-        let relief = line.partner(gateway).map(|_| Relief::new(layout));
+        let relief = Relief::new(layout);
         let blocks = Block::all(layout, &line.schedule());
         let alarms = line.alarms.iter().zip(0..).zip(line.watched_alarms());
         let others =
@@ -121,12 +121,13 @@ impl Section {
         Self {
             timing: line.timing,
             relief,
+            is_paired: line.partner(gateway).is_some(),
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             header,
             blocks,
             other_alarms: AlarmQueue::new(others, layout),
             orders: actuators.map(|id| layout.cell_of(Scope::Actuator(id))).collect(),
-            halted_at: layout.cell(),
+            pins: Pins::new(layout),
             words: layout.words as usize,
             ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
             signals: layout.signals().collect(),
@@ -146,6 +147,7 @@ impl Section {
         let mut scan = self.begin(state, step);
         self.take_readback(&mut scan);
         self.take_remote(&mut scan);
+        step.placed.iter().for_each(|&placed| self.take_placed(&mut scan, placed));
         step.offers.iter().for_each(|offer| self.take_offer(&mut scan, offer));
         self.note_position(&mut scan);
         self.note_confirmation(&mut scan);
@@ -180,7 +182,8 @@ impl Section {
     /// A date from which an order for this point counts, if control has made earlier ones void. It lies midway to the
     /// next scan, since the section's clock counts whole cycles.
     pub fn cutoff(&self, state: &State, point: PointId) -> Option<Issued> {
-        let at = Some(state.get(*self.cutoffs.get(&point)?)).filter(|&at| at != 0)?;
+        let at = state.get(*self.cutoffs.get(&point)?).max(self.pins.bar(state, point, Route::Log));
+        let at = Some(at).filter(|&at| at != 0)?;
         let ago = Duration::from_millis(state.get(self.header.clock).saturating_sub(at));
         Some(Issued::after(self.scanned(state).later_by(self.timing.cycle / 2).earlier_by(ago)))
     }
@@ -336,7 +339,7 @@ impl Section {
         let elapsed = match is_same_life {
             _ if is_start => self.timing.cycle,
             true => cycles(sample.number.saturating_sub(before.get(*number))),
-            false if self.relief.is_some() => Relief::elapsed(step.downtime, &self.timing),
+            false if self.is_paired => Relief::elapsed(step.downtime, &self.timing),
             false => cycles(sample.number).max(step.downtime),
         };
         let now = before.get(*clock).max(CLOCK_START).saturating_add(elapsed.as_millis() as u64);
@@ -345,8 +348,8 @@ impl Section {
         if is_start && !sample.is_new {
             state.set(self.header.lost_at, now);
         }
-        if let Some(relief) = self.relief.as_ref().filter(|_| !is_same_life) {
-            relief.note(&mut state, self.scanned(before), before.get(*clock));
+        if !is_same_life {
+            self.relief.note(&mut state, self.scanned(before), before.get(*clock));
         }
         state.set(*number, sample.number);
         state.set(*life, sample.taken.boot().0);
@@ -427,35 +430,67 @@ impl Section {
         }
     }
 
-    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, route, repeats }: &Offer) {
-        let Some(&(_, slot)) = self.settings.get(index as usize) else { return };
+    fn take_placed(&self, scan: &mut Scan<'_>, placed: Placed) {
+        let (Placed::Written(point) | Placed::Afterwards(point)) = placed;
+        let Some(slot) = self.index_of(point).map(|it| self.settings[it as usize].1) else {
+            return;
+        };
+        let held = slot.get(&scan.next.state);
+        match placed {
+            Placed::Written(_) => self.pins.forget(scan, point, held.value),
+            Placed::Afterwards(_) => self.pins.release(scan, point),
+        }
+        // If the state had passed that entry, a block stays halted and says so. A setting follows the log again.
+        if !slot.is_kept {
+            slot.set(&mut scan.next.state, Held { author: Author::Log, ..held });
+        }
+    }
+
+    fn take_offer(&self, scan: &mut Scan<'_>, offer: &Offer) {
+        let &Offer { index, setting, route, repeats, .. } = offer;
+        let Some(&(point, slot)) = self.settings.get(index as usize) else { return };
         let held = slot.get(&scan.next.state);
         let (value, serial) = (setting.value, held.serial.max(setting.serial));
         let author = match route {
             Route::Log | Route::Ahead => Author::Log,
             Route::Survivor => Author::Survivor,
-            Route::Unsaved => Author::Control,
+            Route::Unsaved(_) => Author::Control,
         };
         // Of a reply that a survivor has kept, only the serial is news. It tells when that is merged.
         if (route, setting.writer) == (Route::Survivor, Writer::Control) && !scan.is_start {
             let author = if held.value == value { author } else { held.author };
             return slot.set(&mut scan.next.state, Held { author, serial, ..held });
         }
-        let age = setting.issued().and_then(|issued| match &self.relief {
-            Some(relief) => relief.age_of(scan, issued),
-            None => issued.age_at(scan.step.sample.taken),
-        });
-        let age = age.filter(|&age| age < self.timing.action_deadline);
-        let issued = age.map(|age| scan.now.saturating_sub(age.as_millis() as Millis));
-        // Until such a halt is saved, it gives way only to a write that is known to be later.
-        let is_halted = !slot.is_kept && held.author == Author::Control && held.value != value;
-        if route == Route::Unsaved && !slot.is_kept {
-            scan.set(self.halted_at, scan.now);
-        } else if is_halted && issued < Some(scan.get(self.halted_at)) {
-            return slot.set(&mut scan.next.state, Held { serial, ..held });
+        let is_later =
+            matches!(route, Route::Unsaved(_)) || self.follows_any_pin(scan, point, offer);
+        if !is_later && self.pins.holds(scan, point, held.value) {
+            // Control takes the write back, and so saves the halt after it.
+            return slot
+                .set(&mut scan.next.state, Held { author: Author::Control, serial, ..held });
         }
+        self.pins.note(scan, point, [held.value, value], route);
+        let issued = self.issued(scan, setting.issued().filter(|_| is_later));
         let turn = (setting.position, setting.serial);
-        scan.written.insert(index, Written { issued, turn, since: repeats.unwrap_or(turn), route });
+        scan.written.insert(index, Written { issued, turn, since: repeats.unwrap_or(turn) });
         slot.set(&mut scan.next.state, Held { value, author, serial });
+    }
+
+    /// When an order of this date was given, if it is in time.
+    fn issued(&self, scan: &Scan<'_>, date: Option<Issued>) -> Option<Millis> {
+        let age = match self.is_paired {
+            // The state that was lost may have carried it out, and no restart has made its date void.
+            true if scan.is_start && !scan.step.sample.is_new => return None,
+            true => self.relief.age_of(scan, date?)?,
+            false => date?.age_at(scan.step.sample.taken)?,
+        };
+        (age < self.timing.action_deadline).then(|| scan.ago(age))
+    }
+
+    /// Whether a write is known to be later than the point's last halt that went round the log.
+    fn follows_any_pin(&self, scan: &Scan<'_>, point: PointId, offer: &Offer) -> bool {
+        let halted_at = self.pins.bar(&scan.next.state, point, offer.route);
+        let dates = offer.reckoned.iter().copied().chain(offer.setting.issued());
+        let mut ages = dates.filter_map(|date| self.relief.age_of(scan, date));
+        halted_at == 0 || ages.any(|age| scan.ago(age) >= halted_at)
     }
 }

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Alarm, Catalog, Halts, LogPosition, PointId, Serial, Setting, Writer, Writes};
+use baton_model::{
+    Alarm, Catalog, Halts, Issued, KeyId, LogPosition, PointId, Serial, Setting, Writer, Writes,
+};
 
 use crate::layout::{Author, Slot};
 use crate::scan::Turn;
@@ -15,7 +17,7 @@ use crate::{AlarmState, Section, State};
 const MOST_REPEATS: usize = 8;
 
 /// A setting for a section to take.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Offer {
     /// Its position among [`Section::written_points`].
     pub index: u32,
@@ -25,6 +27,17 @@ pub struct Offer {
     pub route: Route,
     /// The first write that it only repeats, if the section has missed that one too.
     pub(crate) repeats: Option<Turn>,
+    /// Its [reckoned](Issued::reckoned) dates.
+    pub(crate) reckoned: Vec<Issued>,
+}
+
+/// How the log has come to hold a point's halt that went round it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placed {
+    /// Under its client's key.
+    Written(PointId),
+    /// As control's reply, or a survivor's merge.
+    Afterwards(PointId),
 }
 
 /// How a write reaches a section.
@@ -36,8 +49,8 @@ pub enum Route {
     Survivor,
     /// It is a halt in the log, and goes ahead of entries that cannot reach the gateway yet.
     Ahead,
-    /// It is a halt that could not be saved. It counts as a trip does.
-    Unsaved,
+    /// It is a halt that could not be saved. It has its write's key.
+    Unsaved(KeyId),
 }
 
 /// One copy's view of one section's written points.
@@ -48,6 +61,8 @@ pub struct Settings {
     saved: Vec<Option<Box<Setting>>>,
     /// For the orders that only repeat those before them, the turns of these.
     repeated: BTreeMap<u32, Vec<Turn>>,
+    /// The reckoned dates of those last writes.
+    reckoned: BTreeMap<u32, Vec<Issued>>,
     /// What a survivor runs on beyond those, and the last entry that it holds.
     alone: Option<(LogPosition, BTreeMap<u32, Setting>)>,
     /// Whether any survivor has had time to save its writes. Those that the log still lacks then give way to it.
@@ -56,12 +71,13 @@ pub struct Settings {
 
 impl Offer {
     /// A halt that could not be saved, if the section uses its point.
-    pub fn unsaved(section: &Section, point: PointId, value: f64) -> Option<Self> {
-        let setting = Setting::new(value, LogPosition::default(), Writer::Client(None));
+    pub fn unsaved(section: &Section, point: PointId, value: f64, key: KeyId) -> Option<Self> {
+        let setting = Setting::new(value, LogPosition::UNSAVED, Writer::Client(None));
         Some(Self {
             index: section.index_of(point)?,
             setting,
-            route: Route::Unsaved,
+            route: Route::Unsaved(key),
+            reckoned: Vec::new(),
             repeats: None,
         })
     }
@@ -74,6 +90,7 @@ impl Settings {
             through: LogPosition::default(),
             saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
+            reckoned: BTreeMap::new(),
             alone: None,
             is_complete: false,
         }
@@ -85,6 +102,10 @@ impl Settings {
         for (index, setting) in used_by(section, catalog, writes) {
             self.note_repeat(index, setting);
             self.saved[index as usize] = Some(setting.into());
+            _ = match writes.reckoned.get(&section.settings[index as usize].0) {
+                Some(dates) => self.reckoned.insert(index, dates.clone()),
+                None => self.reckoned.remove(&index),
+            };
         }
     }
 
@@ -136,9 +157,34 @@ impl Settings {
             let is_missed = |turn: &Turn| turn.0 > taken.0 || turn.1 > taken.1;
             let repeats =
                 self.repeated.get(&slot.index).into_iter().flatten().copied().find(is_missed);
-            Some(Offer { index: slot.index, setting, route, repeats })
+            let reckoned =
+                self.reckoned.get(&slot.index).filter(|_| setting.position <= self.through);
+            let reckoned = reckoned.cloned().unwrap_or_default();
+            Some(Offer { index: slot.index, setting, route, repeats, reckoned })
         };
         section.settings.iter().filter_map(offer).collect()
+    }
+
+    /// The halts in `state` that have gone round the log, and that it now holds. `index_of` finds a key's entry.
+    pub fn placed(
+        &self,
+        section: &Section,
+        state: &State,
+        index_of: impl Fn(KeyId) -> Option<u64>,
+    ) -> Vec<Placed> {
+        let placed = |(point, key): (_, Option<KeyId>)| {
+            self.through(section, state)?;
+            if key.and_then(&index_of).is_some_and(|index| index <= self.through.index) {
+                return Some(Placed::Written(point));
+            }
+            let index = section.index_of(point)? as usize;
+            let (held, saved) = (section.settings[index].1.get(state), self.saved[index].as_ref()?);
+            let is_merge = saved.serial != Serial::default() && saved.serial >= held.serial;
+            let is_news = Some(saved.position) > section.position(state);
+            (is_news && saved.value == held.value && (is_merge || saved.writer == Writer::Control))
+                .then_some(Placed::Afterwards(point))
+        };
+        section.pins.held(state).filter_map(placed).collect()
     }
 
     /// What the log lacks of `state`, and must get: control's replies, and the halts of a survivor that may be dead.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_model::{LogPosition, Loops, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Offer, State};
+use crate::{Offer, Placed, State};
 
 /// What a gateway found in one scan. Actuators are named by their positions in its order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,6 +143,8 @@ pub struct Step {
     pub remote: Vec<Option<Aged>>,
     /// Settings to take in place of those in the state.
     pub offers: Vec<Offer>,
+    /// The halts that have gone round the log, and whose entries are among those.
+    pub placed: Vec<Placed>,
     /// How far those cover the log. It is `None` if the step leaves entries for later.
     pub through: Option<LogPosition>,
     /// Whether a majority has lately confirmed that there are no others.

@@ -1,6 +1,6 @@
 //! Which writes can only stop something, and which orders from before them they make void.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, Test};
 
@@ -9,8 +9,8 @@ use crate::{BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose
 pub struct Halts {
     roles: BTreeMap<PointId, Role>,
     uses: BTreeMap<PointId, Vec<Use>>,
-    /// For each other point that can halt, a gateway whose blocks read it.
-    readers: BTreeMap<PointId, GatewayId>,
+    /// Each mode, and each setting that can halt, with every gateway whose blocks use it.
+    readers: BTreeSet<(PointId, GatewayId)>,
 }
 
 /// What a point is to its own block.
@@ -50,15 +50,37 @@ impl Halts {
         let alarms = (line.alarms.iter())
             .flat_map(|it| [(it.acknowledged, Role::Acknowledged), (it.shelve, Role::Shelve)]);
         let roles = motors.chain(loops).chain(programs).chain(alarms).collect();
-        let mut halts = Self { roles, uses: BTreeMap::new(), readers: BTreeMap::new() };
+        let mut halts = Self { roles, uses: BTreeMap::new(), readers: BTreeSet::new() };
         note_uses(line, &mut halts);
         halts
     }
 
-    /// If a setting can halt, the gateway on whose clock its writes are dated. That tells whether one came after a
-    /// halt which could not be saved.
-    pub fn dated_by(&self, point: PointId) -> Option<GatewayId> {
-        self.readers.get(&point).copied()
+    /// Forgets the other points.
+    pub fn retain(&mut self, is_wanted: impl Fn(PointId) -> bool) {
+        self.roles.retain(|&point, _| is_wanted(point));
+        self.uses.retain(|&point, _| is_wanted(point));
+        self.readers.retain(|it| is_wanted(it.0));
+    }
+
+    /// If a write can lift a halt of this point however late it comes, the gateways on whose clocks its time is
+    /// [reckoned](crate::Issued::reckoned). That tells them whether it came after a halt which went round the log.
+    pub fn reckoned_by(&self, point: PointId) -> impl Iterator<Item = GatewayId> {
+        let readers = self.readers.range((point, GatewayId(0))..);
+        readers.take_while(move |it| it.0 == point).map(|it| it.1)
+    }
+
+    /// This point, if some value of it is a client's halt, and those whose orders that makes void.
+    pub fn ever_halted_by(&self, point: PointId) -> impl Iterator<Item = PointId> + use<> {
+        let halted = match self.roles.get(&point) {
+            Some(&(Role::Trip { command: other } | Role::Mode { manual: other })) => {
+                [Some(point), Some(other)]
+            }
+            Some(Role::Command | Role::Fault) => [Some(point), None],
+            Some(Role::Mark | Role::Acknowledged | Role::Shelve) | None => {
+                [self.reckoned_by(point).next().and(Some(point)), None]
+            }
+        };
+        halted.into_iter().flatten()
     }
 
     /// Whether this stops or locks out a motor or a program, or puts a loop in manual.
@@ -139,9 +161,14 @@ fn note_uses(line: &Line, Halts { uses, readers, .. }: &mut Halts) {
                 (None, None) => Use::Opaque,
             };
             uses.entry(point).or_default().push(used);
-            if !matches!(used, Use::Opaque) {
-                readers.entry(point).or_insert(block.gateway);
-            }
+            readers.insert((point, block.gateway));
         }
     }
+    // Other sections read a block's own points from its state, and not from the log.
+    let keepers = BTreeMap::from_iter(line.keepers());
+    readers.retain(|(point, reader)| {
+        keepers.get(point).is_none_or(|it| it == reader)
+            && uses[point].iter().any(|it| !matches!(it, Use::Opaque))
+    });
+    readers.extend(line.loops.iter().map(|it| (it.points.mode, it.gateway)));
 }

@@ -63,7 +63,7 @@ pub use revision::{
 };
 pub use sanity_limit::SanityLimit;
 pub use sets::{Copies, Gateways, Loops};
-pub use setting::{Issued, LogPosition, Reply, Serial, Setting, Writer, Writes};
+pub use setting::{Issued, KeyId, LogPosition, Reply, Serial, Setting, Writer, Writes};
 pub use shared_devices::SharedDevice;
 pub use simulation::{Influence, Reactor, Response, Simulation};
 pub use text::read_text;

@@ -28,6 +28,10 @@ pub struct Serial {
     pub count: u64,
 }
 
+/// Stands for a write's key, together with what it asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyId(pub u64);
+
 /// Who wrote a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Writer {
@@ -57,6 +61,8 @@ pub struct Writes {
     pub through: LogPosition,
     /// Oldest first. A write may be left out if a later one is of the same point.
     pub settings: Vec<(PointId, Setting)>,
+    /// The [reckoned](Issued::reckoned) dates of each point's last write among them, if it has any.
+    pub reckoned: BTreeMap<PointId, Vec<Issued>>,
 }
 
 /// Values in use that control wants saved, as one batch.
@@ -95,6 +101,11 @@ impl Setting {
 }
 
 impl Writes {
+    /// Writes that have no reckoned dates.
+    pub fn new(through: LogPosition, settings: Vec<(PointId, Setting)>) -> Self {
+        Self { through, settings, reckoned: BTreeMap::new() }
+    }
+
     /// One entry, whose values all have one writer.
     pub fn of_entry(
         position: LogPosition,
@@ -102,7 +113,7 @@ impl Writes {
         values: impl IntoIterator<Item = (PointId, f64)>,
     ) -> Self {
         let setting = |(point, value)| (point, Setting::new(value, position, writer));
-        Self { through: position, settings: values.into_iter().map(setting).collect() }
+        Self::new(position, values.into_iter().map(setting).collect())
     }
 }
 
@@ -115,11 +126,23 @@ impl Issued {
     /// Eight years of milliseconds.
     const TIME_BITS: u32 = 38;
     const BOOT_BITS: u32 = 24;
+    const RECKONED: u64 = 1 << (Self::TIME_BITS + Self::BOOT_BITS);
 
     /// The latest time that the gateway's clock is known to have reached when the order was given.
     pub fn after(stamp: Stamp) -> Self {
         let boot = stamp.boot().0 % (1 << Self::BOOT_BITS);
         Self(boot << Self::TIME_BITS | (stamp.millis() % (1 << Self::TIME_BITS)))
+    }
+
+    /// The same, counted on by a copy's own clock from the last stamp that it has heard, however long ago. That orders
+    /// it against a halt. It starts nothing, since the gateway's clock may have stood still.
+    pub fn reckoned(stamp: Stamp) -> Self {
+        Self(Self::after(stamp).0 | Self::RECKONED)
+    }
+
+    /// If it is such a date, the same to compare with.
+    pub fn as_reckoned(self) -> Option<Self> {
+        (self.0 & Self::RECKONED != 0).then_some(Self(self.0 & !Self::RECKONED))
     }
 
     /// How long before `stamp` it was, unless it is from another life of the gateway.

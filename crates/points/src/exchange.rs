@@ -1,8 +1,10 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
+use std::ops::Range;
+
 use baton_model::{
-    Action, ActionId, Copies, Epoch, GatewayId, LoggedCeiling, Outcome, PointId, Reply, RevisionId,
-    Stamp, Transition, Writes,
+    Action, ActionId, Copies, Epoch, GatewayId, KeyId, LoggedCeiling, Outcome, PointId, Reply,
+    RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,10 +27,21 @@ pub enum Standing {
 pub struct Halt {
     /// A stamp of the copy that took it, which no other halt has.
     pub id: Stamp,
+    /// The key of its write.
+    pub key: KeyId,
     /// The revision that its ids are of.
     pub revision: RevisionId,
     /// Its values.
     pub values: Vec<(PointId, f64)>,
+}
+
+/// News of the keys that the log honours. Entries go by their index.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SavedKeys {
+    /// Of the keys that were told before, only those of these entries still count.
+    pub kept: Range<u64>,
+    /// Those of later entries that may be halts, oldest first.
+    pub new: Vec<(u64, KeyId)>,
 }
 
 /// From the point plane to the side of the copy that drives.
@@ -58,6 +71,8 @@ pub enum Notice {
     Rejoined,
     /// These are now all the halts whose clients wait. Have the holder carry them out.
     Halts(Vec<Halt>),
+    /// Tells which halts have an entry. It comes before the settings that those entries bring.
+    Keys(SavedKeys),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.

@@ -39,7 +39,7 @@ pub use baton_log::{
     RETENTION as ACTION_RETENTION, Recovered, Save, Version, View,
 };
 pub use effect::{Basis, Effect, Event};
-pub use exchange::{Halt, Notice, Request, Standing};
+pub use exchange::{Halt, Notice, Request, SavedKeys, Standing};
 pub use landmarks::Landmarks;
 pub use message::Message;
 pub use positions::KnownPositions;

@@ -414,6 +414,7 @@ mod tests {
                 through: Some(Default::default()),
                 is_confirmed: true,
                 unsettled: Vec::new(),
+                placed: Vec::new(),
             };
             let id = StateId { epoch, cycle };
             let parent = cycle.checked_sub(1).map(|cycle| StateId { epoch, cycle });

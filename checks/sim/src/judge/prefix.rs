@@ -53,7 +53,7 @@ impl Prefix {
         [parent, next]: [&State; 2],
     ) -> Result<(), String> {
         for offer in
-            step.offers.iter().filter(|it| matches!(it.route, Route::Ahead | Route::Unsaved))
+            step.offers.iter().filter(|it| matches!(it.route, Route::Ahead | Route::Unsaved(_)))
         {
             let point = renamed(section.point_of(offer), line, first);
             self.excused.extend(point.map(|it| (it, offer.setting.value.to_bits())));

@@ -72,7 +72,7 @@ impl World {
         let write = Write { values: points.iter().copied().zip(values(call)).collect(), ..terms };
         let views = self.lease_status(copy).map(|status| status.gateways).unwrap_or_default();
         let writers = self.line.sections().map(|it| GatewayView::of_writer(&views, &self.line, it));
-        let stamps = writers.map(|view| Some(view?.report.quote.stamp)).collect();
+        let stamps = writers.map(|view| view.map(|it| (it.report.quote.stamp, it.age))).collect();
         self.ask(copy, Plane::Points, Input::Write(call, write.into(), stamps));
         call
     }

@@ -52,7 +52,7 @@ impl<'a> Trial<'a> {
         next.values = self.values.iter().filter_map(renumber).collect();
         next.forced = self.forced.iter().filter_map(renumber).collect();
         let saved = self.saved.iter().filter_map(|(&id, &it)| Some((ids.point(id)?, it)));
-        next.tell(&Writes { through: self.position(), settings: saved.collect() });
+        next.tell(&Writes::new(self.position(), saved.collect()));
         // They have no date, so none is an order.
         next.save(Writer::Client(None), settled.into());
         next

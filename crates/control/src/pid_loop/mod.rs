@@ -166,11 +166,6 @@ impl LoopBlock {
 
     /// A loop that was not in manual obeys `.MAN` only from the write that puts it there, even if that has gone ahead.
     fn take_manual_mode(&self, scan: &mut Scan<'_>) {
-        // The log cannot refuse the orders from before a halt that it lacks.
-        if scan.is_halted_unsaved(self.target_mode) {
-            scan.disregard(self.target_mode);
-            self.latch(scan);
-        }
         if !scan.is_start && !scan.was_ahead && self.mode(scan.before) == Mode::Manual {
             return;
         }

@@ -78,7 +78,6 @@ impl ProgramBlock {
 
     /// To reset is an order. To stop holds whenever it arrives, as a motor's lock-out does.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
-        self.stop.take_unsaved(scan);
         let stopped = self.stop.is_news(scan).then(|| scan.setting(self.stop.mark));
         if scan.setting(self.stop.point) == 0.0 {
             self.stop.take_order(scan, None, stopped);

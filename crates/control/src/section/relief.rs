@@ -1,4 +1,4 @@
-//! A paired section's time, when its scans begin to come from the other gateway.
+//! A section's time, when its scans begin to come from its gateway's partner, or its next life.
 
 use std::time::Duration;
 
@@ -31,12 +31,8 @@ impl Relief {
         state.set(self.clock, clock);
     }
 
-    /// How old an order is, whichever of the last two writers has dated it.
+    /// How old a write is, whichever of the last two writers has dated it.
     pub fn age_of(&self, scan: &Scan<'_>, issued: Issued) -> Option<Duration> {
-        // The state that was lost may have carried it out, and no restart has made its date void.
-        if scan.is_start && !scan.step.sample.is_new {
-            return None;
-        }
         issued.age_at(scan.step.sample.taken).or_else(|| {
             let since = scan.now.saturating_sub(scan.get(self.clock));
             let theirs = Duration::from_millis(scan.get(self.taken).saturating_add(since));

@@ -287,6 +287,7 @@ impl Rig {
         self.settings = self.sections.iter().map(Settings::new).collect();
         self.journal = Journal::of(&self.line);
         self.tell(&Writes {
+            reckoned: Default::default(),
             through: self.position(),
             settings: self.saved.clone().into_iter().collect(),
         });
@@ -417,6 +418,7 @@ impl Rig {
             through: self.settings[at].through(section, &self.last[at].state),
             is_confirmed: true,
             unsettled: Vec::new(),
+            placed: Vec::new(),
         }
     }
 

@@ -1,15 +1,17 @@
-//! A halt that cannot be saved goes straight to the holder, whose control takes it as it would a trip.
+//! A halt that cannot be saved goes straight to the holder, unless the holder's log has it under its key.
 //!
 //! One that the network has held up must not undo what its client has written since. So the holder first answers with
 //! a stamp, and the client's copy echoes that only while its client still waits. The stamp lapses when a client's
 //! write of those points reaches the holder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_control::Offer;
-use baton_model::{CopyId, GatewayId, Line, LocalTime, PointId, Roster, Stamp, Writer, Writes};
-use baton_points::Halt;
+use baton_control::{Offer, Placed};
+use baton_model::{
+    CopyId, GatewayId, KeyId, Line, LocalTime, PointId, Roster, Stamp, Writer, Writes,
+};
+use baton_points::{Halt, SavedKeys};
 
 use super::lineage::Named;
 use super::task::Task;
@@ -71,11 +73,14 @@ impl Asking {
 #[derive(Debug, Default)]
 pub(super) struct Taking {
     open: Vec<Asked>,
+    /// The halts that the log has, each with the index of its entry, oldest first.
+    saved: VecDeque<(u64, KeyId)>,
 }
 
 #[derive(Debug)]
 struct Asked {
     id: (CopyId, Stamp),
+    key: KeyId,
     /// With their marks.
     values: BTreeMap<PointId, f64>,
     stamp: Stamp,
@@ -97,7 +102,14 @@ impl Taking {
         let Some(asked) = self.open.iter_mut().find(|it| it.id == id) else {
             let mut values = BTreeMap::from_iter(halt.values);
             values.extend(line.marks(|point| values.get(&point).copied()));
-            self.open.push(Asked { id, values, stamp, heard_at: now, awaited: None });
+            self.open.push(Asked {
+                id,
+                key: halt.key,
+                values,
+                stamp,
+                heard_at: now,
+                awaited: None,
+            });
             return HaltAnswer::Echo(stamp);
         };
         if echo == Some(asked.stamp) && asked.awaited.is_none() {
@@ -123,17 +135,35 @@ impl Taking {
         self.open.retain(|asked| now - asked.heard_at < KEPT_FOR);
     }
 
-    /// What a gateway's next step is to take.
+    pub fn drop_open(&mut self) {
+        self.open.clear();
+    }
+
+    pub fn note_keys(&mut self, SavedKeys { kept, new }: SavedKeys) {
+        self.saved.drain(..self.saved.partition_point(|it| !kept.contains(&it.0)));
+        self.saved.extend(new);
+    }
+
+    fn index_of(&self, key: KeyId) -> Option<u64> {
+        self.saved.iter().rfind(|it| it.1 == key).map(|it| it.0)
+    }
+
+    /// What a gateway's next step is to take. A halt that has an entry comes in its turn, or has come.
     pub fn offers(&self, gateway: GatewayId, task: &Task) -> Vec<Offer> {
-        let due = self
-            .open
-            .iter()
-            .filter(|it| it.awaited.as_ref().is_some_and(|it| it.contains(&gateway)));
-        due.flat_map(|it| &it.values)
-            .filter_map(|(&point, &value)| {
-                Offer::unsaved(&task.section, task.own_id(point)?, value)
+        let is_due = |it: &&Asked| it.awaited.as_ref().is_some_and(|it| it.contains(&gateway));
+        let due = self.open.iter().filter(is_due).filter(|it| self.index_of(it.key).is_none());
+        due.flat_map(|asked| {
+            asked.values.iter().filter_map(|(&point, &value)| {
+                Offer::unsaved(&task.section, task.own_id(point)?, value, asked.key)
             })
-            .collect()
+        })
+        .collect()
+    }
+
+    /// The halts that a gateway's state has from outside the log, and that our log now has too.
+    pub fn placed(&self, task: &Task) -> Vec<Placed> {
+        let placed = |state| task.settings.placed(&task.section, state, |key| self.index_of(key));
+        task.parent().map(placed).unwrap_or_default()
     }
 
     pub fn note_commit(&mut self, gateway: GatewayId, task: &Task, committed: &Named) {

@@ -295,6 +295,7 @@ impl Driver {
                 }
             }
             Notice::Halts(halts) => self.asking.replace(halts),
+            Notice::Keys(keys) => self.taking.note_keys(keys),
             Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
                 self.journal.iter_mut().for_each(Journal::resume);
                 self.currency.note_refreshed(now.local, epoch);
@@ -667,6 +668,7 @@ impl Driver {
             remote: remote.map(tell).collect(),
             unsettled,
             unsaved_halts: self.taking.offers(gateway, task),
+            placed: self.taking.placed(task),
             lacks_settings: self.lacks_settings(now, epoch, task),
             is_refreshed: self.currency.refreshed >= epoch,
             is_confirmed: self.currency.is_confirmed(now, epoch),
@@ -692,7 +694,7 @@ impl Driver {
             self.request_for(gateway, Request::Computed { epoch, gateway, cycle, values });
         }
         if let Some(settings) = missed {
-            self.request_for(gateway, Request::InUse(Writes { through: seen, settings }));
+            self.request_for(gateway, Request::InUse(Writes::new(seen, settings)));
         }
         if !reply.values.is_empty() {
             self.request_for(gateway, Request::Save(reply));

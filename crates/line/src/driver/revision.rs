@@ -9,7 +9,6 @@ use baton_model::{CopyId, Epoch, GatewayId, Halts, LocalTime, Transition, Writes
 use baton_points::Request;
 
 use super::chains::Chains;
-use super::halts::Taking;
 use super::pending_actions::PendingActions;
 use super::task::Successor;
 use super::{Driver, DriverEffect, read_remotely};
@@ -77,7 +76,8 @@ impl Driver {
         (self.line, self.read_remotely) = (next.transition.new.clone(), next.read_remotely);
         (self.chains, self.journal) = (next.chains, next.journal);
         // The point plane tells of the actions and halts again.
-        (self.pending_actions, self.taking) = (PendingActions::default(), Taking::default());
+        self.pending_actions = PendingActions::default();
+        self.taking.drop_open();
         self.chains.stand_by(now);
         self.note_writes(writes);
         self.begin_journal();

@@ -60,7 +60,7 @@ pub(super) fn keep_halts(offers: &mut Vec<Offer>, halts: &Halts, section: &Secti
         if offer.route == Route::Log {
             offer.route = Route::Ahead;
         }
-        goes || offer.route == Route::Unsaved
+        goes || matches!(offer.route, Route::Unsaved(_))
     });
 }
 

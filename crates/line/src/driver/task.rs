@@ -6,7 +6,7 @@ mod revision;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Aged, Offer, Section, Settings, Step, Stepped};
+use baton_control::{Aged, Offer, Placed, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, PointId, Stamp, Timing,
@@ -108,6 +108,7 @@ pub(super) struct Context {
     pub remote: Vec<Option<Aged>>,
     pub unsettled: Vec<PointId>,
     pub unsaved_halts: Vec<Offer>,
+    pub placed: Vec<Placed>,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
     /// Whether the point plane has brought every setting that was saved before this epoch,
@@ -323,6 +324,11 @@ impl Task {
         self.lineage.iter().flat_map(|it| self.section.waiting(&it.parent().state)).collect()
     }
 
+    /// The state from which the next step begins.
+    pub fn parent(&self) -> Option<&State> {
+        Some(&self.lineage.as_ref()?.parent().state)
+    }
+
     /// What this gateway's scans or its committed state say of a point, for another section.
     pub fn tell(&self, now: LocalTime, point: PointId) -> Option<Aged> {
         let line = &self.line;
@@ -532,6 +538,7 @@ impl Task {
             downtime: parent.age(now).unwrap_or_default(),
             remote: context.remote,
             offers: self.settings.offers(&self.section, &parent.state),
+            placed: context.placed,
             through: self.settings.through(&self.section, &parent.state),
             is_confirmed: context.is_confirmed,
             unsettled: context.unsettled,
@@ -567,7 +574,7 @@ impl Task {
             return None;
         }
         staging::keep_halts(&mut step.offers, &self.halts, &self.section, &parent.state);
-        step.through = None;
+        (step.through, step.placed) = (None, Vec::new());
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
         step.is_confirmed &= has_advanced
             || !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();

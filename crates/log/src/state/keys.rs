@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use baton_model::KeyId;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use super::recent::Recent;
-use super::{RETENTION, Verdict};
+use super::{RETENTION, State, Verdict};
+use crate::Key;
 
 /// A key is honoured for at least this long, whatever the rate of writes. So no client's deadline may be further off.
 pub const KEY_HONOURED: Duration = Duration::from_secs(10);
@@ -44,6 +46,24 @@ impl Keys {
         // The leader's clock may be a quarter fast.
         self.0.expire(ago(KEY_HONOURED * 5 / 4), MOST_KEYS);
     }
+}
+
+impl Key {
+    /// As [`State::keys`] gives it.
+    pub fn id(&self) -> KeyId {
+        id_of(&digest_of(&self.name), self.digest)
+    }
+}
+
+impl State {
+    /// The keys that are honoured, oldest first, each with its first verdict.
+    pub fn keys(&self) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
+        self.keys.0.oldest_first().map(|(name, &(asked, first))| (id_of(name, asked), first))
+    }
+}
+
+fn id_of(name: &[u8; 12], asked: u32) -> KeyId {
+    KeyId(u64::from_le_bytes(*name.first_chunk().expect("it has 12 bytes")) ^ u64::from(asked))
 }
 
 fn digest_of(key: &str) -> [u8; 12] {

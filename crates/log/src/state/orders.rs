@@ -25,8 +25,8 @@ pub struct Terms {
     pub overlap_ms: u32,
     /// The registers whose values are orders.
     pub orders: Vec<Register>,
-    /// When it was given, on the clock of each register's gateway.
-    pub dates: BTreeMap<Register, Issued>,
+    /// When it was given, on the clock of each register's gateway. Any [reckoned](Issued::reckoned) dates may repeat a register.
+    pub dates: Vec<(Register, Issued)>,
     /// The registers that take no order from before it.
     pub voids: Vec<Register>,
 }
@@ -64,10 +64,22 @@ pub(super) struct Orders {
     trips: BTreeMap<Register, (Halt, Issued)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Origin {
     Order(Issued),
     Reply((Epoch, u64)),
+    /// A client's write with several dates.
+    Dates(Box<[Issued]>),
+}
+
+impl Origin {
+    fn dates(&self) -> &[Issued] {
+        match self {
+            Self::Order(date) => std::slice::from_ref(date),
+            Self::Reply(_) => &[],
+            Self::Dates(dates) => dates,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,10 +132,18 @@ impl State {
                 .unwrap_or_default(),
             writer: match self.orders.origins.get(&register) {
                 None => Writer::Client(None),
-                Some(&Origin::Order(issued)) => Writer::Client(Some(issued)),
                 Some(Origin::Reply(_)) => Writer::Control,
+                Some(dated) => Writer::Client(
+                    dated.dates().iter().copied().find(|it| it.as_reckoned().is_none()),
+                ),
             },
         })
+    }
+
+    /// The [reckoned](Issued::reckoned) dates of a register's last write.
+    pub fn reckoned(&self, register: Register) -> Vec<Issued> {
+        let dates = self.orders.origins.get(&register).map_or(&[][..], Origin::dates);
+        dates.iter().filter_map(|it| it.as_reckoned()).collect()
     }
 
     /// Writes the values, unless one is an order from before a halt. `named` is the latest version in its conditions.
@@ -134,7 +154,9 @@ impl State {
         terms: &Terms,
         change: &mut Change,
     ) -> Result<(), Refusal> {
-        let mut dates = terms.dates.clone();
+        let (reckoned, dates): (Vec<_>, _) =
+            terms.dates.iter().copied().partition(|it| it.1.as_reckoned().is_some());
+        let mut dates = BTreeMap::from_iter(dates);
         for register in &terms.orders {
             if let Some(halt) = self.orders.halts.get(register) {
                 // A copy that was frozen with its clock counts back too little, so what it had counted on must agree.
@@ -157,9 +179,10 @@ impl State {
         }
         values.iter().for_each(|&(register, value)| self.write(register, value, change));
         let halt = Halt { position: change.position, time: self.time };
-        self.orders
-            .origins
-            .extend(dates.into_iter().map(|(register, date)| (register, Origin::Order(date))));
+        for (register, date) in dates.into_iter().chain(reckoned) {
+            let add = |it: &mut Origin| *it = Origin::Dates([it.dates(), &[date]].concat().into());
+            self.orders.origins.entry(register).and_modify(add).or_insert(Origin::Order(date));
+        }
         self.orders.halts.extend(terms.voids.iter().map(|&register| (register, halt)));
         Ok(())
     }

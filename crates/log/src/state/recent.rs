@@ -35,6 +35,10 @@ impl<K: Clone + Ord, V> Recent<K, V> {
         self.items.iter()
     }
 
+    pub fn oldest_first(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+        self.ages.iter().map(|(_, name)| (name, &self.items[name]))
+    }
+
     pub fn insert(&mut self, time: u64, name: K, item: V) {
         if self.items.insert(name.clone(), item).is_none() {
             self.ages.push_back((time, name));

@@ -50,7 +50,11 @@ impl Renumbering {
 
     /// Some entries of the log.
     pub fn writes(&self, writes: &Writes) -> Writes {
-        Writes { through: writes.through, settings: self.keys(writes.settings.iter().copied()) }
+        Writes {
+            through: writes.through,
+            settings: self.keys(writes.settings.iter().copied()),
+            reckoned: self.keys(writes.reckoned.clone()),
+        }
     }
 
     /// Some loops.

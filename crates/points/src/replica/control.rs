@@ -1,5 +1,7 @@
 //! Feeds control the committed entries, says when those are all that are saved, and saves its replies.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use baton_log::{Effect, LONGEST_WAIT, Operation, Replied};
 use baton_model::{
     Copies, Epoch, LocalTime, LogPosition, PointId, Reply, Serial, Setting, Writer, Writes,
@@ -9,13 +11,15 @@ use super::context::Context;
 use super::survivor::Survivor;
 use super::writes;
 use crate::registers::Purpose;
-use crate::{Event, MAX_BATCH, Notice, Position, Version};
+use crate::{Event, MAX_BATCH, Notice, Position, SavedKeys, Version};
 
 #[derive(Clone, Debug)]
 pub(super) struct Control {
     /// By point, the last that it was told.
     told: Vec<Version>,
     through: LogPosition,
+    /// The entries whose keys it has, oldest first.
+    keyed: VecDeque<u64>,
     /// What it is told once a survey has ended that began no sooner than this.
     refresh: Option<(Epoch, LocalTime)>,
     /// When the last survey began that has ended since.
@@ -30,6 +34,7 @@ impl Control {
         let mut control = Self {
             told,
             through: LogPosition::default(),
+            keyed: VecDeque::new(),
             refresh: None,
             level_at: None,
             sources: Copies::default(),
@@ -49,9 +54,37 @@ impl Control {
         let view = if has_all { log.open.max(log.committed.view) } else { log.committed.view };
         let through = LogPosition::from(Position { view, ..log.committed });
         if !settings.is_empty() || through != self.through {
+            self.tell_keys(cx, &settings, is_replaced);
             self.through = through;
-            cx.effects.notify(Notice::Settings(Writes { through, settings }));
+            cx.effects.notify(Notice::Settings(self.writes(cx, settings)));
         }
+    }
+
+    /// A snapshot does not say what each key has written, so all of its keys go.
+    fn tell_keys(&mut self, cx: &mut Context, settings: &[(PointId, Setting)], is_replaced: bool) {
+        let halting = settings.iter().filter(|it| cx.halts.halts(it.0, it.1.value, it.1.value));
+        let halting = BTreeSet::from_iter(halting.map(|it| it.1.position.index));
+        let (state, untold) =
+            (cx.log.state(), if is_replaced { 0 } else { self.through.index + 1 });
+        let kept = state.keys().next().map_or(untold, |it| it.1.position.index)..untold;
+        let new = state.keys().rev().take_while(|it| it.1.position.index >= untold);
+        let new = new.filter(|it| it.1.refusal.is_none()).map(|it| (it.1.position.index, it.0));
+        let mut new = Vec::from_iter(new.filter(|it| is_replaced || halting.contains(&it.0)));
+        new.reverse();
+        let expired = self.keyed.partition_point(|it| !kept.contains(it));
+        if expired > 0 || !new.is_empty() {
+            self.keyed.drain(..expired);
+            self.keyed.extend(new.iter().map(|it| it.0));
+            cx.effects.notify(Notice::Keys(SavedKeys { kept, new }));
+        }
+    }
+
+    fn writes(&self, cx: &Context, settings: Vec<(PointId, Setting)>) -> Writes {
+        let reckoned = settings.iter().filter_map(|&(point, _)| {
+            cx.halts.reckoned_by(point).next()?;
+            Some((point, cx.log.state().reckoned(cx.registers.of(Purpose::Point(point))?)))
+        });
+        Writes { through: self.through, reckoned: reckoned.collect(), settings }
     }
 
     /// Tells it of a new revision, with every setting under the new ids.
@@ -59,7 +92,7 @@ impl Control {
         self.told = vec![Version::INITIAL; cx.written_points().len()];
         let settings = self.changed(cx);
         settings.iter().for_each(|&(point, _)| self.told[point.index()] = cx.cell(point).version);
-        cx.effects.notify(Notice::Revised(Writes { through: self.through, settings }));
+        cx.effects.notify(Notice::Revised(self.writes(cx, settings)));
     }
 
     fn changed(&self, cx: &Context) -> Vec<(PointId, Setting)> {

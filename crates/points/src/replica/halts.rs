@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{LocalTime, PointId, Stamp, Transition};
+use baton_model::{LocalTime, PointId, Stamp, Transition, fingerprint_of_bytes};
 
 use super::context::Context;
 use super::writes;
-use crate::{Effect, Error, Halt, Notice, Ticket, Write};
+use crate::{Effect, Error, Halt, Key, Notice, Ticket, Write};
 
 /// Sooner, it might race a halt that is only slow, and make void an order that follows that.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ struct Open {
 }
 
 /// The part of a write that must get through. A setting goes only if that leaves no half of a batch behind.
-pub(super) fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
+fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
     let is_plain = write.conditions.is_empty() && writes::first_verdict(cx, write).is_none();
     let mut values = BTreeMap::from_iter(write.values.iter().copied().filter(|_| is_plain));
     if !values.iter().all(|(&point, &value)| cx.halts.halts(point, cx.cell(point).value, value)) {
@@ -46,17 +46,30 @@ pub(super) fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
 }
 
 impl Halts {
-    /// Follows a write that has these halts, and that has `begun` or been refused.
+    /// The halt in a write, if it has one. That write needs a key, by which the holder will know its entry.
+    pub fn find(&mut self, cx: &Context, write: &mut Write) -> Option<Halt> {
+        let values = Some(among(cx, write)).filter(|it| !it.is_empty())?;
+        let stamp = Stamp::new(cx.boot, cx.now.local);
+        let id = self.last_id.filter(|it| !it.precedes(stamp)).map_or(stamp, Stamp::next);
+        self.last_id = Some(id);
+        let key = write.key.get_or_insert_with(|| {
+            let name = fingerprint_of_bytes(format!("{:?}", (cx.me, id)).as_bytes());
+            Key { name: format!("{name:x}"), digest: 0 }
+        });
+        Some(Halt { id, key: key.id(), revision: cx.line.revision, values })
+    }
+
+    /// Follows a write that has this halt, and that has `begun` or been refused.
     pub fn follow(
         &mut self,
         cx: &mut Context,
-        values: Vec<(PointId, f64)>,
+        halt: Option<Halt>,
         deadline: Option<LocalTime>,
         begun: Result<Ticket, Error>,
     ) -> Result<Ticket, Error> {
         let (now, left) = (cx.now.local, deadline.map_or(Duration::MAX, |it| it - cx.now.local));
+        let Some(halt) = halt.filter(|_| !left.is_zero()) else { return begun };
         let (ticket, due) = match begun {
-            _ if values.is_empty() || left.is_zero() => return begun,
             Ok(ticket) => (ticket, now + OVERDUE_AFTER.min(left / 2)),
             Err(Error::CatchingUp | Error::Busy | Error::Swamped)
                 if self.open.len() < MOST_AT_ONCE =>
@@ -65,19 +78,7 @@ impl Halts {
             }
             Err(_) => return begun,
         };
-        let stamp = Stamp::new(cx.boot, now);
-        let id = *self
-            .last_id
-            .insert(self.last_id.filter(|it| !it.precedes(stamp)).map_or(stamp, Stamp::next));
-        self.open.insert(
-            ticket,
-            Open {
-                halt: Halt { id, revision: cx.line.revision, values },
-                due,
-                refusal: begun.err(),
-                is_done: false,
-            },
-        );
+        self.open.insert(ticket, Open { halt, due, refusal: begun.err(), is_done: false });
         Ok(ticket)
     }
 

@@ -150,32 +150,32 @@ impl Replica {
         (self.cx.now, self.has_input) = (now, true);
     }
 
-    /// Begins to save a batch. The answer is an [`Effect::Written`]. `heard` is each gateway's newest stamp, from
-    /// which the deadline of an order counts.
+    /// Begins to save a batch. The answer is an [`Effect::Written`]. `heard` is each gateway's newest stamp, with
+    /// how long ago it came. The write is dated by those.
     pub fn handle_write(
         &mut self,
         now: Now,
         write: impl Into<Write>,
-        heard: &[Option<Stamp>],
+        heard: &[Option<(Stamp, Duration)>],
     ) -> Result<Ticket, Error> {
         self.take_input(now);
         let Self { cx, writes, survivor, .. } = self;
-        let write = write.into();
+        let mut write = write.into();
         writes::check(&cx.line, &write.values)?;
-        let (halts, deadline) = (halts::among(cx, &write), write.deadline);
+        let (halt, deadline) = (self.halts.find(cx, &mut write), write.deadline);
         let begun = self
             .opening
             .check_answering(cx)
             .and_then(|()| writes.begin(cx, survivor, write, heard));
-        self.halts.follow(cx, halts, deadline, begun)
+        self.halts.follow(cx, halt, deadline, begun)
     }
 
     /// Refuses a write because the rest of the copy is still catching up, but passes its stops on.
-    pub fn handle_early_write(&mut self, now: Now, write: &Write) -> Result<Ticket, Error> {
+    pub fn handle_early_write(&mut self, now: Now, mut write: Write) -> Result<Ticket, Error> {
         self.take_input(now);
         writes::check(&self.cx.line, &write.values)?;
-        let halts = halts::among(&self.cx, write);
-        self.halts.follow(&mut self.cx, halts, write.deadline, Err(Error::CatchingUp))
+        let halt = self.halts.find(&self.cx, &mut write);
+        self.halts.follow(&mut self.cx, halt, write.deadline, Err(Error::CatchingUp))
     }
 
     /// Whether this write's key has been used, so that it will change nothing.

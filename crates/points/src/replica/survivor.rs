@@ -130,7 +130,11 @@ impl Survivor {
     }
 
     /// Keeps the settings that came with a gateway's state, on our disk too: the gateway may lose them.
-    pub fn inherit_from_state(&mut self, cx: &mut Context, Writes { through, settings }: Writes) {
+    pub fn inherit_from_state(
+        &mut self,
+        cx: &mut Context,
+        Writes { through, settings, .. }: Writes,
+    ) {
         self.term.follows = self.term.follows.max(through);
         let mut merges = BTreeMap::new();
         for (point, it) in latest(inherited(cx).into_iter().chain(settings)) {
@@ -195,7 +199,7 @@ impl Survivor {
                 .map(|it| (*it.0, *it.1));
             let mut settings = Vec::from_iter(lifted.chain(laid));
             settings.sort_by_key(|it| (it.1.position, it.1.serial));
-            cx.effects.notify(Notice::Alone(Writes { through, settings }));
+            cx.effects.notify(Notice::Alone(Writes::new(through, settings)));
         }
     }
 

@@ -1,9 +1,10 @@
 //! Clients' writes, from their checks to their answers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_log::{LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict};
-use baton_model::{GatewayId, Issued, Line, LocalTime, PointId, PointKind, Stamp};
+use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
 use super::dated::Dated;
@@ -13,6 +14,9 @@ use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
 
 /// An order and a halt that are given within so many cycles count in the order of the log.
 const OVERLAP_CYCLES: u32 = 2;
+
+/// Each gateway's newest stamp, and how long ago it came.
+type Stamps = [Option<(Stamp, Duration)>];
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Writes {
@@ -27,7 +31,7 @@ impl Writes {
         cx: &mut Context,
         survivor: &mut Survivor,
         write: Write,
-        heard: &[Option<Stamp>],
+        heard: &Stamps,
     ) -> Result<Ticket, Error> {
         let (first, sent) = (first_verdict(cx, &write), write.sent);
         if let Some(first) = first.filter(|it| cx.is_surviving() || !it.is_repeat) {
@@ -86,22 +90,21 @@ impl Writes {
         cx: &mut Context,
         survivor: &mut Survivor,
         write: Write,
-        heard: &[Option<Stamp>],
+        heard: &Stamps,
     ) -> Result<Ticket, Error> {
         let Write { values, key, conditions, deadline, sent } = write;
         let mut values = BTreeMap::from_iter(values);
         values.extend(cx.line.marks(|point| values.get(&point).copied()));
-        let dates = dates(cx, &values, heard);
         if cx.is_surviving() {
             if !conditions.is_empty() {
                 return Err(Error::ConditionAtSurvivor);
             }
-            return survivor.write(cx, &values, &dates);
+            return survivor.write(cx, &values, &dates(cx, &values, heard));
         }
         cx.link.check_for_queue()?;
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
-        let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, dates)?;
+        let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, heard)?;
         let since = sent.map(|_| cx.log.state().mark().index());
         self.submit(
             cx,
@@ -206,31 +209,45 @@ fn register_of(cx: &Context, point: PointId) -> Result<Register, Error> {
     cx.registers.of(Purpose::Point(point)).ok_or(Error::CatchingUp)
 }
 
-fn dated_by(cx: &Context, point: PointId) -> Option<GatewayId> {
-    cx.registers.dated_by(point).or(cx.halts.dated_by(point))
-}
-
 /// When each of a batch's orders was given. One gets no date if its gateway has not been `heard`, and is then too late
 /// from the start.
 fn dates(
     cx: &Context,
     values: &BTreeMap<PointId, f64>,
-    heard: &[Option<Stamp>],
+    heard: &Stamps,
 ) -> BTreeMap<PointId, Issued> {
-    let stamp = |point| *heard.get(dated_by(cx, point)?.index())?;
-    values.keys().filter_map(|&point| Some((point, Issued::after(stamp(point)?)))).collect()
+    let deadline = cx.line.timing.on_another_clock(cx.line.timing.action_deadline);
+    let date = |&point: &PointId| {
+        let (stamp, age) = (*heard.get(cx.registers.dated_by(point)?.index())?)?;
+        (age < deadline).then(|| (point, Issued::after(stamp)))
+    };
+    values.keys().filter_map(date).collect()
+}
+
+/// The least that the clocks can now read of the gateways where a write of this point may lift a halt.
+fn reckoned(
+    cx: &Context,
+    point: PointId,
+    heard: &Stamps,
+) -> impl Iterator<Item = (PointId, Issued)> {
+    cx.halts.reckoned_by(point).filter_map(move |gateway| {
+        let (stamp, age) = (*heard.get(gateway.index())?)?;
+        Some((point, Issued::reckoned(stamp.later_by(cx.line.timing.least_on_another_clock(age)))))
+    })
 }
 
 fn operation(
     cx: &Context,
     batch: &BTreeMap<PointId, f64>,
     conditions: Vec<(Register, Version)>,
-    dates: BTreeMap<PointId, Issued>,
+    heard: &Stamps,
 ) -> Result<Operation, Error> {
     let values = batch.iter().map(|(&point, &value)| Ok((register_of(cx, point)?, value)));
     let values = values.collect::<Result<_, Error>>()?;
-    let dated = batch.iter().filter(|it| dated_by(cx, *it.0).is_some());
-    if dated.clone().next().is_none() {
+    let dated = batch.iter().filter(|it| cx.registers.dated_by(*it.0).is_some());
+    let mut dates = Vec::from_iter(dates(cx, batch, heard));
+    dates.extend(batch.keys().flat_map(|&point| reckoned(cx, point, heard)));
+    if dates.is_empty() && dated.clone().next().is_none() {
         return Ok(Operation::Write { values, conditions });
     }
     let register = |point| cx.registers.of(Purpose::Point(point));
@@ -242,7 +259,7 @@ fn operation(
         recounted: None,
         overlap_ms: (cx.line.timing.cycle * OVERLAP_CYCLES).as_millis() as u32,
         orders: orders.filter_map(|it| register(*it.0)).collect(),
-        dates: dates.iter().filter_map(|(&point, &date)| Some((register(point)?, date))).collect(),
+        dates: dates.iter().filter_map(|&(point, date)| Some((register(point)?, date))).collect(),
         voids: voids.collect(),
     };
     Ok(Operation::Order { values, conditions, terms: terms.into() })

@@ -1,7 +1,7 @@
 //! A halt that has been carried out, though it could not be saved, is undone by no write from before it.
 
 use baton_points::Error;
-use baton_sim::{Answer, MOTOR, STATION};
+use baton_sim::{Answer, FaultId, MOTOR, STATION};
 
 use super::*;
 
@@ -29,10 +29,15 @@ fn halted_after_a_missed_write(point: &str, [earlier, halt]: [f64; 2]) -> Story 
 }
 
 #[track_caller]
-fn assert_that_it_stays_at_zero(mut story: Story, output: usize) {
+fn assert_that_it_stays_at_zero(story: Story, output: usize) {
+    assert_that_it_stays_at(story, output, 0.0);
+}
+
+#[track_caller]
+fn assert_that_it_stays_at(mut story: Story, output: usize, percent: f32) {
     for _ in 0..100 {
         story.wait(50);
-        assert_eq!(story.outputs(G1)[output], 0.0, "the halt was undone");
+        assert_eq!(story.outputs(G1)[output], percent, "the halt was undone");
     }
     story.end();
 }
@@ -75,7 +80,7 @@ fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it() {
 }
 
 /// The holder carries out a halt, and hears only `late_ms` afterwards of a later write that the others have saved.
-fn still_takes_back_a_later_write(mut story: Story, late_ms: u64) {
+fn assert_that_a_later_write_stands(mut story: Story, late_ms: u64) {
     let cut = story.part(&[A], &[B, C]);
     let halt = story.order(A, &[("T1-RCP0001", 1.0)]);
     assert_eq!(story.await_answer(halt), Answer::Failed(Error::HaltedUnsaved));
@@ -88,15 +93,12 @@ fn still_takes_back_a_later_write(mut story: Story, late_ms: u64) {
     story.heal(cut);
     story.heal(second_cut);
     story.wait(5_000);
-    let value = story.value_at(B, "T1-RCP0001").expect("the line has healed");
-    baton_known::still_fails("an-unsaved-halt-takes-back-a-later-write", "taken back", || {
-        assert_eq!(value, 0.0, "the later write was taken back");
-    });
+    assert_eq!(story.value_at(B, "T1-RCP0001"), Some(0.0), "the later write was taken back");
 }
 
 #[test]
 fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it_however_late_the_holder_hears() {
-    still_takes_back_a_later_write(line(), 6_000);
+    assert_that_a_later_write_stands(line(), 6_000);
 }
 
 #[test]
@@ -107,7 +109,110 @@ fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it_behind_two_gateways()
     let setup = Setup { has_logic: true, amendments: &[SHARED], ..Setup::default() };
     let mut story = Story::steady(setup, 0);
     story.plane = Some(Plane::Points);
-    still_takes_back_a_later_write(story, 0);
+    assert_that_a_later_write_stands(story, 0);
+}
+
+#[test]
+fn an_unsaved_halt_of_one_point_does_not_renew_that_of_another() {
+    let mut story = line();
+    let cut = story.part(&[A], &[B, C]);
+    story.order(A, &[("T1-RCP0001", 1.0)]);
+    story.wait(700);
+    story.order(A, &[("T1-HS", 0.0)]);
+    story.wait(800);
+    let later = story.order(B, &[("T1-RCP0001", 0.0)]);
+    assert!(story.await_answer(later).saved().is_some());
+    story.wait(700);
+    story.heal(cut);
+    story.wait(5_000);
+    assert_eq!(story.value_at(B, "T1-RCP0001"), Some(0.0), "the later write was taken back");
+}
+
+/// Each point with a value that lifts its halt, and that halt.
+const SETTINGS: [(&str, [f64; 2]); 3] =
+    [("T1-HS", [1.0, 0.0]), ("T1-RCP0001", [0.0, 1.0]), ("T1-FIC.MODE", [1.0, 0.0])];
+
+#[test]
+fn a_halt_that_is_repeated_at_a_holder_which_lacks_its_key_takes_back_no_later_write() {
+    for (point, [lifted, halt]) in SETTINGS.into_iter().chain([("T1-M.CMD", [1.0, 0.0])]) {
+        let mut story = line();
+        let cut = story.part(&[A], &[B, C]);
+        assert!(unsaved_halts::under_one_key(&mut story, B, (point, halt)).saved().is_some());
+        let later = story.order(B, &[(point, lifted)]);
+        assert!(story.await_answer(later).saved().is_some());
+        let repeat = unsaved_halts::under_one_key(&mut story, A, (point, halt));
+        assert_eq!(repeat, Answer::Failed(Error::HaltedUnsaved));
+        story.heal(cut);
+        story.wait(5_000);
+        assert_eq!(story.value_at(B, point), Some(lifted), "{point} was taken back");
+        story.end();
+    }
+}
+
+/// A is the survivor beside a hidden majority. The station is safe at the top of its span, since the judge takes a
+/// station's zero for its first value.
+fn surviving() -> (Story, Vec<FaultId>) {
+    let amendments = &[
+        (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']"),
+        (r#"safe = "hold", follows"#, "safe = 100, follows"),
+    ];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.survive(A, false);
+    (story, cut)
+}
+
+/// The top of the station's span.
+const SPAN: f64 = 100_000.0;
+const SURVIVORS: [(&str, [f64; 2]); 3] = [("T1-HS", [1.0, SPAN]), SETTINGS[1], SETTINGS[2]];
+
+/// What a point comes to once the survivor A has met a hidden majority, after these writes 4 s apart.
+fn after_a_token(point: &str, writes: [(NodeId, f64); 2], late_ms: u64) -> Option<f64> {
+    let (mut story, cut) = surviving();
+    for (at, value) in writes {
+        story.wait(4_000);
+        let write = story.order(at, &[(point, value)]);
+        assert!(!matches!(story.await_answer(write), Answer::Failed(_)));
+    }
+    story.wait(late_ms);
+    story.heal(cut);
+    story.wait(10_000);
+    let value = story.value_at(B, point);
+    story.end();
+    value
+}
+
+#[test]
+fn an_earlier_write_does_not_undo_a_survivors_halt_of_a_station_an_interlock_or_a_loop() {
+    for (point, [lifted, halt]) in SURVIVORS {
+        for late_ms in [300, 8_000] {
+            let value = after_a_token(point, [(B, lifted), (A, halt)], late_ms);
+            assert_eq!(value, Some(halt), "the halt of {point} was undone");
+        }
+    }
+}
+
+#[test]
+fn a_survivors_halt_gives_way_to_a_later_write_by_a_majority_that_hears_no_gateway() {
+    for (point, [lifted, halt]) in SURVIVORS {
+        for late_ms in [300, 8_000] {
+            let value = after_a_token(point, [(A, halt), (B, lifted)], late_ms);
+            assert_eq!(value, Some(lifted), "{point} was taken back");
+        }
+    }
+}
+
+// Limit: a-blind-majoritys-write-yields-to-a-halt
+#[test]
+fn a_write_that_may_be_older_on_a_gateways_clock_yields_to_a_survivors_halt() {
+    let (mut story, cut) = surviving();
+    story.wait(10_000);
+    story.order(A, &[("T1-HS", SPAN)]);
+    story.wait(1_000);
+    let later = story.order(B, &[("T1-HS", 1.0)]);
+    assert!(story.await_answer(later).saved().is_some());
+    story.heal(cut);
+    assert_that_it_stays_at(story, STATION, 100.0);
 }
 
 /// A hidden majority saves a reset and a start. The survivor halts the motor, and hears of them within their deadline.
@@ -149,4 +254,21 @@ fn a_survivors_stop_that_lost_its_merge_is_saved_and_a_later_start_counts() {
     story.order(B, &[("T1-M.CMD", 1.0)]);
     story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
     story.end();
+}
+
+#[test]
+fn an_earlier_write_never_moves_a_valve_that_a_survivor_has_made_safe_even_if_that_dies() {
+    for dies in [false, true] {
+        let (mut story, cut) = surviving();
+        story.wait(2_000);
+        let missed = story.order(B, &[("T1-HS", 1.0)]);
+        assert!(story.await_answer(missed).saved().is_some());
+        story.order(A, &[("T1-HS", SPAN)]);
+        story.wait(500);
+        if dies {
+            story.kill(&[A]);
+        }
+        story.heal(cut);
+        assert_that_it_stays_at(story, STATION, 100.0);
+    }
 }

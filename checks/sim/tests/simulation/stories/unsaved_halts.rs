@@ -27,6 +27,13 @@ pub(super) fn answer_to(story: &mut Story, at: NodeId, values: &[(&str, f64)]) -
     story.await_answer(write)
 }
 
+pub(super) fn under_one_key(story: &mut Story, at: NodeId, (point, value): (&str, f64)) -> Answer {
+    let key = Some(baton_log::Key { name: "stop-1".into(), digest: 0 });
+    let (values, terms) = ([(story.world.point(point), value)], Write { key, ..Write::default() });
+    let write = story.world.write_values_on(copy(at), &values, terms);
+    story.await_answer(write)
+}
+
 #[test]
 fn a_halt_is_carried_out_while_every_disk_is_full_and_is_saved_later() {
     for halt in [STOP, ("T1-M.TRIP", 1.0), INTERLOCK] {
@@ -76,13 +83,7 @@ fn a_copy_that_cannot_catch_up_passes_a_stop_on() {
 fn a_keyed_stop_that_is_repeated_at_a_copy_which_lacks_its_key_is_not_carried_out_again() {
     for is_catching_up in [false, true] {
         let mut story = running();
-        let stop = [(story.world.point(STOP.0), STOP.1)];
-        let stop_at = |story: &mut Story, at| {
-            let key = Some(baton_log::Key { name: "stop-1".into(), digest: 0 });
-            let terms = Write { key, ..Write::default() };
-            let write = story.world.write_values_on(copy(at), &stop, terms);
-            story.await_answer(write)
-        };
+        let stop_at = |story: &mut Story, at| under_one_key(story, at, STOP);
         story.plane = Some(Plane::Points);
         story.part(&[C], &[A, B]);
         assert!(stop_at(&mut story, A).saved().is_some());
@@ -96,9 +97,7 @@ fn a_keyed_stop_that_is_repeated_at_a_copy_which_lacks_its_key_is_not_carried_ou
         story.wait(3_000);
         assert!(runs(&mut story), "a copy that knows the key changes nothing");
         let answer = stop_at(&mut story, C);
-        baton_known::still_fails("a-repeated-stop-is-carried-out-again", "stopped again", || {
-            assert!(runs(&mut story), "the motor was stopped again: {answer:?}");
-        });
+        assert!(runs(&mut story), "the motor was stopped again: {answer:?}");
     }
 }
 

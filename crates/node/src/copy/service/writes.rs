@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use baton_api::{MAX_BATCH, State, WriteRequest, Written};
-use baton_model::{Now, PointId, PointKind};
+use baton_model::{Now, PointId, PointKind, Stamp};
 use baton_points::{self as points, Error, LONGEST_WAIT, Version, Write};
 
 use super::keys::{FirstAnswer, key_of};
@@ -154,7 +154,7 @@ impl Service {
     fn begin(&self, thread: &mut PointThread, now: Now, write: Write) -> Result<Begun, Error> {
         let state = thread.state(now);
         if state == State::CatchingUp {
-            let ticket = thread.replica.handle_early_write(now, &write)?;
+            let ticket = thread.replica.handle_early_write(now, write)?;
             return Ok(Begun::Alone(enlist(ticket, &mut thread.writes)));
         }
         let mut keys = self.0.survivors_keys.lock().expect("a panic ends the process");
@@ -179,18 +179,16 @@ impl Service {
     ) -> Result<Answer<points::Written>, Error> {
         let line = self.line();
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
-        let heard = |gateway| {
-            let view = thread.writer(gateway, now).filter(|view| view.age < deadline)?;
-            Some(view.report.quote.stamp)
-        };
+        let heard = |gateway| thread.writer(gateway, now).map(|it| (it.report.quote.stamp, it.age));
         let heard: Vec<_> = line.roster().gateway_ids().map(heard).collect();
+        let is_silent = |it: &Option<(Stamp, Duration)>| it.is_none_or(|(_, age)| age >= deadline);
         // Control would take these back. Anything else in the batch may be a stop, and must be saved.
         let is_late = |&(point, value): &_| {
-            line.gateway_ordered_by(point, value).is_some_and(|at| heard[at.index()].is_none())
+            line.gateway_ordered_by(point, value).is_some_and(|at| is_silent(&heard[at.index()]))
         };
         let batch = &write.values;
         if !batch.is_empty()
-            && heard.contains(&None)
+            && heard.iter().any(is_silent)
             && batch.iter().all(is_late)
             && !thread.replica.knows_key_of(&write)
         {
