@@ -5,6 +5,7 @@ import { hasToken, signInWithCode } from "./model/api.js";
 import { openPlant } from "./model/plant.js";
 import { announce, news, sleep } from "./model/tasks.js";
 import { alarmsPage } from "./views/alarms.js";
+import { batchesPage } from "./views/batches.js";
 import { frame, notice, signInForm } from "./views/frame.js";
 import { linePage } from "./views/line.js";
 import { loopsPage } from "./views/loops.js";
@@ -14,7 +15,7 @@ import { programsPage } from "./views/programs.js";
 import { disarm, link } from "./views/widgets.js";
 
 /** A page takes its line and a signal that ends its work, and returns the function that draws it. */
-const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, programs: programsPage };
+const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, programs: programsPage, batches: batchesPage };
 /** Ages and trends move on even when there is no news. */
 const REDRAW_EVERY_MS = 500;
 

@@ -28,15 +28,15 @@ export class Failure extends Error {
 
 /**
  * Gives the answer to a write, with the `copy` that gave it.
- * @type {(line: Line, body: object, isWanted: () => boolean) => Promise<object>}
+ * @type {(line: Line, body: object, isWanted: () => boolean, path?: string) => Promise<object>}
  */
-export async function deliver(line, body, isWanted) {
+export async function deliver(line, body, isWanted, path = "/v1/write") {
   const [key, until] = [crypto.randomUUID(), performance.now() + REPEAT_FOR_MS];
   let [copy, doubt] = [line.source, /** @type {Failure | undefined} */ (undefined)];
   while (isWanted()) {
     const wasSurvivor = isSurvivor(line, copy);
     try {
-      return { copy, ...(await deliverOnce(line, copy, "/v1/write", body, key)) };
+      return { copy, ...(await deliverOnce(line, copy, path, body, key)) };
     } catch (error) {
       if (!(error instanceof Failure) || VERDICTS.includes(error.status) || error.state === "unsaved") throw error;
       if (!doubt && error.state !== "unknown") throw error;

@@ -47,6 +47,15 @@ export function handOver(line, to) {
   });
 }
 
+/** An order names its batch, so it is safe to repeat. */
+export function orderBatch(line, unit, number, label, body) {
+  return order(line, `batch ${unit}`, `${label}: batch ${number} in ${unit}`, async (isWanted) => {
+    const { is_taken } = await deliver(line, body, isWanted, `/v1/batches/${encodeURIComponent(unit)}/${number}`);
+    if (is_taken) return [{ state: "done", detail: "It is in the batch's record." }];
+    return [{ state: "unknown", detail: "The line has the order, but the record does not show it taken." }];
+  });
+}
+
 /** For a change that is not sent at all. */
 export function refuse(line, point, what, why) {
   tell(open(line, point, what), { state: "refused", detail: `${why}. Nothing was changed.` });

@@ -7,10 +7,11 @@ mod revise;
 use std::collections::HashMap;
 use std::time::Duration;
 
+use baton_control::batch::Entry;
 use baton_control::{Aged, Readback, Sample, Section, Settings, State, Step};
 use baton_model::{
-    Binding, BootId, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition, PointId,
-    PointKind, Setting, Stamp, Writer, Writes, as_shown,
+    BatchUnit, Binding, BootId, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition,
+    OpenBooks, PointId, PointKind, Setting, Stamp, Writer, Writes, as_shown,
 };
 use baton_plant::Simulator;
 
@@ -24,6 +25,7 @@ pub struct Trial<'a> {
     forced: HashMap<PointId, f64>,
     halts: Halts,
     saved: HashMap<PointId, Setting>,
+    books: OpenBooks,
     cycles: u32,
     writes: u64,
     /// How often control has started from nothing, and in which cycle it last did.
@@ -62,6 +64,7 @@ impl<'a> Trial<'a> {
             forced,
             halts: Halts::new(line),
             saved,
+            books: OpenBooks::default(),
             cycles: 0,
             writes: 0,
             life: 1,
@@ -96,6 +99,12 @@ impl<'a> Trial<'a> {
                 Some(as_shown(part.process.outputs()[usize::from(position)]))
             }
         }
+    }
+
+    /// The record of a unit's present or last batch, each line with its number.
+    pub fn record(&self, unit: &BatchUnit) -> impl DoubleEndedIterator<Item = (u64, Entry)> {
+        let lines = self.books.get(&BatchUnit::book_of(&unit.name)).map_or(&[][..], |it| it);
+        lines.iter().filter_map(|it| Some((it.number, Entry::of(it)?)))
     }
 
     /// Writes a written point, as an operator would.
@@ -134,6 +143,10 @@ impl<'a> Trial<'a> {
             process.write(&state.outputs(section.actuators()));
             let shown = section.shown(state).into_iter();
             self.values.extend(shown.map(|it| (it.point, it.value.map_or(f64::NAN, as_shown))));
+            section
+                .unsaved_lines(state, None)
+                .into_iter()
+                .for_each(|it| it.add_to(&mut self.books));
             let replies = settings.unsaved(section, state, &self.halts).into_iter();
             self.save(Writer::Control, replies.map(|(id, value, _)| (id, value)).collect());
         }
@@ -184,6 +197,7 @@ impl<'a> Trial<'a> {
                 .collect(),
             offers: settings.offers(section, state),
             through: settings.through(section, state),
+            books: self.books.clone(),
             is_confirmed: true,
             unsettled: Vec::new(),
             placed: Vec::new(),

@@ -6,8 +6,8 @@ use baton_admin::trial::Trial;
 use baton_model::{Binding, Line, PointKind, Revision, Sources};
 use baton_plant::{Options, generate};
 
-const KETTLE: &str = include_str!("../../../examples/resin-kettle/kettle.toml");
-const BATCH: &str = include_str!("../../../examples/resin-kettle/batch.st");
+const KETTLE: &str = include_str!("../../../examples/sequence/kettle.toml");
+const BATCH: &str = include_str!("../../../examples/sequence/batch.st");
 const ALL: [&str; 3] = ["a", "b", "c"];
 
 fn resin() -> String {

@@ -5,6 +5,7 @@ pub mod client;
 pub mod tls;
 
 mod adapters;
+mod batches;
 mod bodies;
 mod changes;
 mod machines;
@@ -16,6 +17,7 @@ mod revisions;
 mod role;
 
 pub use self::adapters::*;
+pub use self::batches::*;
 pub use self::bodies::*;
 pub use self::changes::*;
 pub use self::machines::*;

@@ -3,6 +3,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anstyle::{AnsiColor, Style};
 use baton_os::output::last_words;
@@ -94,6 +95,13 @@ pub fn table(heading: &str, rows: impl IntoIterator<Item = String>) -> String {
     let aligned = table.into_inner().expect("memory takes any write");
     String::from_utf8_lossy(&aligned).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
 }
+
+/// A time since 1970, in UTC. One whose year has over four digits is shown as the last that has not.
+pub fn time(unix_ms: u64) -> String {
+    let since = Duration::from_millis(unix_ms.min(253_402_300_799_000));
+    humantime::format_rfc3339_millis(UNIX_EPOCH + since).to_string()
+}
+
 /// "1 line", "60 lines".
 pub fn count(number: usize, one: &str, many: &str) -> String {
     format!("{number} {}", if number == 1 { one } else { many })

@@ -79,6 +79,7 @@ impl Gateway {
             downtime: Duration::ZERO,
             remote: vec![None::<Aged>; self.section.remote_points().count()],
             offers: Vec::new(),
+            books: Default::default(),
             is_confirmed: true,
             through: Some(Default::default()),
             unsettled: Vec::new(),

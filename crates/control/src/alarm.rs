@@ -46,7 +46,7 @@ impl AlarmState {
         Self::of_values([alarm.active, alarm.acknowledged, alarm.shelve].map(setting))
     }
 
-    fn of_values([active, acknowledged, shelve]: [f64; 3]) -> Self {
+    pub(crate) fn of_values([active, acknowledged, shelve]: [f64; 3]) -> Self {
         match (active, acknowledged >= 0.5) {
             _ if shelve > 0.0 => Self::Shelved,
             (SUPPRESSED, _) => Self::Suppressed,

@@ -3,6 +3,7 @@
 use baton_model::{BlockId, Line, Schedule};
 
 use crate::alarm::{AlarmBlock, Wait};
+use crate::batch::BatchBlock;
 use crate::calculation::CalculationBlock;
 use crate::layout::Layout;
 use crate::motor::{Lags, MotorBlock};
@@ -16,6 +17,7 @@ use crate::{Shown, State};
 pub enum Block {
     Calculation(Box<CalculationBlock>),
     Program(Box<ProgramBlock>),
+    Batch(Box<BatchBlock>),
     Motor(Box<MotorBlock>),
     Loop(Box<LoopBlock>),
     Station(Station),
@@ -26,7 +28,8 @@ pub enum Block {
 impl Block {
     /// Those of the layout's gateway.
     pub fn all(layout: &mut Layout<'_>, schedule: &Schedule) -> Box<[Self]> {
-        let (Line { calculations, motors, alarms, .. }, gateway) = (layout.line, layout.gateway);
+        let (Line { calculations, batch_units, motors, alarms, .. }, gateway) =
+            (layout.line, layout.gateway);
         let lags = schedule.after_circles().into_iter().zip(schedule.after_gateways());
         let ours = schedule
             .blocks
@@ -41,6 +44,7 @@ impl Block {
                 Self::Calculation(CalculationBlock::new(layout, &calculations[at]).into())
             }
             BlockId::Program(at) => Self::Program(ProgramBlock::new(layout, at).into()),
+            BlockId::Batch(at) => Self::Batch(BatchBlock::new(layout, &batch_units[at]).into()),
             BlockId::Motor(at) => Self::Motor(MotorBlock::new(layout, &motors[at], lags).into()),
             BlockId::Master(at) | BlockId::Cascade(at) => {
                 Self::Loop(LoopBlock::new(layout, at).into())
@@ -59,7 +63,7 @@ impl Block {
             Self::Motor(block) => block.take_orders(scan),
             Self::Loop(block) => block.take_orders(scan),
             Self::WatchedAlarm(block) => block.take_orders(scan),
-            Self::Calculation(_) | Self::Station(_) => {}
+            Self::Calculation(_) | Self::Batch(_) | Self::Station(_) => {}
         }
     }
 
@@ -67,6 +71,7 @@ impl Block {
         match self {
             Self::Calculation(block) => block.run(scan),
             Self::Program(block) => block.run(scan),
+            Self::Batch(block) => block.run(scan),
             Self::Motor(block) => block.run(scan),
             Self::Loop(block) => block.run(scan),
             Self::Station(block) => block.run(scan),
@@ -78,10 +83,15 @@ impl Block {
         match self {
             Self::Calculation(block) => shown.push(block.shown(state)),
             Self::Program(block) => block.show(state, shown),
+            Self::Batch(block) => block.show(state, shown),
             Self::Motor(block) => shown.push(block.shown(state)),
             Self::Loop(block) => block.show(state, shown),
             Self::Station(_) | Self::WatchedAlarm(_) => {}
         }
+    }
+
+    pub fn batch(&self) -> Option<&BatchBlock> {
+        if let Self::Batch(block) = self { Some(block) } else { None }
     }
 
     pub fn motor(&self) -> Option<&MotorBlock> {

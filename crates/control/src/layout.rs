@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
+use std::sync::Arc;
 
 use baton_logic::Role;
 use baton_model::{
@@ -146,8 +147,8 @@ pub struct Layout<'a> {
     sources: BTreeMap<PointId, Source>,
     /// The [`Signal::is_sound`] of each point that has one.
     soundness: BTreeMap<PointId, Cell<bool>>,
-    /// By the programs' positions among the line's.
-    pub memories: BTreeMap<usize, Memory>,
+    /// By the tag of the program or the phase.
+    pub memories: BTreeMap<String, Memory>,
     pub settings: Vec<(PointId, Slot)>,
     /// For each point that takes orders, when control last made earlier ones void.
     pub cutoffs: BTreeMap<PointId, Cell<u64>>,
@@ -199,8 +200,8 @@ impl<'a> Layout<'a> {
     /// Other blocks may read its variables before its own is made.
     fn place_program(&mut self, number: usize) {
         let program = &self.line.programs[number];
-        let memory = Memory::new(&program.code, self.cell_of(Scope::Program(program)));
-        self.words += program.code.words() as u32;
+        let _named = self.name(Scope::Program(program));
+        let memory = self.memory(program.name.clone(), &program.code);
         for (variable, point) in program.variables().filter(|(it, _)| it.role != Role::Input) {
             let variable = memory.variable(variable).expect("a point is a number");
             self.sources.insert(point, Source::Variable(variable));
@@ -211,7 +212,14 @@ impl<'a> Layout<'a> {
             self.sources.insert(point, Source::Output(self.output(actuator)));
             self.soundness.insert(point, is_sound);
         }
-        self.memories.insert(number, memory);
+    }
+
+    /// A revision carries its variables by their names.
+    pub fn memory(&mut self, tag: String, code: &Arc<baton_logic::Program>) -> Memory {
+        let memory = Memory::new(code, self.cell());
+        self.words += code.words() as u32;
+        self.memories.insert(tag, memory.clone());
+        memory
     }
 
     /// A revision knows the word by the place of this call, and by the [scope](Self::name) that it is made in.

@@ -9,6 +9,7 @@
 
 mod alarm;
 mod alarm_queue;
+pub mod batch;
 mod blocks;
 mod calculation;
 mod carry;

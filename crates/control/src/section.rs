@@ -8,8 +8,8 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use baton_model::{
-    ActuatorId, BootId, GatewayId, Issued, Line, LocalTime, LogPosition, PointId, ROUNDING, Stamp,
-    Timing, Writer,
+    ActuatorId, Append, BootId, GatewayId, Issued, Line, LocalTime, LogPosition, PointId, ROUNDING,
+    Stamp, Timing, Writer,
 };
 
 use self::relief::Relief;
@@ -205,6 +205,15 @@ impl Section {
             trips: self.motors().filter_map(|block| block.trip_to_log(state)).collect(),
             alarms: Some(alarms),
         }
+    }
+
+    /// The lines of its batches' records that the log may lack. It is now this `time` since 1970.
+    pub fn unsaved_lines(&self, state: &State, time: Option<Duration>) -> Vec<Append> {
+        let now = state.get(self.header.clock);
+        let date = |at| {
+            (time.unwrap_or_default().as_millis() as u64).saturating_sub(now.saturating_sub(at))
+        };
+        self.blocks.iter().filter_map(|it| it.batch()?.unsaved(state, date)).collect()
     }
 
     /// The written points that it uses.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{LogPosition, Loops, PointId, Stamp};
+use baton_model::{LogPosition, Loops, OpenBooks, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Offer, Placed, State};
@@ -147,6 +147,8 @@ pub struct Step {
     pub placed: Vec<Placed>,
     /// How far those cover the log. It is `None` if the step leaves entries for later.
     pub through: Option<LogPosition>,
+    /// What the log has of each unit's present or last batch.
+    pub books: OpenBooks,
     /// Whether a majority has lately confirmed that there are no others.
     pub is_confirmed: bool,
     /// The `.CMD` of each motor that reads blocks which may not yet show all that earlier writes do.

@@ -1,10 +1,14 @@
 //! Records that are kept in the log's state. A *book* is a named run of numbered lines, which only its users can read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::bounded;
+
+/// The committed lines that are [in use](Append::keep_from), by the name of their book.
+pub type OpenBooks = Arc<BTreeMap<String, Arc<[BookLine]>>>;
 
 /// One line of a book.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,4 +34,14 @@ pub struct Append {
     pub lines: Vec<BookLine>,
     /// Lines from this number on are still in use, and make room for no other book's. With `None`, none is.
     pub keep_from: Option<u64>,
+}
+
+impl Append {
+    /// Does to some books what the log would, for a trial that has none and so has only one author.
+    pub fn add_to(self, books: &mut OpenBooks) {
+        let book = Arc::make_mut(books).entry(self.book).or_default();
+        let last = book.last().map_or(0, |it| it.number);
+        let all = book.iter().cloned().chain(self.lines.into_iter().filter(|it| it.number > last));
+        *book = all.filter(|it| self.keep_from.is_some_and(|first| it.number >= first)).collect();
+    }
 }

@@ -26,6 +26,7 @@ impl Line {
             motors,
             calculations,
             programs,
+            batch_units,
             alarms,
             // Each program has a digest of its own.
             sources: _,
@@ -51,6 +52,10 @@ impl Line {
 
         let mut used = points_in(&(actuators, loops, motors, calculations));
         used.extend(programs.iter().flat_map(|it| points_in(&(&it.bindings, &it.points))));
+        for unit in batch_units {
+            used.extend(unit.phases.iter().flat_map(|it| points_in(&it.bindings)));
+            used.extend(points_in(&unit.recipes));
+        }
         let blocks = (actuators, loops, motors, calculations, programs);
         // Every alarm has words in its section's state, and so does each point that it reads.
         let layout =
@@ -61,7 +66,9 @@ impl Line {
         used.extend(points_in(&layout));
         let scales: Vec<_> =
             used.iter().map(|&id| (catalog.span(id), catalog.initial(id))).collect();
-        fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, layout, scales))
+        let rest =
+            fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, layout, scales));
+        batch_units.iter().fold(rest, |digest, unit| fingerprint(&(digest, unit)))
     }
 
     /// A digest of the *frame*, which no revision changes: the name, the nodes, and the timing that safety rests on.

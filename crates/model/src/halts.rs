@@ -17,12 +17,20 @@ pub struct Halts {
 #[derive(Clone, Copy, Debug)]
 enum Role {
     Command,
-    Trip { command: PointId },
+    Trip {
+        command: PointId,
+    },
     Fault,
     Mark,
-    Mode { manual: PointId },
+    Mode {
+        manual: PointId,
+    },
     Acknowledged,
     Shelve,
+    /// It holds, stops or aborts a batch.
+    Batch {
+        restart: PointId,
+    },
 }
 
 /// What another block makes of a written point.
@@ -49,7 +57,10 @@ impl Halts {
             line.programs.iter().flat_map(|it| [(it.fault, Role::Fault), (it.locked, Role::Mark)]);
         let alarms = (line.alarms.iter())
             .flat_map(|it| [(it.acknowledged, Role::Acknowledged), (it.shelve, Role::Shelve)]);
-        let roles = motors.chain(loops).chain(programs).chain(alarms).collect();
+        let batches = line.batch_units.iter().map(|it| it.points).flat_map(|it| {
+            [it.hold, it.stop, it.abort].map(|point| (point, Role::Batch { restart: it.restart }))
+        });
+        let roles = motors.chain(loops).chain(programs).chain(batches).chain(alarms).collect();
         let mut halts = Self { roles, uses: BTreeMap::new(), readers: BTreeSet::new() };
         note_uses(line, &mut halts);
         halts
@@ -72,9 +83,11 @@ impl Halts {
     /// This point, if some value of it is a client's halt, and those whose orders that makes void.
     pub fn ever_halted_by(&self, point: PointId) -> impl Iterator<Item = PointId> + use<> {
         let halted = match self.roles.get(&point) {
-            Some(&(Role::Trip { command: other } | Role::Mode { manual: other })) => {
-                [Some(point), Some(other)]
-            }
+            Some(
+                &(Role::Trip { command: other }
+                | Role::Mode { manual: other }
+                | Role::Batch { restart: other }),
+            ) => [Some(point), Some(other)],
             Some(Role::Command | Role::Fault) => [Some(point), None],
             Some(Role::Mark | Role::Acknowledged | Role::Shelve) | None => {
                 [self.reckoned_by(point).next().and(Some(point)), None]
@@ -83,12 +96,13 @@ impl Halts {
         halted.into_iter().flatten()
     }
 
-    /// Whether this stops or locks out a motor or a program, or puts a loop in manual.
+    /// Whether this stops or locks out a motor or a program, holds or ends a batch, or puts a loop in manual.
     pub fn stops(&self, point: PointId, value: f64) -> bool {
         match self.roles.get(&point) {
             Some(Role::Command) => Command::of(value) == Command::Stop,
             Some(Role::Trip { .. } | Role::Fault | Role::Mark) => value != 0.0,
             Some(Role::Mode { .. }) => Mode::of(value) == Mode::Manual,
+            Some(Role::Batch { .. }) => value != 0.0,
             Some(Role::Acknowledged | Role::Shelve) | None => false,
         }
     }
@@ -122,6 +136,7 @@ impl Halts {
             // After a reset, too, a motor needs a new command.
             Some(&Role::Trip { command }) => [own, Some(command)],
             Some(&Role::Mode { manual }) => [own, own.and(Some(manual))],
+            Some(&Role::Batch { restart }) => [own, own.and(Some(restart))],
             Some(Role::Command | Role::Fault) => [own, None],
             Some(Role::Acknowledged) => [(value < 0.5).then_some(point), None],
             Some(Role::Shelve) => [(value == 0.0).then_some(point), None],

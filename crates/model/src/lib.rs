@@ -38,12 +38,13 @@ pub mod words;
 pub use action::{Action, ActionId, Cut, Outcome};
 pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa};
 pub use blocks::{
-    Alarm, Binding, BlockId, Calculation, Command, Comparison, Condition, Confirmation, Described,
-    Feedforward, Formula, Input, Journal, Leg, Link, Loop, LoopPoints, Mode, Motor, OnOff,
-    Priority, Program, Purpose, Reading, Remote, Schedule, Select, Sources, Stop, Target, Test,
-    Total, Tracking, value_of,
+    Alarm, BatchPoints, BatchState, BatchUnit, Binding, BlockId, Calculation, Command, Comparison,
+    Condition, Confirmation, Described, Feedforward, Formula, Given, HoldCause, Input, Journal,
+    Leg, Link, Loop, LoopPoints, Mode, Motor, OnOff, Phase, Priority, Program, Prompt, Purpose,
+    Reading, Recipe, RecipeStep, Remote, Schedule, Select, Sources, Stop, Target, Test, Total,
+    Tracking, value_of,
 };
-pub use book::{Append, BookLine};
+pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, Entries, device_addresses, entries, example};
 pub use domain::{Domain, Misfit, Steps};

@@ -48,7 +48,9 @@ pub struct Line {
     pub calculations: Vec<Calculation>,
     /// Its programs.
     pub programs: Vec<Program>,
-    /// Their files.
+    /// Its units that make batches.
+    pub batch_units: Vec<crate::BatchUnit>,
+    /// The files of its programs and phases.
     pub sources: Sources,
     /// Its process alarms.
     pub alarms: Vec<Alarm>,
@@ -238,7 +240,10 @@ impl Line {
             it.kept_points().chain(it.assigned_points()).map(|point| (point, it.gateway))
         });
         let calculations = self.calculations.iter().map(|it| (it.point, it.gateway));
-        loops.chain(motors).chain(alarms).chain(programs).chain(calculations)
+        let batches = self.batch_units.iter().flat_map(|it| {
+            it.kept_points().chain(it.assigned_points()).map(|point| (point, it.gateway))
+        });
+        loops.chain(motors).chain(alarms).chain(programs).chain(batches).chain(calculations)
     }
 
     /// The actuators behind one gateway.

@@ -169,6 +169,7 @@ impl Line {
         let pairs = pairs.flat_map(|(points, gateway)| points.map(|point| (point, gateway)));
         let mut orders =
             Vec::from_iter(pairs.chain(self.programs.iter().map(|b| (b.fault, b.gateway))));
+        orders.extend(self.batch_units.iter().flat_map(|b| b.orders().map(|it| (it, b.gateway))));
         orders.sort_unstable();
         orders
     }
@@ -204,7 +205,8 @@ impl Line {
             .alarms
             .iter()
             .find(|b| point == b.acknowledged && value >= 0.5 || point == b.shelve && value > 0.0);
-        let others = silenced.map(|b| b.gateway).or(reset.map(|b| b.gateway));
+        let batch = self.batch_units.iter().find(|b| b.is_lapsing(point)).map(|b| b.gateway);
+        let others = silenced.map(|b| b.gateway).or(reset.map(|b| b.gateway)).or(batch);
         moved.or(started.map(|b| behind(b.actuator))).or(others)
     }
 }

@@ -41,7 +41,7 @@ fn first(text: &str) -> Revision {
 
 #[test]
 fn revision_1_is_the_line_of_its_files_and_needs_none_of_them_again() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle/kettle.toml");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/sequence/kettle.toml");
     let (text, line) = Line::load_all(path.as_ref()).unwrap().remove(0);
     let bytes = postcard::to_stdvec(&Revision::first(&text, &line)).unwrap();
     let revision: Revision = postcard::from_bytes(&bytes).unwrap();

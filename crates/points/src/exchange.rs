@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use baton_model::{
-    Action, ActionId, Copies, Epoch, GatewayId, KeyId, LoggedCeiling, Outcome, PointId, Reply,
-    RevisionId, Stamp, Transition, Writes,
+    Action, ActionId, Append, Copies, Epoch, GatewayId, KeyId, LoggedCeiling, OpenBooks, Outcome,
+    PointId, Reply, RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,8 @@ pub enum Notice {
     Revised(Writes),
     /// What a survivor runs on beyond those: the rest of its log, and the writes that it has taken alone.
     Alone(Writes),
+    /// These are now all the committed lines that are in use. It comes before the settings of the same entries.
+    Books(OpenBooks),
     /// The token has ended, and with it all that came as [`Self::Alone`].
     Rejoined,
     /// These are now all the halts whose clients wait. Have the holder carry them out.
@@ -106,6 +108,8 @@ pub enum Request {
     },
     /// Control wants these saved. It asks again until it sees them among the settings.
     Save(Reply),
+    /// And these, until it sees them in the [books](Notice::Books).
+    Append(Append),
     /// A survivor's control runs on these. They came with a gateway's state, and bear its position.
     InUse(Writes),
     /// Answers [`Notice::Revised`]. The requests that follow have the new ids.

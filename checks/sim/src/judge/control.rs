@@ -412,6 +412,7 @@ mod tests {
                 remote: Vec::new(),
                 offers: Vec::new(),
                 through: Some(Default::default()),
+                books: Default::default(),
                 is_confirmed: true,
                 unsettled: Vec::new(),
                 placed: Vec::new(),

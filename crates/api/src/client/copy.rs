@@ -214,6 +214,26 @@ impl CopyClient {
         self.change(Method::PUT, &format!("/v1/actions/{id}"), action, None).await
     }
 
+    /// The units that make batches, each with its `last` so many.
+    pub async fn batch_units(&self, last: u16) -> Result<Vec<crate::BatchUnit>, Error> {
+        self.get(&format!("/v1/batches?last={last}")).await
+    }
+
+    /// The record of one batch.
+    pub async fn batch_record(&self, unit: &str, number: u32) -> Result<crate::BatchRecord, Error> {
+        self.get(&format!("/v1/batches/{unit}/{number}")).await
+    }
+
+    /// Gives an order to a batch. This is safe to repeat, at any copy.
+    pub async fn order_batch(
+        &self,
+        unit: &str,
+        number: u32,
+        order: &crate::BatchOrder,
+    ) -> Result<crate::BatchReceipt, Error> {
+        self.change(Method::POST, &format!("/v1/batches/{unit}/{number}"), order, None).await
+    }
+
     /// Moves the line to the copy `to`.
     pub async fn handover(&self, to: &str) -> Result<Status, Error> {
         self.change(Method::POST, "/v1/handover", &json!({ "to": to }), None).await

@@ -169,6 +169,8 @@ impl Summary {
     }
 
     fn of(line: &Line) -> Self {
+        let phases = line.batch_units.iter().flat_map(|it| &it.phases).map(|it| it.budget);
+        let budgets = Vec::from_iter(line.programs.iter().map(|it| it.budget).chain(phases));
         Self {
             line: line.name.clone(),
             copies: line.copies.len(),
@@ -182,10 +184,10 @@ impl Summary {
                 .gateway_ids()
                 .map(|it| line.program_bytes(it))
                 .max()
-                .filter(|_| !line.programs.is_empty())
+                .filter(|_| !budgets.is_empty())
                 .map(|command_bytes| Programs {
-                    count: line.programs.len(),
-                    instructions: line.programs.iter().map(|it| u64::from(it.budget)).sum(),
+                    count: budgets.len(),
+                    instructions: budgets.iter().map(|&it| u64::from(it)).sum(),
                     command_bytes,
                 }),
         }

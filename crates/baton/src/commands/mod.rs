@@ -6,6 +6,7 @@ mod apply;
 mod arbiter;
 mod audit;
 mod backup;
+mod batch;
 mod bench;
 mod check;
 mod clock;
@@ -72,6 +73,8 @@ pub enum Command {
     Watch(watch::Args),
     /// Run a one-shot action, such as a dose, at most once
     Act(act::Args),
+    /// Start, hold, resume and abort batches, and print their records
+    Batch(batch::Args),
     /// Move a line to another copy without a gap
     Handover(handover::Args),
     /// Make the other gateway of a pair its writer, without a gap
@@ -135,6 +138,7 @@ impl Command {
             Self::Set(args) => set::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Act(args) => act::run(args),
+            Self::Batch(args) => batch::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Switch(args) => switch::run(args),
             Self::Drain(args) => drain::run(args),

@@ -87,7 +87,7 @@ fn resolve<'a>(catalog: &Catalog, typed: &[(&'a str, &str)]) -> Result<Vec<(&'a 
 }
 
 /// Takes `POINT=VALUE` and `POINT VALUE` alike.
-fn parse(arguments: &[String]) -> Result<Vec<(&str, &str)>> {
+pub(super) fn parse(arguments: &[String]) -> Result<Vec<(&str, &str)>> {
     let (mut typed, mut names) = (Vec::new(), BTreeSet::new());
     let mut arguments = arguments.iter().map(String::as_str);
     while let Some(argument) = arguments.next() {

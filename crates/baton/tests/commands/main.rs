@@ -7,6 +7,7 @@ mod arbiter;
 mod backups;
 mod bad_input;
 mod bare_majority;
+mod batches;
 mod certificates;
 mod change_records;
 mod conditional_writes;

@@ -103,7 +103,7 @@ fn a_program_saved_by_notepad_goes_on_through_a_kill_and_is_served_with_its_faul
 fn the_examples_trials_print_what_their_guides_show() {
     let site = Site::new();
     copy_tree(&Path::new(ROOT).join("examples"), &site.path("examples"));
-    for page in ["docs/strategies.md", "examples/resin-kettle/README.md"] {
+    for page in ["docs/strategies.md", "examples/sequence/README.md"] {
         let page = fs::read_to_string(Path::new(ROOT).join(page)).unwrap();
         for (command, shown) in guide::steps(&page) {
             let printed = site.ok(&command.strip_prefix("baton ").unwrap().replace('\'', ""));
@@ -115,7 +115,7 @@ fn the_examples_trials_print_what_their_guides_show() {
 #[test]
 fn the_console_follows_the_kettles_batch_through_a_takeover_and_stops_and_resets_it() {
     in_a_browser_at("programs.py", "kettle", |site| {
-        copy_tree(&Path::new(ROOT).join("examples/resin-kettle"), &site.path("kettle"));
+        copy_tree(&Path::new(ROOT).join("examples/sequence"), &site.path("kettle"));
         let file = site.path("kettle/kettle.toml");
         let text = fs::read_to_string(&file).unwrap().replace("\"kettle\"", "\"line-01\"");
         fs::write(file, guide::on_site(&text, site)).unwrap();

@@ -80,11 +80,11 @@ impl Carry {
             start,
             words,
             settings: settings.collect(),
-            memories: programs(&old, &new, ids)
+            memories: programs(&old, &new)
                 .map(|(_, from, to)| (from.clone(), to.clone()))
                 .collect(),
             queued: queued(&old.section.other_alarms, &new.section.other_alarms, ids),
-            resets: resets(&old, &new, ids),
+            resets: resets(&old, &new),
             queues: (old.section.other_alarms, new.section.other_alarms),
         })
     }
@@ -120,7 +120,9 @@ impl Reset {
         let carries = old.roster().gateway_ids().filter_map(|it| Carry::between(old, new, ids, it));
         let mut all = BTreeSet::from_iter(carries.flat_map(|carry| carry.resets));
         let keepers = BTreeMap::from_iter(new.keepers());
-        let assigned = BTreeSet::from_iter(old.programs.iter().flat_map(|it| it.assigned_points()));
+        let mut assigned =
+            BTreeSet::from_iter(old.programs.iter().flat_map(|it| it.assigned_points()));
+        assigned.extend(old.batch_units.iter().flat_map(|it| it.assigned_points()));
         for (point, keeper) in old.keepers().filter(|it| !assigned.contains(&it.0)) {
             let next = ids.point(point).and_then(|point| keepers.get(&point));
             if next.is_some_and(|&next| Some(next) != ids.gateway(keeper)) {
@@ -170,22 +172,18 @@ fn driven(line: &Line) -> BTreeSet<ActuatorId> {
         }
     }
     let targets = line.programs.iter().flat_map(|it| it.targets());
-    all.extend(
-        targets.filter_map(|it| if let Binding::Actuator(id) = it { Some(id) } else { None }),
-    );
+    all.extend(targets.filter_map(Binding::actuator));
+    all.extend(line.batch_units.iter().flat_map(|it| it.driven()));
     all
 }
 
-/// The tag, and the old and new memory, of each program that both have.
+/// The tag, and the old and new memory, of each program and phase that both have.
 fn programs<'a>(
     old: &'a Side,
     new: &'a Side,
-    ids: &'a Renumbering,
 ) -> impl Iterator<Item = (&'a str, &'a Memory, &'a Memory)> {
-    old.layout.memories.iter().filter_map(|(&at, from)| {
-        let to = new.layout.memories.get(&ids.program(at)?)?;
-        Some((&*old.layout.line.programs[at].name, from, to))
-    })
+    let both = |(tag, from): (&'a String, _)| Some((&**tag, from, new.layout.memories.get(tag)?));
+    old.layout.memories.iter().filter_map(both)
 }
 
 fn queued(old: &AlarmQueue, new: &AlarmQueue, ids: &Renumbering) -> Moves<usize> {
@@ -194,12 +192,12 @@ fn queued(old: &AlarmQueue, new: &AlarmQueue, ids: &Renumbering) -> Moves<usize>
     numbers.filter_map(|(from, number)| Some((from, *places.get(&number?)?))).collect()
 }
 
-fn resets(old: &Side, new: &Side, ids: &Renumbering) -> Vec<Reset> {
+fn resets(old: &Side, new: &Side) -> Vec<Reset> {
     let has_changed =
         |(reset, now): &(&Reset, _)| old.names.premises.get(*reset).is_some_and(|was| was != *now);
     let mut all =
         Vec::from_iter(new.names.premises.iter().filter(has_changed).map(|it| it.0.clone()));
-    for (tag, from, to) in programs(old, new, ids) {
+    for (tag, from, to) in programs(old, new) {
         let fresh = to.code.matched(&from.code).into_iter().filter(|(_, was)| was.is_none());
         let retyped = fresh.filter(|(it, _)| from.code.variable(&it.name).is_some());
         all.extend(retyped.map(|(it, _)| Reset::Variable(format!("{tag}.{}", it.name))));

@@ -19,6 +19,8 @@ pub enum Scope<'a> {
     Motor(&'a Motor),
     Alarm(&'a Alarm),
     Program(&'a Program),
+    /// A unit's batch, or the part of it that has this point.
+    Batch(PointId),
     /// Its mode, latch and working setpoint, which no edit resets.
     Loop(&'a Loop),
     /// Without this memory a loop starts from its output, so to lose it moves nothing.
@@ -38,7 +40,7 @@ pub enum Scope<'a> {
 impl Scope<'_> {
     pub fn name(self, line: &Line, around: &str) -> String {
         let name = match self {
-            Self::Point(id) => line.spell(&id),
+            Self::Point(id) | Self::Batch(id) => line.spell(&id),
             Self::Actuator(id) => line.spell(&id),
             Self::Motor(Motor { name, .. })
             | Self::Alarm(Alarm { name, .. })

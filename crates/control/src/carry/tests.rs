@@ -7,13 +7,18 @@ use baton_model::{Line, Renumbering};
 use super::{Carry, Side, word};
 
 /// Between them they have every kind of block.
-fn lines() -> [Line; 3] {
+fn lines() -> [Line; 4] {
     let example =
         |name| Line::load(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
     let generated =
         baton_plant::generate(&baton_plant::Options { points: 0, ..Default::default() });
-    [Line::parse("", &generated), example("strategies.toml"), example("resin-kettle/kettle.toml")]
-        .map(Result::unwrap)
+    [
+        Line::parse("", &generated),
+        example("strategies.toml"),
+        example("sequence/kettle.toml"),
+        example("resin-kettle/kettle.toml"),
+    ]
+    .map(Result::unwrap)
 }
 
 /// If this fails, a word was taken without `Layout::cell`.

@@ -100,6 +100,15 @@ impl Link {
         }
     }
 
+    /// Stops a motor that the last scan told to run, unless its safe state is to hold. To go on assigning that starts nothing.
+    pub fn release(self, scan: &mut Scan<'_>) {
+        if let Self::Order { slot, last, motor: Some(true), .. } = self
+            && scan.get(last).is_some_and(|it| Command::of(it.into()) != Command::Stop)
+        {
+            scan.ask(slot, Command::Stop.value());
+        }
+    }
+
     /// The program is stopped. A motor is told so only once, and is then the operator's.
     pub fn fall_back(self, scan: &mut Scan<'_>, has_just_stopped: bool) {
         match self {

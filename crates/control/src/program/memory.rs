@@ -60,6 +60,10 @@ impl Variable {
         self.scalar.number(state.get(self.word) ^ u64::from_ne_bytes(self.initial))
     }
 
+    pub fn initial(self) -> f64 {
+        self.scalar.number(u64::from_ne_bytes(self.initial))
+    }
+
     pub fn write(self, state: &mut State, value: f64) {
         state.set(self.word, self.scalar.word(value) ^ u64::from_ne_bytes(self.initial));
     }

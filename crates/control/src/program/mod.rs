@@ -3,13 +3,15 @@
 mod clock;
 mod link;
 mod memory;
+mod routine;
 
-use baton_logic::{Moment, Role, Scalar};
+use baton_logic::{Moment, Role};
 use baton_model::{Binding, PointId, Program, Stop};
 
 use self::clock::Clock;
-use self::link::Link;
+pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
+pub use self::routine::Routine;
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::order::Halt;
@@ -20,13 +22,10 @@ use crate::{Shown, State};
 
 #[derive(Debug)]
 pub struct ProgramBlock {
-    memory: Memory,
-    budget: u32,
+    routine: Routine,
     latches: bool,
-    /// By the program's externals.
-    links: Box<[Link]>,
-    /// Each `VAR_INPUT`'s word in the memory.
-    inputs: Box<[(usize, Scalar, Slot)]>,
+    /// Each `VAR_INPUT`.
+    inputs: Box<[(Variable, Slot)]>,
     shown: Box<[(PointId, Signal)]>,
     /// The actuators whose positions it shows, and whether each is within reach.
     positions: Box<[(Cell<f32>, Cell<bool>)]>,
@@ -42,14 +41,13 @@ pub struct ProgramBlock {
 
 impl ProgramBlock {
     pub fn new(layout: &mut Layout<'_>, number: usize) -> Self {
-        let (config, memory) = (&layout.line.programs[number], layout.memories[&number].clone());
+        let config = &layout.line.programs[number];
+        let memory = layout.memories[&config.name].clone();
         let _named = layout.name(Scope::Program(config));
         let (mut inputs, mut shown) = (Vec::new(), Vec::new());
         for (it, point) in config.variables() {
-            match (it.role, it.kind.scalar()) {
-                (Role::Input, Some(ty)) => {
-                    inputs.push((it.offset as usize, ty, layout.slot(point)))
-                }
+            match (it.role, memory.variable(it)) {
+                (Role::Input, Some(variable)) => inputs.push((variable, layout.slot(point))),
                 (Role::Output, _) => shown.push((point, layout.signal(point))),
                 // An engineer wants to see its own variables most when it has stopped.
                 _ => shown.push((point, Signal { is_sound: None, ..layout.signal(point) })),
@@ -57,12 +55,9 @@ impl ProgramBlock {
         }
         shown.extend(config.positions.iter().map(|&(_, point)| (point, layout.signal(point))));
         let positions = config.positions.iter();
-        let externals = config.code.externals().iter().zip(&config.bindings);
         Self {
-            memory,
-            budget: config.budget,
+            routine: Routine::new(layout, memory, &config.bindings, config.budget),
             latches: config.latches,
-            links: externals.map(|(it, &binding)| Link::new(layout, it, binding)).collect(),
             inputs: inputs.into(),
             shown: shown.into(),
             positions: positions
@@ -108,7 +103,7 @@ impl ProgramBlock {
             None if self.latches && was_safe => Err(Stop::SafeState),
             None => self.scan(scan, moment),
         };
-        scan.set(self.memory.has_run, outcome.is_ok());
+        scan.set(self.routine.memory.has_run, outcome.is_ok());
         // A device that misses an answer and reconnects must not stop a program.
         let is_skipped = matches!(outcome, Err(Stop::BadInput(_)));
         let is_given_up =
@@ -121,7 +116,7 @@ impl ProgramBlock {
                     scan.reply(self.stop.point, stop.value());
                     self.stop.cutoff.move_to_now(scan);
                 }
-                self.links.iter().for_each(|link| link.fall_back(scan, !was_halted));
+                self.routine.links.iter().for_each(|link| link.fall_back(scan, !was_halted));
             }
         }
         scan.reply(self.stop.mark, scan.setting(self.stop.point));
@@ -134,29 +129,16 @@ impl ProgramBlock {
         }));
     }
 
-    /// Nothing that it does takes effect until it has finished.
     fn scan(&self, scan: &mut Scan<'_>, moment: Moment) -> Result<(), Stop> {
-        let (code, mut kept) = (&self.memory.code, self.memory.load(&scan.next.state));
-        for &(word, scalar, slot) in &self.inputs {
-            kept[word] = scalar.word(scan.setting(slot));
+        for &(variable, slot) in &self.inputs {
+            let value = scan.setting(slot);
+            variable.write(&mut scan.next.state, value);
         }
-        let mut run = code.begin(&kept);
-        for ((external, link), position) in code.externals().iter().zip(&self.links).zip(0..) {
-            let (value, is_good) = link.read(scan, external.scalar);
-            // A valve that is out of reach doses nothing, whatever is assigned to it.
-            if !is_good && (external.is_read || external.is_assigned) && !external.is_guarded {
-                return Err(Stop::BadInput(position));
-            }
-            run.set(external, value, is_good);
-        }
-        run.scan(moment, self.budget).map_err(Stop::Fault)?;
-        run.keep(&mut kept);
-        self.memory.store(&mut scan.next.state, &kept);
+        self.routine.scan(scan, moment, |scan, link, scalar, assigned| {
+            link.write(scan, scalar, assigned, moment.has_lost_memory);
+        })?;
         self.clock.note_scan(scan);
         scan.set(self.has_lost_memory, false);
-        for (external, link) in code.externals().iter().zip(&self.links) {
-            link.write(scan, external.scalar, run.assigned(external), moment.has_lost_memory);
-        }
         Ok(())
     }
 }

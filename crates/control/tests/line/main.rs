@@ -1,6 +1,7 @@
 //! The program driving the simulated resin line, in virtual time.
 
 mod alarms;
+mod batches;
 mod connections;
 mod control_law;
 mod dead_devices;

@@ -7,8 +7,8 @@ use fastrand::Rng;
 
 use crate::rig::{Rig, assert_near};
 
-const KETTLE: &str = include_str!("../../../../examples/resin-kettle/kettle.toml");
-const BATCH: &str = include_str!("../../../../examples/resin-kettle/batch.st");
+const KETTLE: &str = include_str!("../../../../examples/sequence/kettle.toml");
+const BATCH: &str = include_str!("../../../../examples/sequence/batch.st");
 const STRATEGIES: &str = include_str!("../../../../examples/strategies.toml");
 
 /// What is replaced, by what, and parts of the tags that may differ from the twin's afterwards.

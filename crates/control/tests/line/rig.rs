@@ -21,6 +21,7 @@ pub struct Rig {
     pub loses_saves: bool,
     /// How many batches control has asked to have saved.
     pub batches: usize,
+    pub books: baton_model::OpenBooks,
     /// What each gateway's last step gave.
     pub last: Vec<Stepped>,
     /// The size of each gateway's last patch.
@@ -129,6 +130,7 @@ impl Rig {
         let mut rig = Self {
             loses_saves: false,
             batches: 0,
+            books: Default::default(),
             last: Vec::new(),
             patch_bytes: vec![0; line.gateways.len()],
             lost: BTreeSet::new(),
@@ -380,6 +382,8 @@ impl Rig {
             journal.note(section, &next.state, Some(time));
             replies.extend(journal.enter(self.epoch).values);
         }
+        let lines = section.unsaved_lines(&next.state, Some(time)).into_iter();
+        lines.filter(|_| !self.loses_saves).for_each(|it| it.add_to(&mut self.books));
         self.last[at] = next;
         self.batches += usize::from(!replies.is_empty());
         replies.retain(|_| !self.loses_saves);
@@ -416,6 +420,7 @@ impl Rig {
             remote: section.remote_points().map(remote).collect(),
             offers: self.settings[at].offers(section, &self.last[at].state),
             through: self.settings[at].through(section, &self.last[at].state),
+            books: self.books.clone(),
             is_confirmed: true,
             unsettled: Vec::new(),
             placed: Vec::new(),

@@ -1,6 +1,7 @@
 //! The HTTP API. It runs on the point thread, so no client can delay a cycle, and in [`turns`], so none
 //! can keep the replica waiting.
 
+mod batches;
 mod catalog;
 mod clock;
 mod connections;

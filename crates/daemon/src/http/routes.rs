@@ -51,6 +51,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
         .routes(routes!(adapter))
+        .merge(super::batches::documented())
         .merge(super::operator::documented())
         .merge(super::revisions::documented())
         .routes(routes!(metrics))

@@ -22,8 +22,8 @@ use std::time::Duration;
 use baton_control::{Journal, Section, Settings, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
-    Action, BootId, CopyId, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, PointId,
-    PointKind, Reply, RevisionId, Stamp, Timing, Writes,
+    Action, BootId, CopyId, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, OpenBooks,
+    PointId, PointKind, Reply, RevisionId, Stamp, Timing, Writes,
 };
 use baton_points::{Halt, Notice, Request, Standing};
 use baton_wire::Packet;
@@ -97,6 +97,7 @@ pub struct Driver {
     transfers: Transfers,
     journal: Option<Journal>,
     journal_repeats_at: LocalTime,
+    books: OpenBooks,
     time_of_day: Option<Duration>,
     /// A reading of the clock by which we vouch for a dose's length, and our own time then.
     host_time: (Stamp, LocalTime),
@@ -149,6 +150,7 @@ impl Driver {
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
             journal_repeats_at: now.local,
+            books: OpenBooks::default(),
             time_of_day: None,
             host_time: (Stamp::new(boot, now.local), now.local),
             is_traced: false,
@@ -176,7 +178,7 @@ impl Driver {
         &mut self.elector
     }
 
-    /// Takes the time since 1970. It dates the alarm journal's entries, and decides nothing.
+    /// Takes the time since 1970. It dates the alarm journal's entries and the batches' records, and decides nothing.
     pub fn set_time_of_day(&mut self, time: Duration) {
         self.time_of_day = Some(time);
     }
@@ -287,6 +289,7 @@ impl Driver {
                 self.tasks.iter_mut().for_each(|task| task.update(&writes, Settings::update_alone));
                 self.note_writes(&writes);
             }
+            Notice::Books(books) => self.books = books,
             Notice::Revised(writes) => self.revise(now.local, &writes),
             Notice::Rejoined => {
                 for task in &mut self.tasks {
@@ -664,6 +667,7 @@ impl Driver {
         };
         Context {
             epoch,
+            books: self.books.clone(),
             moment: self.chains.moment,
             remote: remote.map(tell).collect(),
             unsettled,
@@ -684,6 +688,7 @@ impl Driver {
         let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
         let seen = section.position(state).unwrap_or_default();
         let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, values };
+        let lines = reporter.lines(now, section.unsaved_lines(state, self.time_of_day));
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.missed(section, state));
         // The last commit before a gateway was cut off becomes known only when it is back.
@@ -693,6 +698,7 @@ impl Driver {
             let (cycle, values) = (id.cycle, reporter.changes(section, state));
             self.request_for(gateway, Request::Computed { epoch, gateway, cycle, values });
         }
+        lines.into_iter().for_each(|it| self.request(Request::Append(it)));
         if let Some(settings) = missed {
             self.request_for(gateway, Request::InUse(Writes::new(seen, settings)));
         }

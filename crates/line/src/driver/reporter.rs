@@ -1,9 +1,10 @@
 //! What the holder tells the point plane of one section. All of it follows from committed states.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::{Section, State};
-use baton_model::{LocalTime, PointId, Serial};
+use baton_model::{Append, LocalTime, PointId, Serial};
 
 /// How long a reply may go unsaved before it is made again.
 pub(super) const REPEAT_AFTER: Duration = Duration::from_secs(2);
@@ -16,6 +17,8 @@ pub(super) struct Reporter {
     /// What was unsaved in the last committed state.
     replied: Vec<(PointId, f64, Serial)>,
     repeats_at: LocalTime,
+    /// By book: the last line that we have asked to have saved, and when to ask again.
+    appended: BTreeMap<String, (Option<u64>, LocalTime)>,
 }
 
 impl Reporter {
@@ -34,6 +37,18 @@ impl Reporter {
             })
         });
         changes.collect()
+    }
+
+    /// Those of the `unsaved` that end in a new line, or have waited for long.
+    pub fn lines(&mut self, now: LocalTime, mut unsaved: Vec<Append>) -> Vec<Append> {
+        self.appended.retain(|_, it| now < it.1);
+        unsaved.retain(|Append { book, lines, .. }| {
+            let last = lines.last().map(|it| it.number);
+            let is_due = self.appended.get(book).is_none_or(|it| it.0 != last);
+            self.appended.extend(is_due.then(|| (book.clone(), (last, now + REPEAT_AFTER))));
+            is_due
+        });
+        unsaved
     }
 
     /// Those of the `unsaved` values that are new, and now and then all.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_control::{Aged, Offer, Placed, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, PointId, Stamp, Timing,
+    BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, OpenBooks, PointId, Stamp, Timing,
 };
 
 pub(super) use self::revision::Successor;
@@ -104,6 +104,7 @@ struct Answer {
 /// What a step needs from the rest of the copy.
 pub(super) struct Context {
     pub epoch: Epoch,
+    pub books: OpenBooks,
     pub moment: Moment,
     pub remote: Vec<Option<Aged>>,
     pub unsettled: Vec<PointId>,
@@ -536,6 +537,7 @@ impl Task {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
             downtime: parent.age(now).unwrap_or_default(),
+            books: context.books,
             remote: context.remote,
             offers: self.settings.offers(&self.section, &parent.state),
             placed: context.placed,

@@ -1,6 +1,7 @@
 //! The control blocks of a line, as configured. Operators reach a block only through its points.
 
 mod alarm;
+mod batch;
 mod calculation;
 mod condition;
 mod motor;
@@ -10,6 +11,9 @@ mod reading;
 mod schedule;
 
 pub use alarm::{Alarm, Journal, Priority};
+pub use batch::{
+    BatchPoints, BatchState, BatchUnit, Given, HoldCause, Phase, Prompt, Recipe, RecipeStep,
+};
 pub use calculation::{Calculation, Formula, Input, Total};
 pub use condition::{Comparison, Condition};
 pub use motor::{Command, Confirmation, Motor, OnOff};

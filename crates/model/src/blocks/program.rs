@@ -7,7 +7,7 @@ use std::sync::Arc;
 use baton_logic::{Cause, Fault, Role, Scalar, Variable};
 use serde::Serialize;
 
-use crate::{ActuatorId, Catalog, GatewayId, Line, PointId, PointKind, as_shown};
+use crate::{ActuatorId, Catalog, GatewayId, Line, Phase, PointId, PointKind, as_shown};
 
 /// The text of each file that a line's programs name, by its path from the line's file.
 pub type Sources = BTreeMap<String, String>;
@@ -75,13 +75,12 @@ impl Program {
 
     /// The written points and the actuators that it assigns to.
     pub fn targets(&self) -> impl Iterator<Item = Binding> {
-        let all = self.code.externals().iter().zip(&self.bindings);
-        all.filter(|(external, _)| external.is_assigned).map(|(_, &binding)| binding)
+        targets(&self.code, &self.bindings)
     }
 
     /// The written points among those.
     pub fn assigned_points(&self) -> impl Iterator<Item = PointId> {
-        self.targets().filter_map(|it| if let Binding::Point(id) = it { Some(id) } else { None })
+        self.targets().filter_map(Binding::point)
     }
 
     /// The written points that it reads, other than those of other blocks.
@@ -103,11 +102,7 @@ impl Program {
 
     /// The most that its variables and the points that it writes can add to one command.
     pub fn patch_bytes(&self) -> usize {
-        let widths = self.code.variables().iter().flat_map(Variable::widths);
-        // A point that it writes has four words at most.
-        let written = self.assigned_points().flat_map(|_| [u64::BITS; 4]);
-        // Seven bits to a byte, and one for the sign.
-        widths.chain(written).map(|bits| (bits as usize + 1).div_ceil(7)).sum()
+        patch_bytes(&self.code, &self.bindings)
     }
 
     /// What a value of its [fault](Self::fault) tells an operator.
@@ -117,6 +112,34 @@ impl Program {
     }
 }
 
+impl Binding {
+    /// The point, if it is one.
+    pub fn point(self) -> Option<PointId> {
+        if let Self::Point(id) = self { Some(id) } else { None }
+    }
+
+    /// The actuator, if it is one.
+    pub fn actuator(self) -> Option<ActuatorId> {
+        if let Self::Actuator(id) = self { Some(id) } else { None }
+    }
+}
+
+pub(super) fn targets(
+    code: &baton_logic::Program,
+    bindings: &[Binding],
+) -> impl Iterator<Item = Binding> {
+    let all = code.externals().iter().zip(bindings);
+    all.filter(|(external, _)| external.is_assigned).map(|(_, &binding)| binding)
+}
+
+pub(super) fn patch_bytes(code: &baton_logic::Program, bindings: &[Binding]) -> usize {
+    let widths = code.variables().iter().flat_map(Variable::widths);
+    // A point that it writes has four words at most.
+    let written = targets(code, bindings).filter_map(Binding::point).flat_map(|_| [u64::BITS; 4]);
+    // Seven bits to a byte, and one for the sign.
+    widths.chain(written).map(|bits| (bits as usize + 1).div_ceil(7)).sum()
+}
+
 impl Line {
     /// The actuator, or else the point, of this name.
     pub fn binding(&self, tag: &str) -> Option<Binding> {
@@ -124,9 +147,12 @@ impl Line {
         actuator.or_else(|| self.catalog.find(tag).map(Binding::Point))
     }
 
-    /// The most that one gateway's programs can add to one command.
+    /// The most that one gateway's programs and phases can add to one command.
     pub fn program_bytes(&self, gateway: GatewayId) -> usize {
-        self.programs.iter().filter(|it| it.gateway == gateway).map(Program::patch_bytes).sum()
+        let units = self.batch_units.iter().filter(|it| it.gateway == gateway);
+        let phases = units.flat_map(|it| &it.phases).map(Phase::patch_bytes);
+        let programs = self.programs.iter().filter(|it| it.gateway == gateway);
+        programs.map(Program::patch_bytes).chain(phases).sum()
     }
 }
 

@@ -16,6 +16,8 @@ pub enum BlockId {
     Calculation(usize),
     /// One of [`Line::programs`].
     Program(usize),
+    /// One of [`Line::batch_units`], with all its phases.
+    Batch(usize),
     /// One of [`Line::motors`].
     Motor(usize),
     /// One of [`Line::loops`] with its inner loops, if they end in a selector or in other loops' setpoints.
@@ -118,6 +120,7 @@ impl Line {
             (0..self.actuators.len() as u16).filter_map(|id| self.station(ActuatorId(id)));
         calculations
             .chain(self.programs.iter().enumerate().map(|(at, it)| self.program(at, it)))
+            .chain((0..self.batch_units.len()).map(|at| self.batch_unit(at)))
             .chain((0..self.motors.len()).map(|at| self.motor(at)))
             .chain(outermost.map(|at| self.cascade(at)))
             .chain(stations)
@@ -125,12 +128,8 @@ impl Line {
     }
 
     fn program(&self, at: usize, it: &Program) -> Described {
-        let externals = it.code.externals().iter().zip(&it.bindings).filter(|(it, _)| it.is_read);
-        let externals = externals.filter_map(|(_, &binding)| match binding {
-            Binding::Point(point) => Some(point),
-            Binding::Actuator(_) if it.targets().any(|own| own == binding) => None,
-            Binding::Actuator(id) => self.point_that_moves(id),
-        });
+        let own = it.targets().filter_map(Binding::actuator).collect();
+        let externals = self.read_by(&it.code, &it.bindings, &own);
         let inputs = it.variables().filter(|(it, _)| it.role == Role::Input).map(|it| it.1);
         Described {
             id: BlockId::Program(at),
@@ -138,6 +137,34 @@ impl Line {
             points: it.kept_points().collect(),
             readings: values(externals.chain(inputs)),
         }
+    }
+
+    fn batch_unit(&self, at: usize) -> Described {
+        let it = &self.batch_units[at];
+        let own = it.driven();
+        let externals = it.phases.iter().flat_map(|it| self.read_by(&it.code, &it.bindings, &own));
+        let parameters = it.recipes.iter().flat_map(|it| &it.parameters).map(|it| it.1);
+        Described {
+            id: BlockId::Batch(at),
+            gateway: it.gateway,
+            points: it.kept_points().collect(),
+            readings: values(externals.chain(parameters).chain([it.points.answer])),
+        }
+    }
+
+    /// The points that some code reads. For an actuator other than its `own`, that is a point of its driver.
+    fn read_by(
+        &self,
+        code: &baton_logic::Program,
+        bindings: &[Binding],
+        own: &BTreeSet<ActuatorId>,
+    ) -> impl Iterator<Item = PointId> {
+        let externals = code.externals().iter().zip(bindings).filter(|(it, _)| it.is_read);
+        externals.filter_map(|(_, &binding)| match binding {
+            Binding::Point(point) => Some(point),
+            Binding::Actuator(id) if own.contains(&id) => None,
+            Binding::Actuator(id) => self.point_that_moves(id),
+        })
     }
 
     /// A point of whatever drives an actuator.
@@ -148,6 +175,9 @@ impl Line {
             .or_else(|| Some(self.motors.iter().find(|it| it.actuator == id)?.state))
             .or_else(|| Some(self.loops.iter().find(has_leg)?.points.output))
             .or_else(|| Some(self.programs.iter().find(drives)?.fault))
+            .or_else(|| {
+                Some(self.batch_units.iter().find(|it| it.driven().contains(&id))?.points.state)
+            })
     }
 
     fn motor(&self, at: usize) -> Described {

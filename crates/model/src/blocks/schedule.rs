@@ -86,13 +86,19 @@ impl Line {
         let mut link = |reader: usize, source: usize, reading| {
             let lags = source >= reader || blocks[source].gateway != blocks[reader].gateway;
             // What a program has assigned in its last scan is its own memory.
-            if source != reader || !matches!(blocks[reader].id, BlockId::Program(_)) {
+            if source != reader
+                || !matches!(blocks[reader].id, BlockId::Program(_) | BlockId::Batch(_))
+            {
                 links[reader].push(Link { source, reading, lags });
             }
         };
         for (block, at) in numbered() {
-            let BlockId::Program(program) = block.id else { continue };
-            for point in self.programs[program].assigned_points() {
+            let assigned = match block.id {
+                BlockId::Program(it) => Vec::from_iter(self.programs[it].assigned_points()),
+                BlockId::Batch(it) => Vec::from_iter(self.batch_units[it].assigned_points()),
+                _ => continue,
+            };
+            for point in assigned {
                 link(*owners.entry(point).or_insert(at), at, Reading { point, test: None });
             }
         }

@@ -15,7 +15,7 @@ const MAX_ACTUATORS: usize = 4_000;
 /// How far tuning may be moved online from what the file says, either way: a guard against slips.
 const TUNING_RANGE: f64 = 10.0;
 /// The largest whole number that a point holds exactly.
-const LARGEST_WHOLE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+pub const LARGEST_WHOLE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 const FLAG: &[&str] = &["no", "yes"];
 
 pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Checked<()> {
@@ -23,13 +23,16 @@ pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
     for unit in units {
         points(unit, &mut families)?;
         unit.table.programs.iter().for_each(|table| programs.declare(unit, table, &mut families));
+        programs::batches::declare(unit, programs, &mut families)?;
     }
     let plain = families.iter().filter(|family| family.kind == PointKind::Written).count();
     for unit in units {
         blocks(unit, &mut families)?;
     }
     let alarms = units.iter().flat_map(|unit| &unit.table.alarms).map(|it| &it.name);
-    let programs = units.iter().flat_map(|unit| &unit.table.programs).map(|it| &it.name);
+    let programs =
+        units.iter().flat_map(|unit| unit.table.programs.iter().chain(&unit.table.phases));
+    let programs = programs.map(|it| &it.name);
     if let Some(alarm) = { alarms.chain(programs) }.next() {
         families.extend(Journal::FAMILIES.map(|first| journal(alarm, first)));
     }
@@ -140,6 +143,9 @@ fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
     for table in &unit.table.programs {
         let tag = programs::alarm_tag(&unit.tag(&table.name));
         Block { at: &table.name, tag, families }.alarm();
+    }
+    if unit.table.makes_batches() {
+        Block { at: &unit.table.name, tag: programs::batches::held_tag(unit), families }.alarm();
     }
     Ok(())
 }

@@ -153,6 +153,8 @@ tables! {
         #[serde(default)] alarms: Vec<Alarm>,
         #[serde(default)] calculations: Vec<Calculation>,
         #[serde(default)] programs: Vec<Program>,
+        #[serde(default)] phases: Vec<Program>,
+        #[serde(default)] recipes: Vec<Recipe>,
         simulate_reactor: Option<Reactor>,
     }
 
@@ -286,6 +288,19 @@ tables! {
         max_instructions: Option<NonZeroU32>,
     }
 
+    Recipe {
+        name: Name,
+        #[serde(default)] parameters: Vec<Point>,
+        steps: Vec<Step>,
+    }
+
+    Step {
+        name: Name,
+        phase: Option<Name>,
+        #[serde(default)] with: BTreeMap<Name, Given>,
+        after: Option<Vec<Name>>,
+    }
+
     OnOff {
         pv: Name,
         start: Number,
@@ -308,6 +323,10 @@ tables! {
 }
 
 impl Unit {
+    pub fn makes_batches(&self) -> bool {
+        !self.phases.is_empty() || !self.recipes.is_empty()
+    }
+
     /// The position of the loop that takes its setpoint from `outer`.
     pub fn inner_of(&self, outer: &Loop) -> Option<usize> {
         self.loops.iter().position(|inner| outer.cascade.as_ref() == Some(&inner.name))
@@ -357,6 +376,13 @@ numbers! {
     Positive: 1e-30..=LARGEST, "a number above 0";
     NotNegative: 0.0..=LARGEST, "0 or more";
     Percent: 0.0..=100.0, "a percentage from 0 to 100";
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "not a value, expected a number or the name of a parameter")]
+pub enum Given {
+    Number(Number),
+    Parameter(String),
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -112,6 +112,7 @@ fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {
         motors: Vec::new(),
         calculations: Vec::new(),
         programs: Vec::new(),
+        batch_units: Vec::new(),
         sources: programs::sources(file, read)?,
         alarms: Vec::new(),
         journal: None,

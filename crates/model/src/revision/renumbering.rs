@@ -14,7 +14,6 @@ pub struct Renumbering {
     gateways: Places,
     loops: Places,
     alarms: Places,
-    programs: Places,
 }
 
 #[derive(Clone, Debug)]
@@ -29,7 +28,6 @@ impl Renumbering {
             gateways: Places::by_name(&from.gateways, &to.gateways, |it| &it.name),
             loops: Places::by_name(&from.loops, &to.loops, |it| &it.name),
             alarms: Places::by_name(&from.alarms, &to.alarms, |it| &it.name),
-            programs: Places::by_name(&from.programs, &to.programs, |it| &it.name),
         }
     }
 
@@ -82,11 +80,6 @@ impl Renumbering {
     /// A position in [`Line::alarms`].
     pub fn alarm(&self, position: usize) -> Option<usize> {
         self.alarms.of(position)
-    }
-
-    /// A position in [`Line::programs`].
-    pub fn program(&self, position: usize) -> Option<usize> {
-        self.programs.of(position)
     }
 }
 

@@ -7,6 +7,7 @@ use baton_model::{
     Copies, Epoch, LocalTime, LogPosition, PointId, Reply, Serial, Setting, Writer, Writes,
 };
 
+use super::books::Told;
 use super::context::Context;
 use super::survivor::Survivor;
 use super::writes;
@@ -20,6 +21,7 @@ pub(super) struct Control {
     through: LogPosition,
     /// The entries whose keys it has, oldest first.
     keyed: VecDeque<u64>,
+    books: Told,
     /// What it is told once a survey has ended that began no sooner than this.
     refresh: Option<(Epoch, LocalTime)>,
     /// When the last survey began that has ended since.
@@ -35,6 +37,7 @@ impl Control {
             told,
             through: LogPosition::default(),
             keyed: VecDeque::new(),
+            books: Told::default(),
             refresh: None,
             level_at: None,
             sources: Copies::default(),
@@ -45,6 +48,7 @@ impl Control {
 
     /// Tells it, in one notice, of all the entries that the log has just applied.
     pub fn follow(&mut self, cx: &mut Context, effects: &[Effect]) {
+        self.books.follow(cx, effects);
         let is_replaced = effects.iter().any(|it| matches!(it, Effect::Replaced));
         let settings = if is_replaced { self.changed(cx) } else { applied(cx, effects) };
         settings.iter().for_each(|&(point, _)| self.told[point.index()] = cx.cell(point).version);

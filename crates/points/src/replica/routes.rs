@@ -136,6 +136,7 @@ impl Replica {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
+            Request::Append(lines) => super::books::append(cx, lines),
             Request::InUse(in_use) => {
                 survivor.inherit_from_state(cx, in_use);
                 self.survivor.refresh(&mut self.cx);

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use baton_admin::trial::Trial;
+use baton_control::batch::Entry;
 use baton_logic::Kind;
-use baton_model::{Binding, Line, PointId, Stop};
+use baton_model::{BatchUnit, Binding, HoldCause, Line, PointId, Stop};
 use humantime::{format_duration, parse_duration};
 use serde::Serialize;
 
@@ -32,6 +33,9 @@ pub struct Args {
     /// Write a point, or force a sensor, as in 5s:START=1. A sensor can also be `bad`, or `free` again
     #[arg(long, value_name = "TIME:TAG=VALUE")]
     set: Vec<String>,
+    /// Answer the question that a batch is asking at this time, as in 40s:16
+    #[arg(long, value_name = "TIME:VALUE")]
+    answer: Vec<String>,
     /// Fail unless this holds at that time, as in '90s:LT > 50', or with no time, in every cycle
     #[arg(long, value_name = "[TIME:]CONDITION")]
     expect: Vec<String>,
@@ -105,6 +109,17 @@ fn name_of(line: &Line, point: PointId, value: f64) -> Option<&str> {
     }
 }
 
+/// Why a unit's batch is held, if a phase has faulted.
+fn fault_in(trial: &Trial<'_>, unit: &BatchUnit) -> Option<String> {
+    trial
+        .read(Binding::Point(unit.points.cause))
+        .filter(|&it| it == f64::from(HoldCause::Fault as u8))?;
+    trial
+        .record(unit)
+        .rev()
+        .find_map(|it| if let Entry::Cause { why, .. } = it.1 { Some(why) } else { None })
+}
+
 /// What is given for a time between two cycles comes in the later.
 fn play(line: &Line, script: &Script, args: &Args) -> Report {
     let (mut trial, mut rows, mut failures) = (Trial::new(line), Vec::new(), BTreeMap::new());
@@ -114,6 +129,14 @@ fn play(line: &Line, script: &Script, args: &Args) -> Report {
         let is_due = |time: Duration| time <= now && now < time + cycle;
         args.blackout.iter().filter(|&&time| is_due(time)).for_each(|_| trial.black_out());
         script.changes.iter().filter(|it| is_due(it.time)).for_each(|it| it.make(&mut trial));
+        for it in script.answers.iter().filter(|it| is_due(it.time)) {
+            if it.give(line, &mut trial).is_none() {
+                failures.insert(
+                    &it.text,
+                    (now, format!("no question stands that takes `{}`", it.text)),
+                );
+            }
+        }
         trial.cycle();
         let due = script.expectations.iter().filter(|it| it.time.is_none_or(is_due));
         let unmet = due.filter_map(|it| Some((&it.text, it.complaint(&trial)?)));
@@ -122,7 +145,9 @@ fn play(line: &Line, script: &Script, args: &Args) -> Report {
             let is_fault = matches!(Stop::of(code), Some(Stop::Fault(_)));
             Some((&program.name, program.explain(code).filter(|_| is_fault)?))
         });
-        for (what, words) in unmet.chain(faults) {
+        let phases =
+            line.batch_units.iter().filter_map(|it| Some((&it.name, fault_in(&trial, it)?)));
+        for (what, words) in unmet.chain(faults).chain(phases) {
             failures.entry(what).or_insert((now, words));
         }
         if now >= next_row {

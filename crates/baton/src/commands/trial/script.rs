@@ -1,9 +1,11 @@
 //! What `baton try` is told to do and to look for, with every tag found.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_admin::trial::Trial;
+use baton_control::batch::Entry;
 use baton_logic::{Expression, Role, Scalar};
 use baton_model::{Binding, Line, PointId, PointKind};
 
@@ -11,6 +13,7 @@ use super::Args;
 
 pub struct Script {
     pub changes: Vec<Change>,
+    pub answers: Vec<Answer>,
     pub expectations: Vec<Expectation>,
     pub shown: Vec<(String, Binding)>,
 }
@@ -24,6 +27,12 @@ pub struct Change {
 enum Effect {
     Write(f64),
     Force(Option<f64>),
+}
+
+pub struct Answer {
+    pub text: String,
+    pub time: Duration,
+    value: f64,
 }
 
 pub struct Expectation {
@@ -44,11 +53,13 @@ struct Reader<'a> {
 impl Script {
     pub fn of(line: &Line, args: &Args) -> Result<Self> {
         let first = line.programs.first().and_then(|it| Some(it.name.rsplit_once('-')?.0));
+        let first = first.or(line.batch_units.first().map(|it| &*it.name));
         let unit = format!("{}-", args.unit.as_deref().or(first).unwrap_or_default());
         let reader = Reader { line, unit, length: args.length };
         let shown = if args.show.is_empty() { reader.usual_tags() } else { args.show.clone() };
         Ok(Self {
             changes: args.set.iter().map(|it| reader.change(it)).collect::<Result<_>>()?,
+            answers: args.answer.iter().map(|it| reader.answer(it)).collect::<Result<_>>()?,
             expectations: args
                 .expect
                 .iter()
@@ -68,6 +79,21 @@ impl Change {
             Effect::Write(value) => trial.write(self.point, value),
             Effect::Force(reading) => trial.force(self.point, reading),
         }
+    }
+}
+
+impl Answer {
+    /// Gives it to a question that stands, if one takes it.
+    pub fn give(&self, line: &Line, trial: &mut Trial<'_>) -> Option<()> {
+        let (points, asked_at) = line.batch_units.iter().find_map(|unit| {
+            let lines = trial.record(unit).filter(|it| !matches!(it.1, Entry::Report { .. }));
+            let last = BTreeMap::from_iter(lines.map(|it| (it.1.phase().map(String::from), it)));
+            let takes_it = |it: &Entry| matches!(*it, Entry::Asked { span: (min, max), .. } if (min..=max).contains(&self.value));
+            Some((unit.points, last.into_values().find(|it| takes_it(&it.1))?.0))
+        })?;
+        trial.write(points.answer, self.value);
+        trial.write(points.prompt, asked_at as f64);
+        Some(())
     }
 }
 
@@ -107,7 +133,14 @@ impl Reader<'_> {
             });
             outputs.map(|(_, id)| line.catalog.point(id).name).chain(actuators)
         });
-        tags.filter_map(|tag| tag.strip_prefix(&self.unit)).map(String::from).collect()
+        let batches = line.batch_units.iter().flat_map(|unit| {
+            let actuators = unit.driven().into_iter().map(|id| &*line.actuators[id.index()].name);
+            [line.catalog.point(unit.points.state).name].into_iter().chain(actuators)
+        });
+        tags.chain(batches)
+            .filter_map(|tag| tag.strip_prefix(&self.unit))
+            .map(String::from)
+            .collect()
     }
 
     /// Splits off the time, if there is one.
@@ -145,6 +178,14 @@ impl Reader<'_> {
             }
         };
         Ok(Change { time: time.unwrap_or_default(), point, effect })
+    }
+
+    fn answer(&self, text: &str) -> Result<Answer> {
+        let (time, rest) = self.timed(text)?;
+        let answer = time.zip(rest.trim().parse().ok());
+        let (time, value) =
+            answer.with_context(|| format!("`{text}` answers nothing: write it as in 40s:16"))?;
+        Ok(Answer { text: text.into(), time, value })
     }
 
     fn expectation(&self, text: &str) -> Result<Expectation> {

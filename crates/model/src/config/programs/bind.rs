@@ -8,7 +8,7 @@ use baton_logic::External;
 use super::super::error::{Checked, Mistake, require};
 use super::super::file;
 use super::super::scope::Unit;
-use super::{Programs, alarm_tag, is_own_actuator, published};
+use super::{Programs, alarm_tag, batches, is_own_actuator, published};
 use crate::{
     ActuatorId, Alarm, Binding, Comparison, Condition, GatewayId, Line, PointId, PointKind,
     Priority, Program,
@@ -29,7 +29,8 @@ pub fn resolve(
 ) -> Checked<()> {
     let tables =
         || units.iter().flat_map(|unit| unit.table.programs.iter().map(move |it| (unit, it)));
-    let share = share(tables().map(|(_, table)| table).collect(), line)?;
+    let phases = units.iter().flat_map(|unit| &unit.table.phases);
+    let share = share(tables().map(|(_, table)| table).chain(phases).collect(), line)?;
     let mut binder = Binder { line, drivers, writers: BTreeMap::new(), mistakes: Vec::new() };
     for (unit, table) in tables() {
         let (compiled, name) = (programs.get(table), unit.tag(&table.name));
@@ -56,11 +57,25 @@ pub fn resolve(
             locked: own(format!("{}.LOCKED", alarm_tag(&name))),
             name,
         };
-        line.alarms.push(alarm(line, &program));
+        let (tag, text) =
+            (alarm_tag(&program.name), format!("Program {} is running again", program.name));
+        line.alarms.push(alarm(
+            line,
+            tag,
+            unit.gateway,
+            (program.fault, Comparison::Unequal, 0.0),
+            text,
+        ));
         line.programs.push(program);
         check_size(table, unit.gateway, line)?;
     }
+    let makers = units.iter().filter(|unit| unit.table.makes_batches());
+    let bound = Vec::from_iter(makers.map(|unit| (unit, binder.bind_phases(unit, programs))));
     Mistake::in_programs(binder.mistakes)?;
+    for (unit, bindings) in bound {
+        batches::resolve(unit, programs, (bindings, share), line)?;
+        unit.table.phases.iter().try_for_each(|table| check_size(table, unit.gateway, line))?;
+    }
     units.iter().try_for_each(|unit| check_spans(unit, line))
 }
 
@@ -69,7 +84,8 @@ fn check_spans(unit: &Unit<'_>, line: &Line) -> Checked<()> {
     let followed = unit.table.actuators.iter().filter_map(|it| it.follows.as_ref());
     for name in followed.chain(unit.table.loops.iter().map(|it| &it.pv)) {
         let point = unit.point(line, name)?;
-        let mut variables = line.programs.iter().flat_map(Program::variables);
+        let phases = line.batch_units.iter().flat_map(|it| &it.phases).flat_map(|it| &it.points);
+        let mut variables = line.programs.iter().flat_map(|it| &it.points).chain(phases);
         let is_a_programs =
             line.catalog.point(point).name.contains('.') && variables.any(|it| it.1 == point);
         require!(
@@ -82,7 +98,7 @@ fn check_spans(unit: &Unit<'_>, line: &Line) -> Checked<()> {
     Ok(())
 }
 
-fn own(line: &Line, tag: &str) -> PointId {
+pub fn own(line: &Line, tag: &str) -> PointId {
     line.catalog.find(tag).expect("the first pass declared it")
 }
 
@@ -120,18 +136,24 @@ fn check_size(table: &file::Program, gateway: GatewayId, line: &Line) -> Checked
     Ok(())
 }
 
-/// The alarm that stands while a program is stopped.
-fn alarm(line: &Line, program: &Program) -> Alarm {
-    let name = alarm_tag(&program.name);
+/// An alarm that follows a point at once.
+pub fn alarm(
+    line: &Line,
+    name: String,
+    gateway: GatewayId,
+    (point, comparison, limit): (PointId, Comparison, f64),
+    text: String,
+) -> Alarm {
     let [active, acknowledged, shelve, shelved, taken] =
         ["ACTIVE", "ACKED", "SHELVE", "SHELVED", "TAKEN"]
             .map(|it| own(line, &format!("{name}.{it}")));
-    let (point, text) = (program.fault, format!("{name}.CODE != 0").into());
+    let sign = if comparison == Comparison::Above { ">" } else { "!=" };
+    let when = format!("{} {sign} {limit}", line.catalog.point(point).name).into();
     Alarm {
-        text: format!("Program {} is running again", program.name),
+        text,
         priority: Priority::High,
-        gateway: program.gateway,
-        when: Condition { point, formula: None, comparison: Comparison::Unequal, limit: 0.0, text },
+        gateway,
+        when: Condition { point, formula: None, comparison, limit, text: when },
         limit: None,
         deadband: 0.0,
         on_delay_s: 0.0,
@@ -155,6 +177,20 @@ struct Binder<'a> {
 }
 
 impl Binder<'_> {
+    /// A unit's phases may share what they assign to, since no recipe runs such phases at once.
+    fn bind_phases(&mut self, unit: &Unit<'_>, programs: &Programs) -> Vec<Vec<Binding>> {
+        let others = (self.drivers.clone(), self.writers.clone());
+        let mut all = others.clone();
+        let bindings = Vec::from_iter(unit.table.phases.iter().map(|table| {
+            let bindings = self.bind_all(unit, &unit.tag(&table.name), &programs.get(table).code);
+            all.0.extend(std::mem::replace(&mut self.drivers, others.0.clone()));
+            all.1.extend(std::mem::replace(&mut self.writers, others.1.clone()));
+            bindings
+        }));
+        (self.drivers, self.writers) = all;
+        bindings
+    }
+
     fn bind_all(
         &mut self,
         unit: &Unit<'_>,

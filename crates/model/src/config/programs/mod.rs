@@ -1,6 +1,8 @@
 //! Programs: their files, and the points that they bring.
 
+pub mod batches;
 mod bind;
+mod recipes;
 
 use std::collections::BTreeMap;
 use std::path::{Component, Path};
@@ -23,10 +25,12 @@ const MOST_VISIBLE: usize = 64;
 /// Every node compiles every source as it starts.
 const MOST_SOURCE_BYTES: usize = 4 << 20;
 
+const PHASE: Source<'_> = Source { name: "the phases' library", text: include_str!("phase.st") };
+
 /// Gives the text of a file, by its path from the line's.
 pub type Reader<'a> = &'a dyn Fn(&str) -> Result<String, ConfigError>;
 
-/// One `programs` entry of the file, compiled.
+/// One `programs` or `phases` entry of the file, compiled.
 struct Compiled {
     code: Arc<baton_logic::Program>,
     digest: u64,
@@ -38,7 +42,7 @@ pub struct Programs(BTreeMap<usize, Compiled>);
 /// The files that a line's programs name.
 pub fn sources(file: &file::File, read: Reader<'_>) -> Checked<Sources> {
     let mut sources = Sources::new();
-    for path in tables(file).flat_map(file::Program::paths) {
+    for path in tables(file).flat_map(|it| it.0.paths()) {
         let key = key_of(path)?;
         let text = read(&key).map_err(|error| match error {
             ConfigError::Unreadable { error, .. } => {
@@ -63,10 +67,11 @@ impl Programs {
     /// The mistakes in all the programs come together.
     pub fn compile(file: &file::File, texts: &Sources) -> Checked<Self> {
         let (mut programs, mut mistakes) = (BTreeMap::new(), Vec::new());
-        for table in tables(file) {
+        for (table, library) in tables(file) {
             let keys = table.paths().map(key_of).collect::<Checked<Vec<_>>>()?;
-            let sources =
-                Vec::from_iter(keys.iter().map(|name| Source { name, text: &texts[name] }));
+            let sources = Vec::from_iter(
+                keys.iter().map(|name| Source { name, text: &texts[name] }).chain(library),
+            );
             let digest = fingerprint(&Vec::from_iter(sources.iter().map(|it| it.text)));
             match baton_logic::Program::compile(names::plain(&table.name)?, &sources) {
                 Ok(code) => {
@@ -120,8 +125,12 @@ pub fn alarm_tag(program: &str) -> String {
     format!("{program}-FAULT")
 }
 
-fn tables(file: &file::File) -> impl Iterator<Item = &file::Program> {
-    file.unit.iter().flat_map(|unit| &unit.programs)
+/// Each with the library that it is given unasked.
+fn tables(file: &file::File) -> impl Iterator<Item = (&file::Program, Option<Source<'static>>)> {
+    file.unit.iter().flat_map(|unit| {
+        let phases = unit.phases.iter().map(|it| (it, Some(PHASE)));
+        unit.programs.iter().map(|it| (it, None)).chain(phases)
+    })
 }
 
 /// Sources are written out again beside a plant's keys, so none may lie elsewhere or pass for one of those.

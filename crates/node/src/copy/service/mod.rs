@@ -2,6 +2,7 @@
 
 mod adapters;
 mod backlog;
+mod batches;
 mod confirm;
 mod keys;
 mod operator;

@@ -1,0 +1,193 @@
+//! Batches: what a unit can make, where its batches stand, and their records.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A unit that makes batches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchUnit {
+    /// Its name.
+    pub unit: String,
+    /// What it can make.
+    pub recipes: Vec<Recipe>,
+    /// Its latest batches, newest first.
+    pub batches: Vec<Batch>,
+    /// The state of its batch as control last showed it, which may be ahead of what is saved.
+    pub live_state: Option<String>,
+    /// It is `stale` at a copy that may lack the newest lines.
+    pub quality: crate::Quality,
+}
+
+/// What a unit does to make one product.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Recipe {
+    /// Its name.
+    pub name: String,
+    /// What can be chosen for each batch.
+    pub parameters: Vec<RecipeParameter>,
+}
+
+/// A number that can be chosen when a batch is started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecipeParameter {
+    /// Its name.
+    pub name: String,
+    /// Its engineering unit.
+    pub unit: String,
+    /// The least that it can be.
+    pub min: f64,
+    /// The most.
+    pub max: f64,
+    /// What it is unless it is given.
+    pub initial: f64,
+}
+
+/// One batch, as far as its record is saved on a majority.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Batch {
+    /// Counted from 1 in its unit.
+    pub number: u32,
+    /// Its recipe, unless the record has lost its first lines.
+    pub recipe: Option<String>,
+    /// `running`, `holding`, `held`, `restarting`, `stopping`, `stopped`, `aborting`, `aborted` or `complete`.
+    pub state: String,
+    /// The line of the record at which it entered that. An order to restart names it.
+    pub line: u64,
+    /// Why it is held, if it is.
+    pub why: Option<String>,
+    /// Whether it cannot be restarted: a revision has changed a step that had begun, or its record has lost lines.
+    pub is_stranded: bool,
+    /// When it began, since 1970.
+    pub began_ms: Option<u64>,
+    /// When it ended, if it has.
+    pub ended_ms: Option<u64>,
+    /// The values that it was started with.
+    pub parameters: BTreeMap<String, f64>,
+    /// The steps that have begun, in that order, and then those that it has yet to begin.
+    pub steps: Vec<BatchStep>,
+    /// What it is waiting to be told.
+    pub questions: Vec<Question>,
+}
+
+impl Batch {
+    /// What to tell the operator of one that is stranded.
+    pub const WHEN_STRANDED: &str = "its recipe no longer fits what its record shows as begun. Roll back the revision that changed it, or stop or abort the batch";
+
+    /// Whether its unit is free for the next.
+    pub fn has_ended(&self) -> bool {
+        ["stopped", "aborted", "complete"].contains(&&*self.state)
+    }
+}
+
+/// One step of a batch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchStep {
+    /// Its name in the recipe.
+    pub name: String,
+    /// Its phase's tag. The points `TAG.Variable` show the phase's inputs and outputs live.
+    pub phase: String,
+    /// One of a batch's states, or `idle` or `starting`.
+    pub state: String,
+    /// When it began, since 1970.
+    pub began_ms: Option<u64>,
+    /// When it ended.
+    pub ended_ms: Option<u64>,
+    /// What the recipe asked of it.
+    pub inputs: BTreeMap<String, f64>,
+    /// What it last reported, such as the amount that it has charged. One that was no number is left out.
+    pub outputs: BTreeMap<String, f64>,
+}
+
+/// A prompt that waits for an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Question {
+    /// The line of the record at which it was asked. An answer names it.
+    pub line: u64,
+    /// The step that asks.
+    pub step: String,
+    /// Its words.
+    pub text: String,
+    /// The least answer.
+    pub min: f64,
+    /// The greatest.
+    pub max: f64,
+}
+
+/// All that is saved of one batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchRecord {
+    /// The line's name.
+    pub line_name: String,
+    /// The unit's.
+    pub unit: String,
+    /// Whether it has every line since the batch began. Later batches push out the oldest lines.
+    pub is_whole: bool,
+    /// What the lines add up to.
+    pub batch: Batch,
+    /// In order.
+    pub lines: Vec<RecordLine>,
+}
+
+/// One thing that happened in a batch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecordLine {
+    /// Its number. They rise by one over all of a unit's batches. Parameters, inputs and outputs share that of the line above.
+    pub line: u64,
+    /// When, by the clock of the holder of the time.
+    pub unix_ms: Option<u64>,
+    /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm` or `full`.
+    pub kind: String,
+    /// The step in which it happened.
+    pub step: Option<String>,
+    /// The recipe, parameter, phase, variable, prompt, order or alarm that it is about.
+    pub name: Option<String>,
+    /// A quantity, an answer, or the number of a batch or a revision.
+    pub value: Option<f64>,
+    /// A state, or words.
+    pub text: Option<String>,
+    /// The name of the token that gave an order or an answer.
+    pub by: Option<String>,
+}
+
+/// An operator's order. It names the batch that it is meant for, so it is safe to repeat, at any copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "order", rename_all = "snake_case", deny_unknown_fields)]
+pub enum BatchOrder {
+    /// Starts the batch after the last, which must have ended.
+    Start {
+        /// The recipe's name.
+        recipe: String,
+        /// Any that are left out have their initial values.
+        #[serde(default)]
+        parameters: BTreeMap<String, f64>,
+    },
+    /// Has it wait, in a safe condition.
+    Hold {},
+    /// Lets it go on.
+    Restart {
+        /// The batch's `line`, while it is held.
+        line: u64,
+    },
+    /// Ends it early, in good order.
+    Stop {},
+    /// Ends it as fast as can be.
+    Abort {},
+    /// Answers a question.
+    Answer {
+        /// The question's `line`.
+        line: u64,
+        /// The answer.
+        value: f64,
+    },
+}
+
+/// What became of an order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchReceipt {
+    /// Whether the record shows that control has taken it. If not, control may still, within seconds: ask again.
+    pub is_taken: bool,
+    /// The batch as it then stood, if it had begun.
+    pub batch: Option<Batch>,
+}

@@ -1,0 +1,220 @@
+//! `baton batch`.
+
+mod text;
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_admin::client::LineClient;
+use baton_api::{Batch, BatchOrder, BatchRecord, BatchUnit};
+
+use super::set;
+use crate::block_on;
+use crate::print::{self, Format};
+use crate::target::Target;
+
+/// An order is repeated for so long, which outlasts a takeover and a gateway's restart.
+const PATIENCE: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[command(mut_args = |it| it.global(true))]
+pub struct Args {
+    /// The unit; needless if only one makes batches
+    #[arg(short, long)]
+    unit: Option<String>,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show where each unit's batch stands
+    Status,
+    /// Start a batch
+    Start {
+        /// The recipe's name
+        recipe: String,
+        /// Any that are left out have their initial values
+        #[arg(value_name = "PARAMETER=VALUE")]
+        parameters: Vec<String>,
+    },
+    /// Have the batch wait, in a safe condition
+    Hold,
+    /// Let a batch that is held go on
+    #[command(visible_alias = "restart")]
+    Resume,
+    /// End the batch early, in good order
+    Stop,
+    /// End the batch as fast as can be
+    Abort,
+    /// Answer the batch's question
+    Answer {
+        /// The answer
+        #[arg(allow_negative_numbers = true)]
+        value: f64,
+        /// The step whose question it is, if several ask
+        #[arg(long)]
+        step: Option<String>,
+    },
+    /// Print what happens until the batch ends, is held or asks a question
+    Follow {
+        /// Go on until it ends
+        #[arg(long)]
+        to_the_end: bool,
+    },
+    /// Show the batches whose records the unit still has
+    List,
+    /// Print a batch's record
+    Record {
+        /// The batch's number [default: the latest]
+        number: Option<u32>,
+        /// Print its lines as CSV
+        #[arg(long, conflicts_with = "json")]
+        csv: bool,
+    },
+}
+
+pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
+    block_on(async {
+        let line = target.connect().await?;
+        let last = if let Command::List = command { u16::MAX } else { 1 };
+        let mut units = line.any(async |copy| copy.batch_units(last).await).await?;
+        // What control shows takes longer to reach a copy than what it has saved.
+        if matches!(command, Command::Status)
+            && units.iter().any(|it| text::unsaved_state(it).is_some())
+        {
+            tokio::time::sleep(LOOK_EVERY * 3).await;
+            units = line.any(async |copy| copy.batch_units(last).await).await?;
+        }
+        let names = units.iter().map(|it| &*it.unit).collect::<Vec<_>>().join(", ");
+        ensure!(!units.is_empty(), "no unit of {} has recipes: see docs/batches.md", line.name());
+        units.retain(|it| unit.as_ref().is_none_or(|unit| it.unit == *unit));
+        match (command, &units[..]) {
+            (Command::Status, [_, ..]) => {
+                let all: Vec<_> = units.iter().map(text::status).collect();
+                format.report(&units, all.join("\n\n"))?;
+            }
+            (Command::List, [_, ..]) => format.report(&units, text::list(&units))?,
+            (command, [unit]) => Session { line: &line, unit, format }.run(command).await?,
+            _ => bail!("choose a unit with --unit: {names}"),
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+struct Session<'a> {
+    line: &'a LineClient,
+    /// As it stood when the command began.
+    unit: &'a BatchUnit,
+    format: Format,
+}
+
+impl Session<'_> {
+    async fn run(&self, command: Command) -> Result<()> {
+        let order = match command {
+            Command::Start { recipe, parameters } => {
+                let parameters = set::parse(&parameters)?.into_iter().map(|(name, text)| {
+                    let value = text.parse().ok().filter(|it: &f64| it.is_finite());
+                    Ok((
+                        name.into(),
+                        value.with_context(|| {
+                            format!("{name} takes a number, and `{text}` is none")
+                        })?,
+                    ))
+                });
+                let parameters = parameters.collect::<Result<_>>()?;
+                let number = self.unit.batches.first().map_or(0, |it| it.number) + 1;
+                return self.order(number, BatchOrder::Start { recipe, parameters }).await;
+            }
+            Command::Hold => BatchOrder::Hold {},
+            Command::Resume => BatchOrder::Restart { line: self.batch()?.line },
+            Command::Stop => BatchOrder::Stop {},
+            Command::Abort => BatchOrder::Abort {},
+            Command::Answer { value, step } => {
+                BatchOrder::Answer { line: self.question(step)?, value }
+            }
+            Command::Follow { to_the_end } => return self.follow(to_the_end).await,
+            Command::Record { number, csv } => {
+                let number = number.map_or_else(|| self.batch().map(|it| it.number), Ok)?;
+                let record = self.record(number).await?;
+                let text = if csv { text::csv(&record)? } else { text::record(&record) };
+                return Ok(self.format.report(&record, text)?);
+            }
+            Command::Status | Command::List => unreachable!("they take any number of units"),
+        };
+        self.order(self.batch()?.number, order).await
+    }
+
+    fn batch(&self) -> Result<&Batch> {
+        let unit = &self.unit.unit;
+        self.unit
+            .batches
+            .first()
+            .with_context(|| format!("{unit} has made no batch: see `baton batch start --help`"))
+    }
+
+    fn question(&self, step: Option<String>) -> Result<u64> {
+        let mut questions = self
+            .batch()?
+            .questions
+            .iter()
+            .filter(|it| step.as_ref().is_none_or(|step| it.step == *step));
+        let question =
+            questions.next().context("no such question stands: see `baton batch status`")?;
+        ensure!(questions.next().is_none(), "several steps ask: choose one with --step");
+        Ok(question.line)
+    }
+
+    async fn record(&self, number: u32) -> Result<BatchRecord> {
+        self.line.any(async |copy| copy.batch_record(&self.unit.unit, number).await).await
+    }
+
+    async fn order(&self, number: u32, order: BatchOrder) -> Result<()> {
+        let (unit, began) = (&self.unit.unit, Instant::now());
+        while began.elapsed() < PATIENCE {
+            let receipt =
+                self.line.any(async |copy| copy.order_batch(unit, number, &order).await).await?;
+            if let Some(batch) = receipt.batch.filter(|_| receipt.is_taken) {
+                return Ok(self.format.report(&batch, text::heading(unit, &batch))?);
+            }
+        }
+        bail!(
+            "the order is saved, but the record does not show it taken: see `baton batch status` and `baton status`"
+        )
+    }
+
+    /// It outlasts any outage, as the batch does.
+    async fn follow(&self, to_the_end: bool) -> Result<()> {
+        let number = self.batch()?.number;
+        let (mut printed, mut is_heard) = (None, true);
+        loop {
+            let record = self.record(number).await;
+            if let (Err(error), true) = (&record, std::mem::replace(&mut is_heard, record.is_ok()))
+            {
+                print::warning(error);
+            }
+            if let Ok(BatchRecord { batch, lines, .. }) = record {
+                let printed = printed.get_or_insert(lines.last().map_or(0, |it| it.line));
+                for line in lines.iter().filter(|it| it.line > *printed) {
+                    if !self.format.offer(line, text::line(line).replace('\t', "  "))? {
+                        return Ok(());
+                    }
+                }
+                *printed = lines.iter().map(|it| it.line).fold(*printed, u64::max);
+                let needs_operator = batch.state == "held" || !batch.questions.is_empty();
+                if batch.has_ended() || needs_operator && !to_the_end {
+                    return Ok(self
+                        .format
+                        .report(&batch, text::heading(&self.unit.unit, &batch))?);
+                }
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+}

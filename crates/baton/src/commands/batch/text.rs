@@ -1,0 +1,124 @@
+//! Batches and their records, for people and for spreadsheets.
+
+use std::collections::BTreeMap;
+
+use baton_api::{Batch, BatchRecord, BatchStep, BatchUnit, Quality, RecordLine};
+
+use crate::print::{BOLD, DOUBTFUL, styled, table};
+use crate::spreadsheet;
+
+const COLUMNS: [&str; 11] =
+    ["line_name", "unit", "batch", "line", "time", "kind", "step", "name", "value", "text", "by"];
+
+/// What a batch is, and what it waits for.
+pub fn heading(unit: &str, batch: &Batch) -> String {
+    let Batch { number, recipe, state, why, questions, .. } = batch;
+    let recipe = recipe.as_deref().unwrap_or("a recipe that its record has lost");
+    let why = why.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
+    let why = if batch.is_stranded {
+        format!("{why}\nIt cannot go on: {}.", Batch::WHEN_STRANDED)
+    } else {
+        why
+    };
+    let heading =
+        format!("{} of {recipe} is {state}{why}", styled(BOLD, format!("{unit} batch {number}")));
+    questions.iter().fold(heading, |text, it| {
+        format!(
+            "{text}\n{} asks: {} ({} to {})",
+            it.step,
+            styled(DOUBTFUL, &it.text),
+            it.min,
+            it.max
+        )
+    })
+}
+
+/// The state in which control shows the batch, if the record has another.
+pub fn unsaved_state(unit: &BatchUnit) -> Option<&str> {
+    unit.live_state
+        .as_deref()
+        .filter(|&live| live != unit.batches.first().map_or("idle", |it| &it.state))
+}
+
+pub fn status(it @ BatchUnit { unit, recipes, batches, quality, .. }: &BatchUnit) -> String {
+    let Some(batch) = batches.first() else {
+        let recipes: Vec<_> = recipes.iter().map(|it| &*it.name).collect();
+        return format!(
+            "{} has made no batch. Its recipes: {}",
+            styled(BOLD, unit),
+            recipes.join(", ")
+        );
+    };
+    let doubt = match unsaved_state(it) {
+        _ if *quality == Quality::Stale => "\nThat may be old: this copy hears no majority.".into(),
+        Some(live) => format!("\nControl last showed it {live}, which is not saved yet."),
+        None => String::new(),
+    };
+    format!("{}{doubt}\n{}", heading(unit, batch), steps(batch))
+}
+
+pub fn list(units: &[BatchUnit]) -> String {
+    let rows = units.iter().flat_map(|unit| {
+        unit.batches.iter().map(|Batch { number, recipe, state, began_ms, ended_ms, .. }| {
+            let (recipe, began, ended) =
+                (recipe.as_deref().unwrap_or("?"), time(*began_ms), time(*ended_ms));
+            format!("{}\t{number}\t{recipe}\t{state}\t{began}\t{ended}", unit.unit)
+        })
+    });
+    table("UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED", rows)
+}
+
+pub fn record(BatchRecord { unit, is_whole, batch, lines, .. }: &BatchRecord) -> String {
+    let lines = table("TIME\tSTEP\tWHAT", lines.iter().map(line));
+    let lost = if *is_whole {
+        ""
+    } else {
+        "\nSome of its lines are missing: later batches have pushed them out, or a reseed has given them up."
+    };
+    format!("{}{lost}\n\n{}\n\n{lines}", heading(unit, batch), steps(batch))
+}
+
+pub fn line(RecordLine { unix_ms, kind, step, name, value, text, by, .. }: &RecordLine) -> String {
+    let parts =
+        [name.clone(), value.map(number), text.clone(), by.as_ref().map(|by| format!("by {by}"))];
+    let what = parts.into_iter().flatten().fold(kind.clone(), |all, part| all + " " + &part);
+    format!("{}\t{}\t{what}", time(*unix_ms), step.as_deref().unwrap_or("-"))
+}
+
+/// With every figure in full.
+pub fn csv(
+    BatchRecord { line_name, unit, batch, lines, .. }: &BatchRecord,
+) -> anyhow::Result<String> {
+    let words = |it: &Option<String>| spreadsheet::text(it.as_deref().unwrap_or_default());
+    let row = |RecordLine { line, unix_ms, kind, step, name, value, text, by }: &RecordLine| {
+        let value = value.map(|it| it.to_string()).unwrap_or_default();
+        let [line_name, unit, kind] = [line_name, unit, kind].map(|it| spreadsheet::text(it));
+        let [step, name, text, by] = [step, name, text, by].map(words);
+        let (batch, line) = (batch.number.to_string(), line.to_string());
+        [line_name, unit, batch, line, time(*unix_ms), kind, step, name, value, text, by]
+    };
+    spreadsheet::csv(COLUMNS, lines.iter().map(row))
+}
+
+fn steps(batch: &Batch) -> String {
+    let values = |values: &BTreeMap<String, f64>| {
+        values
+            .iter()
+            .map(|(name, &it)| format!("{name}={}", number(it)))
+            .collect::<Vec<_>>()
+            .join(" ")
+    };
+    let row = |BatchStep { name, state, inputs, outputs, .. }: &BatchStep| {
+        format!("{name}\t{state}\t{}\t{}", values(inputs), values(outputs))
+    };
+    table("STEP\tSTATE\tASKED\tREPORTED", batch.steps.iter().map(row))
+}
+
+/// To a thousandth.
+fn number(value: f64) -> String {
+    format!("{value:.3}").trim_end_matches('0').trim_end_matches('.').into()
+}
+
+fn time(unix_ms: Option<u64>) -> String {
+    unix_ms.map(crate::print::time).unwrap_or_default()
+}

@@ -1,0 +1,72 @@
+//! One line of a batch's record. It has names and no ids, so it means the same under every revision.
+
+use baton_model::{BatchState, BookLine, HoldCause};
+use serde::{Deserialize, Serialize};
+
+/// Numbers, each with its name.
+pub type Values = Vec<(String, f64)>;
+
+/// What a line says. Disks hold these by number, so a new one goes last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase")]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Entry {
+    /// A batch began, of a recipe that then had this [digest](baton_model::Recipe::digest).
+    Begun { number: u32, recipe: String, digest: u64, parameters: Values },
+    /// From here on it ran under the revision of this number.
+    Revision(u64),
+    /// An operator's order was taken. It came in the log's entry of this `index`, or with 0, unsaved.
+    Order { order: Order, index: u64 },
+    /// The batch of this number entered a state.
+    State { number: u32, state: BatchState },
+    /// It is to be held, and `why` says so in words. If it `is_stranded`, it cannot go on under the recipe of this digest.
+    Cause { cause: HoldCause, why: String, digest: u64, is_stranded: bool },
+    /// A step began, and its phase, of this [shape](baton_model::Phase::shape), is `Starting`.
+    Step { step: String, phase: String, shape: u64, inputs: Values },
+    /// A phase, and so its step, entered another state.
+    Phase { phase: String, state: BatchState, outputs: Values },
+    /// A phase gave its outputs.
+    Report { phase: String, outputs: Values },
+    /// It asked a question.
+    Asked { phase: String, prompt: String, text: String, span: (f64, f64) },
+    /// It withdrew that.
+    Withdrawn { phase: String },
+    /// An operator answered it. `index` is as in an order.
+    Answered { phase: String, prompt: String, value: f64, index: u64 },
+    /// An alarm entered the [state](crate::AlarmState) of this number.
+    Alarm { alarm: String, state: u8 },
+    /// The batch has so many lines that it gets no more alarms, and no more reports on request.
+    Full,
+}
+
+/// What an operator can tell a batch. Disks hold these by number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+#[allow(missing_docs, reason = "they are the commands of ISA-88")]
+pub enum Order {
+    Start,
+    Hold,
+    Restart,
+    Stop,
+    Abort,
+}
+
+impl Entry {
+    /// What a saved line says, unless a later release wrote it.
+    pub fn of(line: &BookLine) -> Option<Self> {
+        postcard::from_bytes(&line.body).ok()
+    }
+
+    /// The phase that it is about, if any.
+    pub fn phase(&self) -> Option<&str> {
+        match self {
+            Self::Step { phase, .. }
+            | Self::Phase { phase, .. }
+            | Self::Report { phase, .. }
+            | Self::Asked { phase, .. }
+            | Self::Withdrawn { phase }
+            | Self::Answered { phase, .. } => Some(phase),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Batches. All that a batch must not forget changes only by a line of its record: `enter`
+//! makes a line and applies it. So a state that is lost is recalled by applying the saved lines again.
+//!
+//! A phase moves nothing until the log has the line that lets it. To hold, stop or abort waits for no line.
+
+mod entry;
+mod orders;
+mod outbox;
+mod phase;
+mod recall;
+mod recipe;
+mod sequence;
+
+use baton_model::{Append, BatchPoints, BatchState, BatchUnit, PointId};
+
+pub use self::entry::{Entry, Order, Values};
+use self::orders::Orders;
+use self::outbox::Outbox;
+use self::phase::PhaseBlock;
+use self::recipe::RecipeBlock;
+use crate::carry::Scope;
+use crate::layout::{Layout, Slot};
+use crate::scan::{Millis, Scan};
+use crate::state::{Cell, Word};
+use crate::{AlarmState, Shown, State};
+
+/// A batch whose lines have this many bytes leaves the rest of its book to those that it cannot do without.
+const FULL_BYTES: u64 = 48 << 10;
+
+#[derive(Debug)]
+pub(crate) struct BatchBlock {
+    book: String,
+    running_revision: u64,
+    orders: Orders,
+    phases: Box<[PhaseBlock]>,
+    recipes: Box<[RecipeBlock]>,
+    /// Those of the unit, and any others that its phases drive.
+    actuators: Box<[Cell<f32>]>,
+    /// The ones that they drive, and their safe states.
+    driven: Box<[(Cell<f32>, f32)]>,
+    alarms: Box<[WatchedAlarm]>,
+    shown: Box<[(PointId, Cell<Option<f32>>)]>,
+    /// Where its number, its state and its cause are shown.
+    summary: [Cell<Option<f32>>; 3],
+    outbox: Outbox,
+
+    // What the lines of the record give.
+    number: Cell<u64>,
+    state: Cell<BatchState>,
+    cause: Cell<u64>,
+    revision: Cell<u64>,
+    /// That of its recipe, when an operator was last told of a change.
+    digest: Cell<u64>,
+    /// The lines at which it began, and at which it entered its state.
+    began_at: Cell<u64>,
+    entered_at: Cell<u64>,
+    /// How many steps have begun. A revision may have taken some of them away.
+    steps_begun: Cell<u64>,
+    is_stranded: Cell<bool>,
+    bytes: Cell<u64>,
+    is_full: Cell<bool>,
+}
+
+#[derive(Debug)]
+struct WatchedAlarm {
+    name: String,
+    slots: [Slot; 3],
+    /// How far from `Normal` its last line was.
+    entered: Cell<u64>,
+}
+
+impl BatchBlock {
+    pub fn new(layout: &mut Layout<'_>, config: &BatchUnit) -> Self {
+        let (line, driven) = (layout.line, config.driven());
+        let BatchPoints { number, state, cause, .. } = config.points;
+        let _named = layout.name(Scope::Batch(state));
+        let safe = |&id| Some((layout.output(id), line.actuators[id.index()].safe?));
+        Self {
+            driven: driven.iter().filter_map(safe).collect(),
+            actuators: driven
+                .iter()
+                .chain(&config.actuators)
+                .map(|&id| layout.output(id))
+                .collect(),
+            book: BatchUnit::book_of(&config.name),
+            running_revision: line.revision.number,
+            orders: Orders::new(layout, config.points),
+            phases: config
+                .phases
+                .iter()
+                .map(|it| PhaseBlock::new(layout, &config.name, it))
+                .collect(),
+            recipes: config.recipes.iter().map(|it| RecipeBlock::new(layout, it)).collect(),
+            alarms: config.alarms.iter().map(|&at| WatchedAlarm::new(layout, at)).collect(),
+            shown: config.computed_points().map(|id| (id, layout.kept(id))).collect(),
+            summary: [number, state, cause].map(|id| layout.kept(id)),
+            number: layout.cell(),
+            state: layout.cell(),
+            cause: layout.cell(),
+            revision: layout.cell(),
+            digest: layout.cell(),
+            began_at: layout.cell(),
+            entered_at: layout.cell(),
+            steps_begun: layout.cell(),
+            is_stranded: layout.cell(),
+            bytes: layout.cell(),
+            is_full: layout.cell(),
+            outbox: Outbox::new(layout),
+        }
+    }
+
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        self.take_record(scan);
+        self.hold_if_upset(scan);
+        self.take_orders(scan);
+        self.note_surroundings(scan);
+        let driven = self.run_steps(scan);
+        self.compute_points(scan);
+        // So a phase that ends, faults or is held leaves no valve open.
+        for &(actuator, safe) in self.driven.iter().filter(|(it, _)| !driven.contains(&it.0)) {
+            scan.drive(actuator, safe.into());
+        }
+    }
+
+    pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
+        let show = |&(point, cell)| Shown { point, value: state.get(cell), deadband: 0.0 };
+        shown.extend(self.shown.iter().map(show));
+    }
+
+    /// All of its lines that the log may lack. So whichever of these requests are saved, the record has no hole.
+    pub fn unsaved(&self, state: &State, date: impl Fn(Millis) -> u64) -> Option<Append> {
+        let (lines, keep_from) = (self.outbox.unsaved(state, date), Some(state.get(self.began_at)));
+        (!lines.is_empty()).then(|| Append { book: self.book.clone(), lines, keep_from })
+    }
+
+    /// Makes a line of the record, and returns its number.
+    fn enter(&self, scan: &mut Scan<'_>, entry: &Entry) -> u64 {
+        let (line, size) = self.outbox.push(scan, entry);
+        self.apply(scan, (line, size), entry);
+        line
+    }
+
+    fn enter_state(&self, scan: &mut Scan<'_>, state: BatchState) {
+        self.enter(scan, &Entry::State { number: scan.get(self.number) as u32, state });
+    }
+
+    /// Whether a line may be entered that could also wait, or be left out.
+    fn has_spare_room(&self, scan: &mut Scan<'_>) -> bool {
+        if scan.get(self.bytes) >= FULL_BYTES && !scan.get(self.is_full) {
+            self.enter(scan, &Entry::Full);
+        }
+        !scan.get(self.is_full) && self.outbox.has_room(&scan.next.state)
+    }
+
+    /// What changes twice while there is no room gets one line, or none. The alarm journal has it too.
+    fn note_surroundings(&self, scan: &mut Scan<'_>) {
+        if !scan.get(self.state).is_active() {
+            return;
+        }
+        if scan.get(self.revision) != self.running_revision
+            && self.outbox.has_room(&scan.next.state)
+        {
+            self.enter(scan, &Entry::Revision(self.running_revision));
+        }
+        for alarm in &self.alarms {
+            let state = AlarmState::of_values(alarm.slots.map(|it| scan.setting(it))) as u8;
+            if scan.get(alarm.entered) != WatchedAlarm::word(state) && self.has_spare_room(scan) {
+                self.enter(scan, &Entry::Alarm { alarm: alarm.name.clone(), state });
+            }
+        }
+    }
+
+    fn compute_points(&self, scan: &mut Scan<'_>) {
+        let values = [scan.get(self.number), scan.get(self.state) as u64, scan.get(self.cause)];
+        self.summary.into_iter().zip(values).for_each(|(cell, it)| scan.set(cell, Some(it as f32)));
+        self.recipes.iter().for_each(|it| it.compute_points(scan));
+        self.phases.iter().for_each(|it| it.compute_points(scan));
+    }
+}
+
+impl WatchedAlarm {
+    fn new(layout: &mut Layout<'_>, position: usize) -> Self {
+        let config = &layout.line.alarms[position];
+        Self {
+            name: config.name.clone(),
+            slots: [config.active, config.acknowledged, config.shelve].map(|it| layout.slot(it)),
+            entered: layout.cell_of(Scope::Batch(config.active)),
+        }
+    }
+
+    fn word(state: u8) -> u64 {
+        (state ^ AlarmState::Normal as u8).into()
+    }
+}
+
+impl Word for BatchState {
+    fn of_word(word: u64) -> Self {
+        Self::from_repr(word as usize).unwrap_or_default()
+    }
+
+    fn to_word(self) -> u64 {
+        self as u64
+    }
+}

@@ -1,0 +1,159 @@
+//! What operators can ask of a batch, and what else holds it.
+
+use baton_model::BatchState::{self, *};
+use baton_model::{BatchPoints, HoldCause, LogPosition, fingerprint_of_bytes};
+
+use super::{BatchBlock, Entry, Order};
+use crate::layout::{Layout, Slot};
+use crate::scan::{self, Scan};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Orders {
+    hold: Slot,
+    stop: Slot,
+    abort: Slot,
+    restart: Slot,
+    prompt: Slot,
+    answer: Slot,
+}
+
+impl Orders {
+    pub fn new(layout: &mut Layout<'_>, it: BatchPoints) -> Self {
+        let [hold, stop, abort, restart, prompt, answer] =
+            [it.hold, it.stop, it.abort, it.restart, it.prompt, it.answer]
+                .map(|it| layout.slot(it));
+        Self { hold, stop, abort, restart, prompt, answer }
+    }
+}
+
+impl BatchBlock {
+    /// To start, to restart and to answer must be timely, and need room in the record. The others need neither.
+    pub(super) fn take_orders(&self, scan: &mut Scan<'_>) {
+        let Orders { hold, stop, abort, restart, .. } = self.orders;
+        let names_it = |slot| scan.setting(slot) == scan.get(self.number) as f64;
+        let is_to_hold = names_it(hold) && scan.is_written(hold);
+        match scan.get(self.state) {
+            Idle | Stopped | Aborted | Complete => self.take_start(scan),
+            Aborting => {}
+            _ if names_it(abort) => self.obey(scan, (Order::Abort, abort), Aborting),
+            Stopping => self.take_answer(scan),
+            _ if names_it(stop) => self.obey(scan, (Order::Stop, stop), Stopping),
+            Running | Restarting if is_to_hold => {
+                self.enter_order(scan, (Order::Hold, hold));
+                self.hold(scan, HoldCause::Ordered, "an operator held it");
+            }
+            Held if !is_to_hold
+                && self.is_asked(scan, restart, scan.get(self.entered_at))
+                && scan.get(self.digest) == self.recipes_digest(scan)
+                && self.is_intact(scan) =>
+            {
+                self.obey(scan, (Order::Restart, restart), Restarting);
+            }
+            _ => self.take_answer(scan),
+        }
+    }
+
+    /// A batch that is held is held anew for a revision, so that whoever restarts it has been told.
+    pub(super) fn hold_if_upset(&self, scan: &mut Scan<'_>) {
+        let is_revised = scan.get(self.digest) != self.recipes_digest(scan);
+        match scan.get(self.state) {
+            Holding | Held
+                if !self.outbox.has_room(&scan.next.state) || !self.has_whole_book(scan) => {}
+            Holding | Held if is_revised && scan.get(self.is_stranded) => {
+                self.recall_what_was_revised_away(scan);
+                self.hold_anew(scan, HoldCause::Revised, "a revision changed its recipe again");
+            }
+            Running | Restarting | Holding | Held if is_revised => {
+                self.hold(scan, HoldCause::Revised, "a revision changed its recipe");
+            }
+            Running | Restarting if self.was_safe(scan) => {
+                self.hold(scan, HoldCause::SafeState, "its actuators went to their safe state");
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn hold(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
+        let (digest, is_stranded) = (self.recipes_digest(scan), !self.is_intact(scan));
+        self.enter(scan, &Entry::Cause { cause, why: why.into(), digest, is_stranded });
+        self.enter_state(scan, Holding);
+    }
+
+    /// After a recall the plant may have moved, so even a phase that was held runs its logic for that again.
+    pub(super) fn hold_anew(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
+        if matches!(scan.get(self.state), Running | Holding | Held | Restarting) {
+            self.hold(scan, cause, why);
+            for phase in &self.phases {
+                if scan.get(phase.state) == Held {
+                    self.enter_phase(scan, phase, Holding);
+                }
+            }
+        }
+    }
+
+    pub(super) fn was_safe(&self, scan: &Scan<'_>) -> bool {
+        self.actuators.iter().any(|&it| scan.upset(it).was_safe)
+    }
+
+    /// A recipe that is gone may have come back if the others' names have changed.
+    fn recipes_digest(&self, scan: &Scan<'_>) -> u64 {
+        let names = self.recipes.iter().map(|it| fingerprint_of_bytes(it.config.name.as_bytes()));
+        self.chosen_recipe(scan)
+            .map_or_else(|| names.fold(0, u64::wrapping_add), |it| it.config.digest)
+    }
+
+    fn take_start(&self, scan: &mut Scan<'_>) {
+        let next = scan.get(self.number).saturating_add(1);
+        let Some(it) = self.recipes.iter().find(|it| self.is_asked(scan, it.start, next)) else {
+            return;
+        };
+        let (recipe, digest, parameters) =
+            (it.config.name.clone(), it.config.digest, it.next_parameters(scan));
+        self.enter(scan, &Entry::Begun { number: next as u32, recipe, digest, parameters });
+        self.obey(scan, (Order::Start, it.start), Running);
+        // These count however old they are, so none may lie in wait for a batch.
+        for slot in [self.orders.stop, self.orders.abort] {
+            if scan.setting(slot) >= next as f64 && !scan.is_written(slot) {
+                scan.reply(slot, 0.0);
+            }
+        }
+    }
+
+    fn take_answer(&self, scan: &mut Scan<'_>) {
+        let (slot, value) = (self.orders.prompt, scan.setting(self.orders.answer));
+        for phase in &self.phases {
+            let Some(asked) = phase.question(scan).map(|at| &phase.prompts[at]) else { continue };
+            let (min, max) = asked.config.span;
+            if self.is_asked(scan, slot, scan.get(asked.asked_at)) && (min..=max).contains(&value) {
+                let (phase, prompt) = (phase.name.clone(), asked.config.name.clone());
+                self.enter(
+                    scan,
+                    &Entry::Answered { phase, prompt, value, index: index_of(scan, slot) },
+                );
+                asked.answer(scan, value);
+            }
+        }
+    }
+
+    /// Whether a timely order has just named this batch or line, and there is room to take it.
+    fn is_asked(&self, scan: &Scan<'_>, slot: Slot, named: u64) -> bool {
+        scan.order(slot, 0) == scan::Order::Timely
+            && scan.setting(slot) == named as f64
+            && self.outbox.has_room(&scan.next.state)
+    }
+
+    fn obey(&self, scan: &mut Scan<'_>, order: (Order, Slot), state: BatchState) {
+        self.enter_order(scan, order);
+        self.enter_state(scan, state);
+    }
+
+    fn enter_order(&self, scan: &mut Scan<'_>, (order, slot): (Order, Slot)) {
+        self.enter(scan, &Entry::Order { order, index: index_of(scan, slot) });
+    }
+}
+
+/// That of the log's entry which has just written a point, or 0.
+fn index_of(scan: &Scan<'_>, slot: Slot) -> u64 {
+    let position = scan.write(slot).map(|it| it.turn.0).filter(|&it| it != LogPosition::UNSAVED);
+    position.unwrap_or_default().index
+}

@@ -1,0 +1,112 @@
+//! The lines of a record that are not yet known to be saved. They are part of the state, so a successor has them.
+
+use std::marker::PhantomData;
+
+use baton_model::BookLine;
+
+use super::Entry;
+use crate::State;
+use crate::layout::Layout;
+use crate::scan::{Millis, Scan};
+use crate::state::Cell;
+
+/// With more unsaved bytes than this, nothing happens that could wait.
+const MOST_WITH_ROOM: u64 = 1 << 10;
+
+/// What cannot wait has a bound: each of six steps runs, is held, is stopped and is aborted. That is three lines with
+/// twelve values under the longest names, of 540 bytes each, and four of 50. Orders and causes take the rest.
+const BYTES: usize = 16 << 10;
+const WORD_BYTES: usize = size_of::<u64>();
+
+/// When a line was entered, and its body.
+type Unsaved = (Millis, Vec<u8>);
+
+/// Its words hold the encoded lines, and then zeros, which cost a snapshot nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct Outbox {
+    /// How many lines there have ever been, and how many of them the log has.
+    lines: Cell<u64>,
+    saved: Cell<u64>,
+    bytes: Cell<u64>,
+    first_word: u32,
+}
+
+impl Outbox {
+    pub fn new(layout: &mut Layout<'_>) -> Self {
+        let (lines, saved, bytes) = (layout.cell(), layout.cell(), layout.cell());
+        let first_word = layout.words;
+        (0..BYTES / WORD_BYTES).for_each(|_| _ = layout.cell::<u64>());
+        Self { lines, saved, bytes, first_word }
+    }
+
+    /// The number of the last line that the log is known to have.
+    pub fn saved(self, state: &State) -> u64 {
+        state.get(self.saved)
+    }
+
+    pub fn has_room(self, state: &State) -> bool {
+        state.get(self.bytes) <= MOST_WITH_ROOM
+    }
+
+    /// `date` gives the time of day for a time of the section's.
+    pub fn unsaved(self, state: &State, date: impl Fn(Millis) -> u64) -> Vec<BookLine> {
+        let line = |((at, body), nth): (Unsaved, u64)| BookLine {
+            number: self.saved(state).saturating_add(nth),
+            unix_ms: date(at),
+            body: body.into(),
+        };
+        self.load(state).into_iter().zip(1..).map(line).collect()
+    }
+
+    /// Returns its number, and its size.
+    pub fn push(self, scan: &mut Scan<'_>, entry: &Entry) -> (u64, usize) {
+        let body = postcard::to_stdvec(entry).expect("an entry is plain data");
+        let (mut lines, size) = (self.load(&scan.next.state), body.len());
+        lines.push((scan.now, body));
+        self.store(scan, scan.get(self.saved), &lines);
+        (scan.get(self.lines), size)
+    }
+
+    /// Drops the lines that the book has. Returns false if that has any which this state has not entered.
+    pub fn confirm(self, scan: &mut Scan<'_>, book: &[BookLine]) -> bool {
+        let saved = scan.get(self.saved);
+        let news = &book[book.partition_point(|it| it.number <= saved)..];
+        let Some(last) = news.last() else { return true };
+        let lines = self.load(&scan.next.state);
+        let is_ours = |line: &BookLine| {
+            lines.get((line.number - saved - 1) as usize).is_some_and(|it| *it.1 == *line.body)
+        };
+        let agrees = news.iter().all(is_ours);
+        if agrees {
+            self.store(scan, last.number, &lines[(last.number - saved) as usize..]);
+        }
+        agrees
+    }
+
+    /// Forgets what is unsaved, and goes on from a record of so many lines.
+    pub fn go_on_from(self, scan: &mut Scan<'_>, lines: u64) {
+        self.store(scan, lines, &[]);
+    }
+
+    fn load(self, state: &State) -> Vec<Unsaved> {
+        let words = self.words(state.get(self.bytes));
+        let bytes = Vec::from_iter(words.flat_map(|word| state.get(word).to_le_bytes()));
+        postcard::from_bytes(&bytes).unwrap_or_default()
+    }
+
+    fn store(self, scan: &mut Scan<'_>, saved: u64, lines: &[Unsaved]) {
+        let mut bytes = postcard::to_stdvec(lines).expect("lines are plain data");
+        bytes.resize(bytes.len().next_multiple_of(WORD_BYTES), 0);
+        let new = bytes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it));
+        let words = self.words(scan.get(self.bytes).max(bytes.len() as u64));
+        words.zip(new.chain(std::iter::repeat(0))).for_each(|(cell, word)| scan.set(cell, word));
+        scan.set(self.bytes, bytes.len() as u64);
+        scan.set(self.saved, saved);
+        scan.set(self.lines, saved.saturating_add(lines.len() as u64));
+    }
+
+    fn words(self, bytes: u64) -> impl Iterator<Item = Cell<u64>> {
+        let count = (bytes as usize).min(BYTES).div_ceil(WORD_BYTES);
+        (self.first_word..).take(count).map(|at| Cell(at, PhantomData))
+    }
+}

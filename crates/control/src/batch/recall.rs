@@ -1,0 +1,164 @@
+//! What each line of the record does to a batch, whether it is new or recalled.
+
+use baton_model::{BatchState, BookLine, HoldCause, fingerprint_of_bytes};
+
+use super::phase::PhaseBlock;
+use super::recipe::RecipeBlock;
+use super::{BatchBlock, Entry, WatchedAlarm};
+use crate::scan::Scan;
+use crate::state::Cell;
+
+impl BatchBlock {
+    /// A line that this state has not entered was entered by one that is lost. That is so after a blackout, and again
+    /// if a request of the lost state's lands later. The log refuses whichever of the two comes second.
+    pub(super) fn take_record(&self, scan: &mut Scan<'_>) {
+        let book = self.book_in(scan);
+        if self.outbox.confirm(scan, book) {
+            return;
+        }
+        self.outbox.go_on_from(scan, book.last().map_or(0, |it| it.number));
+        self.recall(scan, book);
+        // A step that the record shows as running may have done all, part or none of its work.
+        self.hold_anew(
+            scan,
+            HoldCause::MemoryLost,
+            "control lost its memory, and has recalled the batch from its record",
+        );
+    }
+
+    /// A revision that takes a step or a variable away takes its words too. When it is put back, the record has them.
+    pub(super) fn recall_what_was_revised_away(&self, scan: &mut Scan<'_>) {
+        let unsaved = self.outbox.unsaved(&scan.next.state, |_| 0);
+        self.recall(scan, &[self.book_in(scan), &unsaved].concat());
+    }
+
+    /// Whether this copy's log has every line that the state knows to be saved.
+    pub(super) fn has_whole_book(&self, scan: &Scan<'_>) -> bool {
+        self.book_in(scan).last().map_or(0, |it| it.number) >= self.outbox.saved(&scan.next.state)
+    }
+
+    pub(super) fn chosen_recipe(&self, scan: &Scan<'_>) -> Option<&RecipeBlock> {
+        self.recipes.iter().find(|it| scan.get(it.is_chosen))
+    }
+
+    /// Whether every step that has begun is still in the recipe, and each that is half done has its phase as it was.
+    pub(super) fn is_intact(&self, scan: &Scan<'_>) -> bool {
+        let Some(recipe) = self.chosen_recipe(scan) else { return false };
+        let states = || recipe.steps.iter().map(|&it| scan.get(it));
+        let active = || self.phases.iter().filter(|it| scan.get(it.state).is_active());
+        states().filter(|&it| it != BatchState::Idle).count() as u64 == scan.get(self.steps_begun)
+            && states().filter(|it| it.is_active()).count() == active().count()
+            && active().all(|it| !it.is_reshaped(scan) && self.step_of(scan, it).is_some())
+    }
+
+    pub(super) fn apply(&self, scan: &mut Scan<'_>, (line, size): (u64, usize), entry: &Entry) {
+        match *entry {
+            Entry::Begun { number, ref recipe, digest, ref parameters } => {
+                self.forget(scan, line);
+                let chosen = self.recipes.iter().find(|it| it.config.name == *recipe);
+                chosen.into_iter().for_each(|it| it.begin(scan, Some(parameters)));
+                scan.set(self.number, number.into());
+                scan.set(self.digest, digest);
+            }
+            Entry::Revision(number) => scan.set(self.revision, number),
+            Entry::State { number, state } => {
+                scan.set(self.number, number.into());
+                scan.set(self.state, state);
+                scan.set(self.entered_at, line);
+                if !matches!(state, BatchState::Holding | BatchState::Held) {
+                    scan.set(self.cause, HoldCause::None as u64);
+                }
+            }
+            Entry::Cause { cause, digest, is_stranded, .. } => {
+                scan.set(self.cause, cause as u64);
+                scan.set(self.digest, digest);
+                scan.set(self.is_stranded, is_stranded);
+            }
+            Entry::Step { .. } => {
+                scan.set(self.steps_begun, scan.get(self.steps_begun).wrapping_add(1))
+            }
+            Entry::Phase { state: BatchState::Idle, .. } => {
+                scan.set(self.steps_begun, scan.get(self.steps_begun).wrapping_sub(1));
+            }
+            Entry::Alarm { ref alarm, state } => {
+                let alarm = self.alarms.iter().find(|it| it.name == *alarm);
+                alarm.into_iter().for_each(|it| scan.set(it.entered, WatchedAlarm::word(state)));
+            }
+            Entry::Full => scan.set(self.is_full, true),
+            _ => {}
+        }
+        if let Some(phase) = self.phases.iter().find(|it| Some(&*it.name) == entry.phase()) {
+            self.apply_to_phase(scan, phase, line, entry);
+        }
+        scan.set(self.bytes, scan.get(self.bytes).saturating_add(size as u64));
+    }
+
+    fn apply_to_phase(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, line: u64, entry: &Entry) {
+        let named = |name: &str| phase.prompts.iter().find(|it| it.config.name == name).into_iter();
+        match entry {
+            Entry::Step { step, shape, inputs, .. } => {
+                scan.set(phase.step, fingerprint_of_bytes(step.as_bytes()));
+                scan.set(phase.shape_at_start, *shape);
+                phase.enter(scan, BatchState::Starting);
+                phase.set_values(scan, inputs);
+            }
+            Entry::Phase { state, outputs, .. } => {
+                phase.enter(scan, *state);
+                phase.set_values(scan, outputs);
+            }
+            Entry::Report { outputs, .. } => phase.set_values(scan, outputs),
+            Entry::Asked { prompt, .. } => {
+                phase.withdraw(scan);
+                named(prompt).for_each(|it| scan.set(it.asked_at, line));
+            }
+            Entry::Answered { prompt, value, .. } => {
+                phase.withdraw(scan);
+                named(prompt).for_each(|it| it.remember(scan, *value));
+            }
+            _ => phase.withdraw(scan),
+        }
+        self.step_of(scan, phase).into_iter().for_each(|it| scan.set(it, scan.get(phase.state)));
+    }
+
+    /// The state of the step that a phase runs for, if the recipe still gives it that.
+    fn step_of(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> Option<Cell<BatchState>> {
+        let recipe = self.chosen_recipe(scan)?;
+        let at = recipe.config.steps.iter().position(|it| {
+            self.phases[it.phase].name == phase.name
+                && fingerprint_of_bytes(it.name.as_bytes()) == scan.get(phase.step)
+        });
+        Some(recipe.steps[at?])
+    }
+
+    fn book_in<'a>(&self, scan: &Scan<'a>) -> &'a [BookLine] {
+        scan.step.books.get(&self.book).map_or(&[], |it| it)
+    }
+
+    fn recall(&self, scan: &mut Scan<'_>, lines: &[BookLine]) {
+        let (first, mut is_whole) = (lines.first().map_or(0, |it| it.number), true);
+        self.forget(scan, first);
+        for (line, nth) in lines.iter().zip(0..) {
+            let entry = Entry::of(line);
+            is_whole &= entry.is_some() && line.number == first.wrapping_add(nth);
+            entry.iter().for_each(|it| self.apply(scan, (line.number, line.body.len()), it));
+        }
+        self.phases.iter().for_each(|it| scan.set(it.has_lost_memory, true));
+        // A reseed has given up some lines, and any step may have been done in those.
+        if !is_whole {
+            scan.set(self.steps_begun, u64::from(u32::MAX));
+        }
+    }
+
+    /// All but the number of the last batch. The next begins at this line.
+    fn forget(&self, scan: &mut Scan<'_>, line: u64) {
+        scan.set(self.began_at, line);
+        for cell in [self.cause, self.revision, self.digest, self.steps_begun, self.bytes] {
+            scan.set(cell, 0);
+        }
+        [self.is_full, self.is_stranded].into_iter().for_each(|it| scan.set(it, false));
+        self.alarms.iter().for_each(|it| scan.set(it.entered, 0));
+        self.recipes.iter().for_each(|it| it.begin(scan, None));
+        self.phases.iter().for_each(|it| it.enter(scan, BatchState::Idle));
+        scan.set(self.state, BatchState::Idle);
+    }
+}

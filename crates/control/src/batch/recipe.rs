@@ -1,0 +1,76 @@
+//! What a batch remembers of its recipe.
+
+use baton_model::{BatchState, PointId, Recipe};
+
+use super::Values;
+use crate::carry::Scope;
+use crate::layout::{Layout, Slot};
+use crate::scan::Scan;
+use crate::state::Cell;
+
+#[derive(Debug)]
+pub struct RecipeBlock {
+    pub config: Recipe,
+    pub start: Slot,
+    /// Whether the present or last batch is of this recipe.
+    pub is_chosen: Cell<bool>,
+    /// By its steps: the state of each, and where that is shown.
+    pub steps: Box<[Cell<BatchState>]>,
+    shown: Box<[Cell<Option<f32>>]>,
+    parameters: Box<[Parameter]>,
+}
+
+#[derive(Debug)]
+struct Parameter {
+    name: String,
+    point: PointId,
+    /// As it is written for the next batch.
+    next: Slot,
+    /// A batch that began before a revision added it has none.
+    is_given: Cell<bool>,
+    given: Cell<f64>,
+}
+
+impl RecipeBlock {
+    pub fn new(layout: &mut Layout<'_>, config: &Recipe) -> Self {
+        let parameters = config.parameters.iter().cloned().map(|(name, point)| {
+            let (next, _named) = (layout.slot(point), layout.name(Scope::Batch(point)));
+            Parameter { name, point, next, is_given: layout.cell(), given: layout.cell() }
+        });
+        Self {
+            parameters: parameters.collect(),
+            config: config.clone(),
+            start: layout.slot(config.start),
+            is_chosen: layout.cell_of(Scope::Batch(config.start)),
+            steps: config.steps.iter().map(|it| layout.cell_of(Scope::Batch(it.state))).collect(),
+            shown: config.steps.iter().map(|it| layout.kept(it.state)).collect(),
+        }
+    }
+
+    pub fn next_parameters(&self, scan: &Scan<'_>) -> Values {
+        self.parameters.iter().map(|it| (it.name.clone(), scan.setting(it.next))).collect()
+    }
+
+    /// The batch's own value of a parameter.
+    pub fn parameter(&self, scan: &Scan<'_>, point: PointId) -> Option<f64> {
+        let it = self.parameters.iter().find(|it| it.point == point)?;
+        Some(if scan.get(it.is_given) { scan.get(it.given) } else { it.next.initial() })
+    }
+
+    /// A batch begins: of this recipe if there are `parameters`, and otherwise of another.
+    pub fn begin(&self, scan: &mut Scan<'_>, parameters: Option<&Values>) {
+        scan.set(self.is_chosen, parameters.is_some());
+        self.steps.iter().for_each(|&it| scan.set(it, BatchState::Idle));
+        for parameter in &self.parameters {
+            let given = parameters.into_iter().flatten().find(|it| it.0 == parameter.name);
+            scan.set(parameter.is_given, given.is_some());
+            scan.set(parameter.given, given.map_or(0.0, |it| it.1));
+        }
+    }
+
+    pub fn compute_points(&self, scan: &mut Scan<'_>) {
+        for (&step, &shown) in self.steps.iter().zip(&self.shown) {
+            scan.set(shown, Some(scan.get(step).value() as f32));
+        }
+    }
+}

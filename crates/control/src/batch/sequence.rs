@@ -1,0 +1,181 @@
+//! The states of ISA-88: each phase follows its batch, and the batch arrives when all its phases have.
+
+use baton_model::BatchState::{self, *};
+use baton_model::{BatchUnit, Given, HoldCause, RecipeStep, Stop};
+
+use super::phase::{PhaseBlock, Said};
+use super::recipe::RecipeBlock;
+use super::{BatchBlock, Entry};
+use crate::scan::{Millis, Scan};
+use crate::watch::GRACE_S;
+
+impl BatchBlock {
+    /// Returns the positions of the actuators that its phases have driven.
+    pub(super) fn run_steps(&self, scan: &mut Scan<'_>) -> Vec<u32> {
+        let mut driven = Vec::new();
+        if let Some(recipe) = self.chosen_recipe(scan).filter(|_| scan.get(self.state) == Running) {
+            self.begin_steps(scan, recipe);
+        }
+        for phase in &self.phases {
+            if let Some(state) = follow(scan.get(self.state), scan.get(phase.state)) {
+                self.enter_phase(scan, phase, state);
+            }
+            match (scan.get(phase.state), self.awaits_save(scan, phase)) {
+                // Whatever keeps the process safe goes on meanwhile.
+                (Restarting, true) => _ = phase.scan(scan, (Held, self.elapsed(scan)), &mut driven),
+                (state, false) if state.is_active() => self.run_phase(scan, phase, &mut driven),
+                _ => {}
+            }
+        }
+        if let Some(state) = self.arrival(scan) {
+            self.enter_state(scan, state);
+        }
+        driven
+    }
+
+    pub(super) fn enter_phase(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, state: BatchState) {
+        let change = (scan.get(phase.state), state);
+        let reports =
+            matches!(change, (Starting, Running) | (_, Held | Stopped | Aborted | Complete));
+        let outputs = if reports { phase.outputs(scan) } else { Vec::new() };
+        let line = self.enter(scan, &Entry::Phase { phase: phase.name.clone(), state, outputs });
+        let waits = matches!(change, (Starting, Running) | (_, Restarting));
+        scan.set(phase.awaited_line, if waits { line } else { 0 });
+    }
+
+    /// When the wait ends, the phase gives its orders anew. At no other change of state does it start a motor again.
+    fn awaits_save(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) -> bool {
+        let line = scan.get(phase.awaited_line);
+        if (1..=self.outbox.saved(&scan.next.state)).contains(&line) {
+            scan.set(phase.awaited_line, 0);
+            phase.forget_orders(scan);
+        }
+        scan.get(phase.awaited_line) != 0
+    }
+
+    /// A phase's time stands still while its actuators are in their safe states.
+    fn elapsed(&self, scan: &Scan<'_>) -> Millis {
+        if self.was_safe(scan) { 0 } else { scan.gap.as_millis() as Millis }
+    }
+
+    fn begin_steps(&self, scan: &mut Scan<'_>, recipe: &RecipeBlock) {
+        for (step, &state) in recipe.config.steps.iter().zip(&recipe.steps) {
+            if scan.get(state) == Idle
+                && step.after.iter().all(|&at| scan.get(recipe.steps[at]) == Complete)
+                && !scan.get(self.phases[step.phase].state).is_active()
+                && self.active(scan).count() < BatchUnit::MOST_ACTIVE
+                && self.outbox.has_room(&scan.next.state)
+            {
+                self.begin_step(scan, recipe, step);
+            }
+        }
+    }
+
+    fn begin_step(&self, scan: &mut Scan<'_>, recipe: &RecipeBlock, step: &RecipeStep) {
+        let phase = &self.phases[step.phase];
+        let inputs = phase.inputs(|input| match step.with.iter().find(|it| it.0 == input)?.1 {
+            Given::Number(number) => Some(number),
+            Given::Parameter(point) => recipe.parameter(scan, point),
+        });
+        let (step, shape) = (step.name.clone(), phase.shape);
+        self.enter(scan, &Entry::Step { step, phase: phase.name.clone(), shape, inputs });
+    }
+
+    /// A phase that lacks an input is not run, so its valves shut. If that lasts, its motors stop and the batch holds.
+    fn run_phase(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, driven: &mut Vec<u32>) {
+        let (state, name) = (scan.get(phase.state), &phase.name);
+        let outcome = phase.scan(scan, (state, self.elapsed(scan)), driven);
+        let lacks_input = matches!(outcome, Err(Stop::BadInput(_)));
+        let is_given_up = phase.lacks_input.has_lasted(scan, lacks_input, GRACE_S);
+        let stop = outcome.err().filter(|_| is_given_up || !lacks_input);
+        // Only once, so that an operator can run them.
+        if stop.is_some() && !scan.get(phase.cannot_run) {
+            phase.routine.links.iter().for_each(|it| it.release(scan));
+        }
+        scan.set(phase.cannot_run, stop.is_some());
+        outcome.into_iter().for_each(|said| self.take_requests(scan, phase, said));
+        let has_failed = outcome.is_ok_and(|said| said.has_failed);
+        let is_at_work = matches!(state, Starting | Running | Restarting);
+        if is_at_work && matches!(scan.get(self.state), Running | Restarting) {
+            if let Some(why) = stop.map(|it| it.explain(&phase.routine.memory.code)) {
+                let cause = if lacks_input { HoldCause::BadInput } else { HoldCause::Fault };
+                self.hold(scan, cause, &format!("phase {name} cannot run: {why}"));
+            } else if has_failed {
+                self.hold(scan, HoldCause::Failed, &format!("phase {name} asked for a hold"));
+            }
+        }
+        let is_done = match (state, stop) {
+            _ if is_at_work => outcome.is_ok_and(|said| said.is_done) && !has_failed,
+            // Logic that faults will never end. Any that lacks an input may yet, but an abort cannot wait.
+            (_, Some(Stop::Fault(_))) | (Aborting, Some(_)) => true,
+            _ => outcome.is_ok_and(|said| said.is_done),
+        };
+        if let Some(next) = after_its_logic(state).filter(|_| is_done) {
+            self.enter_phase(scan, phase, next);
+        }
+    }
+
+    fn take_requests(&self, scan: &mut Scan<'_>, block: &PhaseBlock, said: Said) {
+        let owes_report = said.wants_report || scan.get(block.owes_report);
+        let reports = owes_report && self.has_spare_room(scan);
+        scan.set(block.owes_report, owes_report && !reports);
+        if reports {
+            self.enter(
+                scan,
+                &Entry::Report { phase: block.name.clone(), outputs: block.outputs(scan) },
+            );
+        }
+        if said.question != block.question(scan) && self.outbox.has_room(&scan.next.state) {
+            let phase = block.name.clone();
+            let entry = match said.question.map(|at| block.prompts[at].config.clone()) {
+                Some(it) => Entry::Asked { phase, prompt: it.name, text: it.text, span: it.span },
+                None => Entry::Withdrawn { phase },
+            };
+            self.enter(scan, &entry);
+        }
+    }
+
+    fn arrival(&self, scan: &Scan<'_>) -> Option<BatchState> {
+        let all = |state| self.active(scan).all(|it| it == state);
+        let is_empty = self.active(scan).next().is_none();
+        let is_complete = |&step| scan.get::<BatchState>(step) == Complete;
+        match scan.get(self.state) {
+            Running if is_empty && self.chosen_recipe(scan)?.steps.iter().all(is_complete) => {
+                Some(Complete)
+            }
+            Holding if all(Held) => Some(Held),
+            Restarting if all(Running) => Some(Running),
+            Stopping if is_empty => Some(Stopped),
+            Aborting if is_empty => Some(Aborted),
+            _ => None,
+        }
+    }
+
+    fn active(&self, scan: &Scan<'_>) -> impl Iterator<Item = BatchState> {
+        self.phases.iter().map(|it| scan.get(it.state)).filter(|it| it.is_active())
+    }
+}
+
+/// The state that a phase must go to, given its batch's.
+fn follow(batch: BatchState, phase: BatchState) -> Option<BatchState> {
+    match (batch, phase) {
+        // It has moved nothing, and will take its bearings afresh.
+        (Holding | Stopping | Aborting, Starting) => Some(Idle),
+        (Holding, Running | Restarting) => Some(Holding),
+        (Restarting, Held) => Some(Restarting),
+        (Stopping, Running | Holding | Held | Restarting) => Some(Stopping),
+        (Aborting, Running | Holding | Held | Restarting | Stopping) => Some(Aborting),
+        _ => None,
+    }
+}
+
+fn after_its_logic(state: BatchState) -> Option<BatchState> {
+    match state {
+        Starting | Restarting => Some(Running),
+        Running => Some(Complete),
+        Holding => Some(Held),
+        Stopping => Some(Stopped),
+        Aborting => Some(Aborted),
+        Idle | Held | Stopped | Aborted | Complete => None,
+    }
+}

@@ -1,0 +1,535 @@
+//! The states of a batch and its phases, its orders, and what its record can be relied on for.
+
+use baton_control::batch::Entry;
+use baton_model::BatchState::{self, *};
+use baton_model::{BatchUnit, HoldCause, Line};
+
+use crate::rig::Rig;
+
+const LINE: &str = r#"
+name = "test"
+copy = [{ name = "a", address = "127.0.0.1" }, { name = "b", address = "127.0.0.2" }, { name = "c", address = "127.0.0.3" }]
+gateway = [{ name = "g1", address = "127.0.0.4" }]
+[[unit]]
+name = "K"
+gateways = ["g1"]
+points = [{ name = "MISCHIEF", span = [0, 9] }]
+actuators = [{ name = "FEED", safe = 0 }, { name = "FLUSH", safe = 0 }, { name = "PUMP", safe = 0 }]
+motors = [{ actuator = "PUMP" }]
+sensors = [{ name = "KG", span = [0, 1000], simulate = { start = 100, fill_rate = 0, noise_percent = 0, gains = { FEED = 0.1 } } }]
+alarms = [{ name = "ODD", when = "MISCHIEF = 9", text = "Odd", on_delay_s = 0, off_delay_s = 0 }]
+phases = [{ name = "CHARGE", file = "k.st" }, { name = "ASK", file = "k.st" }]
+[[unit.recipes]]
+name = "R"
+parameters = [{ name = "Kg", span = [1, 500], initial = 50 }]
+steps = [{ name = "FIRST", phase = "CHARGE", with = { Amount = "Kg" } },
+         { name = "ASK", after = [] },
+         { name = "SECOND", phase = "CHARGE", with = { Amount = 20 }, after = ["FIRST", "ASK"] }]
+"#;
+
+/// To hold, to restart, to stop and to abort each take a second, with the flush at a position of its own.
+const PHASES: &str = "PROGRAM Charge
+VAR_EXTERNAL KG, FLUSH, MISCHIEF : REAL; FEED : BOOL; END_VAR
+VAR_INPUT Amount : REAL; END_VAR
+VAR_OUTPUT Tare, Charged : REAL; END_VAR
+VAR Was : PhaseState; Lasted : TON; END_VAR
+    IF State = Starting THEN Tare := KG; FEED := TRUE; END_IF;
+    Charged := (KG - Tare) * (MISCHIEF - 1.0) / (MISCHIEF - 1.0);
+    Failed := MISCHIEF = 2.0;
+    Lasted(IN := State = Was, PT := T#1s); Was := State;
+    CASE State OF
+        Running: Done := Charged >= Amount; FEED := NOT Done;
+        Holding: FLUSH := 10.0; Done := Lasted.Q;
+        Restarting: FLUSH := 20.0; Done := Lasted.Q;
+        Stopping: FLUSH := 30.0; Done := Lasted.Q;
+        Aborting: FLUSH := 40.0; Done := Lasted.Q;
+    END_CASE;
+END_PROGRAM
+PROGRAM Ask
+VAR_OUTPUT Said : REAL; END_VAR
+VAR Lab : PROMPT := (Text := 'How much?', High := 10); END_VAR
+    IF Lab.Answered THEN Said := Lab.Value; END_IF;
+    IF State = Running THEN Done := Said > 5.0; Lab.Ask := NOT Done; END_IF;
+END_PROGRAM";
+
+fn files(edits: &[(&str, &str)]) -> [String; 2] {
+    let texts = [LINE, PHASES].map(String::from);
+    edits.iter().fold(texts, |texts, (from, to)| {
+        assert!(texts.iter().any(|it| it.contains(from)), "there is no `{from}`");
+        texts.map(|it| it.replace(from, to))
+    })
+}
+
+fn line(edits: &[(&str, &str)]) -> Result<Line, String> {
+    let [text, phases] = files(edits);
+    Line::parse_with("k.toml", &text, &[("k.st".into(), phases)].into())
+        .map_err(|it| it.to_string())
+}
+
+/// Two seconds into its first charge.
+fn charging() -> Rig {
+    let mut rig = Rig::of(line(&[]).unwrap());
+    rig.order("K-R.START", 1.0, 2.0);
+    assert_eq!((rig.batch_state(), rig.output("K-FEED")), (Running, 100.0));
+    rig
+}
+
+impl Rig {
+    fn record(&self) -> Vec<(u64, Entry)> {
+        self.books["batch/K"].iter().map(|it| (it.number, Entry::of(it).unwrap())).collect()
+    }
+
+    fn last_line(&self, kind: &str) -> (u64, Entry) {
+        self.record().into_iter().rfind(|it| <&str>::from(&it.1) == kind).unwrap()
+    }
+
+    fn batch_state(&self) -> BatchState {
+        BatchState::of(self.get("K-BATCH.STATE"))
+    }
+
+    /// In words too, and whether the batch is stranded.
+    fn cause(&self) -> (HoldCause, String, bool) {
+        let Entry::Cause { cause, why, is_stranded, .. } = self.last_line("cause").1 else {
+            panic!()
+        };
+        (cause, why, is_stranded)
+    }
+
+    fn order(&mut self, point: &str, value: f64, then_s: f64) {
+        self.set(point, value);
+        self.run(then_s);
+    }
+
+    fn restart_batch(&mut self, then_s: f64) {
+        self.order("K-BATCH.RESTART", self.last_line("state").0 as f64, then_s);
+    }
+
+    fn answer(&mut self, value: f64, then_s: f64) {
+        self.set("K-BATCH.ANSWER", value);
+        self.order("K-BATCH.PROMPT", self.last_line("asked").0 as f64, then_s);
+    }
+
+    fn revise_kettle(&mut self, edits: &[(&str, &str)]) {
+        let start = format!("start = {}", self.get("K-KG"));
+        self.revise(line(&[edits, &[("start = 100", &start)]].concat()).unwrap());
+        self.run(2.0);
+    }
+
+    fn valves(&self) -> (BatchState, f32, f32) {
+        (self.batch_state(), self.output("K-FEED"), self.output("K-FLUSH"))
+    }
+
+    /// 50 kg and then 20, each of which may be over by one cycle's.
+    #[track_caller]
+    fn finish(&mut self) {
+        self.answer(7.0, 15.0);
+        assert_eq!(self.valves(), (Complete, 0.0, 0.0));
+        assert!((170.0..=172.0).contains(&self.get("K-KG")), "{}", self.get("K-KG"));
+    }
+}
+
+#[test]
+fn a_step_waits_for_all_that_it_follows_and_a_question_for_an_answer_that_will_do() {
+    let mut rig = charging();
+    rig.run(10.0);
+    let states = |rig: &Rig| {
+        ["FIRST", "ASK", "SECOND"].map(|it| BatchState::of(rig.get(&format!("K-R-{it}.STATE"))))
+    };
+    assert_eq!(states(&rig), [Complete, Running, Idle]);
+    let first = rig.last_line("asked").0;
+    rig.answer(11.0, 1.0);
+    assert_eq!(rig.last_line("asked").0, first, "11 is out of range");
+    rig.answer(3.0, 1.0);
+    rig.set("K-BATCH.ANSWER", 9.0);
+    rig.order("K-BATCH.PROMPT", first as f64, 1.0);
+    assert_eq!((states(&rig), rig.get("K-ASK.Said")), ([Complete, Running, Idle], 3.0));
+    rig.finish();
+}
+
+#[test]
+fn each_order_runs_the_phases_own_logic_for_it() {
+    let mut rig = charging();
+    rig.order("K-BATCH.HOLD", 1.0, 0.1);
+    assert_eq!(rig.valves(), (Holding, 0.0, 10.0));
+    rig.run(2.0);
+    assert_eq!((rig.valves(), rig.get("K-BATCH-HELD.ACTIVE")), ((Held, 0.0, 0.0), 0.0));
+    rig.restart_batch(0.5);
+    assert_eq!(rig.valves(), (Restarting, 0.0, 20.0));
+    rig.run(1.0);
+    assert_eq!(rig.valves(), (Running, 100.0, 0.0));
+    rig.order("K-BATCH.STOP", 1.0, 0.1);
+    assert_eq!(rig.valves(), (Stopping, 0.0, 30.0));
+    rig.order("K-BATCH.ABORT", 1.0, 0.1);
+    assert_eq!(rig.valves(), (Aborting, 0.0, 40.0));
+    rig.run(2.0);
+    assert_eq!(rig.valves(), (Aborted, 0.0, 0.0));
+
+    rig.order("K-R.START", 2.0, 2.0);
+    assert_eq!(rig.valves(), (Running, 100.0, 0.0), "the orders were for the first batch");
+    rig.order("K-BATCH.STOP", 2.0, 2.0);
+    assert_eq!(rig.valves(), (Stopped, 0.0, 0.0));
+}
+
+#[test]
+fn a_late_order_starts_nothing_but_does_hold() {
+    let mut rig = Rig::of(line(&[]).unwrap());
+    rig.run(10.0);
+    rig.write_issued(rig.id("K-R.START"), 1.0, 6.0);
+    rig.run(1.0);
+    assert_eq!(rig.batch_state(), Idle);
+    rig.order("K-R.START", 1.0, 1.0);
+    rig.write_issued(rig.id("K-BATCH.HOLD"), 1.0, 6.0);
+    rig.run(2.0);
+    let held = rig.last_line("state").0 as f64;
+    rig.write_issued(rig.id("K-BATCH.RESTART"), held, 6.0);
+    rig.run(1.0);
+    assert_eq!(rig.batch_state(), Held);
+    rig.order("K-BATCH.RESTART", held - 1.0, 1.0);
+    assert_eq!(rig.batch_state(), Held, "that was for an earlier hold");
+    rig.set("K-BATCH.HOLD", 1.0);
+    rig.restart_batch(1.0);
+    assert_eq!(rig.batch_state(), Held, "a hold from the same instant wins");
+}
+
+#[test]
+fn a_batch_keeps_the_parameters_that_it_was_started_with() {
+    let mut rig =
+        Rig::of(line(&[("with = { Amount = 20 }", "with = { Amount = \"Kg\" }")]).unwrap());
+    rig.set("K-R.Kg", 35.0);
+    rig.order("K-R.START", 1.0, 1.0);
+    rig.order("K-R.Kg", 400.0, 1.0);
+    rig.restart();
+    rig.run(2.0);
+    rig.restart_batch(2.0);
+    rig.finish();
+}
+
+#[test]
+fn nothing_moves_until_its_line_is_saved_and_to_hold_or_abort_waits_for_none() {
+    let mut rig = Rig::of(line(&[]).unwrap());
+    rig.loses_saves = true;
+    rig.order("K-R.START", 1.0, 5.0);
+    assert_eq!((rig.batch_state(), rig.get("K-KG")), (Running, 100.0));
+    rig.loses_saves = false;
+    rig.run(0.3);
+    assert_eq!(rig.valves(), (Running, 100.0, 0.0));
+
+    rig.loses_saves = true;
+    rig.order("K-BATCH.HOLD", 1.0, 0.1);
+    assert_eq!(rig.valves(), (Holding, 0.0, 10.0));
+    rig.order("K-BATCH.ABORT", 1.0, 0.1);
+    assert_eq!(rig.valves(), (Aborting, 0.0, 40.0));
+    rig.run(2.0);
+    rig.take_over();
+    rig.loses_saves = false;
+    rig.run(0.2);
+    let state = |(_, it)| if let Entry::State { state, .. } = it { Some(state) } else { None };
+    assert_eq!(
+        Vec::from_iter(rig.record().into_iter().filter_map(state)),
+        [Running, Holding, Aborting, Aborted]
+    );
+}
+
+#[test]
+fn a_phase_that_faults_fails_or_lacks_an_input_shuts_its_valve_at_once_and_holds_the_batch() {
+    for (mischief, words) in [
+        (1.0, "division by zero at k.st:7"),
+        (2.0, "asked for a hold"),
+        (0.0, "KG has no good value"),
+    ] {
+        let mut rig = charging();
+        if mischief == 0.0 {
+            rig.force("K-KG", f32::NAN);
+        }
+        rig.order("K-MISCHIEF", mischief, 0.2);
+        assert_eq!(rig.output("K-FEED"), 0.0);
+        rig.run(3.0);
+        let why = rig.cause().1;
+        assert!(why.contains(words) && rig.get("K-BATCH-HELD.ACTIVE") == 1.0, "{why}");
+        rig.release("K-KG");
+        rig.order("K-MISCHIEF", 0.0, 2.0);
+        rig.restart_batch(2.0);
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_batch_can_be_aborted_while_a_sensor_stays_bad() {
+    let mut rig = charging();
+    rig.force("K-KG", f32::NAN);
+    rig.run(5.0);
+    assert_eq!((rig.batch_state(), rig.cause().0), (Holding, HoldCause::BadInput));
+    rig.order("K-BATCH.ABORT", 1.0, 2.5);
+    assert_eq!(rig.valves(), (Aborted, 0.0, 0.0));
+}
+
+#[test]
+fn a_stop_that_was_saved_and_never_recorded_holds_after_a_blackout() {
+    let mut rig = charging();
+    rig.set("K-BATCH.STOP", 1.0);
+    rig.restart();
+    rig.run(3.0);
+    assert_eq!(rig.valves(), (Stopped, 0.0, 0.0));
+}
+
+#[test]
+fn a_blackout_or_a_cut_dose_holds_the_batch_and_a_restart_adds_only_the_rest() {
+    let mut rig = charging();
+    rig.restart();
+    rig.run(0.1);
+    assert_eq!((rig.valves(), rig.cause().0), ((Holding, 0.0, 10.0), HoldCause::MemoryLost));
+    rig.run(2.0);
+    rig.restart_batch(0.5);
+    rig.coast(10.0);
+    rig.run(2.0);
+    assert_eq!((rig.valves(), rig.cause().0), ((Held, 0.0, 0.0), HoldCause::SafeState));
+    rig.restart_batch(2.0);
+    rig.finish();
+}
+
+#[test]
+fn a_batch_is_recalled_again_if_an_earlier_holders_lines_turn_up() {
+    let mut rig = charging();
+    rig.answer(7.0, 0.5);
+    rig.loses_saves = true;
+    rig.run(5.0);
+    let late = rig.sections[0].unsaved_lines(&rig.last[0].state, None);
+    rig.restart();
+    rig.run(2.0);
+    let states = |rig: &Rig| {
+        ["FIRST", "SECOND"].map(|it| BatchState::of(rig.get(&format!("K-R-{it}.STATE"))))
+    };
+    assert_eq!(states(&rig), [Held, Idle]);
+    late.into_iter().for_each(|it| it.add_to(&mut rig.books));
+    rig.loses_saves = false;
+    rig.run(2.0);
+    assert_eq!((states(&rig), rig.cause().0), ([Complete, Held], HoldCause::MemoryLost));
+    rig.restart_batch(2.0);
+    rig.finish();
+}
+
+#[test]
+fn a_revision_holds_a_batch_only_if_it_changes_its_steps() {
+    let harmless = [
+        ("VAR Was", "VAR More : INT; Was"),
+        ("initial = 50", "initial = 60"),
+        ("How much?", "How many?"),
+    ];
+    let mut rig = charging();
+    rig.revise_kettle(&harmless);
+    assert_eq!(rig.valves(), (Running, 100.0, 0.0));
+    rig.finish();
+    let mut rig = charging();
+    rig.revise_kettle(&[("Amount = 20", "Amount = 20.01")]);
+    assert_eq!((rig.valves(), rig.cause().0), ((Held, 0.0, 0.0), HoldCause::Revised));
+    rig.restart_batch(2.0);
+    rig.finish();
+}
+
+#[test]
+fn a_batch_whose_tare_step_or_recipe_is_renamed_goes_on_only_once_that_is_rolled_back() {
+    for (seconds, edit) in [
+        (0.0, ("Tare", "Zero")),
+        (0.0, ("FIRST", "ONE")),
+        (5.0, ("FIRST", "ONE")),
+        (0.0, ("\"R\"", "\"Q\"")),
+    ] {
+        let mut rig = charging();
+        rig.run(seconds);
+        rig.revise_kettle(&[edit]);
+        rig.restart_batch(2.0);
+        assert_eq!((rig.valves(), rig.cause().2), ((Held, 0.0, 0.0), true), "{edit:?}");
+        rig.revise_kettle(&[]);
+        rig.restart_batch(2.0);
+        rig.finish();
+    }
+}
+
+/// Its first charge also runs the pump, by this statement.
+fn pumping(statement: &str) -> Rig {
+    let edits = [
+        ("FEED : BOOL;", "FEED : BOOL; Pump AT \"PUMP.CMD\" : BOOL;"),
+        ("Was := State;", &format!("Was := State; {statement}")),
+    ];
+    let mut rig = Rig::of(line(&edits).unwrap());
+    rig.order("K-R.START", 1.0, 1.0);
+    assert_eq!(rig.output("K-PUMP"), 100.0);
+    rig
+}
+
+#[test]
+fn a_pump_that_a_phase_runs_stops_at_a_hold_or_a_fault_and_runs_again_at_a_restart() {
+    for (point, statement) in [
+        ("K-BATCH.HOLD", "IF State = Running THEN Pump := TRUE; END_IF;"),
+        ("K-MISCHIEF", "Pump := TRUE;"),
+    ] {
+        let mut rig = pumping(statement);
+        rig.order(point, 1.0, 0.1);
+        assert_eq!(rig.output("K-PUMP"), 0.0, "{point}");
+        rig.run(2.0);
+        rig.order("K-MISCHIEF", 0.0, 2.0);
+        assert_eq!(rig.output("K-PUMP"), 0.0, "{point}");
+        rig.restart_batch(2.0);
+        assert_eq!(rig.output("K-PUMP"), 100.0, "{point}");
+    }
+}
+
+#[test]
+fn neither_a_hold_nor_a_blackout_starts_a_pump_that_an_operator_has_stopped() {
+    let mut rig = pumping("Pump := TRUE;");
+    rig.order("K-PUMP.CMD", 0.0, 0.5);
+    rig.order("K-BATCH.HOLD", 1.0, 2.0);
+    assert_eq!(rig.output("K-PUMP"), 0.0);
+    rig.restart();
+    rig.run(3.0);
+    assert_eq!((rig.batch_state(), rig.output("K-PUMP")), (Held, 0.0));
+}
+
+#[test]
+fn an_abort_of_a_batch_that_has_yet_to_begin_does_not_lie_in_wait() {
+    let mut rig = Rig::of(line(&[]).unwrap());
+    rig.order("K-BATCH.ABORT", 1.0, 1.0);
+    rig.order("K-R.START", 1.0, 1.0);
+    rig.finish();
+}
+
+#[test]
+fn a_restart_from_before_a_revision_does_not_let_its_changed_recipe_run() {
+    let mut rig = charging();
+    rig.order("K-BATCH.HOLD", 1.0, 2.0);
+    let held_at = rig.last_line("state").0 as f64;
+    rig.revise_kettle(&[("Amount = 20", "Amount = 200")]);
+    rig.order("K-BATCH.RESTART", held_at, 2.0);
+    assert_eq!((rig.batch_state(), rig.cause().0), (Held, HoldCause::Revised));
+}
+
+#[test]
+fn a_step_that_loses_its_phase_leaves_no_valve_open_and_is_never_begun_again() {
+    let other = [
+        ("CHARGE", "OTHER"),
+        ("PROGRAM Charge", "PROGRAM Other"),
+        ("FEED := TRUE;", ""),
+        ("FEED := NOT Done;", ""),
+    ];
+    let mut rig = charging();
+    rig.revise_kettle(&other);
+    rig.restart_batch(2.0);
+    assert_eq!(rig.valves(), (Held, 0.0, 0.0));
+    rig.order("K-BATCH.ABORT", 1.0, 2.0);
+    assert_eq!(rig.batch_state(), Aborted);
+}
+
+#[test]
+fn a_unit_that_ceases_to_make_batches_in_the_middle_of_a_dose_shuts_its_valve() {
+    let mut rig = charging();
+    rig.revise_kettle(&[(&LINE[LINE.find("phases = ").unwrap()..], "")]);
+    assert_eq!(rig.output("K-FEED"), 0.0);
+}
+
+#[test]
+fn a_batch_whose_record_has_lost_a_line_cannot_be_restarted_after_a_blackout() {
+    let mut rig = charging();
+    let lost = rig.last_line("phase").0;
+    let kept = rig.books["batch/K"].iter().filter(|it| it.number != lost).cloned().collect();
+    rig.books = std::sync::Arc::new([("batch/K".into(), kept)].into());
+    rig.restart();
+    rig.run(2.0);
+    let weight = rig.get("K-KG");
+    rig.restart_batch(5.0);
+    assert_eq!((rig.batch_state(), rig.get("K-KG")), (Held, weight));
+    rig.order("K-BATCH.ABORT", 1.0, 2.0);
+    rig.order("K-R.START", 2.0, 2.0);
+    assert_eq!(rig.valves(), (Running, 100.0, 0.0));
+}
+
+#[test]
+fn an_alarm_that_chatters_cannot_push_a_batchs_start_out_of_its_record() {
+    let mut rig = charging();
+    for flip in 0..7_000_u32 {
+        rig.order("K-MISCHIEF", f64::from(flip % 2 * 9), 0.1);
+    }
+    assert_eq!(rig.last_line("full").0, rig.last_line("alarm").0 + 1);
+    rig.restart();
+    rig.run(2.0);
+    rig.restart_batch(2.0);
+    rig.finish();
+    assert_eq!(rig.last_line("begun").0, 1);
+}
+
+#[test]
+fn the_largest_recipe_loses_no_line_to_being_held_stopped_and_aborted_while_nothing_is_saved() {
+    let count = BatchUnit::MOST_ACTIVE + 1;
+    let each = |text: &str| {
+        (0..count).map(|it| text.replace('#', &format!("{it:031}"))).collect::<String>()
+    };
+    let outputs =
+        (0..BatchUnit::MOST_VARIABLES).map(|it| format!("V{it:031} : REAL;")).collect::<String>();
+    let program = format!(
+        "PROGRAM P# VAR_OUTPUT {outputs} END_VAR Done := Done AND State <> Stopping; END_PROGRAM\n"
+    );
+    let edits = [
+        ("phases = [", &*format!("phases = [{}", each("{ name = 'P#', file = 'k.st' },"))),
+        ("PROGRAM Ask", &(each(&program) + "PROGRAM Ask")),
+        (
+            "[[unit.recipes]]",
+            &format!(
+                "[[unit.recipes]]\nname = 'WIDE'\nsteps = [{}]\n[[unit.recipes]]",
+                each("{ name = 'P#', after = [] },")
+            ),
+        ),
+    ];
+    let mut rig = Rig::of(line(&edits).unwrap());
+    rig.order("K-WIDE.START", 1.0, 5.0);
+    rig.loses_saves = true;
+    ["HOLD", "STOP", "ABORT"].iter().for_each(|it| rig.order(&format!("K-BATCH.{it}"), 1.0, 1.0));
+    rig.loses_saves = false;
+    rig.run(1.0);
+    let outputs =
+        |(_, it)| if let Entry::Phase { outputs, .. } = it { Some(outputs.len()) } else { None };
+    let outputs = Vec::from_iter(rig.record().into_iter().filter_map(outputs));
+    let (steps, variables) = (BatchUnit::MOST_ACTIVE, BatchUnit::MOST_VARIABLES);
+    assert_eq!((outputs.len(), outputs.iter().sum()), (6 * steps, 3 * steps * variables));
+}
+
+#[test]
+fn no_state_makes_a_batch_panic() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..300 {
+        let mut rig = charging();
+        let share = random.u8(1..);
+        let scramble = |word| {
+            if random.u8(..) < share {
+                [u64::MAX, random.u64(..) >> random.u32(..64)][random.usize(..2)]
+            } else {
+                word
+            }
+        };
+        *rig.state(0) = rig.state(0).scrambled(scramble);
+        rig.loses_saves = true;
+        rig.order("K-BATCH.ABORT", 1.0, 0.5);
+    }
+}
+
+#[test]
+fn a_recipe_that_cannot_work_is_refused() {
+    for (from, to, words) in [
+        (
+            r#"after = ["FIRST", "ASK"]"#,
+            r#"after = ["ASK"]"#,
+            "SECOND and FIRST can run at once, and both use phase CHARGE",
+        ),
+        (
+            "PROGRAM Ask\n",
+            "PROGRAM Ask VAR_EXTERNAL FEED : BOOL; END_VAR FEED := TRUE; END_PROGRAM PROGRAM X\n",
+            "both use K-FEED",
+        ),
+        ("after = []", r#"after = ["SECOND"]"#, "no step above this one is called `SECOND`"),
+        (r#"Amount = "Kg""#, r#"Amount = "Lb""#, "this recipe has no parameter `Lb`"),
+        ("Amount = 20", "Tare = 20", "has no input `Tare`"),
+        (r#"{ name = "ASK", after"#, r#"{ name = "TELL", after"#, "has no phase `TELL`"),
+        ("motors = [", "motors = [{ actuator = 'FEED' }, ", "both drive K-FEED"),
+    ] {
+        let refusal = line(&[(from, to)]).err().unwrap_or_default();
+        assert!(refusal.contains(words), "{to}: {refusal}");
+    }
+}

@@ -1,0 +1,87 @@
+//! The calls that show batches, and give them orders.
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use baton_api::{BatchOrder, BatchReceipt, BatchRecord, BatchUnit, Problem};
+use baton_node::access::Caller;
+use baton_node::copy::Service;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::fresh::FreshBody;
+use super::terms::DeadlineHeader;
+
+pub fn documented() -> OpenApiRouter<Service> {
+    OpenApiRouter::new().routes(routes!(batch_units)).routes(routes!(batch_record, order_batch))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Latest {
+    /// How many of each unit's batches to give. One, unless you say.
+    #[param(maximum = 65_535)]
+    last: Option<u16>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct Which {
+    /// The unit's name.
+    unit: String,
+    /// The batch's number.
+    #[param(maximum = 16_777_215)]
+    number: u32,
+}
+
+/// The units that make batches: their recipes, and where their batches stand.
+#[utoipa::path(
+    get, path = "/v1/batches", params(Latest),
+    responses((status = OK, body = [BatchUnit], description = "In the order of the line's file.")),
+)]
+async fn batch_units(
+    State(service): State<Service>,
+    latest: Result<Query<Latest>, QueryRejection>,
+) -> Result<Json<Vec<BatchUnit>>, Problem> {
+    let latest = latest.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    Ok(Json(service.latest().batch_units(latest.last.unwrap_or(1).into())?))
+}
+
+/// A batch's record, as far as it is saved on a majority.
+#[utoipa::path(
+    get, path = "/v1/batches/{unit}/{number}", params(Which),
+    responses((status = OK, body = BatchRecord, description = "The record.")),
+)]
+async fn batch_record(
+    State(service): State<Service>,
+    which: Result<Path<Which>, PathRejection>,
+) -> Result<Json<BatchRecord>, Problem> {
+    let Path(Which { unit, number }) =
+        which.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    let unknown = || {
+        let words = format!(
+            "{unit:.80} has no record of a batch {number}; `baton batch list` shows those that it has"
+        );
+        Problem::new(StatusCode::NOT_FOUND, words)
+    };
+    service.latest().batch_record(&unit, number)?.map(Json).ok_or_else(unknown)
+}
+
+/// Starts, holds, restarts, stops or aborts a batch, or answers its question. Safe to repeat, at any copy.
+#[utoipa::path(
+    post, path = "/v1/batches/{unit}/{number}", params(Which, DeadlineHeader), request_body = BatchOrder,
+    responses((status = OK, body = BatchReceipt, description = "The order is saved.")),
+)]
+async fn order_batch(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    which: Result<Path<Which>, PathRejection>,
+    FreshBody(order, terms): FreshBody<BatchOrder>,
+) -> Result<Json<BatchReceipt>, Problem> {
+    let Path(Which { unit, number }) =
+        which.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    Ok(Json(service.latest().order_batch(&caller, (&unit, number), &order, terms).await?))
+}

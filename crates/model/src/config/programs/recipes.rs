@@ -1,0 +1,153 @@
+//! Recipes: which phases run, with which values, and in which order.
+
+use std::collections::BTreeSet;
+
+use baton_logic::Role;
+
+use super::super::error::{Checked, Mistake, require};
+use super::super::file::{self, Name};
+use super::super::scope::Unit;
+use super::bind::own;
+use crate::fingerprint::fingerprint;
+use crate::{BatchUnit, Binding, Given, Line, Phase, PointId, Recipe, RecipeStep};
+
+/// The record of one batch must fit in its book.
+const MOST_STEPS: usize = 64;
+
+pub fn resolve(
+    unit: &Unit<'_>,
+    table: &file::Recipe,
+    phases: &[Phase],
+    line: &Line,
+) -> Checked<Recipe> {
+    let (at, most) = (&table.name, BatchUnit::MOST_PARAMETERS);
+    let count = table.steps.len();
+    require!(
+        (1..=MOST_STEPS).contains(&count),
+        at,
+        "recipe {at} has {count} steps",
+        "give it 1 to {MOST_STEPS}"
+    );
+    require!(table.parameters.len() <= most, at, "too many parameters", "keep to {most}");
+    let resolver = Resolver { unit, table, phases, line };
+    let steps = (0..count).map(|at| resolver.step(at)).collect::<Checked<Vec<_>>>()?;
+    resolver.check_parallel(&steps)?;
+    let spelled = steps.iter().map(|it| {
+        let (phase, with) =
+            (&phases[it.phase], BTreeSet::from_iter(it.with.iter().map(|it| line.spell(it))));
+        (&it.name, &phase.name, phase.shape(), &it.after, with)
+    });
+    let names = table.parameters.iter().map(|it| it.name.get_ref());
+    Ok(Recipe {
+        digest: fingerprint(&Vec::from_iter(spelled)),
+        name: at.get_ref().clone(),
+        start: resolver.point("START"),
+        parameters: names.map(|it| (it.clone(), resolver.point(it))).collect(),
+        steps,
+    })
+}
+
+struct Resolver<'a> {
+    unit: &'a Unit<'a>,
+    table: &'a file::Recipe,
+    phases: &'a [Phase],
+    line: &'a Line,
+}
+
+impl Resolver<'_> {
+    fn point(&self, suffix: &str) -> PointId {
+        own(self.line, &self.unit.tag(format_args!("{}.{suffix}", self.table.name)))
+    }
+
+    fn step(&self, position: usize) -> Checked<RecipeStep> {
+        let file::Step { name, phase, with, after } = &self.table.steps[position];
+        let wanted = phase.as_ref().unwrap_or(name);
+        let phase = self.phases.iter().position(|it| it.name == *wanted.get_ref());
+        let phase = phase.ok_or_else(|| {
+            let problem = format!("unit {} has no phase `{wanted}`", self.unit.name);
+            Mistake::at(wanted, problem, "name one of its `phases`")
+        })?;
+        let earlier = |name: &Name| {
+            self.table.steps[..position].iter().position(|it| it.name == *name).ok_or_else(|| {
+                let problem = format!("no step above this one is called `{name}`");
+                Mistake::at(name, problem, "list each step after those that it waits for")
+            })
+        };
+        let after = match after {
+            Some(names) => names.iter().map(earlier).collect::<Checked<_>>()?,
+            None => position.checked_sub(1).into_iter().collect(),
+        };
+        let with = with.iter().map(|(name, given)| self.give(&self.phases[phase], name, given));
+        Ok(RecipeStep {
+            name: name.get_ref().clone(),
+            state: own(self.line, &self.unit.tag(format_args!("{}-{name}.STATE", self.table.name))),
+            phase,
+            after,
+            with: with.collect::<Checked<_>>()?,
+        })
+    }
+
+    fn give(&self, phase: &Phase, name: &Name, given: &file::Given) -> Checked<(PointId, Given)> {
+        let mut inputs = phase.variables(Role::Input);
+        let input = inputs.find(|(it, _)| it.name.eq_ignore_ascii_case(name.get_ref()));
+        let (_, input) = input.ok_or_else(|| {
+            let problem = format!("phase {} has no input `{name}`", phase.name);
+            Mistake::at(name, problem, "declare it in VAR_INPUT")
+        })?;
+        let (given, (least, most)) = match given {
+            file::Given::Number(it) => (Given::Number(it.0), (it.0, it.0)),
+            file::Given::Parameter(parameter) => {
+                require!(
+                    self.table.parameters.iter().any(|it| it.name.get_ref() == parameter),
+                    name,
+                    "this recipe has no parameter `{parameter}`",
+                    "add it to `parameters`, or write a number"
+                );
+                let point = self.point(parameter);
+                (Given::Parameter(point), self.line.catalog.span(point))
+            }
+        };
+        let (min, max) = self.line.catalog.span(input);
+        require!(
+            min <= least && most <= max,
+            name,
+            "`{name}` holds only {min} to {max}",
+            "keep to that, or give it another type"
+        );
+        Ok((input, given))
+    }
+
+    /// Two steps can be active at once unless one waits for the other. They must then share nothing.
+    fn check_parallel(&self, steps: &[RecipeStep]) -> Checked<()> {
+        let mut before: Vec<BTreeSet<usize>> = Vec::new();
+        for (step, table) in steps.iter().zip(&self.table.steps) {
+            let waited = step.after.iter().flat_map(|&at| before[at].iter().copied().chain([at]));
+            let waited: BTreeSet<_> = waited.collect();
+            for other in (0..before.len()).filter(|at| !waited.contains(at)).map(|at| &steps[at]) {
+                let (at, other_name) = (&table.name, &other.name);
+                if let Some(shared) = self.shared(step.phase, other.phase) {
+                    let problem =
+                        format!("{at} and {other_name} can run at once, and both use {shared}");
+                    return Err(Mistake::at(
+                        at,
+                        problem,
+                        format!("add {other_name} to its `after`"),
+                    ));
+                }
+            }
+            before.push(waited);
+        }
+        Ok(())
+    }
+
+    fn shared(&self, one: usize, other: usize) -> Option<String> {
+        if one == other {
+            return Some(format!("phase {}", self.phases[one].name));
+        }
+        let is_others = |it: &Binding| self.phases[other].targets().any(|other| other == *it);
+        Some(match self.phases[one].targets().find(is_others)? {
+            Binding::Actuator(id) => self.line.actuators[id.index()].name.clone(),
+            Binding::Point(id) => self.line.catalog.point(id).name.into(),
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! Batches. All that is shown comes from their saved records, so any copy can answer, and an order is a write.
+
+mod record;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_api::{
+    self as api, Batch, BatchOrder, BatchReceipt, BatchRecord, RecipeParameter, WriteRequest,
+};
+use baton_model::{BatchState, BatchUnit, Line, PointId, Recipe};
+use baton_points::Book;
+
+use super::points::open_state;
+use super::{Refusal, Service, Terms};
+use crate::access::{Caller, Role};
+
+/// An order is taken in the next scan, and saved after the one that follows.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+
+impl Service {
+    /// Each unit that makes batches, with its `last` so many.
+    pub fn batch_units(&self, last: usize) -> Result<Vec<api::BatchUnit>, Refusal> {
+        let (line, quality) = (self.line(), self.at_panel(|_, quality| quality())?);
+        let unit = |unit: &BatchUnit| {
+            let (book, (_, live)) =
+                (self.book_of(&unit.name)?, self.sample_at_once(&[unit.points.state])?);
+            let batches = record::batches(&book).take(last);
+            Ok(api::BatchUnit {
+                unit: unit.name.clone(),
+                recipes: unit.recipes.iter().map(|it| listed(line, it)).collect(),
+                batches: batches.map(|it| it.record(line, &unit.name).batch).collect(),
+                live_state: live[0].latest().map(|it| BatchState::of(it).to_string()),
+                quality,
+            })
+        };
+        line.batch_units.iter().map(unit).collect()
+    }
+
+    /// The record of a batch, if the line still has any of it. That outlives its unit.
+    pub fn batch_record(&self, unit: &str, number: u32) -> Result<Option<BatchRecord>, Refusal> {
+        let book = self.book_of(unit)?;
+        let saved = record::batches(&book).find(|it| it.number() <= Some(number));
+        let saved = saved.filter(|it| it.number() == Some(number));
+        Ok(saved.map(|it| it.record(self.line(), unit)))
+    }
+
+    /// Gives an order to the batch of this number, and waits a moment for the record to show it.
+    pub async fn order_batch(
+        &self,
+        caller: &Caller,
+        (unit, number): (&str, u32),
+        order: &BatchOrder,
+        terms: Terms,
+    ) -> Result<BatchReceipt, Refusal> {
+        self.require(caller, Role::Operator)?;
+        let line = self.line();
+        let values = values_for(line, unit_named(line, unit)?, number, order)?;
+        let receipt = || {
+            let its = self.batch_record(unit, number)?;
+            let is_taken = its.as_ref().is_some_and(|it| is_taken(it, order, caller.name()));
+            Ok::<_, Refusal>(BatchReceipt { is_taken, batch: its.map(|it| it.batch) })
+        };
+        let verdict = || {
+            let last =
+                record::batches(&*self.book_of(unit)?).next().map(|it| it.record(line, unit).batch);
+            check(last.as_ref(), number, order)
+        };
+        // Its caller may have seen later lines at another copy.
+        if verdict().is_err() {
+            self.confirm(&[]).await?;
+        }
+        // A batch that is shown held may have been restarted this instant.
+        if !receipt()?.is_taken || *order == (BatchOrder::Hold {}) {
+            verdict()?;
+            let points =
+                values.into_iter().map(|(id, it)| (line.catalog.point(id).name.into(), it));
+            let request = WriteRequest { points: points.collect(), conditions: BTreeMap::new() };
+            self.write(caller, request, Terms { key: None, ..terms }).await?;
+        }
+        let began = Instant::now();
+        while !receipt()?.is_taken && began.elapsed() < PATIENCE {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        receipt()
+    }
+
+    fn book_of(&self, unit: &str) -> Result<Arc<Book>, Refusal> {
+        self.look(|thread, now| {
+            open_state(thread, now).and(thread.replica.book(&BatchUnit::book_of(unit)))
+        })
+        .map_err(|error| self.refusal(error))
+    }
+}
+
+fn unit_named<'a>(line: &'a Line, name: &str) -> Result<&'a BatchUnit, Refusal> {
+    line.batch_units.iter().find(|it| it.name == name).ok_or_else(|| {
+        Refusal::Invalid(format!("this line has no unit {name:.80} that makes batches"))
+    })
+}
+
+fn listed(line: &Line, recipe: &Recipe) -> api::Recipe {
+    let parameter = |(name, id): &(String, PointId)| {
+        let baton_model::Point { unit, min, max, initial, .. } = line.catalog.point(*id);
+        RecipeParameter { name: name.clone(), unit: unit.into(), min, max, initial }
+    };
+    api::Recipe {
+        name: recipe.name.clone(),
+        parameters: recipe.parameters.iter().map(parameter).collect(),
+    }
+}
+
+/// Someone else's batch of the same number, or their answer to the same question, is not ours.
+fn is_taken(record: &BatchRecord, order: &BatchOrder, caller: &str) -> bool {
+    let (batch, lines) = (&record.batch, || record.lines.iter());
+    let is_callers = |it: &api::RecordLine| it.by.as_ref().is_none_or(|by| by == caller);
+    match order {
+        BatchOrder::Start { recipe, parameters } => {
+            batch.recipe.as_ref() == Some(recipe)
+                && parameters.iter().all(|(name, it)| batch.parameters.get(name) == Some(it))
+                && lines().find(|it| it.kind == "order").is_some_and(is_callers)
+        }
+        BatchOrder::Hold {} => ["holding", "held"].contains(&&*batch.state),
+        BatchOrder::Stop {} => ["stopping", "stopped"].contains(&&*batch.state),
+        BatchOrder::Abort {} => ["aborting", "aborted"].contains(&&*batch.state),
+        BatchOrder::Restart { line } => {
+            let mut states =
+                lines().filter(|it| it.kind == "state").skip_while(|it| it.line != *line);
+            states.nth(1).is_some_and(|it| it.text.as_deref() == Some("restarting"))
+        }
+        BatchOrder::Answer { line, value } => {
+            let mut since = lines().skip_while(|it| it.line != *line);
+            let step = since.next().filter(|it| it.kind == "asked").map(|it| &it.step);
+            let next = since
+                .find(|it| Some(&it.step) == step && !["report", "output"].contains(&&*it.kind));
+            next.is_some_and(|it| {
+                it.kind == "answered" && it.value == Some(*value) && is_callers(it)
+            })
+        }
+    }
+}
+
+/// Refuses what control would ignore.
+fn check(last: Option<&Batch>, number: u32, order: &BatchOrder) -> Result<(), Refusal> {
+    let refuse = |why: String| Err(Refusal::Conflict(why));
+    match (order, last) {
+        (BatchOrder::Start { .. }, Some(it)) if !it.has_ended() => {
+            refuse(format!("batch {} is {}: let it end, or stop or abort it", it.number, it.state))
+        }
+        (BatchOrder::Start { .. }, _) => match last.map_or(0, |it| it.number) + 1 {
+            next if next == number => Ok(()),
+            next => refuse(format!("the next batch is {next}, and not {number}")),
+        },
+        (_, None) => refuse("this unit has made no batch".into()),
+        (_, Some(it)) if it.number != number => {
+            refuse(format!("the unit's batch is {}, and not {number}", it.number))
+        }
+        (BatchOrder::Restart { line }, Some(it)) if it.state == "held" && it.line != *line => {
+            refuse(format!(
+                "batch {number} has been held anew: {}",
+                it.why.as_deref().unwrap_or("look again")
+            ))
+        }
+        (BatchOrder::Restart { .. }, Some(it)) if it.is_stranded => {
+            refuse(format!("batch {number} cannot go on: {}", Batch::WHEN_STRANDED))
+        }
+        (BatchOrder::Answer { line, value }, Some(it)) => {
+            match it.questions.iter().find(|it| it.line == *line) {
+                Some(it) if (it.min..=it.max).contains(value) => Ok(()),
+                Some(it) => Err(Refusal::Invalid(format!("answer from {} to {}", it.min, it.max))),
+                None => refuse("that question no longer stands".into()),
+            }
+        }
+        (_, Some(it)) => match (order, &*it.state) {
+            (BatchOrder::Restart { .. }, "held")
+            | (
+                BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {},
+                "running" | "holding" | "held" | "restarting",
+            )
+            | (BatchOrder::Abort {}, "stopping") => Ok(()),
+            (_, state) => refuse(format!("batch {number} is {state}, and cannot take that order")),
+        },
+    }
+}
+
+fn values_for(
+    line: &Line,
+    unit: &BatchUnit,
+    number: u32,
+    order: &BatchOrder,
+) -> Result<Vec<(PointId, f64)>, Refusal> {
+    let (points, number) = (unit.points, f64::from(number));
+    Ok(match order {
+        BatchOrder::Hold {} => vec![(points.hold, number)],
+        BatchOrder::Stop {} => vec![(points.stop, number)],
+        BatchOrder::Abort {} => vec![(points.abort, number)],
+        BatchOrder::Restart { line } => vec![(points.restart, *line as f64)],
+        BatchOrder::Answer { line, value } => {
+            vec![(points.prompt, *line as f64), (points.answer, *value)]
+        }
+        BatchOrder::Start { recipe: name, parameters: given } => {
+            let recipe = unit.recipes.iter().find(|it| it.name == *name);
+            let recipe = recipe.ok_or_else(|| {
+                let known = Vec::from_iter(unit.recipes.iter().map(|it| &*it.name)).join(", ");
+                Refusal::Invalid(format!("{} has no recipe {name:.80}; it has {known}", unit.name))
+            })?;
+            let parameters = listed(line, recipe).parameters;
+            if let Some(unknown) =
+                given.keys().find(|&name| parameters.iter().all(|it| it.name != *name))
+            {
+                let known: Vec<_> = parameters.iter().map(|it| &*it.name).collect();
+                return Err(Refusal::Invalid(format!(
+                    "{name} has no parameter {unknown:.80}; it has {}",
+                    known.join(", ")
+                )));
+            }
+            let values = parameters.iter().map(|it| *given.get(&it.name).unwrap_or(&it.initial));
+            recipe
+                .parameters
+                .iter()
+                .map(|it| it.1)
+                .zip(values)
+                .chain([(recipe.start, number)])
+                .collect()
+        }
+    })
+}

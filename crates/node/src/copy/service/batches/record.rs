@@ -1,0 +1,178 @@
+//! From the saved lines of a unit's book to what people are shown.
+
+use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
+use baton_control::AlarmState;
+use baton_control::batch::{Entry, Values};
+use baton_model::{BatchState, BookLine, Line};
+use baton_points::Book;
+
+/// The lines of one batch, in order.
+pub struct Saved<'a>(Vec<(&'a BookLine, Entry)>);
+
+/// Newest first. The last may lack its first lines.
+pub fn batches(book: &Book) -> impl Iterator<Item = Saved<'_>> {
+    let mut lines = book.lines().rev().filter_map(|it| Some((it, Entry::of(it)?)));
+    std::iter::from_fn(move || {
+        let mut batch = Vec::new();
+        while !matches!(batch.last(), Some((_, Entry::Begun { .. })))
+            && let Some(line) = lines.next()
+        {
+            batch.push(line);
+        }
+        batch.reverse();
+        Some(Saved(batch)).filter(|it| it.number().is_some())
+    })
+}
+
+impl Saved<'_> {
+    pub fn number(&self) -> Option<u32> {
+        self.0
+            .iter()
+            .find_map(|it| if let Entry::State { number, .. } = it.1 { Some(number) } else { None })
+    }
+
+    pub fn record(&self, line: &Line, unit: &str) -> BatchRecord {
+        let is_whole = matches!(self.0.first(), Some((_, Entry::Begun { .. })))
+            && self.0.windows(2).all(|it| it[0].0.number + 1 == it[1].0.number);
+        let (mut batch, mut lines) = (Batch::default(), Vec::new());
+        for (saved, entry) in &self.0 {
+            let unix_ms = Some(saved.unix_ms).filter(|&it| it > 0);
+            let mut row = RecordLine {
+                line: saved.number,
+                unix_ms,
+                kind: <&str>::from(entry).into(),
+                ..RecordLine::default()
+            };
+            add(&mut batch, &row, entry);
+            let tag = entry.phase().map(|phase| format!("{unit}-{phase}"));
+            row.step = tag.and_then(|tag| add_to_step(&mut batch, tag, &row, entry));
+            lines.extend(spell(row, entry.clone()));
+        }
+        add_steps_to_come(&mut batch, line, unit);
+        BatchRecord { line_name: line.name.clone(), unit: unit.into(), is_whole, batch, lines }
+    }
+}
+
+/// A row for the line, and one for each of its values.
+fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
+    let mut values = ("output", Values::new());
+    match entry {
+        Entry::Begun { number, recipe, parameters, .. } => {
+            (row.name, row.value, values) =
+                (Some(recipe), Some(number.into()), ("parameter", parameters));
+        }
+        Entry::Revision(number) => row.value = Some(number as f64),
+        Entry::Order { order, .. } => row.name = Some(order.to_string()),
+        Entry::State { state, .. } => row.text = Some(state.to_string()),
+        Entry::Cause { why, .. } => row.text = Some(why),
+        Entry::Step { phase, inputs, .. } => {
+            (row.name, row.text, values) =
+                (Some(phase), Some(BatchState::Starting.to_string()), ("input", inputs));
+            row.kind = "phase".into();
+        }
+        Entry::Phase { phase, state, outputs } => {
+            (row.name, row.text, values.1) = (Some(phase), Some(state.to_string()), outputs);
+        }
+        Entry::Report { phase, outputs } => (row.name, values.1) = (Some(phase), outputs),
+        Entry::Asked { prompt, text, .. } => (row.name, row.text) = (Some(prompt), Some(text)),
+        Entry::Answered { prompt, value, .. } => {
+            (row.name, row.value) = (Some(prompt), Some(value))
+        }
+        Entry::Alarm { alarm, state } => {
+            let state = AlarmState::from_repr(state.into());
+            (row.name, row.text) = (Some(alarm), state.map(|it| format!("{it:?}").to_lowercase()));
+        }
+        Entry::Full => row.text = Some("no more alarms or interim reports are entered".into()),
+        Entry::Withdrawn { .. } => {}
+    }
+    let of_value = |(name, value): (String, f64)| {
+        let value = Some(value).filter(|it| it.is_finite());
+        RecordLine { kind: values.0.into(), name: Some(name), value, text: None, ..row.clone() }
+    };
+    [row.clone()].into_iter().chain(values.1.into_iter().map(of_value)).collect()
+}
+
+fn add(batch: &mut Batch, row: &RecordLine, entry: &Entry) {
+    match *entry {
+        Entry::Begun { ref recipe, ref parameters, .. } => {
+            (batch.recipe, batch.began_ms) = (Some(recipe.clone()), row.unix_ms);
+            batch.parameters.extend(parameters.clone());
+        }
+        Entry::Cause { ref why, is_stranded, .. } => {
+            (batch.why, batch.is_stranded) = (Some(why.clone()), is_stranded)
+        }
+        Entry::State { number, state } => {
+            (batch.number, batch.state, batch.line) = (number, state.to_string(), row.line);
+            batch.ended_ms = row.unix_ms.filter(|_| !state.is_active());
+            batch.questions.retain(|_| state.is_active());
+            if !matches!(state, BatchState::Holding | BatchState::Held) {
+                (batch.why, batch.is_stranded) = (None, false);
+            }
+        }
+        _ => {}
+    }
+}
+
+/// Returns the name of the step for which the phase of this tag runs.
+fn add_to_step(
+    batch: &mut Batch,
+    phase: String,
+    row: &RecordLine,
+    entry: &Entry,
+) -> Option<String> {
+    if let Entry::Step { step, inputs, .. } = entry {
+        batch.steps.retain(|it| it.name != *step);
+        batch.steps.push(BatchStep {
+            name: step.clone(),
+            phase: phase.clone(),
+            state: BatchState::Starting.to_string(),
+            began_ms: row.unix_ms,
+            inputs: inputs.iter().cloned().collect(),
+            ..BatchStep::default()
+        });
+    }
+    let step = batch.steps.iter_mut().rfind(|it| it.phase == phase)?;
+    if !matches!(entry, Entry::Report { .. }) {
+        batch.questions.retain(|it| it.step != step.name);
+    }
+    if let Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } = entry {
+        step.outputs.extend(outputs.clone());
+        step.outputs.retain(|_, it| it.is_finite());
+    }
+    match *entry {
+        Entry::Phase { state, .. } => {
+            step.state = state.to_string();
+            step.began_ms.take_if(|_| state == BatchState::Idle);
+            step.ended_ms = step.began_ms.and(row.unix_ms).filter(|_| !state.is_active());
+        }
+        Entry::Asked { ref text, span: (min, max), .. } => {
+            batch.questions.push(Question {
+                line: row.line,
+                step: step.name.clone(),
+                text: text.clone(),
+                min,
+                max,
+            });
+        }
+        _ => {}
+    }
+    Some(step.name.clone())
+}
+
+/// A batch that has ended has no more to come, and its recipe may have changed since.
+fn add_steps_to_come(batch: &mut Batch, line: &Line, unit: &str) -> Option<()> {
+    let config = line.batch_units.iter().find(|it| it.name == unit && !batch.has_ended())?;
+    for step in &config.recipes.iter().find(|it| Some(&it.name) == batch.recipe.as_ref())?.steps {
+        if batch.steps.iter().all(|it| it.name != step.name) {
+            let (name, phase) =
+                (step.name.clone(), format!("{unit}-{}", config.phases[step.phase].name));
+            batch.steps.push(BatchStep {
+                name,
+                phase,
+                state: BatchState::Idle.to_string(),
+                ..BatchStep::default()
+            });
+        }
+    }
+    Some(())
+}

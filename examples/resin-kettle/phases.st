@@ -1,0 +1,135 @@
+// The kettle's phases. A valve is shut in every scan in which no phase opens it.
+
+VAR_GLOBAL CONSTANT
+    Cold : REAL := 25.0;    // resin goes on condensing while it is warm, so a batch that waits is cooled
+END_VAR
+
+// Wide open at first, and a dribble at the end.
+FUNCTION Opening : REAL
+VAR_INPUT Left, Dribble : REAL; END_VAR
+    Opening := LIMIT(5.0, 100.0 * Left / Dribble, 100.0);
+END_FUNCTION
+
+// A scale may be zeroed, or a counter reset, while a batch is held. The record follows what the phase then takes to be
+// charged, so that the operator sees what a restart would add. Less than nothing cannot be true, and holds the batch again.
+FUNCTION_BLOCK Check
+VAR_INPUT Charged : REAL; END_VAR
+VAR Reported : REAL; END_VAR
+    Failed := Charged < -5.0;
+    Report := State = Held AND ABS(Charged - Reported) > 5.0;
+    IF Report OR State = Holding THEN Reported := Charged; END_IF;
+END_FUNCTION_BLOCK
+
+// Charges formalin by its meter's counter.
+PROGRAM Meter
+VAR_EXTERNAL METERED, FORMALIN : REAL; END_VAR
+VAR_INPUT Amount : REAL; END_VAR
+VAR_OUTPUT Tare, Charged : REAL; END_VAR
+VAR Checked : Check; END_VAR
+    IF State = Starting THEN Tare := METERED; END_IF;
+    Charged := METERED - Tare;
+    Checked(Charged := Charged);
+    IF State = Running THEN
+        Done := Charged >= Amount;
+        IF NOT Done THEN FORMALIN := Opening(Amount - Charged, 200.0); END_IF;
+    END_IF;
+END_PROGRAM
+
+// Charges urea by the kettle's weight.
+PROGRAM Weigh
+VAR_EXTERNAL WEIGHT, UREA : REAL; END_VAR
+VAR_INPUT Amount : REAL; END_VAR
+VAR_OUTPUT Tare, Charged : REAL; END_VAR
+VAR Checked : Check; END_VAR
+    IF State = Starting THEN Tare := WEIGHT; END_IF;
+    Charged := WEIGHT - Tare;
+    Checked(Charged := Charged);
+    IF State = Running THEN
+        Done := Charged >= Amount;
+        Failed := Failed OR WEIGHT > 2990.0;    // the scale reads no more than 3,000 kg, and would never say "enough"
+        IF NOT Done THEN UREA := Opening(Amount - Charged, 120.0); END_IF;
+    END_IF;
+END_PROGRAM
+
+// Adds caustic soda or acetic acid until the pH has reached its target.
+PROGRAM Adjust
+VAR_EXTERNAL PH, CAUSTIC, ACID : REAL; Setpoint AT "TIC.SP" : REAL; END_VAR
+VAR_INPUT Target : REAL; END_VAR
+VAR_OUTPUT Found, Reached : REAL; END_VAR
+    Reached := PH;
+    CASE State OF
+        Starting: Found := PH;
+        Running:
+            IF Found < Target AND PH < Target THEN CAUSTIC := Opening(Target - PH, 1.5);
+            ELSIF Found > Target AND PH > Target THEN ACID := Opening(PH - Target, 1.5);
+            ELSE Done := TRUE;
+            END_IF;
+        Holding, Stopping, Aborting: Setpoint := Cold;
+    END_CASE;
+END_PROGRAM
+
+// Heats or cools, and stays there for a time. Only time at that temperature counts.
+PROGRAM Temper
+VAR_EXTERNAL TEMP : REAL; Setpoint AT "TIC.SP" : REAL; END_VAR
+VAR_INPUT Target, Seconds : REAL; END_VAR
+VAR_OUTPUT Soaked, Reached : REAL; END_VAR
+VAR Reported : REAL; END_VAR
+    Reached := TEMP;
+    CASE State OF
+        Running:
+            Setpoint := Target;
+            IF ABS(TEMP - Target) < 2.0 THEN
+                Soaked := Soaked + TIME_TO_REAL(CYCLE_TIME()) / 1000.0;
+                Done := Soaked >= Seconds;
+            END_IF;
+            // A blackout loses only the time since the last report.
+            Report := Soaked >= Reported + 1.0;
+            IF Report THEN Reported := Soaked; END_IF;
+        Holding, Stopping, Aborting: Setpoint := Cold;
+    END_CASE;
+END_PROGRAM
+
+// Keeps the resin hot, and asks for samples until it is thick enough.
+PROGRAM Condense
+VAR_EXTERNAL Setpoint AT "TIC.SP" : REAL; END_VAR
+VAR_INPUT Wanted : REAL; END_VAR
+VAR_OUTPUT FlowTime : REAL; END_VAR
+VAR
+    Sample : PROMPT := (Text := 'Take a sample. How many seconds does it take to leave the cup?', Low := 5, High := 60);
+END_VAR
+    CASE State OF
+        Running:
+            Setpoint := 90.0;
+            IF Sample.Answered THEN FlowTime := Sample.Value; END_IF;
+            Done := FlowTime >= Wanted;
+            Sample.Ask := NOT Done;
+        Holding, Stopping, Aborting: Setpoint := Cold;
+    END_CASE;
+END_PROGRAM
+
+// Stirs for as long as there is anything to stir, even while the batch is held. A trip holds the batch.
+PROGRAM Stir
+VAR_EXTERNAL WEIGHT : REAL; Run AT "AGITATOR.CMD" : BOOL; Trip AT "AGITATOR.TRIP" : REAL; END_VAR
+VAR_OUTPUT Filled : BOOL; END_VAR
+    CASE State OF
+        Running, Restarting:
+            Failed := Trip <> 0.0;
+            Report := NOT Filled AND WEIGHT > 300.0;
+            Filled := Filled OR Report;
+            Run := Filled AND WEIGHT > 100.0;
+            IF State = Running THEN Done := Filled AND WEIGHT <= 100.0; END_IF;
+        Stopping, Aborting: Run := FALSE;
+    END_CASE;
+END_PROGRAM
+
+PROGRAM Discharge
+VAR_EXTERNAL WEIGHT : REAL; DRAIN : BOOL; Setpoint AT "TIC.SP" : REAL; END_VAR
+VAR_OUTPUT Yield : REAL; END_VAR
+    CASE State OF
+        Starting: Yield := WEIGHT;
+        Running:
+            Setpoint := Cold;
+            Done := WEIGHT < 1.0;
+            DRAIN := NOT Done;
+    END_CASE;
+END_PROGRAM
