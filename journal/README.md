@@ -92,6 +92,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Applying a revision](decisions/applying-a-revision.md): one signed entry, pulled on the lease plane, and each gateway changes over between two scans. *Current.*
 - [Changing a line's members](decisions/changing-the-members.md): newcomers join without a vote, then both sets of voters count, and no node answers for a set that it knows to be old. *Current.*
 - [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Current.*
+- [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Partly replaced by the next: no edit wins.*
+- [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
 

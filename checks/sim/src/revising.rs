@@ -129,6 +129,6 @@ impl Revising {
     fn stock(&mut self, Line { revision, .. }: &Line) {
         self.courier
             .iter_mut()
-            .for_each(|it| it.handle_taken(revision.number, signed(revision.number), true));
+            .for_each(|it| it.handle_taken(revision.number, signed(revision.number)));
     }
 }

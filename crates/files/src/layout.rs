@@ -8,6 +8,7 @@
 //! lines/LINE/line.toml          these three are shared by the line's nodes, and hold no secret
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
+//! lines/LINE/revision           the newest that was applied, as the arbiter's key signed it
 //! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
 //! lines/LINE/NODE/tls.pem       secret; a copy's key and certificate, if it speaks TLS
 //! lines/LINE/NODE/changes/      a copy's record of who changed what

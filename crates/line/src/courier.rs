@@ -23,11 +23,12 @@ pub struct Parcel(Content);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Content {
-    Have(Stock),
+    /// The number of the newest revision that a node has, or zero.
+    Have(u64),
     /// The answer, with what the other has said.
     Noted {
-        ours: Stock,
-        yours: Stock,
+        ours: u64,
+        yours: u64,
     },
     Want {
         number: u64,
@@ -41,27 +42,19 @@ enum Content {
     },
 }
 
-/// The newest revision that a node has, or zero. It `is_live` if the line is known to have run it since this node's
-/// start, so that no edit of a stopped line has set it aside.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Stock {
-    number: u64,
-    is_live: bool,
-}
-
 /// Something that a courier needs done.
 #[derive(Clone, Debug, PartialEq)]
 pub enum CourierEffect {
     /// Send this as a [`Message::Parcel`](crate::Message::Parcel), or lose it.
     Send(NodeId, Parcel),
-    /// Check this revision, which is live or not, and if it is taken up call [`Courier::handle_taken`].
-    Offer(Arc<Signed>, bool),
+    /// Check this revision, and if it is taken up call [`Courier::handle_taken`].
+    Offer(Arc<Signed>),
 }
 
 /// One node's, apart from its socket and clock. It is silent once all its peers have what it has.
 #[derive(Debug)]
 pub struct Courier {
-    stock: Stock,
+    stock: u64,
     signed: Option<Arc<Signed>>,
     peers: BTreeMap<NodeId, Peer>,
     tell_at: LocalTime,
@@ -71,11 +64,12 @@ pub struct Courier {
 
 #[derive(Debug, Default)]
 struct Peer {
-    has: Stock,
+    is_heard: bool,
+    has: u64,
     /// What it had when we last fetched its revision, which we may have declined.
-    fetched: Stock,
+    fetched: u64,
     /// What it knows us to have.
-    knows: Option<Stock>,
+    knows: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -94,7 +88,7 @@ impl Courier {
         let is_copy = |node| matches!(node, NodeId::Copy(_));
         let peers = roster.node_ids().filter(|&it| it != me && (is_copy(it) || is_copy(me)));
         Self {
-            stock: Stock::default(),
+            stock: 0,
             signed: None,
             peers: peers.map(|it| (it, Peer::default())).collect(),
             tell_at: LocalTime::default(),
@@ -104,15 +98,20 @@ impl Courier {
     }
 
     /// The node has taken up this revision, wherever it came from.
-    pub fn handle_taken(&mut self, number: u64, signed: Arc<Signed>, is_live: bool) {
-        (self.stock, self.signed) = (Stock { number, is_live }, Some(signed));
+    pub fn handle_taken(&mut self, number: u64, signed: Arc<Signed>) {
+        (self.stock, self.signed) = (number, Some(signed));
         self.tell_at = LocalTime::default();
         self.choose_fetch();
     }
 
-    /// This gateway has obeyed a command of the revision of this number.
-    pub fn handle_driven(&mut self, number: u64) {
-        self.stock.is_live |= number == self.stock.number;
+    /// How many peers have said what they have, since this node started.
+    pub fn peers_heard(&self) -> usize {
+        self.peers.values().filter(|it| it.is_heard).count()
+    }
+
+    /// The number of the newest revision that this node or any of those has.
+    pub fn newest_known(&self) -> u64 {
+        self.peers.values().map(|it| it.has).fold(self.stock, u64::max)
     }
 
     /// Takes a parcel from a node of this line.
@@ -146,7 +145,7 @@ impl Courier {
             fetch.turn += usize::from(fetch.unanswered > 0);
             fetch.unanswered = SLOWEST.min(fetch.unanswered + 1);
             fetch.ask_at = now + ASK_EVERY * fetch.unanswered;
-            let sources = self.peers.iter().filter(|it| it.1.has.number == fetch.number);
+            let sources = self.peers.iter().filter(|it| it.1.has == fetch.number);
             let sources = Vec::from_iter(sources.map(|it| *it.0));
             let (source, number, from) =
                 (sources[fetch.turn % sources.len()], fetch.number, fetch.bytes.len());
@@ -170,25 +169,25 @@ impl Courier {
     }
 
     /// Word of less than we last heard is of a new life, or was held up. Only asking again can tell which.
-    fn hear(&mut self, sender: NodeId, theirs: Stock) {
+    fn hear(&mut self, sender: NodeId, theirs: u64) {
         let peer = self.peers.get_mut(&sender).expect("it has been looked up");
         if theirs < std::mem::replace(&mut peer.has, theirs) {
             peer.knows = None;
         }
-        self.stock.is_live |= theirs == Stock { is_live: true, ..self.stock };
+        peer.is_heard = true;
         self.choose_fetch();
     }
 
     fn choose_fetch(&mut self) {
-        let untried = self.peers.values().filter(|it| it.has != it.fetched).map(|it| it.has.number);
-        let wanted = untried.max().filter(|&it| it > self.stock.number);
+        let untried = self.peers.values().filter(|it| it.has != it.fetched).map(|it| it.has);
+        let wanted = untried.max().filter(|&it| it > self.stock);
         if wanted != self.fetch.as_ref().map(|it| it.number) {
             self.fetch = wanted.map(|number| Fetch { number, ..Fetch::default() });
         }
     }
 
     fn hand_out(&mut self, to: NodeId, number: u64, from: usize) {
-        let signed = self.signed.as_ref().filter(|_| number == self.stock.number);
+        let signed = self.signed.as_ref().filter(|_| number == self.stock);
         let piece = signed.and_then(|it| it.0.get(from..)).map(|rest| {
             let bytes = rest[..rest.len().min(PIECE_BYTES)].into();
             Content::Piece { number, from, is_last: rest.len() <= PIECE_BYTES, bytes }
@@ -205,11 +204,10 @@ impl Courier {
         (fetch.unanswered, fetch.ask_at) = (0, LocalTime::default());
         let is_whole = |it: &mut Fetch| is_last || it.bytes.len() > Signed::LARGEST;
         let Some(Fetch { number, bytes, .. }) = self.fetch.take_if(is_whole) else { return };
-        let mut is_live = false;
-        for peer in self.peers.values_mut().filter(|it| it.has.number == number) {
-            (peer.fetched, is_live) = (peer.has, is_live || peer.has.is_live);
+        for peer in self.peers.values_mut().filter(|it| it.has == number) {
+            peer.fetched = number;
         }
-        self.effects.push_back(CourierEffect::Offer(Signed(bytes).into(), is_live));
+        self.effects.push_back(CourierEffect::Offer(Signed(bytes).into()));
         self.choose_fetch();
     }
 

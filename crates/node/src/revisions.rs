@@ -21,7 +21,6 @@ const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_millis(100);
 /// A revision that has come from the log, under this number, or else from a peer.
 pub struct Offer {
     pub signed: Arc<Signed>,
-    pub is_live: bool,
     pub logged: Option<u64>,
 }
 
@@ -54,8 +53,10 @@ impl<T: Send + 'static> Reviser<T> {
             Some(deed) => Succession::starting_on(deed.revision, line.revision),
             None => Succession::starting_on((*node.file).clone(), line.revision),
         };
-        let of_last_life = RevisionFile::new(data).load();
-        let mut check = move |Offer { signed, is_live, logged }: &Offer| {
+        // One that came from beside the line's file must outlast that directory.
+        let kept = RevisionFile::new(data).load().map(Arc::new);
+        node.applied.iter().filter(|_| node.applied != kept).for_each(&keep);
+        let mut check = move |Offer { signed, .. }: &Offer| {
             if !signed.is_signed(|text, signature| keys.load().verify_any_arbiter(text, signature))
             {
                 tracing::error!(
@@ -65,9 +66,7 @@ impl<T: Send + 'static> Reviser<T> {
             }
             let deed = signed.deed()?;
             let number = deed.revision.number();
-            // A log commits its last entries again after a blackout, which is no sign that the line has gone on.
-            let is_replayed = logged.is_some() && of_last_life.as_ref() == Some(signed);
-            match succession.step(deed, *is_live && !is_replayed, &line) {
+            match succession.step(deed, &line) {
                 Ok(transition) => return Some(transition),
                 Err(Declined::Outdated) => {}
                 Err(why) => tracing::warn!("this node does not run revision {number}: {why}"),
@@ -100,7 +99,7 @@ pub fn run_courier(
     while let Some(effect) = courier.poll_effect() {
         match effect {
             CourierEffect::Send(to, parcel) => transport.send(now, to, &Message::Parcel(parcel)),
-            CourierEffect::Offer(signed, is_live) => offer(Offer { signed, is_live, logged: None }),
+            CourierEffect::Offer(signed) => offer(Offer { signed, logged: None }),
         }
     }
 }

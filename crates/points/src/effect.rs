@@ -34,8 +34,6 @@ pub enum Effect {
         number: u64,
         /// The revision.
         signed: Arc<Signed>,
-        /// Whether it was saved while this copy was running, so that no edit of a stopped line has set it aside.
-        is_live: bool,
     },
     /// Answer a write.
     Written(Ticket, Result<Written, Error>),

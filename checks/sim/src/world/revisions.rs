@@ -55,7 +55,7 @@ impl World {
             CourierEffect::Send(to, it) => {
                 self.send(at, to, Plane::Lease, Message::Parcel(it), Input::Lease)
             }
-            CourierEffect::Offer(signed, _) => self.prepare_revision(at, &signed),
+            CourierEffect::Offer(signed) => self.prepare_revision(at, &signed),
         }
     }
 

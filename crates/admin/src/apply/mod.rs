@@ -4,6 +4,7 @@
 //! rest by themselves, so a command that was cut short is simply run again.
 
 mod progress;
+mod stopped;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -11,12 +12,14 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_api::{SignedRevision, WhatRuns};
+use baton_files::disk::RevisionFile;
 use baton_files::layout::{LineDir, PlantDir};
 use baton_files::{load, provision};
 use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed};
 pub use baton_wire::ArbiterKey;
 
 pub use self::progress::{await_health, await_nodes};
+pub use self::stopped::propose_while_stopped;
 use crate::client::{CopyClient, LineClient, State};
 use crate::files;
 use crate::init::LineFile;
@@ -29,8 +32,9 @@ const POINTS_PER_READ: usize = 5_000;
 pub struct Running {
     /// Its revision.
     pub revision: Revision,
-    /// The last that was applied, which an edit of its file may have set aside.
+    /// The last that was applied.
     newest: Option<Deed>,
+    signed: Option<Signed>,
     identity: Option<Identity>,
     /// The number that the next must be above.
     logged: u64,
@@ -65,7 +69,8 @@ impl Running {
             ),
         };
         let WhatRuns { identity, file, newest, logged, dormant } = copy.what_runs().await?;
-        let newest = newest.and_then(|it| it.signed()?.deed());
+        let signed = newest.and_then(|it| it.signed());
+        let newest = signed.as_ref().and_then(Signed::deed);
         let mut others = statuses.iter().flat_map(|it| it.peers.iter().chain(&it.gateways));
         let do_files_differ = file.is_some() && others.any(|it| it.other_file);
         let revision = file.or_else(|| Some(newest.as_ref()?.revision.clone()));
@@ -73,6 +78,7 @@ impl Running {
             revision: revision.context("the copy's revision makes no sense")?,
             logged: logged.max(newest.as_ref().map_or(0, |it| it.revision.number())),
             newest,
+            signed,
             identity,
             present: Present(dormant),
             serving: statuses.into_iter().map(|it| it.copy).collect(),
@@ -118,16 +124,25 @@ impl Running {
         let serving = Vec::from_iter(self.serving.iter().map(String::as_str));
         let (next, plan) = Plan::of_revision(&self.revision, file, &self.present, &serving)?;
         let next = next.above(self.logged);
-        let unix_ms =
-            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let applied = Applied { number: next.number(), author, unix_ms, summary: plan.summary() };
+        let applied = applied_now(&next, author, &plan);
         let mut deed = Deed::new(self.identity, self.newest, [self.revision, next], applied);
         for value in &plan.values {
             if let Fate::Settled(to) = value.fate {
                 deed.settled.push(Settlement { point: value.point.clone(), from: value.now, to });
             }
         }
-        // Left in place, an edit from before this revision would pass for a later one at the next blackout.
+        Ok(Proposal::in_place_of(dirs, plan, deed))
+    }
+
+    /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
+    pub fn write_files(&self, dir: &Path, manifest: &Manifest, file: &LineFile) -> Result<()> {
+        self.newest.iter().zip(&self.signed).try_for_each(|it| write_files(dir, manifest, it, file))
+    }
+}
+
+impl Proposal {
+    /// It is to replace whatever files these directories have.
+    fn in_place_of(dirs: Vec<LineDir>, plan: Plan, mut deed: Deed) -> Self {
         let found =
             dirs.into_iter().filter_map(|it| Some((LineFile::load(&it.config()).ok()?, it)));
         let (mut drafts, mut stale) = (Vec::new(), Vec::new());
@@ -139,16 +154,9 @@ impl Running {
             stale.push(revision);
         }
         stale.into_iter().for_each(|it| deed.supersede(it));
-        Ok(Proposal { plan, deed, drafts })
+        Self { plan, deed, drafts }
     }
 
-    /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
-    pub fn write_files(&self, dir: &Path, manifest: &Manifest, file: &LineFile) -> Result<()> {
-        self.newest.iter().try_for_each(|deed| write_files(dir, manifest, deed, file))
-    }
-}
-
-impl Proposal {
     /// The number that it would have.
     pub fn number(&self) -> u64 {
         self.deed.revision.number()
@@ -168,7 +176,7 @@ impl Proposal {
         let signed = self.deed.signed(|text| key.sign(text));
         ensure!(
             signed.0.len() <= Signed::LARGEST,
-            "with the files that it replaces, the revision packs to {} kB, and {} is the most; stop the line to edit it",
+            "with the files that it replaces, the revision packs to {} kB, and {} is the most; stop the line and add `--stopped`",
             signed.0.len() >> 10,
             Signed::LARGEST >> 10
         );
@@ -176,8 +184,14 @@ impl Proposal {
     }
 
     /// Makes the plant's own files say what the line now runs, for `baton check` and for the next edit.
-    pub fn write_files(&self, dir: &Path, manifest: &Manifest, file: &LineFile) -> Result<()> {
-        write_files(dir, manifest, &self.deed, file)
+    pub fn write_files(
+        &self,
+        dir: &Path,
+        manifest: &Manifest,
+        file: &LineFile,
+        key: &ArbiterKey,
+    ) -> Result<()> {
+        write_files(dir, manifest, (&self.deed, &self.deed.signed(|text| key.sign(text))), file)
     }
 }
 
@@ -201,6 +215,12 @@ pub fn lock(dir: &Path, line: &str) -> Result<File> {
         "another revision is being applied to {line}, and this one has changed nothing; look at `baton revisions`, and apply again"
     );
     Ok(lock)
+}
+
+fn applied_now(revision: &Revision, author: String, plan: &Plan) -> Applied {
+    let unix_ms =
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    Applied { number: revision.number(), author, unix_ms, summary: plan.summary() }
 }
 
 fn check_fits(dir: &Path, old: &Line, new: &Line) -> Result<()> {
@@ -246,8 +266,19 @@ fn write_file(line_dir: &LineDir, file: &LineFile) -> Result<()> {
 }
 
 /// A file that someone has edited since the plan is left alone.
-fn write_files(dir: &Path, manifest: &Manifest, deed: &Deed, file: &LineFile) -> Result<()> {
-    for line_dir in dirs_of(dir, manifest, &file.line.name) {
+fn write_files(
+    dir: &Path,
+    manifest: &Manifest,
+    (deed, signed): (&Deed, &Signed),
+    file: &LineFile,
+) -> Result<()> {
+    for line_dir in
+        dirs_of(dir, manifest, &file.line.name).into_iter().filter(|it| it.path().exists())
+    {
+        let path = line_dir.path();
+        RevisionFile::new(path)
+            .save(signed)
+            .with_context(|| format!("cannot write in {}", path.display()))?;
         let found =
             LineFile::load(&line_dir.config()).map(|it| Revision::first(&it.text, &it.line));
         if found

@@ -1,6 +1,7 @@
 //! `baton apply`.
 
 mod rollout;
+mod stopped;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -30,6 +31,9 @@ pub struct Args {
     /// Edited line files, or lists that name a template. The first line changes alone, and then the rest
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
+    /// Change lines that are stopped, from their next start. This can change their timing too
+    #[arg(long)]
+    stopped: bool,
     #[command(flatten)]
     manner: Manner,
 }
@@ -65,11 +69,14 @@ enum Work {
     Finish(Box<Running>),
 }
 
-pub fn run(Args { dir, files, manner }: Args) -> Result<ExitCode> {
+pub fn run(Args { dir, files, stopped, manner }: Args) -> Result<ExitCode> {
     let (manifest, files) = (manifest_in(&dir)?, LineFile::load_all(&files)?);
     check_apart(files.iter().map(|it| &it.line))?;
     let name = |it: &LineFile| find_line(&manifest, Some(&it.line.name)).map(String::from);
     let names = files.iter().map(name).collect::<Result<Vec<_>>>()?;
+    if stopped {
+        return block_on(stopped::change(&dir, &manifest, files, &manner));
+    }
     let files = BTreeMap::from_iter(names.iter().zip(files));
     block_on(change(
         &dir,
@@ -88,10 +95,7 @@ pub async fn change(
     manner: &Manner,
     file_for: impl Fn(&str, &Running) -> Result<LineFile>,
 ) -> Result<ExitCode> {
-    let author =
-        manner.author.clone().or_else(|| std::env::var("USER").ok()).unwrap_or("engineer".into());
-    let is_name = author.len() <= LONGEST_AUTHOR && !author.contains(char::is_control);
-    anyhow::ensure!(is_name, "--author takes one line of at most {LONGEST_AUTHOR} bytes");
+    let author = manner.author()?;
     let key = (!manner.dry_run).then(|| apply::plants_key(dir)).transpose()?;
     let lock = || names.iter().map(|it| apply::lock(dir, it)).collect::<Result<Vec<File>>>();
     // A question may go unanswered for long, and must not keep others out meanwhile.
@@ -121,11 +125,35 @@ pub async fn change(
         let _locks = locks.map_or_else(lock, Ok)?;
         Rollout { dir, manifest, key, format: manner.format }.run(&jobs).await?;
     }
-    if manner.format.json {
-        let lines = BTreeMap::from_iter(jobs.iter().map(|it| (it.line.name(), it.report())));
-        manner.format.report(&json!({ "applied": !manner.dry_run, "lines": lines }), "")?;
+    manner.report(&jobs)
+}
+
+fn keep_drafts(name: &str, proposal: &Proposal) -> Result<()> {
+    for kept in proposal.keep_drafts()? {
+        print::warning(format!(
+            "{name}: this replaces an edit that was never applied, which is kept as {}",
+            kept.display()
+        ));
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(())
+}
+
+impl Manner {
+    fn author(&self) -> Result<String> {
+        let author =
+            self.author.clone().or_else(|| std::env::var("USER").ok()).unwrap_or("engineer".into());
+        let is_name = author.len() <= LONGEST_AUTHOR && !author.contains(char::is_control);
+        anyhow::ensure!(is_name, "--author takes one line of at most {LONGEST_AUTHOR} bytes");
+        Ok(author)
+    }
+
+    fn report(&self, jobs: &[Job]) -> Result<ExitCode> {
+        if self.format.json {
+            let lines = BTreeMap::from_iter(jobs.iter().map(|it| (it.line.name(), it.report())));
+            self.format.report(&json!({ "applied": !self.dry_run, "lines": lines }), "")?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
 }
 
 impl Job {

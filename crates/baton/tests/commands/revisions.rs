@@ -1,8 +1,10 @@
 //! `apply`, `revisions` and `rollback`, on lines that are running.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use baton_files::disk::RevisionFile;
 use baton_files::layout::PlantDir;
 use serde_json::Value;
 
@@ -19,6 +21,12 @@ impl Plant {
              calculations = [{{ name = 'C', value = '2 * P', span = [0, 200] }}]\n\n[[unit]]"
         );
         fs::read_to_string(self.site.path(FILE)).unwrap().replacen("[[unit]]", &new, 1)
+    }
+
+    /// As on a host whose share was never brought up to date.
+    fn put_back(&self, first: impl AsRef<[u8]>) {
+        fs::write(self.site.path(FILE), first).unwrap();
+        fs::remove_file(self.site.path(FILE).with_file_name("revision")).unwrap();
     }
 
     fn propose(&self, file: &str) {
@@ -92,7 +100,7 @@ fn nodes_that_return_with_an_old_file_and_no_disk_drive_only_the_newest_revision
     plant.add_unit("Y");
     plant.site.ok("set Y-P=7");
 
-    fs::write(plant.site.path(FILE), first).unwrap();
+    plant.put_back(&first);
     for node in ["c", "g1"] {
         fs::remove_dir_all(&plant.process(node).data).unwrap();
     }
@@ -115,7 +123,7 @@ fn a_revision_outlasts_the_key_that_signed_it_and_that_key_signs_no_more() {
     plant.add_unit("X");
     plant.site.ok("rotate --after-theft");
     plant.kill(&["g1"]);
-    fs::write(plant.site.path(FILE), first).unwrap();
+    plant.put_back(&first);
     fs::remove_dir_all(&plant.process("g1").data).unwrap();
     plant.restart(&["g1"]);
     plant.site.wait_for_health("healthy");
@@ -130,20 +138,20 @@ fn a_revision_outlasts_the_key_that_signed_it_and_that_key_signs_no_more() {
 }
 
 #[test]
-fn a_file_that_is_edited_while_the_line_is_stopped_wins_and_can_be_revised_in_place() {
+fn a_file_that_is_edited_after_a_revision_is_ignored_until_it_is_applied() {
     let plant = Plant::start("");
     plant.add_unit("X");
     plant.site.ok("set X-P=7");
     plant.supervisor.stop_all(Duration::ZERO);
     fs::write(plant.site.path(FILE), plant.file_with("Y", 100)).unwrap();
+    plant.site.fails("check plant", "is ignored: it or a program of its differs from revision 2");
     plant.supervisor.start_all().unwrap();
     plant.site.wait_for_health("healthy");
-    assert_eq!(["X-P", "Y-P"].map(|it| plant.site.value(it)), [7.0, 1.0]);
-    assert!(plant.site.ok("revisions").contains("edited after revision 2"));
+    assert_eq!((plant.revision(), plant.site.value("X-P")), (2, 7.0.into()));
 
-    fs::write(plant.site.path(FILE), plant.file_with("Z", 100)).unwrap();
     plant.site.ok(&format!("apply plant {FILE} --yes"));
-    assert_eq!((plant.revision(), plant.site.value("Z-P")), (3, 1.0.into()));
+    assert_eq!((plant.revision(), plant.site.value("Y-P")), (3, 1.0.into()));
+    plant.site.ok("check plant");
 }
 
 #[test]
@@ -284,14 +292,40 @@ fn a_blackout_between_rewriting_a_program_and_the_lines_file_undoes_no_revision(
 }
 
 #[test]
-fn an_edit_of_a_stopped_line_wins_though_nothing_was_written_after_its_last_revision() {
+fn a_stopped_line_takes_a_new_timing_from_the_plants_key_alone() {
     let plant = Plant::start("");
+    let stopped = format!("{APPLY} --stopped");
     plant.add_unit("X");
+    let slower = plant.file_with("Y", 100).replace("lease_ms = 1500", "lease_ms = 1600");
+    fs::write(plant.site.path(FILE), &slower).unwrap();
+    plant.black_out();
+    assert_eq!(plant.revision(), 2);
+
+    plant.propose(&slower);
+    plant.site.fails(APPLY, "add `--stopped`");
+    plant.site.fails(&stopped, "still running");
     plant.supervisor.stop_all(Duration::ZERO);
-    fs::write(plant.site.path(FILE), plant.file_with("Y", 100)).unwrap();
+    assert!(plant.site.ok(&stopped).contains("Y-P"));
     plant.supervisor.start_all().unwrap();
     plant.site.wait_for_health("healthy");
-    assert_eq!(plant.site.value("Y-P"), 1.0);
+    plant.site.ok("set Y-P=8");
+    plant.put_back(plant.file_with("DRAFT", 100));
+    plant.black_out();
+    assert_eq!((plant.revision(), plant.site.value("Y-P")), (3, 8.0.into()));
+    plant.add_unit("Z");
+    plant.wait_until_obeyed("g1", &[1, 2, 3, 4]);
+}
+
+#[test]
+fn a_revision_beside_the_file_counts_only_if_the_plants_key_has_signed_it() {
+    let plant = Plant::start("");
+    plant.add_unit("X");
+    let beside = RevisionFile::new(plant.site.path(FILE).parent().unwrap());
+    let mut deed = beside.load().unwrap().deed().unwrap();
+    deed.revision = deed.revision.above(8);
+    beside.save(&deed.signed(|_| [0; 64])).unwrap();
+    plant.black_out();
+    assert_eq!(plant.revision(), 2);
 }
 
 #[test]
@@ -325,34 +359,74 @@ fn a_motor_that_a_rollback_brings_back_stays_off_as_the_plan_said() {
     assert!(!plan.contains("stays 1") && plan.contains("X-M: is not started"), "{plan}");
 }
 
+impl Plant {
+    /// Wires a heater to a dosing pump's address, and gives the file from before.
+    fn rewire(&self) -> String {
+        let first = fs::read_to_string(self.site.path(FILE)).unwrap();
+        let [pump, heater] = ["DP401", "EH403"].map(|it| format!("tag = \"R01-{it}\""));
+        self.propose(&first.replace(&pump, "@@").replace(&heater, &pump).replace("@@", &heater));
+        self.site.ok(APPLY);
+        first
+    }
+
+    /// What that heater is given from now on.
+    fn watch_the_heater(&self) -> impl Fn() -> Vec<f64> {
+        let before = self.written_to("R01-DP401").len();
+        move || self.written_to("R01-DP401").split_off(before)
+    }
+}
+
+fn wait_for_heat(heater: impl Fn() -> Vec<f64>) -> Vec<f64> {
+    eventually(|| {
+        Some(heater()).filter(|it| it.len() > 3 && it.last() > Some(&0.0)).ok_or("heat".into())
+    })
+}
+
 #[test]
 fn a_gateway_that_starts_on_an_old_file_writes_nothing_by_its_map() {
     let plant = Plant::start("--modbus");
-    let first = fs::read_to_string(plant.site.path(FILE)).unwrap();
-    let [pump, heater] = ["DP401", "EH403"].map(|it| format!("tag = \"R01-{it}\""));
-    plant.propose(&first.replace(&pump, "@@").replace(&heater, &pump).replace("@@", &heater));
-    plant.site.ok(APPLY);
-    // The heater is now wired to the dosing pump's address.
-    let wait_for_heat = |from: usize| {
-        eventually(|| {
-            let values = plant.written_to("R01-DP401").split_off(from);
-            (values.len() > 3 && values.last() > Some(&0.0)).then_some(values).ok_or("heat".into())
-        })
-    };
-    wait_for_heat(0);
-    plant.kill(&["g1"]);
-    fs::write(plant.site.path(FILE), first).unwrap();
-    fs::remove_dir_all(&plant.process("g1").data).unwrap();
-    let before = plant.written_to("R01-DP401").len();
+    let first = plant.rewire();
+    wait_for_heat(plant.watch_the_heater());
+    plant.put_back(&first);
+    let g1 = plant.process("g1");
+    for lost in [vec![&g1.data], vec![&g1.data, g1.log.as_ref().unwrap()]] {
+        plant.kill(&["g1"]);
+        lost.into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+        let heater = plant.watch_the_heater();
+        plant.restart(&["g1"]);
+        let values = wait_for_heat(heater);
+        assert!(!values.contains(&0.0), "the heater was shut: {values:?}");
+    }
+}
+
+#[test]
+fn a_blank_gateway_that_hears_no_copy_leaves_the_safe_state_to_the_watchdogs() {
+    let plant = Plant::start("--modbus");
+    let first = plant.rewire();
+    plant.kill(&["a", "b", "c", "g1"]);
+    plant.put_back(&first);
+    let (g1, heater) = (plant.process("g1"), plant.watch_the_heater());
+    let log = g1.log.as_ref().unwrap();
+    [&g1.data, log].into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    fs::create_dir(log).unwrap();
     plant.restart(&["g1"]);
-    let values = wait_for_heat(before);
-    baton_known::still_fails(
-        "a-stale-gateway-writes-by-its-old-map",
-        "the heater was shut",
-        || {
-            assert!(!values.contains(&0.0), "the heater was shut: {values:?}");
-        },
-    );
+    let is_due = |it: &PathBuf| fs::read_to_string(it).unwrap().contains("safe_state");
+    eventually(|| files_under(log).iter().any(is_due).then_some(()).ok_or("the hold's end".into()));
+    assert_eq!(heater(), [0.0; 0]);
+}
+
+// Limit: an-unheard-gateway-trusts-its-own-map
+#[test]
+fn a_gateway_that_missed_a_revision_and_hears_no_copy_closes_doses_by_its_own_map() {
+    let plant = Plant::start("--modbus");
+    plant.kill(&["g1"]);
+    plant.site.wait_for_health("degraded");
+    let first = plant.rewire();
+    plant.kill(&["a", "b", "c"]);
+    plant.put_back(&first);
+    let heater = plant.watch_the_heater();
+    plant.restart(&["g1"]);
+    eventually(|| heater().contains(&0.0).then_some(()).ok_or("the pump's old address".into()));
 }
 
 // Limit: a-survivor-drives-a-forgotten-revision
@@ -365,7 +439,7 @@ fn a_survivor_drives_an_old_revision_only_if_its_gateways_have_forgotten_the_new
         plant.site.wait_for_health("degraded");
         plant.add_unit("X");
         plant.kill(&["a", "b", "g1", "g2"]);
-        fs::write(plant.site.path(FILE), first).unwrap();
+        plant.put_back(&first);
         emptied.iter().for_each(|it| fs::remove_dir_all(&plant.process(it).data).unwrap());
         plant.restart(&["c", "g1", "g2"]);
         eventually(|| match plant.site.output("revisions") {

@@ -36,7 +36,7 @@ use baton_model::{
 };
 use baton_os::clock::{left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::connection::Connection;
 pub use self::connection::read_device;
@@ -78,6 +78,8 @@ pub struct Modbus {
     /// All that the `modbus` thread passes orders on to.
     mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>,
     drive_waker: Waker,
+    /// Present until the `modbus` thread runs it.
+    idle: Option<Runtime>,
 }
 
 impl Modbus {
@@ -89,6 +91,13 @@ impl Modbus {
         drive_waker: &Waker,
         priority: Option<u8>,
     ) -> Result<Self> {
+        let mut modbus = Self::unconnected(line, gateway, drive_waker)?;
+        modbus.connect(priority)?;
+        Ok(modbus)
+    }
+
+    /// The same, but no device hears anything, and all orders wait, until [`Self::connect`].
+    pub fn unconnected(line: &Line, gateway: GatewayId, drive_waker: &Waker) -> Result<Self> {
         let (configs, caller) = routes(line, gateway);
         reserve_files(configs.len(), caller)?;
         let runtime = Builder::new_current_thread().enable_io().build()?;
@@ -109,17 +118,25 @@ impl Modbus {
             former: Vec::new(),
             mailboxes: Arc::default(),
             drive_waker: drive_waker.clone(),
+            idle: None,
         };
         for (link, connection) in modbus.map(line, gateway, configs)? {
             runtime.spawn(link.run(connection));
         }
+        modbus.idle = Some(runtime);
+        Ok(modbus)
+    }
+
+    /// Starts the `modbus` thread, unless it runs.
+    pub fn connect(&mut self, priority: Option<u8>) -> Result<()> {
+        let Some(runtime) = self.idle.take() else { return Ok(()) };
         let wakeups = {
             let _timers_are_its_own = runtime.enter();
-            Wakeups::new(modbus.waker.clone())?
+            Wakeups::new(self.waker.clone())?
         };
-        let passing_on = pass_on_orders(wakeups, modbus.mailboxes.clone());
+        let passing_on = pass_on_orders(wakeups, self.mailboxes.clone());
         threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
-        Ok(modbus)
+        Ok(())
     }
 
     /// Takes these for its devices, and gives a link for each that has yet to run.

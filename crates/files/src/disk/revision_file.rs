@@ -7,7 +7,7 @@ use baton_model::Signed;
 
 use super::checked;
 
-/// The file `revision` in a node's data directory.
+/// The file `revision` in a node's data directory. `baton apply` leaves one beside the line's file too.
 pub struct RevisionFile(PathBuf);
 
 impl RevisionFile {

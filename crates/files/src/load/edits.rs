@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
-use baton_model::{Line, Member};
+use baton_model::{Deed, Line, Member, Revision};
 use baton_wire::PublicKeys;
 use serde::Deserialize;
 
@@ -29,6 +29,19 @@ pub fn check(dir: &LineDir, line: &Line, keys: &PublicKeys) -> Result<()> {
             ))
         }),
     }
+}
+
+/// Refuses a `file` that is not what the line's `newest` revision says, since no node would run it.
+pub fn check_applied(dir: &LineDir, file: &Revision, newest: &Deed) -> Result<()> {
+    let (path, number) = (dir.config(), newest.revision.number());
+    let path = path.display();
+    ensure!(
+        file.digest() == newest.revision.digest(),
+        "{path} is ignored: it or a program of its differs from revision {number}, which is what the \
+         line runs. To run it, use `baton apply PLANT {path}`, and add `--stopped` if the line is \
+         stopped. If it is only out of date, copy the plant's own over it"
+    );
+    Ok(())
 }
 
 fn check_name(dir: &LineDir, line: &Line, keys: &PublicKeys) -> Result<()> {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use baton_model::{GatewayId, Line, NodeId, device_addresses};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 
+pub use self::edits::check_applied;
 use crate::disk::{read_secret, read_text};
 use crate::layout::LineDir;
 use crate::tls;

@@ -2,6 +2,7 @@
 
 mod actuators;
 mod dose;
+mod doubt;
 mod history;
 mod inputs;
 mod leeway;
@@ -33,6 +34,7 @@ use baton_points::{ACTION_RETENTION, Refill};
 
 use self::actuators::Actuators;
 use self::dose::Ended;
+pub use self::doubt::MapDoubt;
 use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;

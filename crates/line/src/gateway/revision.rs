@@ -106,6 +106,17 @@ impl Gateway {
         Some(transition)
     }
 
+    /// It has just changed over, and [none of its moves](super::MapDoubt) has been made. So no resting or safe value
+    /// of the revision that it started on is to outlast that.
+    pub fn handle_false_start(&mut self, now: Now, outputs: &[f32]) {
+        self.actuators.take_as_found(
+            (&self.line, self.line.section_of(self.me)),
+            outputs,
+            now.local,
+        );
+        self.retreat(now.local, self.actuators.first_moves());
+    }
+
     fn is_the_moment(&mut self, now: LocalTime) -> bool {
         let (cycle, last) = (self.line.timing.cycle, self.history_keeper.last_cycle());
         let Some(idle) = last.map(|it| now - it).filter(|&it| it < cycle * UNDRIVEN_AFTER_CYCLES)

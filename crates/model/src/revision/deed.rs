@@ -100,11 +100,15 @@ impl Deed {
 
     /// The line that it makes of the `present` one.
     pub fn line(&self, present: &Line) -> Result<Line, Declined> {
-        let &Line { identity, predates_identities, .. } = present;
-        (self.identity == identity).then_some(()).ok_or(Declined::Foreign)?;
-        let line =
-            Line { identity, predates_identities, revision: self.id(), ..self.revision.line()? };
+        let line = self.line_at_a_start(present)?;
         Some(line).filter(|it| it.has_the_frame_of(present)).ok_or(Declined::Frame)
+    }
+
+    /// The same for a node that has yet to run anything, and so can take any timing.
+    pub fn line_at_a_start(&self, file: &Line) -> Result<Line, Declined> {
+        let &Line { identity, predates_identities, .. } = file;
+        (self.identity == identity).then_some(()).ok_or(Declined::Foreign)?;
+        Ok(Line { identity, predates_identities, revision: self.id(), ..self.revision.line()? })
     }
 
     /// Packs it, and has that signed.

@@ -63,7 +63,13 @@ impl Revision {
         Ok(Self::seated(self.number + 1, text, line, [&self.copies, &self.gateways]))
     }
 
-    /// The same, numbered above an earlier one that an edit of the line's file has set aside.
+    /// The same for a line that is stopped, whose timing can change too.
+    pub fn next_while_stopped(&self, text: &str, line: &Line) -> Result<Self, Refusal> {
+        refusal::check(&Line { timing: line.timing, ..self.line()? }, line)?;
+        Ok(Self::seated(self.number + 1, text, line, [&self.copies, &self.gateways]))
+    }
+
+    /// The same, numbered above an earlier one that the nodes have declined.
     #[must_use]
     pub fn above(self, earlier: u64) -> Self {
         Self { number: self.number.max(earlier.saturating_add(1)), ..self }

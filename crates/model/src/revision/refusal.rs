@@ -32,7 +32,7 @@ pub enum Refusal {
     MovedOutput { what: String, from: String, to: String },
     #[error(
         "of `timing`, only `hold_ms` and `max_settings_age_ms` can change while the line runs; put \
-         the others back, or stop the line to change them"
+         the others back, or stop the line and add `--stopped`"
     )]
     Timing,
 }

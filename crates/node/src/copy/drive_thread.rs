@@ -141,12 +141,8 @@ impl DriveThread {
             match input {
                 ToDrive::Notice(notice) => self.driver.handle_notice(now, notice),
                 ToDrive::Revision(both) => {
-                    let (Offer { signed, is_live, .. }, revision) = *both;
-                    self.courier.handle_taken(
-                        revision.transition.new.revision.number,
-                        signed,
-                        is_live,
-                    );
+                    let (Offer { signed, .. }, revision) = *both;
+                    self.courier.handle_taken(revision.transition.new.revision.number, signed);
                     self.transport.handle_revised();
                     self.driver.handle_revision(revision);
                 }

@@ -216,8 +216,8 @@ impl PointThread {
                     self.to_drive.post(ToDrive::Notice(notice));
                 }
                 Effect::Notice(notice) => self.to_drive.send(ToDrive::Notice(notice)),
-                Effect::Revision { number, signed, is_live } => {
-                    self.reviser.offer(Offer { signed, is_live, logged: Some(number) })
+                Effect::Revision { number, signed } => {
+                    self.reviser.offer(Offer { signed, logged: Some(number) })
                 }
                 Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
                 Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),

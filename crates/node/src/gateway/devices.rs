@@ -1,5 +1,5 @@
 //! A gateway's devices, real or simulated. It leaves safe the outputs that its last life or its last revision had,
-//! and that it no longer has.
+//! and that it no longer has. Until its map [is trusted](baton_line::MapDoubt), no device hears from it.
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
@@ -19,7 +19,7 @@ use super::simulated::Simulated;
 use crate::node::Node;
 
 /// Outputs that have left the map, each with the number by which the gateway's disk lists them.
-pub type Left = Vec<(usize, DrivenDevice)>;
+type Left = Vec<(usize, DrivenDevice)>;
 
 pub struct Devices {
     me: GatewayId,
@@ -32,14 +32,24 @@ pub struct Devices {
     writes: bool,
     /// What a spare leaves safe if it becomes the writer by that time. Its partner may have died without doing so.
     partners: (Left, Deadline),
+    numbered: usize,
+    /// Present until the map is trusted.
+    doubted: Option<Remap>,
 }
 
-/// Works out what leaves the map, which may read other lines' files, and has the disk keep track of it.
+/// Works out what leaves the map, which may read other lines' files.
 pub struct Mapper {
     me: GatewayId,
     line_dir: LineDir,
-    notes: mpsc::Sender<Note>,
-    numbered: usize,
+    /// What the disk says that earlier lives may have left on.
+    listed: Vec<DrivenDevice>,
+}
+
+/// The outputs of one revision, and those that it lacks.
+pub struct Remap {
+    driven: Vec<DrivenDevice>,
+    of_last_revision: Vec<DrivenDevice>,
+    of_earlier_lives: Vec<DrivenDevice>,
 }
 
 /// For the thread that keeps the list of outputs on disk.
@@ -56,9 +66,8 @@ pub fn start(
     drive_waker: &Waker,
 ) -> Result<(Devices, Mapper)> {
     let (file, (notes, noted)) = (OutputsFile::new(data), mpsc::channel());
-    let mut mapper =
-        Mapper { me, line_dir: node.line_dir.clone(), notes: notes.clone(), numbered: 0 };
-    let mut left = mapper.map(file.load(), &node.line);
+    let mapper = Mapper { me, line_dir: node.line_dir.clone(), listed: file.load() };
+    let remap = mapper.map(Vec::new(), &node.line);
     keep_list(file, noted)?;
     let is_simulated = node.line.behind(me).devices.is_empty();
     let mut devices = Devices {
@@ -69,19 +78,16 @@ pub fn start(
         notes,
         writes: node.line.partner(me).is_none(),
         partners: (Vec::new(), moment()),
+        numbered: 0,
+        doubted: Some(remap),
     };
-    if !devices.writes {
-        left.iter().for_each(|(_, device)| device.abandon());
-        devices.forget(std::mem::take(&mut left));
-    }
-    devices.open(node, left)?;
+    devices.open(node, Vec::new())?;
     Ok((devices, mapper))
 }
 
-/// The first note is on disk before any output is driven.
 fn keep_list(file: OutputsFile, noted: mpsc::Receiver<Note>) -> Result<()> {
     let (mut driven, mut left) = (Vec::new(), BTreeMap::new());
-    let mut take = move |note| {
+    let take = move |note| {
         match note {
             Note::Mapped(now, more) => {
                 driven = now;
@@ -95,28 +101,26 @@ fn keep_list(file: OutputsFile, noted: mpsc::Receiver<Note>) -> Result<()> {
             );
         }
     };
-    noted.try_iter().for_each(&mut take);
     threads::spawn("outputs", move || noted.into_iter().for_each(take))?;
     Ok(())
 }
 
 impl Mapper {
     /// What leaves the map with this revision.
-    pub fn revise(&mut self, transition: &Transition) -> Left {
+    pub fn revise(&self, transition: &Transition) -> Remap {
         self.map(
             driven_devices(&transition.old, transition.old.section_of(self.me)),
             &transition.new,
         )
     }
 
-    fn map(&mut self, before: Vec<DrivenDevice>, line: &Line) -> Left {
-        let (section, ours) = (line.section_of(self.me), &line.behind(self.me).devices);
-        let left = before.into_iter().filter_map(|it| it.without(ours));
-        let left =
-            Vec::from_iter((self.numbered..).zip(left.filter(|it| !self.is_anothers(line, it))));
-        self.numbered += left.len();
-        _ = self.notes.send(Note::Mapped(driven_devices(line, section), left.clone()));
-        left
+    fn map(&self, before: Vec<DrivenDevice>, line: &Line) -> Remap {
+        let [of_last_revision, of_earlier_lives] = [before, self.listed.clone()].map(|all| {
+            let left = all.into_iter().filter_map(|it| it.without(&line.behind(self.me).devices));
+            left.filter(|it| !self.is_anothers(line, it)).collect()
+        });
+        let driven = driven_devices(line, line.section_of(self.me));
+        Remap { driven, of_last_revision, of_earlier_lives }
     }
 
     /// Whether the device has passed to another gateway, of this line or of one that this host has files of.
@@ -129,13 +133,31 @@ impl Mapper {
 }
 
 impl Devices {
+    /// Does all that has waited for this.
+    pub fn trust_the_map(&mut self, node: &Node) -> Result<()> {
+        let remap = self.doubted.take().expect("it is trusted once");
+        let mut left = self.note(remap.driven, remap.of_earlier_lives);
+        if node.line.partner(self.me).is_some() {
+            left.iter().for_each(|(_, device)| device.abandon());
+            self.forget(std::mem::take(&mut left));
+        }
+        self.open(node, left)
+    }
+
     /// Goes on under the revision that `node` now has.
-    pub fn revise(&mut self, node: &Node, transition: &Transition, mut left: Left) -> Result<()> {
+    pub fn revise(&mut self, node: &Node, transition: &Transition, remap: Remap) -> Result<()> {
+        // Its orders, which are by the old map, go with it.
+        self.modbus.take_if(|_| self.doubted.is_some());
         self.modbus.iter_mut().try_for_each(|it| it.revise(transition, self.me))?;
         self.simulated.iter_mut().for_each(|it| it.revise(transition, self.me));
         let simulate = || Simulated::new(&node.line, self.me, self.drive_waker.clone());
         let is_simulated = node.line.behind(self.me).devices.is_empty();
         self.simulated = is_simulated.then(|| self.simulated.take().unwrap_or_else(simulate));
+        if let Some(doubted) = &mut self.doubted {
+            *doubted = remap;
+            return self.open(node, Vec::new());
+        }
+        let mut left = self.note(remap.driven, remap.of_last_revision);
         if !self.writes {
             let partners = (std::mem::take(&mut left), deadline_in(node.line.timing.hold));
             let (earlier, _) = std::mem::replace(&mut self.partners, partners);
@@ -163,14 +185,23 @@ impl Devices {
         let modbus = match &mut self.modbus {
             Some(modbus) => modbus,
             None if self.simulated.is_some() && left.is_empty() => return Ok(()),
-            none => {
-                none.insert(Modbus::start(&node.line, self.me, &self.drive_waker, node.priority)?)
-            }
+            none => none.insert(Modbus::unconnected(&node.line, self.me, &self.drive_waker)?),
         };
+        if self.doubted.is_none() {
+            modbus.connect(node.priority)?;
+        }
         left.into_iter().try_for_each(|(number, device)| {
             let notes = self.notes.clone();
             modbus.retire(device, move || _ = notes.send(Note::Ended(number)))
         })
+    }
+
+    /// Has the disk keep track of both, and numbers those that have left.
+    fn note(&mut self, driven: Vec<DrivenDevice>, left: Vec<DrivenDevice>) -> Left {
+        let left = Vec::from_iter((self.numbered..).zip(left));
+        self.numbered += left.len();
+        _ = self.notes.send(Note::Mapped(driven, left.clone()));
+        left
     }
 
     fn forget(&self, left: Left) {

@@ -81,6 +81,7 @@ impl DriveThread {
             if !is_paired {
                 self.io.retreat(&self.node.line.safe_state(self.me));
             }
+            self.weigh_doubt_between_lives();
             self.leaving.allow();
             std::thread::sleep(self.node.line.timing.cycle);
             let changed = self.read_sensors(&mut inputs);
@@ -177,15 +178,19 @@ impl DriveThread {
                 GatewayEffect::Log(record) => {
                     life.log.write(t, &record)?;
                     self.meter.count(now.local, &record);
-                    if matches!(record, Record::Cycle { .. }) {
-                        life.note.end();
-                        self.revising.courier.handle_driven(self.node.line.revision.number);
+                    match record {
+                        Record::Cycle { .. } => life.note.end(),
+                        Record::SafeState => self.explain_any_doubt(),
+                        _ => {}
                     }
                 }
                 GatewayEffect::Permit(until) => {
                     self.io.permit(until.map(|until| self.clock.deadline(until)));
                 }
-                GatewayEffect::Move(outputs, None) => self.io.write(&outputs),
+                GatewayEffect::Move(outputs, None) => {
+                    self.trust_the_map();
+                    self.io.write(&outputs);
+                }
                 GatewayEffect::Move(outputs, Some(only)) => self.io.write_one(&outputs, only),
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
                 GatewayEffect::Duty(duty) => {

@@ -16,6 +16,7 @@ mod uncommanded;
 use anyhow::{Context, Result, bail};
 use baton_files::disk::{EpochSaver, PositionsFile};
 use baton_files::{load, log_files};
+use baton_line::MapDoubt;
 use baton_model::{BootId, Epoch, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
@@ -67,11 +68,14 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)
     let mut clock = SystemClock::start();
     let leaving = Leaving::new(node.line.partner(me).is_some(), drive_waker.clone());
     let (io, mapper) = devices::start(&node, me, &data.path, &drive_waker)?;
+    let last_cycle = uncommanded::last_cycle(&log_dir);
+    let has_disk = data.epoch_file.load().is_some();
+    let doubt = MapDoubt { since: clock.now().local, last_cycle, has_disk };
     let drive_thread = DriveThread {
         leaving: leaving.clone(),
         me,
         io,
-        revising: Revising::start(&node, me, &data.path, mapper, &drive_waker)?,
+        revising: Revising::start(&node, me, &data.path, mapper, doubt, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &traffic)?,
         siblings: Siblings::new(node.line.roster(), me, clock.now().local),
         clock,

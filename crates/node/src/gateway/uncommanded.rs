@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, io};
 
+use baton_model::RevisionId;
 use baton_os::clock::{self, host_time};
 use baton_os::threads;
 use serde::Deserialize;
@@ -16,6 +17,16 @@ struct Logged {
     t: u64,
     wall: String,
     kind: String,
+    revision: Option<u64>,
+}
+
+/// The revision of the last computed command in the log, and how long ago it came.
+pub fn last_cycle(dir: &Path) -> Option<(u64, Duration)> {
+    let cycle = |text: &[u8]| {
+        let record = serde_json::from_slice::<Logged>(text).ok().filter(|it| it.kind == "cycle")?;
+        Some((record.revision.unwrap_or(RevisionId::OF_A_FILE.number), record.age()))
+    };
+    log_files::read_backward(dir).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(cycle))
 }
 
 /// For how long a life went on after the last computed command, and how long ago the next began.

@@ -65,7 +65,8 @@ impl Node {
         load::check_node(&line_dir, &line, id)?;
         let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
         let file = Arc::new(Revision::first(&text, &line));
-        let (mut line, applied) = revision::at_start(&file, line, &data_path(&dir, options));
+        let (data, keys) = (data_path(&dir, options), load::keys(&line_dir, &line, id)?);
+        let (mut line, applied) = revision::at_start((&file, line), &line_dir, &data, &keys);
         line.keep_only_the_inputs_of(id);
         let line = Arc::new(line);
         let (files, theirs) =
@@ -100,7 +101,7 @@ impl Node {
     pub fn courier(&self) -> Courier {
         let mut courier = Courier::new(self.line.roster(), self.id);
         if let Some(signed) = &self.applied {
-            courier.handle_taken(self.line.revision.number, signed.clone(), false);
+            courier.handle_taken(self.line.revision.number, signed.clone());
         }
         courier
     }

@@ -1,20 +1,36 @@
-//! Which revision a node starts on.
+//! Which revision a node starts on: the newest that the plant's key has signed, or else its file.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use baton_files::disk::RevisionFile;
-use baton_model::{Line, Revision, RevisionId, Signed, Succession};
+use baton_files::layout::LineDir;
+use baton_files::load;
+use baton_model::{Line, Revision, RevisionId, Signed};
+use baton_wire::Keyring;
 
 /// The line that a node begins with, given that of its file, and the applied revision that this is if it is one.
-pub fn at_start(file: &Revision, line: Line, data: &Path) -> (Line, Option<Arc<Signed>>) {
-    if let Some((deed, signed)) =
-        RevisionFile::new(data).load().and_then(|it| Some((it.deed()?, it)))
-    {
-        let number = deed.revision.number();
-        match Succession::starting_on(file.clone(), line.revision).take(deed, false, &line) {
-            Ok(line) => return (line, Some(signed.into())),
+pub fn at_start(
+    (file, line): (&Revision, Line),
+    line_dir: &LineDir,
+    data: &Path,
+    keys: &Keyring,
+) -> (Line, Option<Arc<Signed>>) {
+    let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_arbiter(text, by));
+    let shared = RevisionFile::new(line_dir.path()).load().filter(is_signed);
+    // Our own was checked when it was taken up. It comes last, and so wins a tie.
+    let found = shared.into_iter().chain(RevisionFile::new(data).load());
+    let deeds = found.filter_map(|it| Some((it.deed()?, it)));
+    if let Some((deed, signed)) = deeds.max_by_key(|it| it.0.revision.number()) {
+        match deed.line_at_a_start(&line) {
+            Ok(line) => {
+                if let Err(error) = load::check_applied(line_dir, file, &deed) {
+                    tracing::error!("{error}");
+                }
+                return (line, Some(signed.into()));
+            }
             Err(why) => {
+                let number = deed.revision.number();
                 tracing::warn!("this node starts on its file, and not on revision {number}: {why}")
             }
         }

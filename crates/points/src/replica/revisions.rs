@@ -51,9 +51,9 @@ pub(super) fn announce(cx: &mut Context) {
     if let Some((number, signed)) =
         cx.log.state().revision().filter(|it| it.0 > settled.max(announced))
     {
-        let (signed, is_live) = (signed.clone(), cx.is_caught_up());
+        let signed = signed.clone();
         cx.revisions.announced = number;
-        cx.effects.push(Effect::Revision { number, signed, is_live });
+        cx.effects.push(Effect::Revision { number, signed });
     }
 }
 

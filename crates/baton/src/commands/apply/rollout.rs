@@ -10,7 +10,7 @@ use baton_admin::manifest::Manifest;
 use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::{Job, LINES_AT_ONCE, Work};
+use super::{Job, LINES_AT_ONCE, Work, keep_drafts};
 use crate::print::{self, Format};
 
 /// For so long the first line is watched. Gateways report on their devices once a second.
@@ -76,15 +76,10 @@ impl Rollout<'_> {
             Work::Apply(proposal) => {
                 // An output that moves in two revisions must have left before it arrives.
                 await_nodes(line, job.running, |_| ()).await?;
-                for kept in proposal.keep_drafts()? {
-                    print::warning(format!(
-                        "{name}: this replaces an edit that was never applied, which is kept as {}",
-                        kept.display()
-                    ));
-                }
+                keep_drafts(name, proposal)?;
                 proposal.apply(line, &self.key).await?;
                 print::remark(format!("{name}: revision {number} is saved"));
-                proposal.write_files(self.dir, self.manifest, file)
+                proposal.write_files(self.dir, self.manifest, file, &self.key)
             }
             Work::Finish(running) => running.write_files(self.dir, self.manifest, file),
         };

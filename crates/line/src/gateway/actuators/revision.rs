@@ -40,6 +40,19 @@ impl Actuators {
         (self.interlocked, self.forced, self.controlled_from) = (Vec::new(), Vec::new(), None);
     }
 
+    /// Forgets where it meant to put them, for none has been moved.
+    pub fn take_as_found(
+        &mut self,
+        (line, section): (&Line, GatewayId),
+        found: &[f32],
+        now: LocalTime,
+    ) {
+        for (actuator, fresh) in self.each.iter_mut().zip(Self::new(line, section, found, now).each)
+        {
+            (actuator.commanded, actuator.stays_safe) = (fresh.commanded, false);
+        }
+    }
+
     /// Gives the safe state again if it has been given, since other actuators may now be in it.
     pub fn renew_safe_state(&mut self, now: LocalTime) {
         self.hold_until.get_or_insert(now);

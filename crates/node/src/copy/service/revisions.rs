@@ -165,7 +165,7 @@ impl Service {
     }
 }
 
-/// The newest that was ever applied, whether or not an edit has set it aside.
+/// The newest that was ever applied, whether or not this copy runs it.
 fn newest(thread: &PointThread) -> Option<Arc<Signed>> {
     let logged = thread.replica.logged_revision().filter(|it| it.0 >= thread.line.revision.number);
     logged.map(|it| it.1).or(thread.applied.as_ref()).cloned()

@@ -5,13 +5,13 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use baton_line::{Courier, GatewayRevision, Inputs};
+use baton_line::{Courier, GatewayRevision, Inputs, MapDoubt, Message};
 use baton_model::{Duty, GatewayId, LocalTime};
 use baton_os::clock::host_time;
 use baton_os::threads::Waker;
 
 use super::{DriveThread, Life, News};
-use crate::gateway::devices::{Left, Mapper};
+use crate::gateway::devices::{Mapper, Remap};
 use crate::node::Node;
 use crate::revisions::{Checked, Reviser, run_courier};
 use crate::transport::Running;
@@ -21,6 +21,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 pub struct Revising {
     pub courier: Courier,
+    /// Present until the devices may be spoken to.
+    doubt: Option<MapDoubt>,
     reviser: Reviser<(GatewayRevision, Extras)>,
     /// Those that no life of the gateway has yet.
     pub waiting: VecDeque<GatewayRevision>,
@@ -30,7 +32,7 @@ pub struct Revising {
 
 /// What the rest of the thread needs of a revision.
 struct Extras {
-    left: Left,
+    remap: Remap,
     running: Running,
 }
 
@@ -39,18 +41,20 @@ impl Revising {
         node: &Node,
         me: GatewayId,
         data: &Path,
-        mut mapper: Mapper,
+        mapper: Mapper,
+        doubt: MapDoubt,
         waker: &Waker,
     ) -> io::Result<Self> {
         let reviser = Reviser::start(node, data, waker, move |transition| {
             let extras = Extras {
-                left: mapper.revise(&transition),
+                remap: mapper.revise(&transition),
                 running: Running::of(&transition.new)[1],
             };
             (GatewayRevision::prepare(transition, me), extras)
         })?;
         Ok(Self {
             courier: node.courier(),
+            doubt: Some(doubt),
             reviser,
             waiting: VecDeque::new(),
             extras: VecDeque::new(),
@@ -65,15 +69,11 @@ impl DriveThread {
         life: &mut Life,
         inputs: &mut Inputs,
     ) -> io::Result<LocalTime> {
-        let (now, Revising { courier, reviser, waiting, extras }) =
+        let (now, Revising { courier, reviser, waiting, extras, .. }) =
             (self.clock.now(), &mut self.revising);
         for Checked(offer, prepared) in reviser.checked.drain() {
             let Some((revision, more)) = prepared.map(|it| *it) else { continue };
-            courier.handle_taken(
-                revision.transition().new.revision.number,
-                offer.signed,
-                offer.is_live,
-            );
+            courier.handle_taken(revision.transition().new.revision.number, offer.signed);
             waiting.push_back(revision);
             extras.push_back(more);
         }
@@ -83,7 +83,8 @@ impl DriveThread {
             self.try_to_change_over(life, inputs)?;
         }
         self.tend_devices(None);
-        let deadline = self.revising.courier.deadline_or(life.gateway.deadline());
+        let deadline = self.weigh_doubt().into_iter().fold(life.gateway.deadline(), LocalTime::min);
+        let deadline = self.revising.courier.deadline_or(deadline);
         Ok(if life.gateway.has_revision_waiting() {
             deadline.min(now.local + LOOK_EVERY)
         } else {
@@ -93,14 +94,17 @@ impl DriveThread {
 
     fn try_to_change_over(&mut self, life: &mut Life, inputs: &mut Inputs) -> io::Result<()> {
         if let Some(transition) = life.gateway.change_over(self.clock.now()) {
-            let Extras { left, running } =
+            let Extras { remap, running } =
                 self.revising.extras.pop_front().expect("each has its own");
             (self.node.line, *inputs) =
                 (transition.new.clone(), inputs.revised(&transition, self.me));
             // The next life starts on this revision, and says what it lacks.
             self.io
-                .revise(&self.node, &transition, left)
+                .revise(&self.node, &transition, remap)
                 .expect("the system has room for the new devices");
+            if self.revising.doubt.is_some() {
+                life.gateway.handle_false_start(self.clock.now(), self.io.outputs());
+            }
             self.transport.handle_revised();
             self.meter.revise(running);
             self.scans.send(News::Revised(transition));
@@ -108,6 +112,51 @@ impl DriveThread {
             life.log.revise(host_time(), self.node.line.clone())?;
         }
         self.decide(life, |_, _| {})
+    }
+
+    /// Trusts the map if the time has come, and otherwise says when it will.
+    fn weigh_doubt(&mut self) -> Option<LocalTime> {
+        let ends = self.revising.doubt?.ends(&self.node.line, &self.revising.courier)?;
+        if self.clock.now().local < ends {
+            return Some(ends);
+        }
+        self.trust_the_map();
+        None
+    }
+
+    /// A gateway that can begin no life still owes the safe state, so it still asks the copies.
+    pub(super) fn weigh_doubt_between_lives(&mut self) {
+        if self.revising.doubt.is_none() {
+            return;
+        }
+        let (now, Revising { courier, reviser, .. }) = (self.clock.now().local, &mut self.revising);
+        for (from, message) in self.transport.drain(now) {
+            if let Message::Parcel(parcel) = message {
+                courier.handle_parcel(from, parcel);
+            }
+        }
+        run_courier(courier, now, &mut self.transport, |offer| reviser.offer(offer));
+        self.weigh_doubt();
+    }
+
+    pub(super) fn trust_the_map(&mut self) {
+        if self.revising.doubt.take().is_some() {
+            self.io.trust_the_map(&self.node).expect("the system has room for the devices");
+        }
+    }
+
+    /// The log has just said that the safe state is due.
+    pub(super) fn explain_any_doubt(&self) {
+        if self
+            .revising
+            .doubt
+            .is_some_and(|it| it.ends(&self.node.line, &self.revising.courier).is_none())
+        {
+            tracing::warn!(
+                "the safe state is left to the devices' watchdogs until the copies answer, since a \
+                 revision may have changed the addresses"
+            );
+        }
     }
 
     pub(super) fn tend_devices(&mut self, duty: Option<Duty>) {
