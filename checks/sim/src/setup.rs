@@ -51,6 +51,19 @@ const REVISED: &[(&str, &str)] = &[
     ),
 ];
 
+const KETTLE: &str = include_str!("../../../examples/resin-kettle/kettle.toml");
+const PHASES: &str = include_str!("../../../examples/resin-kettle/phases.st");
+
+/// What it does to the kettle. It changes a phase, moves its variables, and adds a recipe before the one that runs.
+const KETTLE_REVISED: [(&str, &str); 3] = [
+    ("VAR_INPUT Amount", "VAR Added : INT; END_VAR VAR_INPUT Amount"),
+    ("120.0", "125.0"),
+    (
+        "[[unit.recipes]]",
+        "[[unit.recipes]]\nname = 'DUMP'\nsteps = [{ name = 'DISCHARGE' }]\n[[unit.recipes]]",
+    ),
+];
+
 /// What a line is like before anything goes wrong.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -91,6 +104,8 @@ pub struct Setup {
     pub has_programs: bool,
     /// Its source.
     pub program: &'static str,
+    /// Whether the first gateway also has the example's resin kettle. A story must move its sensors.
+    pub has_kettle: bool,
     /// Changes to the line's file, each a text in it and what replaces that.
     pub amendments: &'static [(&'static str, &'static str)],
     /// Whether its nodes can take revisions.
@@ -124,6 +139,7 @@ impl Default for Setup {
             has_logic: false,
             has_programs: false,
             program: include_str!("tank.st"),
+            has_kettle: false,
             amendments: &[],
             is_revised: false,
             sync_time: Duration::from_millis(2),
@@ -220,7 +236,15 @@ impl Setup {
             assert!(text.contains(old), "the line's file has no {old}");
             text = text.replacen(old, new, 1);
         }
-        let sources = [("tank.st".into(), self.program.into())].into();
+        let kettle = |text: &str| {
+            let edits = KETTLE_REVISED.iter().filter(|_| !revised.is_empty());
+            edits.fold(text.to_owned(), |text, (old, new)| text.replace(old, new))
+        };
+        if self.has_kettle {
+            text += &kettle(&KETTLE[KETTLE.find("[[unit]]").expect("it has one")..]);
+        }
+        let sources =
+            [("tank.st".into(), self.program.into()), ("phases.st".into(), kettle(PHASES))].into();
         let mut line = Line::parse_with("simulated line", &text, &sources)
             .unwrap_or_else(|error| panic!("{error}"));
         if self.is_paired {

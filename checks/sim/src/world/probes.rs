@@ -1,9 +1,10 @@
 //! Ways into a copy that no client has, for stories about its points.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{CopyId, NodeId, PointId};
-use baton_points::{Error, Notice, Reading, Request, Standing};
+use baton_points::{Book, Error, Notice, Reading, Request, Standing};
 
 use super::World;
 use crate::Plane;
@@ -22,6 +23,12 @@ impl World {
         let points = self.hosts[at].ids_of(points);
         let (replica, now) = self.hosts[at].replica(self.now).expect("the copy runs");
         replica.read(now, &points)
+    }
+
+    /// One of a copy's books, if the copy answers.
+    pub fn book(&mut self, copy: CopyId, name: &str) -> Option<Arc<Book>> {
+        let at = self.position(copy);
+        self.hosts[at].replica(self.now)?.0.book(name).ok()
     }
 
     fn await_disk(&mut self, at: usize) {

@@ -78,7 +78,10 @@ impl BatchBlock {
             Given::Parameter(point) => recipe.parameter(scan, point),
         });
         let (step, shape) = (step.name.clone(), phase.shape);
-        self.enter(scan, &Entry::Step { step, phase: phase.name.clone(), shape, inputs });
+        let line =
+            self.enter(scan, &Entry::Step { step, phase: phase.name.clone(), shape, inputs });
+        // Only obeyed states are saved. So it takes no tare from a scan in which the last step's valve was still open.
+        scan.set(phase.awaited_line, line);
     }
 
     /// A phase that lacks an input is not run, so its valves shut. If that lasts, its motors stop and the batch holds.

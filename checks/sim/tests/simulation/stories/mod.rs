@@ -5,6 +5,7 @@ mod alarm_floods;
 mod bad_networks;
 mod bare_majorities;
 mod batch_sizes;
+mod batches;
 mod behind_a_recipe;
 mod cannot_be_closed;
 mod catching_up;
