@@ -83,7 +83,9 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
     (point.kind == Kind::Written).then(|| match point.name.split_once('.').map(|(_, end)| end) {
         _ if point.steers_program => Purpose::Mode,
         None | Some("SP" | "RATIO" | "RAMP" | "GAIN" | "TI" | "TD" | "FF") => Purpose::Setting,
-        Some("LIMIT" | "LAG" | "LEAD" | "DELAY") => Purpose::Setting,
+        Some("LIMIT" | "DEADBAND" | "ONDELAY" | "OFFDELAY" | "LAG" | "LEAD" | "DELAY") => {
+            Purpose::Setting
+        }
         Some("MODE" | "MAN" | "CMD") => Purpose::Mode,
         Some("TRIP") => Purpose::Trip,
         Some(_) => Purpose::Record,

@@ -1,6 +1,6 @@
 //! Alarms, with the states of ISA-18.2.
 
-use baton_model::{Alarm, PointId};
+use baton_model::{Alarm, PointId, Tunable};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -71,9 +71,9 @@ pub struct Wait {
 pub struct AlarmBlock {
     /// Its position among the line's alarms.
     pub number: u16,
-    deadband: f64,
-    on_delay_s: f64,
-    off_delay_s: f64,
+    deadband: Tuned,
+    on_delay_s: Tuned,
+    off_delay_s: Tuned,
     when: Watch,
     unless: Option<Watch>,
     active: Slot,
@@ -92,6 +92,25 @@ pub struct AlarmBlock {
     watched: Cell<Option<f32>>,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Tuned {
+    Fixed(f64),
+    Written(Slot),
+}
+
+impl Tuned {
+    fn new(layout: &mut Layout<'_>, Tunable { value, point }: Tunable) -> Self {
+        point.map_or(Self::Fixed(value), |point| Self::Written(layout.slot(point)))
+    }
+
+    fn get(self, scan: &Scan<'_>) -> f64 {
+        match self {
+            Self::Fixed(value) => value,
+            Self::Written(slot) => scan.setting(slot),
+        }
+    }
+}
+
 impl AlarmBlock {
     pub fn new(layout: &mut Layout<'_>, number: u16, config: &Alarm) -> Self {
         let _named = layout.name(Scope::Alarm(config));
@@ -99,9 +118,9 @@ impl AlarmBlock {
         when.test.movable_limit = config.limit.map(|point| layout.slot(point));
         Self {
             number,
-            deadband: config.deadband,
-            on_delay_s: config.on_delay_s,
-            off_delay_s: config.off_delay_s,
+            deadband: Tuned::new(layout, config.deadband),
+            on_delay_s: Tuned::new(layout, config.on_delay_s),
+            off_delay_s: Tuned::new(layout, config.off_delay_s),
             when,
             unless: config.unless.as_ref().map(|unless| Watch::new(layout, unless)),
             active: layout.slot(config.active),
@@ -186,7 +205,7 @@ impl AlarmBlock {
     /// Whether a rise has lasted for its delay, by its own timer or else since then.
     pub fn has_outlasted_delay(&self, scan: &Scan<'_>, since: Millis) -> bool {
         let since = self.changing.since(&scan.next.state).unwrap_or(since);
-        scan.seconds_since(since) >= self.on_delay_s
+        scan.seconds_since(since) >= self.on_delay_s.get(scan)
     }
 
     pub fn run(&self, scan: &mut Scan<'_>, wait: Wait) {
@@ -225,8 +244,11 @@ impl AlarmBlock {
     /// The new value of `.ACTIVE`.
     fn activity(&self, scan: &mut Scan<'_>, before: f64, is_due: bool) -> f64 {
         let was_active = before == ACTIVE;
-        let (deadband, delay_s) =
-            if was_active { (self.deadband, self.off_delay_s) } else { (0.0, self.on_delay_s) };
+        let (deadband, delay_s) = if was_active {
+            (self.deadband.get(scan), self.off_delay_s.get(scan))
+        } else {
+            (0.0, self.on_delay_s.get(scan))
+        };
         let holds = self.when.check(scan, deadband, true);
         let suppressed = self.unless.as_ref().map_or(Some(false), |it| it.check(scan, 0.0, false));
         let suppressed = suppressed.unwrap_or(before == SUPPRESSED);

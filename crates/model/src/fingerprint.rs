@@ -90,7 +90,7 @@ impl Line {
     pub fn digests(&self) -> Digests {
         let Self { takeover, restart, display_rate, catch_up_rate, mqtt, .. } = self;
         // Only copies run alarms.
-        let scales = self.catalog.scales(self.alarms.iter().filter_map(|it| it.limit).collect());
+        let scales = self.catalog.scales(self.alarms.iter().flat_map(Alarm::tuning).collect());
         let of_gateway = fingerprint(&(takeover, restart, display_rate, scales));
         let alarms = Vec::from_iter(self.alarms.iter().map(|it| (it, &it.text, it.priority)));
         Digests { of_gateway, of_copy: fingerprint(&(of_gateway, catch_up_rate, mqtt, alarms)) }

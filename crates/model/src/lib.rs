@@ -42,7 +42,7 @@ pub use blocks::{
     Condition, Confirmation, Described, Feedforward, Formula, Given, HoldCause, Input, Journal,
     Leg, Link, Loop, LoopPoints, Mode, Motor, OnOff, Phase, Priority, Program, Prompt, Purpose,
     Reading, Recipe, RecipeStep, Remote, Schedule, Select, Sources, Stop, Target, Test, Total,
-    Tracking, value_of,
+    Tracking, Tunable, value_of,
 };
 pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind};

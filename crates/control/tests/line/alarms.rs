@@ -345,3 +345,18 @@ fn no_value_that_a_client_may_write_upsets_control_or_the_panel() {
         assert!(panel.journal().len() <= Journal::LENGTH as usize);
     }
 }
+
+#[test]
+fn its_deadband_and_delays_can_be_written_while_it_runs() {
+    let mut rig = Rig::unit(
+        "alarms = [{ name = 'A', when = 'S1 > 60', deadband = 1, on_delay_s = 0, off_delay_s = 0, text = 'High' }]",
+    );
+    rig.set_together(&[("T-A.DEADBAND", 5.0), ("T-A.ONDELAY", 3.0), ("T-A.OFFDELAY", 2.0)], 0.0);
+    for (reading, seconds, active) in
+        [(61.0, 2.9, 0.0), (61.0, 0.3, 1.0), (56.0, 9.0, 1.0), (54.0, 1.9, 1.0), (54.0, 0.3, 0.0)]
+    {
+        rig.force("T-S1", reading);
+        rig.run(seconds);
+        assert_eq!(rig.get("T-A.ACTIVE"), active, "after {seconds} s at {reading}");
+    }
+}

@@ -22,12 +22,12 @@ pub struct Alarm {
     pub when: Condition,
     /// `.LIMIT`, written, if that is a threshold: the number that it compares with.
     pub limit: Option<PointId>,
-    /// How far the point must come back before it clears, in the point's unit.
-    pub deadband: f64,
-    /// How long the condition must last to raise it.
-    pub on_delay_s: f64,
-    /// How long the condition must be gone to clear it.
-    pub off_delay_s: f64,
+    /// `.DEADBAND`: how far the point must come back before it clears, in the point's unit.
+    pub deadband: Tunable,
+    /// `.ONDELAY`: how long the condition must last to raise it.
+    pub on_delay_s: Tunable,
+    /// `.OFFDELAY`: how long the condition must be gone to clear it.
+    pub off_delay_s: Tunable,
     /// While this holds it is suppressed by design.
     pub unless: Option<Condition>,
     /// `.ACTIVE`, written by control: 0 clear, 1 active, 2 suppressed.
@@ -43,6 +43,15 @@ pub struct Alarm {
     pub taken: PointId,
 }
 
+/// A number that is a written point if the file states it, and otherwise fixed.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Tunable {
+    /// The file's, or the default.
+    pub value: f64,
+    /// The point that takes its place.
+    pub point: Option<PointId>,
+}
+
 impl Alarm {
     /// The most alarms that a line can have. Each has a position of 16 bits.
     pub const MAX: usize = u16::MAX as usize;
@@ -55,6 +64,13 @@ impl Alarm {
     /// number of 53 bits.
     pub fn key(&self) -> u64 {
         1 << 52 | fingerprint_of_bytes(self.name.as_bytes()) >> 12
+    }
+
+    /// The written points by which an engineer tunes it.
+    pub fn tuning(&self) -> impl Iterator<Item = PointId> + use<> {
+        [self.limit, self.deadband.point, self.on_delay_s.point, self.off_delay_s.point]
+            .into_iter()
+            .flatten()
     }
 
     /// Its own points.

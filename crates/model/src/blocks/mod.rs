@@ -10,7 +10,7 @@ mod program;
 mod reading;
 mod schedule;
 
-pub use alarm::{Alarm, Journal, Priority};
+pub use alarm::{Alarm, Journal, Priority, Tunable};
 pub use batch::{
     BatchPoints, BatchState, BatchUnit, Given, HoldCause, Phase, Prompt, Recipe, RecipeStep,
 };

@@ -6,7 +6,7 @@ use baton_logic::Role;
 
 use crate::{
     ActuatorId, Binding, Comparison, Condition, GatewayId, Line, Loop, PointId, PointKind, Program,
-    Remote, Target,
+    Remote, Target, Tunable,
 };
 
 /// A block, by its position in the line's list of its kind. In a circle, blocks run in this order.
@@ -48,7 +48,7 @@ pub struct Test {
     limit: f64,
     /// The written point that takes the place of the file's limit.
     movable_limit: Option<PointId>,
-    deadband: f64,
+    deadband: Tunable,
 }
 
 /// What a condition is to its block.
@@ -80,8 +80,9 @@ pub struct Described {
 impl Test {
     /// Whether it holds for `value`: as it is, and eased by its deadband. `setting` gives a written point's value.
     pub fn verdict(&self, value: f64, setting: impl Fn(PointId) -> Option<f64>) -> [bool; 2] {
-        let limit = self.movable_limit.and_then(setting).unwrap_or(self.limit);
-        [0.0, self.deadband].map(|deadband| self.comparison.holds(value, limit, deadband))
+        let limit = self.movable_limit.and_then(&setting).unwrap_or(self.limit);
+        let deadband = self.deadband.point.and_then(&setting).unwrap_or(self.deadband.value);
+        [0.0, deadband].map(|deadband| self.comparison.holds(value, limit, deadband))
     }
 }
 
@@ -224,7 +225,7 @@ impl Line {
         for test in readings.iter_mut().flat_map(|it| &mut it.test) {
             (test.movable_limit, test.deadband) = (it.limit, it.deadband);
         }
-        readings.extend(tests(&it.unless, Purpose::Permissive).chain(values(it.limit)));
+        readings.extend(tests(&it.unless, Purpose::Permissive).chain(values(it.tuning())));
         Described {
             id: BlockId::Alarm(at),
             gateway: it.gateway,
@@ -244,7 +245,8 @@ fn tests<'a>(
 ) -> impl Iterator<Item = Reading> {
     conditions.into_iter().flat_map(move |it| {
         let &Condition { comparison, limit, .. } = it;
-        let test = Test { purpose, comparison, limit, movable_limit: None, deadband: 0.0 };
+        let test =
+            Test { purpose, comparison, limit, movable_limit: None, deadband: Tunable::default() };
         let test = it.formula.is_none().then_some(test);
         it.points().iter().map(move |&point| Reading { point, test })
     })

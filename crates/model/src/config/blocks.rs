@@ -10,6 +10,7 @@ use super::scope::Unit;
 use super::{calculations, strategies};
 use crate::{
     ActuatorId, Alarm, Confirmation, Journal, Line, Motor, OnOff, PointId, PointKind, Priority,
+    Tunable,
 };
 
 /// Every change of an alarm is a saved write, so by default none follows noise cycle by cycle.
@@ -143,15 +144,19 @@ impl Resolver<'_> {
     fn alarm(&mut self, table: &file::Alarm) -> Checked<()> {
         let (name, most) = (self.unit.tag(&table.name), Alarm::MAX);
         require!(self.line.alarms.len() < most, &table.name, "too many alarms", "keep to {most}");
+        let tunable = |suffix, given: Option<file::NotNegative>, usual| Tunable {
+            value: given.map_or(usual, |it| it.0),
+            point: self.line.catalog.find(&format!("{name}.{suffix}")),
+        };
         let alarm = Alarm {
             text: table.text.clone(),
             priority: table.priority.unwrap_or(Priority::Low),
             gateway: self.unit.gateway,
-            when: self.condition(&table.when)?,
             limit: self.line.catalog.find(&format!("{name}.LIMIT")),
-            deadband: table.deadband.0,
-            on_delay_s: table.on_delay_s.map_or(ON_DELAY_S, |delay| delay.0),
-            off_delay_s: table.off_delay_s.map_or(OFF_DELAY_S, |delay| delay.0),
+            deadband: tunable("DEADBAND", table.deadband, 0.0),
+            on_delay_s: tunable("ONDELAY", table.on_delay_s, ON_DELAY_S),
+            off_delay_s: tunable("OFFDELAY", table.off_delay_s, OFF_DELAY_S),
+            when: self.condition(&table.when)?,
             unless: table.unless.as_ref().map(|text| self.condition(text)).transpose()?,
             active: self.own(&name, "ACTIVE"),
             acknowledged: self.own(&name, "ACKED"),
@@ -161,7 +166,7 @@ impl Resolver<'_> {
             name,
         };
         require!(
-            alarm.when.formula.is_none() || alarm.limit.is_some() || alarm.deadband == 0.0,
+            alarm.when.formula.is_none() || alarm.limit.is_some() || alarm.deadband.value == 0.0,
             &table.when,
             "an expression has no deadband",
             "use off_delay_s, or end it with `>` or `<` and a number"

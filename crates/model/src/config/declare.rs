@@ -14,6 +14,7 @@ use crate::{Actuator, Alarm, Catalog, Command, Journal, Line, Mode, Motor, Point
 const MAX_ACTUATORS: usize = 4_000;
 /// How far tuning may be moved online from what the file says, either way: a guard against slips.
 const TUNING_RANGE: f64 = 10.0;
+const USUAL_LONGEST_DELAY_S: f64 = 60.0;
 /// The largest whole number that a point holds exactly.
 pub const LARGEST_WHOLE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 const FLAG: &[&str] = &["no", "yes"];
@@ -39,7 +40,7 @@ pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
     // An alarm's limit takes its scale from the point that it watches, which may be any of those.
     let (others, mut limits) = (families::number(&mut families)?, Vec::new());
     for unit in units {
-        unit.table.alarms.iter().try_for_each(|it| limit(unit, it, &others, &mut limits))?;
+        unit.table.alarms.iter().try_for_each(|it| alarm_tuning(unit, it, &others, &mut limits))?;
     }
     // They open the blocks' points, so that a client that picks from the catalog's end finds what it did before.
     families.splice(plain..plain, limits);
@@ -150,12 +151,15 @@ fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
     Ok(())
 }
 
-fn limit<'a>(
+fn alarm_tuning<'a>(
     unit: &Unit<'a>,
     table: &'a file::Alarm,
     catalog: &'a Catalog,
     families: &mut Vec<Family<'a>>,
 ) -> Checked<()> {
+    let mut block = Block::new(unit, &table.name, families)?;
+    block.slack("ONDELAY", ("s", USUAL_LONGEST_DELAY_S), table.on_delay_s);
+    block.slack("OFFDELAY", ("s", USUAL_LONGEST_DELAY_S), table.off_delay_s);
     // The second pass reports any mistake.
     let threshold = Threshold::of(unit, catalog, &table.when).ok().flatten();
     let Some(Threshold { watched, limit, .. }) =
@@ -172,7 +176,8 @@ fn limit<'a>(
             Scale { min: -file::LARGEST, steps: Steps::Any, ..Scale::up_to(file::LARGEST) }
         }
     };
-    Block::new(unit, &table.name, families)?.written("LIMIT", scale, limit);
+    block.written("LIMIT", scale, limit);
+    block.slack("DEADBAND", (scale.unit, (scale.max - scale.min) / TUNING_RANGE), table.deadband);
     Ok(())
 }
 
@@ -281,6 +286,19 @@ impl<'a, 'b> Block<'a, 'b> {
             let (min, max) = (value / TUNING_RANGE, value * TUNING_RANGE);
             let scale = Scale { unit, min, max, steps: Steps::Any };
             self.written(suffix, scale, value);
+        }
+    }
+
+    /// It can be turned off, and raised to `roomy` even if the file has next to none.
+    fn slack(
+        &mut self,
+        suffix: &str,
+        (unit, roomy): (&'a str, f64),
+        value: Option<file::NotNegative>,
+    ) {
+        if let Some(file::NotNegative(value)) = value {
+            let max = roomy.max(value * TUNING_RANGE);
+            self.written(suffix, Scale { unit, min: 0.0, max, steps: Steps::Any }, value);
         }
     }
 

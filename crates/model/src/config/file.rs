@@ -250,7 +250,7 @@ tables! {
         when: Condition,
         text: String,
         priority: Option<Priority>,
-        #[serde(default)] deadband: NotNegative,
+        deadband: Option<NotNegative>,
         on_delay_s: Option<NotNegative>,
         off_delay_s: Option<NotNegative>,
         unless: Option<Condition>,

@@ -128,7 +128,7 @@ impl Accounts {
 pub(crate) fn engineers_points(line: &Line) -> Vec<PointId> {
     let tuning = line.loops.iter().flat_map(|it| it.tuning());
     let tuning = tuning.chain(line.calculations.iter().flat_map(|it| it.tuning()));
-    let tuning = tuning.chain(line.alarms.iter().filter_map(|it| it.limit));
+    let tuning = tuning.chain(line.alarms.iter().flat_map(|it| it.tuning()));
     let holds = line.loops.iter().map(|control| control.points.held);
     let holds =
         holds.chain(line.motors.iter().flat_map(|it| [Some(it.held), Some(it.locked), it.on]));
