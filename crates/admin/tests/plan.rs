@@ -194,3 +194,24 @@ fn a_revision_is_refused_unless_a_majority_serves_before_and_after_it() {
     assert!(plan(&["a", "d", "e"]).unwrap_err().contains("1 of 3"));
     assert!(plan(&["a", "b", "e"]).unwrap().1.to_string().contains("Removed copy d, e"));
 }
+
+#[test]
+fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
+    let kettle = |from, to| {
+        let text = include_str!("../../../examples/resin-kettle/kettle.toml").replace(from, to);
+        let phases = include_str!("../../../examples/resin-kettle/phases.st").replace(from, to);
+        let line = Line::parse_with("", &text, &[("phases.st".into(), phases)].into()).unwrap();
+        LineFile { text, line, saved: Vec::new() }
+    };
+    let old = kettle("", "");
+    let present = present(&old.line, &running(&old.line, &[("K1-UF.START", 1.0)]));
+    for (new, is_held) in
+        [(kettle("120.0", "125.0"), false), (kettle("Target = 38", "Target = 39"), true)]
+    {
+        let first = Revision::first(&old.text, &old.line);
+        let plan = Plan::of_revision(&first, &new, &present, &ALL).unwrap().1.to_string();
+        let says = ["its batch will be held", "may act otherwise on [K1-UREA]"]
+            .map(|it| plan.contains(it));
+        assert_eq!(says, [is_held, !is_held], "{plan}");
+    }
+}

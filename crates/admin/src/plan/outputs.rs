@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use baton_control::Trip;
-use baton_model::{ActuatorId, Binding, Command, Line, Motor, Program, ROUNDING};
+use baton_model::{
+    ActuatorId, BatchState, BatchUnit, Binding, Command, Line, Motor, Phase, Program, ROUNDING,
+};
 use serde::Serialize;
 
 use super::{Fate, Present, Value};
@@ -26,7 +28,7 @@ pub struct Move {
 pub enum Doubt {
     /// Control reads this sensor, which is new, is read in a new way, or has no good reading.
     Reading(String),
-    /// This program, or a setting of it, is new or changed. It assigns to these actuators and points.
+    /// This program or phase, or a setting of it, is new or changed. It assigns to these actuators and points.
     Program(String, Vec<String>),
     /// This motor is tripped or locked out, and goes. Under another tag it would be free to start.
     LostTrip(String),
@@ -34,6 +36,8 @@ pub enum Doubt {
     RenumberedTrip(String),
     /// This motor is new, or comes back, with a command to run. A revision is no order to start.
     Unstarted(String),
+    /// This unit is making a batch whose recipe changes or goes.
+    Batch(String),
 }
 
 /// An actuator that goes is put in its safe state. A new one is listed unless it would be in its own.
@@ -79,6 +83,11 @@ pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Ve
                 .filter_map(|was| of_trip(was, new, Trip::of(present.value(old, was.trip)?)?)),
         )
         .chain(unstarted)
+        .chain(
+            changed_phases(old, new)
+                .map(|(name, it)| Doubt::Program(name, it.targets().map(tag).collect())),
+        )
+        .chain(old.batch_units.iter().filter_map(|was| of_batch((old, was), new, present)))
         .collect()
 }
 
@@ -96,6 +105,32 @@ pub fn unstarted<'a>(
 
 fn essence(line: &Line, it: &Program) -> String {
     line.spell(&(it.digest, it.budget, &it.bindings, line.name_of(it.gateway)))
+}
+
+/// Each with its tag.
+fn changed_phases<'a>(old: &'a Line, new: &'a Line) -> impl Iterator<Item = (String, &'a Phase)> {
+    let all = |line: &'a Line| {
+        line.batch_units.iter().flat_map(|unit| {
+            unit.phases.iter().map(|it| (format!("{}-{}", unit.name, it.name), it))
+        })
+    };
+    let essence = |line: &Line, (tag, it): &(String, &Phase)| {
+        line.spell(&(tag, it.digest, it.budget, &it.bindings))
+    };
+    let before = BTreeSet::from_iter(all(old).map(|it| essence(old, &it)));
+    all(new).filter(move |it| !before.contains(&essence(new, it)))
+}
+
+fn of_batch((old, was): (&Line, &BatchUnit), new: &Line, present: &Present) -> Option<Doubt> {
+    let state = |point| BatchState::of(present.value(old, point).unwrap_or_default());
+    let running = was
+        .recipes
+        .iter()
+        .find(|it| it.steps.iter().any(|it| state(it.state) != BatchState::Idle))?;
+    let mut recipes =
+        new.batch_units.iter().filter(|it| it.name == was.name).flat_map(|it| &it.recipes);
+    let stays = recipes.any(|it| (&it.name, it.digest) == (&running.name, running.digest));
+    (state(was.points.state).is_active() && !stays).then(|| Doubt::Batch(was.name.clone()))
 }
 
 fn of_trip(was: &Motor, new: &Line, trip: Trip) -> Option<Doubt> {

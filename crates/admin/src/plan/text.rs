@@ -85,6 +85,10 @@ fn doubt(doubt: &Doubt) -> (&String, String) {
         Doubt::Program(tag, targets) => {
             (tag, format!("may act otherwise on [{}]", targets.join(", ")))
         }
+        Doubt::Batch(tag) => (
+            tag,
+            "its batch will be held, and cannot go on if a step that has begun has changed".into(),
+        ),
         Doubt::LostTrip(tag) => {
             (tag, "is tripped or locked out, which no motor of another tag inherits".into())
         }

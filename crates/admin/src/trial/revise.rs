@@ -38,7 +38,8 @@ impl<'a> Trial<'a> {
     pub fn revised<'b>(&self, line: &'b Line, settled: &[(PointId, f64)]) -> Trial<'b> {
         let (ids, &Self { cycles, writes, life, born, .. }) =
             (Renumbering::between(self.line, line), self);
-        let mut next = Trial { cycles, writes, life, born, ..Trial::new(line) };
+        let mut next =
+            Trial { cycles, writes, life, born, books: self.books.clone(), ..Trial::new(line) };
         for old in &self.parts {
             let carry = Carry::between(self.line, line, &ids, old.gateway);
             let part =
