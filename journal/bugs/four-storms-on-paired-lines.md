@@ -15,3 +15,5 @@ By hand, output returns after 2,193 ms over a round trip of 60 ms, and after up 
 **187: output was 0.2 s late.** A returning holder's leftover scan made it keep its old writer's state, and discard the newer one. That had just been mended, with the story `a_returning_holder_does_not_prefer_the_state_of_the_writer_that_it_once_had`. With both cures, the seed runs as before up to that takeover, and passes.
 
 **Recipes.** [The late takeovers under recipes](../decisions/pacing-the-log.md#what-remains) were counted again: 9 of 800, the worst after 2,423 ms, with a median near 950. Their test takes up to 800 draws, and stops at the first that is late.
+
+The wait for a restarted partner has since been mended. A new holder waits for no gateway whose floor is above its epoch, since that one takes no fence of it.

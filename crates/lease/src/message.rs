@@ -23,8 +23,8 @@ pub enum Message {
     AskFloor(FloorQuestion),
     /// A copy's answer, from that copy or by way of another.
     Floor(Box<FloorAnswer>),
-    /// A sibling's answer to that `life`: the newest `token` that it knows of, and whether it `has_fence` to know one by.
-    Reminder { life: BootId, has_fence: bool, is_at_work: bool, token: Epoch },
+    /// A sibling's answer to that `life`: the newest `token` that it knows of, and the epoch since which none has left it out.
+    Reminder { life: BootId, alibi: Option<Epoch>, token: Epoch },
 
     /// A candidate asks a copy whether it would be backed.
     PreVote(PreVote),
@@ -254,8 +254,8 @@ pub enum Start {
     Undriven {
         /// The newest token that it knows of.
         token: Epoch,
-        /// Whether it would know of any that an earlier life obeyed.
-        is_witnessed: bool,
+        /// It would know of any that an earlier life obeyed after this epoch had driven.
+        witnessed_from: Option<Epoch>,
     },
     /// It has obeyed a command.
     Driven,
@@ -264,7 +264,8 @@ pub enum Start {
 impl Start {
     /// Whether a survivor may have driven an earlier life after this epoch, though the fence does not show it.
     pub fn doubts(self, epoch: Epoch) -> bool {
-        matches!(self, Self::Undriven { token, is_witnessed } if token > epoch || !is_witnessed)
+        matches!(self, Self::Undriven { token, witnessed_from }
+            if token > epoch || witnessed_from.is_none_or(|from| from > epoch))
     }
 }
 

@@ -172,7 +172,7 @@ impl Gate {
             }
             self.verified = Some(certificate.clone());
             if !lease.epoch.is_token() {
-                self.renewed_at = now.local;
+                self.note_renewal(now.local, lease.epoch);
             }
         }
         Ok(until)

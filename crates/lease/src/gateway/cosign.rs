@@ -6,7 +6,7 @@ use baton_model::{BootId, CopyId, LocalTime, Now};
 use super::Gate;
 use super::handback::Handback;
 use crate::grants::Release;
-use crate::{Lease, Message, Proof, Token, TokenError, token};
+use crate::{Lease, Message, Proof, Token, TokenError};
 
 /// A token that this gateway has accepted.
 #[derive(Debug)]
@@ -35,7 +35,7 @@ impl Gate {
             Ok(until) => until,
             Err(why) => return self.out.send(from, Message::TokenRefused { epoch, why }),
         };
-        if now.local - self.renewed_at < token::hold_off(&self.out.timing) {
+        if !self.lacks_a_majority(now.local) {
             return;
         }
         let named = token.terms.stamps.iter().map(|&(gateway, _)| gateway).collect();

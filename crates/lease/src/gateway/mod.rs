@@ -1,6 +1,7 @@
 //! A gateway's side of the lease plane.
 
 mod admit;
+mod alibi;
 mod bars;
 mod cosign;
 mod handback;
@@ -46,6 +47,8 @@ pub struct Gate {
     obeyed_majority_at: Option<LocalTime>,
     /// When we started, or last saw a new lease of a majority's.
     renewed_at: LocalTime,
+    /// The first epoch of our [alibi].
+    alibi_from: Option<Epoch>,
     /// The last certificate whose signatures were checked. It comes again with every command.
     verified: Option<Certificate<Lease>>,
     token: Option<HeldToken>,
@@ -108,6 +111,7 @@ impl Gate {
             tended: None,
             obeyed_majority_at: None,
             renewed_at: now.local,
+            alibi_from: None,
             verified: None,
             token: None,
             cosigned: Grants::default(),
@@ -133,13 +137,12 @@ impl Gate {
         match (from, message) {
             (NodeId::Copy(_), Message::Floor(answer)) => self.handle_answer(now.local, &answer),
             (NodeId::Gateway(sibling), Message::AskFloor(question)) => {
-                self.remind(sibling, question)
+                self.remind(now.local, sibling, question)
             }
-            (
-                NodeId::Gateway(sibling),
-                Message::Reminder { life, has_fence, is_at_work, token },
-            ) if life == self.out.boot => {
-                self.handle_reminder(sibling, has_fence, is_at_work, token)
+            (NodeId::Gateway(sibling), Message::Reminder { life, alibi, token })
+                if life == self.out.boot =>
+            {
+                self.handle_reminder(sibling, alibi, token)
             }
             _ if self.is_silent(now) => {}
             (NodeId::Gateway(_), Message::Doubt(epoch))

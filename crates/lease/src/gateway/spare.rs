@@ -46,8 +46,8 @@ impl Gate {
         }
         self.tended = Some(Tended { epoch, at: now.local, answers });
         if !epoch.is_token() {
-            (self.obeyed_majority_at, self.renewed_at) = (Some(now.local), now.local);
-            self.inquiry = None;
+            self.note_renewal(now.local, epoch);
+            (self.obeyed_majority_at, self.inquiry) = (Some(now.local), None);
         }
         self.unanswered.take_if(|&mut scan| !answers.precedes(scan));
         self.owes_news |= self.pulse.relieve(self.unanswered.is_some());

@@ -19,8 +19,8 @@ pub(super) struct Inquiry {
     /// The fence on its disk or in its log, unless both are lost.
     found: Option<Epoch>,
     answers: BTreeMap<CopyId, Recollection>,
-    /// For each sibling that has answered, whether it would know of a token.
-    siblings: BTreeMap<GatewayId, bool>,
+    /// For each sibling that has answered, its [alibi](super::alibi).
+    siblings: BTreeMap<GatewayId, Option<Epoch>>,
     /// When a majority had answered.
     answered_at: Option<LocalTime>,
     /// Whether it has begun to take a majority's commands.
@@ -68,19 +68,21 @@ impl Inquiry {
         self.answers.values().filter(|answer| test(answer.past)).count()
     }
 
-    /// Whether some node would know of any token that an earlier life obeyed. The holder's word for a quick restart
+    /// From which epoch on some node would know of any token that an earlier life obeyed. No disk counts, since it
+    /// may be an image. The holder's word for a quick restart
     /// rests on its clock, which may have stood still, so the rest of a majority must say the same by theirs.
-    fn is_witnessed(&self) -> bool {
+    fn witnessed_from(&self) -> Option<Epoch> {
         let was_quick = self.count(|past| past == Past::JustDriven) > 0
             && self.count(|past| past >= Past::JustSeenDriven) >= self.roster.majority();
-        was_quick
-            || self.siblings.values().any(|&would_know| would_know)
-            || self.count(|past| past >= Past::HeardAtWork) == self.roster.copies.into()
+        let have_all_run =
+            self.count(|past| past >= Past::HeardAtWork) == self.roster.copies.into();
+        let by_copies = (was_quick || have_all_run).then_some(Epoch::NONE);
+        by_copies.or(self.siblings.values().flatten().min().copied())
     }
 
     /// When a link comes back, a witness may be just behind the majority. It saves the holder's state.
     fn may_hear_a_witness(&self) -> bool {
-        !self.is_witnessed() && self.count(|past| past >= Past::HeardAtWork) > 0
+        self.witnessed_from().is_none() && self.count(|past| past >= Past::HeardAtWork) > 0
     }
 
     fn lacks(&self) -> Copies {
@@ -102,9 +104,10 @@ impl Gate {
 
     pub(super) fn start(&self) -> Start {
         match self.inquiry.as_ref().filter(|_| !self.has_been_driven()) {
-            Some(inquiry) => {
-                Start::Undriven { token: self.newest_token, is_witnessed: inquiry.is_witnessed() }
-            }
+            Some(inquiry) => Start::Undriven {
+                token: self.newest_token,
+                witnessed_from: inquiry.witnessed_from(),
+            },
             None => Start::Driven,
         }
     }
@@ -167,22 +170,19 @@ impl Gate {
         }
     }
 
-    pub(super) fn remind(&mut self, sibling: GatewayId, question: FloorQuestion) {
-        let (has_fence, is_at_work) = (self.saved_fence.is_some(), self.has_been_driven());
+    pub(super) fn remind(&mut self, now: LocalTime, sibling: GatewayId, question: FloorQuestion) {
         let (life, token) = (question.stamp.boot(), self.newest_token);
-        self.out.send(sibling, Message::Reminder { life, has_fence, is_at_work, token });
+        self.out.send(sibling, Message::Reminder { life, alibi: self.alibi(now), token });
     }
 
     pub(super) fn handle_reminder(
         &mut self,
         sibling: GatewayId,
-        has_fence: bool,
-        is_at_work: bool,
+        alibi: Option<Epoch>,
         token: Epoch,
     ) {
         if let Some(inquiry) = &mut self.inquiry {
-            // One that is only starting may have been left out of a token, of which our disk was the last trace.
-            inquiry.siblings.insert(sibling, is_at_work || has_fence && inquiry.found.is_some());
+            inquiry.siblings.insert(sibling, alibi);
             self.newest_token = self.newest_token.max(token);
         }
     }

@@ -200,7 +200,7 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
             quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
             start: match has_obeyed {
                 true => crate::Start::Driven,
-                false => crate::Start::Undriven { token: Epoch::NONE, is_witnessed: false },
+                false => crate::Start::Undriven { token: Epoch::NONE, witnessed_from: None },
             },
             floor: Some(Epoch::NONE),
             ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)

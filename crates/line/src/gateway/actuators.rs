@@ -201,6 +201,10 @@ impl Actuators {
         self.lose_doses(&positions.iter().copied().collect());
     }
 
+    pub fn are_all_lost(&self) -> bool {
+        self.each.iter().all(|it| it.is_lost)
+    }
+
     fn lose_doses(&mut self, positions: &BTreeSet<usize>) {
         self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
     }

@@ -354,7 +354,12 @@ impl Gateway {
     /// Takes news of a device, just before the scan that brought it.
     pub fn handle_finding(&mut self, now: Now, finding: Finding) {
         match finding {
-            Finding::Lost(positions) => self.actuators.lose(&positions),
+            Finding::Lost(positions) => {
+                self.actuators.lose(&positions);
+                if self.actuators.are_all_lost() {
+                    self.gate.handle_isolated();
+                }
+            }
             Finding::Found(found) if !self.is_writer() => self.actuators.observe(&found),
             Finding::Found(found) => {
                 let moves = self.actuators.find(now.local, &found);

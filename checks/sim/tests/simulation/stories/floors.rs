@@ -189,7 +189,7 @@ fn a_token_is_above_a_generation_that_only_the_arbiter_remembers() {
 }
 
 #[test]
-fn a_sibling_that_ran_on_while_a_token_left_it_out_vouches_for_an_old_state() {
+fn a_sibling_that_ran_on_while_a_token_left_it_out_vouches_for_no_old_state() {
     let mut story = line(2, Takeover::Fence);
     story.part(&[A, B], &[C, G1]);
     story.part(&[G2], &[A, B, C, G1]);
@@ -204,7 +204,8 @@ fn a_sibling_that_ran_on_while_a_token_left_it_out_vouches_for_an_old_state() {
     story.heal(apart);
     story.wait(5_000);
     assert!(story.epoch_at(G1).is_some());
-    still_lacks_its_alarm(story.is_approximate(G1));
+    assert!(story.is_approximate(G1), "an old state passed for exact");
+    story.end();
 }
 
 #[test]

@@ -242,7 +242,7 @@ fn nor_if_it_hears_none_and_a_survivor_has() {
 
 /// Every node that is left sees what it would after a plain restart of the gateways, with C dead.
 #[test]
-fn a_state_from_before_a_token_passes_for_exact_if_every_gateway_goes_back_and_the_survivor_is_away()
+fn no_state_from_before_a_token_passes_for_exact_if_every_gateway_goes_back_and_the_survivor_is_away()
  {
     let are_approximate = [false, true].map(|is_asked| {
         let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
@@ -261,7 +261,7 @@ fn a_state_from_before_a_token_passes_for_exact_if_every_gateway_goes_back_and_t
         assert!(story.holder_at(G1).is_some());
         story.is_approximate(G1)
     });
-    are_approximate.into_iter().for_each(still_lacks_its_alarm);
+    assert_eq!(are_approximate, [true; 2], "an old state passed for exact");
 }
 
 #[test]

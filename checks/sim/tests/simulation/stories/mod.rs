@@ -23,6 +23,7 @@ mod dose_interlocks;
 mod doses;
 mod early_votes;
 mod eras_and_tokens;
+mod exact_states;
 mod failed_writes;
 mod floors;
 mod floors_under_faults;
@@ -320,14 +321,6 @@ impl Story {
 /// then was passing by luck.
 fn other_draws() -> u64 {
     std::env::var("STORY_DRAWS").map_or(0, |number| number.parse().expect("a whole number"))
-}
-
-/// Control has gone on from before a token, so its start ought to be approximate.
-#[track_caller]
-fn still_lacks_its_alarm(is_approximate: bool) {
-    baton_known::still_fails("an-old-state-passes-for-exact", "passed for exact", || {
-        assert!(is_approximate, "an old state passed for exact");
-    });
 }
 
 fn on_the_lease_plane(mut story: Story) -> Story {

@@ -518,7 +518,8 @@ fn if_a_whole_majoritys_clocks_stood_still_the_epoch_rises_but_control_goes_on_f
         story.reconnect();
         story.wait(5_000);
         assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-        still_lacks_its_alarm(story.is_approximate(G1));
+        // Limit: a-token-leaves-no-trace
+        assert!(!story.is_approximate(G1));
     }
 }
 
@@ -711,7 +712,9 @@ fn no_epoch_falls_after_a_token_that_only_an_old_disk_knew_of_though_its_sibling
     story.heal(down);
     story.within(5_000, |story| story.epoch_at(G1).is_some());
     assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-    still_lacks_its_alarm(story.is_approximate(G1));
+    story.wait(1_000);
+    assert!(story.is_approximate(G1), "an old state passed for exact");
+    story.end();
 }
 
 #[test]

@@ -8,13 +8,16 @@
 
 use std::time::Duration;
 
-use baton_lease::Obeyed;
+use baton_lease::{Obeyed, Start};
 use baton_model::{Duty, Epoch, GatewayId, LocalTime};
 
 use super::{Context, Heard, Outputs, Pair, Stage};
 use crate::StateId;
 use crate::driver::task::Task;
 use crate::turns::oldest_quote_for_a_switch;
+
+/// A section that has had no command for longer has been through an outage, and not only a takeover.
+const TAKEOVER_LEASES: u32 = 2;
 
 impl Pair {
     /// Chooses the epoch's first writer, unless a word that is on its way may yet make its start exact.
@@ -24,14 +27,17 @@ impl Pair {
         let Some((writer, heard)) = fenced.max_by_key(|(_, it)| it.last_state()) else { return };
         let (now, other) = (cx.now.local, self.partners[1 - writer].id);
         let age = heard.pair.obeyed.and_then(|it| self.most_age(cx, writer, &heard, it));
-        let clear_for = heard.pair.obeyed.map(|it| self.clear_for(cx, other, it));
+        let least_age = heard.pair.obeyed.and_then(|it| heard.report.quote.stamp.since(it.at));
+        let clear_for =
+            heard.pair.obeyed.zip(least_age).map(|(it, age)| self.clear_for(cx, other, it, age));
         let is_exact = clear_for == Some(Duration::MAX) || age.is_some() && age < clear_for;
 
+        // One whose floor is above our epoch takes no fence of it.
+        let may_obey = |it: &Heard| {
+            it.report.ready && (cx.epoch.is_token() || it.report.floor <= Some(cx.epoch))
+        };
         let is_coming = cx.fenced(other).is_none()
-            && cx
-                .heard(other)
-                .is_some_and(|it| it.report.ready && it.age < cx.timing.max_input_age);
-        let least_age = heard.pair.obeyed.and_then(|it| heard.report.quote.stamp.since(it.at));
+            && cx.heard(other).is_some_and(|it| may_obey(&it) && it.age < cx.timing.max_input_age);
         let may_be_dated = least_age.is_some_and(|it| Some(it + heard.age) < clear_for)
             && !self.partners[writer].watch.has_answered_since(self.leased_at - cx.timing.retry);
         let has_time = now - self.leased_at < cx.timing.max_input_age;
@@ -63,7 +69,13 @@ impl Pair {
     }
 
     /// For how long a gateway has surely begun no turn that we know nothing of, given what its partner obeyed last.
-    fn clear_for(&self, cx: &Context<'_>, gateway: GatewayId, last: Obeyed) -> Duration {
+    fn clear_for(
+        &self,
+        cx: &Context<'_>,
+        gateway: GatewayId,
+        last: Obeyed,
+        least_age: Duration,
+    ) -> Duration {
         if cx.heard(gateway).is_some_and(|it| it.last_state() > Some(last.state)) {
             return Duration::ZERO;
         }
@@ -80,8 +92,17 @@ impl Pair {
             let lived = Duration::from_millis(it.report.quote.stamp.millis());
             it.age + cx.timing.least_on_another_clock(lived)
         });
+        if may_hide_a_token(cx, gateway, epoch, least_age) {
+            return lived.unwrap_or_default();
+        }
         unleased_for(cx, gateway, epoch).max(lived.unwrap_or_default())
     }
+}
+
+/// Whether a survivor may have driven this gateway alone, unknown to all who answer, while its partner stood `idle`.
+fn may_hide_a_token(cx: &Context<'_>, gateway: GatewayId, epoch: Epoch, idle: Duration) -> bool {
+    let is_cleared = |it: Heard| it.report.start != Start::Driven && !it.report.start.doubts(epoch);
+    idle >= cx.timing.lease * TAKEOVER_LEASES && !cx.heard(gateway).is_some_and(is_cleared)
 }
 
 /// For how long no lease of that epoch or a later one has let a gateway begin a turn.

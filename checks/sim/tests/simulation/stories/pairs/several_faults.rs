@@ -68,7 +68,26 @@ fn a_new_holder_does_not_wait_for_a_partner_whose_floor_is_above_its_epoch() {
     story.heal(dead);
     story.forget();
     let wait = story.within(3_000, |story| story.writes(G1).any(|it| it.0 > story.since));
-    baton_known::still_fails("a-restarted-partner-holds-up-its-pair", "it is late", || {
-        assert!(wait < ms(2_000), "it is late: {wait:?}");
-    });
+    assert!(wait < ms(2_000), "it is late: {wait:?}");
+    story.end();
+}
+
+#[test]
+fn a_writer_that_a_token_left_out_has_no_exact_state_though_the_survivor_and_its_partner_are_gone()
+{
+    let setup = Setup { gateways: 1, is_paired: true, ..Setup::default() };
+    let mut story = Story::of_pairs(setup, Conditions::HEALTHY, 0);
+    let (writer, spare) = (story.writer(G1), story.spare(G1));
+    story.part(&[A, B, writer], &[C, spare]);
+    story.wait(5_000);
+    story.part(&[A, B], &[writer]);
+    story.wait(2_000);
+    story.survive(C, false);
+    story.wait(2_000);
+    assert_eq!(story.writer(G1), spare);
+    story.kill(&[C, spare]);
+    let before = story.approximate_starts();
+    story.reconnect();
+    story.wait(4_000);
+    assert_eq!((story.writer(G1), story.approximate_starts()), (writer, before + 1));
 }

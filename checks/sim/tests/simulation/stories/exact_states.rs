@@ -1,0 +1,45 @@
+//! A state is called exact only on evidence that no token has come after it.
+
+use baton_sim::Device;
+
+use super::*;
+
+fn two_gateways() -> Story {
+    Story::steady(Setup { has_logic: true, ..Setup::default() }, 0)
+}
+
+/// C and G1 are apart from a majority that drives G2 throughout. Then C dies, and G1 returns with an empty disk.
+fn is_approximate_after(meanwhile: impl FnOnce(&mut Story)) -> bool {
+    let mut story = two_gateways();
+    story.part(&[A, B, G2], &[C, G1]);
+    story.wait(3_000);
+    meanwhile(&mut story);
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Empty);
+    story.reconnect();
+    story.wait(5_000);
+    assert_eq!(story.holder_at(G1), Some(A));
+    story.is_approximate(G1)
+}
+
+#[test]
+fn a_sibling_that_kept_its_majority_and_its_devices_vouches_for_a_gateway_beside_a_dead_copy() {
+    assert!(!is_approximate_after(|_| {}));
+}
+
+#[test]
+fn a_sibling_that_was_taken_off_its_devices_for_a_token_vouches_for_no_state() {
+    assert!(is_approximate_after(|story| {
+        let off = [Device::Valves, Device::Pump]
+            .map(|it| story.inject(Fault::DeviceLost(gateway(G2), it)));
+        story.make_survivor(C);
+        story.wait(500);
+        story.heal(off.concat());
+    }));
+}
+
+// Limit: a-token-leaves-no-trace
+#[test]
+fn a_sibling_that_a_token_left_out_vouches_for_an_old_state_if_it_was_never_isolated() {
+    assert!(!is_approximate_after(|story| story.make_survivor(C)));
+}
