@@ -77,6 +77,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 ## Machinery moves when it should not
 
 - [What a second reader found in the ordered log, and how a survivor's write got its version back](breaking-the-ordered-log.md)
+- [What the tests of the old write path found in the new one](tests-of-the-old-write-path.md)
 - [`baton set` gives an order twice, and restarts a stopped pump](a-command-gives-an-order-twice.md)
 - [A plain restore moves an actuator](a-plain-restore-moves-an-actuator.md)
 - [Restarting a line's only gateway trips its motors, when a standby is down](a-lone-gateways-restart-trips-its-motors.md)

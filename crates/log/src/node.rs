@@ -116,11 +116,16 @@ impl Node {
         self.label.joined.branch() > self.history.tip().position.view.branch()
     }
 
+    /// Whether this life has joined a view, and has not set that aside.
+    pub fn has_joined(&self) -> bool {
+        self.life.is_some() && self.label.joined != View::default()
+    }
+
     pub fn standing(&self) -> Standing {
-        match (self.label.loss, self.life) {
-            (Some(_), _) => Standing::Bad,
-            (None, Some(_)) => Standing::Running,
-            (None, None) => Standing::Restarted,
+        match self.label.loss {
+            _ if self.has_joined() => Standing::Running,
+            Some(_) => Standing::Bad,
+            None => Standing::Restarted,
         }
     }
 

@@ -1,7 +1,7 @@
 //! A real file on disk. The simulator's stories tear and corrupt the files of a running line.
 
-use baton_model::CopyId;
-use baton_points::{Disk, FileDisk, Loss, OpenError, Store};
+use baton_model::{CopyId, Foreign, Identity, Line};
+use baton_points::{Disk, FileDisk, Loss, MemoryDisk, OpenError, Store};
 
 const A: CopyId = CopyId(0);
 const B: CopyId = CopyId(1);
@@ -27,4 +27,23 @@ fn a_real_file_holds_what_was_last_replaced_and_appended() {
     disk.append(b", record").unwrap();
     disk.sync().unwrap();
     assert_eq!(FileDisk::new(directory.path()).read().unwrap(), b"image, record\0\0");
+}
+
+#[test]
+fn a_log_is_refused_by_another_plant_and_by_a_line_whose_copies_have_been_reordered() {
+    let of_plant = |identity| Line { identity, ..baton_model::example(3) };
+    let refusal = |writer: &Line, reader: &Line| {
+        let mut disk = MemoryDisk::default();
+        Store::init(&mut disk, writer, A).unwrap();
+        Store::open(disk, reader, A).unwrap_err()
+    };
+    let [one, another] = [1, 2].map(|number| Some(Identity(number)));
+    for (writer, reader) in [(one, another), (one, None), (None, one)] {
+        let refusal = refusal(&of_plant(writer), &of_plant(reader));
+        assert!(matches!(refusal, OpenError::Foreign(Foreign::Plant(_))));
+    }
+    let mut reordered = of_plant(one);
+    reordered.copies.swap(1, 2);
+    let refusal = refusal(&of_plant(one), &reordered);
+    assert!(matches!(refusal, OpenError::Foreign(Foreign::Members { .. })));
 }

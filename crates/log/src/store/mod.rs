@@ -26,7 +26,7 @@ use crate::{Mark, Merge, Position, State, View};
 /// Formats 1 to 6 are those of the points before they had a log. Format 7 had no ceiling.
 const FORMAT: u32 = 8;
 
-/// How a disk came to lose data. It stays marked until its copy joins a view.
+/// How a disk came to lose data. It stays marked until its copy joins a view that does not rest on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Loss {
     /// It held nothing, not even what `init` leaves.

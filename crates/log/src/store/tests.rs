@@ -168,3 +168,15 @@ fn a_file_that_is_set_aside_is_kept_whole() {
     found.sort_by_key(|it| it.1);
     assert_eq!(found, [(None, 8, 8, 5), (None, 17, 17, 3)]);
 }
+
+#[test]
+fn a_sound_frame_that_cannot_be_read_is_refused_and_not_taken_for_damage() {
+    let (heading, image) = ((FORMAT, owner(), 0_u64), joining(8, 1, true));
+    let mut disks: [MemoryDisk; 3] = Default::default();
+    Writer::default().write_image(&mut disks[0], &(FORMAT, "no owner"), &image).unwrap();
+    Writer::default().write_image(&mut disks[1], &heading, &"no image").unwrap();
+    Writer::default().write_image(&mut disks[2], &heading, &(&image, "more")).unwrap();
+    for disk in disks {
+        assert!(matches!(Store::open(disk, owner(), ROSTER), Err(OpenError::Unreadable)));
+    }
+}

@@ -63,13 +63,19 @@ impl Dated {
         Ok(ticket)
     }
 
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.held.values().map(|it| it.1).min()
+    }
+
     pub fn holds(&self, ticket: Ticket) -> bool {
         self.held.contains_key(&ticket)
     }
 
-    /// One that has no older write left to wait for.
-    pub fn release(&mut self) -> Option<(Ticket, (Request, LocalTime))> {
-        let is_free = |it: &&Ticket| self.older_than(self.open[it].0, &self.open[it].1).is_empty();
+    /// One that has no older write left to wait for, or no time: the log then refuses it.
+    pub fn release(&mut self, now: LocalTime) -> Option<(Ticket, (Request, LocalTime))> {
+        let is_free = |it: &&Ticket| {
+            self.held[it].1 <= now || self.older_than(self.open[it].0, &self.open[it].1).is_empty()
+        };
         let ticket = *self.held.keys().find(is_free)?;
         self.held.remove_entry(&ticket)
     }

@@ -42,6 +42,8 @@ mod shown;
 mod start;
 mod streams;
 mod survivor;
+#[cfg(test)]
+mod tests;
 mod writes;
 
 use std::sync::Arc;
@@ -252,6 +254,9 @@ impl Replica {
         self.take_input(now);
         self.cx.log.handle_timeout(now);
         self.cx.link.handle_timeout(now.local);
+        if self.writes.dated.deadline().is_some_and(|it| it <= now.local) {
+            self.writes.release(&mut self.cx);
+        }
         if now.local >= self.next_tick {
             self.next_tick = now.local + TICK;
             self.tick();
@@ -264,6 +269,7 @@ impl Replica {
         let start = self.start.deadline(&self.cx);
         log.into_iter()
             .chain(start)
+            .chain(self.writes.dated.deadline())
             .chain(self.cx.link.deadline())
             .fold(self.next_tick, LocalTime::min)
     }

@@ -373,6 +373,7 @@ impl Replica {
             }
         }
         let Self { cx, eras, disk, opening, .. } = self;
+        cx.log.set_view_in_doubt(self.start.doubts(cx, log.joined));
         opening.advance(cx, eras, &mut self.freshness, &self.streams);
         self.reports.advance(cx, (eras, disk), log.promised.reseed());
         let condition = Condition {

@@ -46,6 +46,10 @@ impl Start {
         self.was_disk_old = true;
     }
 
+    pub fn doubts(&self, cx: &Context, view: View) -> bool {
+        self.was_disk_old && view.is_provisional() && cx.standing < Standing::Serving
+    }
+
     /// Whether our log may speak with the others.
     pub fn has_begun(&self) -> bool {
         self.has_begun

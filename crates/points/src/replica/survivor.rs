@@ -137,6 +137,9 @@ impl Survivor {
     ) {
         self.term.follows = self.term.follows.max(through);
         let mut merges = BTreeMap::new();
+        let settings = settings
+            .into_iter()
+            .map(|(point, it)| (point, Setting { position: it.position.min(through), ..it }));
         for (point, it) in latest(inherited(cx).into_iter().chain(settings)) {
             let position = Version(it.position.view, 0, it.position.index, 0);
             let version = Version::of_survivor(position, (it.serial.token, it.serial.count));
@@ -160,8 +163,17 @@ impl Survivor {
         self.uncommitted.refresh(cx);
         let uncommitted = &self.uncommitted.settings;
         let mut inherited = inherited(cx);
-        inherited
-            .retain(|&point, it| cx.is_surviving() && it.position > cx.setting(point).position);
+        inherited.retain(|&point, it| {
+            let (taken, committed) = (it.position, cx.setting(point).position);
+            if it.serial.token == 0 {
+                return cx.is_surviving() && taken > committed;
+            }
+            // Another survivor's write follows the entries that its state had taken, and no others.
+            it.position = LogPosition::UNSAVED;
+            let last = uncommitted.get(&point).copied().unwrap_or(cx.setting(point));
+            cx.is_surviving()
+                && (taken >= last.position || last.serial.token != 0 && last.serial < it.serial)
+        });
         // A survivor's write that came in a gateway's state is over once it has been merged, or has lost.
         inherited.retain(|&point, Setting { serial, .. }| {
             let is_judged = |it| cx.log.state().has_judged_at(it, (serial.token, serial.count));
@@ -242,7 +254,7 @@ impl Uncommitted {
     }
 }
 
-/// What control has had from a gateway's state, and our log lacks. It counts only under a token.
+/// What control has had from a gateway's state, and our log lacks. Each has that state's position, and counts only under a token.
 fn inherited(cx: &Context) -> BTreeMap<PointId, Setting> {
     let values = cx.log.inherited().iter().flat_map(|it| &it.values);
     let settings = values.filter_map(|&(ref name, value, version @ Version(view, _, index, _))| {

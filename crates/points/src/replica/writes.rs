@@ -66,8 +66,8 @@ impl Writes {
     }
 
     /// Submits the dated writes whose turn has come.
-    fn release(&mut self, cx: &mut Context) {
-        while let Some((ticket, (request, deadline))) = self.dated.release() {
+    pub fn release(&mut self, cx: &mut Context) {
+        while let Some((ticket, (request, deadline))) = self.dated.release(cx.now.local) {
             match cx.log.submit(cx.now, request, deadline) {
                 Ok(theirs) => _ = self.tickets.insert(theirs, ticket),
                 Err(error) => self.answer(cx, ticket, Err(error.into())),

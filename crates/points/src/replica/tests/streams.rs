@@ -1,0 +1,55 @@
+//! What a copy takes from its gateways and its own control, and what it tells the gateways.
+
+use baton_model::{Epoch, PointKind};
+
+use super::*;
+use crate::stream::Mark;
+
+#[test]
+fn what_a_copy_computes_is_shown_only_once_its_era_is_saved() {
+    let mut trio = Trio::serving();
+    let point = PointId(trio.line.catalog.range_of(PointKind::Computed).start);
+    let values = vec![(point, 7.0)];
+    trio.request(A, Request::Computed { epoch: Epoch(8), gateway: G1, cycle: 1, values });
+    for (health, shown) in [(Health::Hung, None), (Health::Sound, Some(7.0))] {
+        trio.copies.iter_mut().for_each(|it| it.disk = health);
+        trio.run(450);
+        assert_eq!(trio.read(A, point).value, shown);
+    }
+}
+
+#[test]
+fn a_gateway_is_paid_for_its_latest_era_and_corrected_if_it_speaks_in_an_older_one() {
+    let mut trio = Trio::serving();
+    let newest = |era| Part::Newest { stream: 0, mark: Mark { era, tick: 1 } };
+    trio.hear(A, G1, newest(5));
+    assert!(trio.told(A, G1, 600).iter().any(|it| matches!(it, Part::Receipt { stream: 0, .. })));
+    for (era, is_corrected) in [(5, false), (4, true)] {
+        trio.hear(A, G1, newest(era));
+        let told = trio.told(A, G1, 3);
+        assert_eq!(told.iter().any(|it| matches!(it, Part::Report { era: 5, .. })), is_corrected);
+    }
+}
+
+#[test]
+fn a_message_for_a_stream_that_does_not_exist_is_dropped() {
+    let mut trio = Trio::serving();
+    let streams = trio.copies[A].replica.streams.len();
+    for (stream, is_misfit) in [(streams - 1, false), (streams, true)] {
+        trio.hear(A, G1, Part::Newest { stream, mark: Mark::default() });
+        trio.run(3);
+        assert_eq!(trio.has_reported(A, Event::Misfit(G1.into())), is_misfit);
+    }
+}
+
+#[test]
+fn a_serving_copy_reports_when_its_position_moves_and_otherwise_once_a_second() {
+    let mut trio = Trio::serving();
+    trio.vouch(A, Position::default());
+    trio.run(30);
+    assert_eq!(trio.told(A, G1, 3_060).len(), 3);
+    trio.begin(A, vec![(POINT, 7.0)]).unwrap();
+    let told = trio.told(A, G1, 30);
+    let Some(Part::Report { remembered, .. }) = told.last() else { panic!("it told {told:?}") };
+    assert_eq!(remembered[A].index, trio.status(A).position);
+}
