@@ -10,6 +10,8 @@ Those now run on three whole replicas, in `points/src/replica/tests`, and in the
 | **A provisional copy that had been told that its disk was old served on it again after a restart** | A test that expected the mark on the disk | Joining a view clears that mark, and nothing set it afterwards. The provisional view then outranked what the gateway remembered | The disk stays marked until the copy serves. It still votes as a running copy, or it and a returning forked one could elect nobody |
 | A dated write was answered after its deadline | A test of shortened deadlines | While it waited for an older write of its point, nothing watched its time | It is let go at its deadline, and the log refuses it |
 | **A survivor drove on a saved value that a later entry of its log had replaced,** and showed a third | One simulated storm, and then a test that places the cause | An earlier survivor's write that came in a gateway's state had no position, so it hid every later entry from control and readers. Control still took the committed one before | It keeps that state's position, and gives way to later entries, as the survivor's own writes do |
+| A survivor's reading went back from its own write to the saved value before | A wrong guess at the next row's cause, and then such a test | A saved write had beaten its own, and was not shown until its disk had it. Only a merge was given meanwhile | Whatever control uses is given as `unsaved` meanwhile |
+| The same, where the saved value was a merge | Seed 443 | The uncommitted write that had beaten it has no serial, and so passed for merged | Only a survivor's write can have been merged |
 
 ## Not ported
 

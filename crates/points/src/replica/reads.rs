@@ -76,16 +76,15 @@ impl Replica {
     }
 
     fn unsaved(&self, point: PointId) -> Option<f64> {
-        // A survivor's write that has just been merged is not shown as saved until our disk has that.
+        // A survivor's write that has just been merged, or the one that has beaten it, is not shown as saved until our
+        // disk has that.
         if self.cx.is_surviving() && self.survivor.get(point).is_none() {
             self.shown.withheld_since(point)?;
-            return Some(self.cx.setting(point))
-                .filter(|it| it.serial.token > 0)
-                .map(|it| it.value);
+            return Some(self.cx.setting(point).value);
         }
         let (unsaved, saved) = (self.survivor.get(point)?, self.cx.setting(point));
         let is_merged = saved.position >= unsaved.position
-            || saved.serial.token > 0 && saved.serial >= unsaved.serial;
+            || unsaved.serial.token > 0 && saved.serial >= unsaved.serial;
         (!is_merged || self.shown.withheld_since(point).is_some()).then_some(unsaved.value)
     }
 

@@ -67,3 +67,29 @@ fn an_earlier_survivors_write_in_a_gateways_state_hides_no_entry_that_comes_late
         assert_eq!(trio.read(survivor, POINT).unsaved, unsaved);
     }
 }
+
+#[test]
+fn a_survivor_whose_write_is_beaten_does_not_go_back_while_its_disk_lacks_the_winner() {
+    let mut trio = Trio::serving();
+    let [leader, _, survivor] = trio.roles();
+    trio.survive(survivor);
+    trio.write(survivor, vec![(POINT, 7.0)]).unwrap();
+    trio.save(leader, 8.0);
+    (trio.copies[survivor].disk, trio.copies[survivor].is_cut_off) = (Health::Hung, false);
+    trio.run(1_000);
+    assert_eq!(trio.read(survivor, POINT).unsaved, Some(8.0));
+}
+
+#[test]
+fn a_survivor_shows_an_uncommitted_write_that_follows_a_merge() {
+    let mut trio = Trio::serving();
+    let [leader, _, survivor] = trio.roles();
+    trio.request(survivor, Request::Survive { number: 1, reseed: false });
+    trio.write(survivor, vec![(POINT, 7.0)]).unwrap();
+    trio.run(300);
+    trio.copies.iter_mut().for_each(|it| it.disk = Health::Hung);
+    trio.begin(leader, vec![(POINT, 8.0)]).unwrap();
+    trio.run(450);
+    let Reading { value, unsaved, .. } = trio.read(survivor, POINT);
+    assert_eq!((value, unsaved), (Some(7.0), Some(8.0)));
+}
