@@ -3,13 +3,16 @@
 use std::fs;
 use std::path::Path;
 
+use baton_api::BatchOrder;
+
 use crate::console::in_a_browser_at;
 use crate::guide;
-use crate::harness::{Site, copy_tree};
+use crate::harness::{Plant, Site, block_on, copy_tree, eventually, text};
 
 const GUIDE: &str = include_str!("../../../../examples/resin-kettle/README.md");
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 const KETTLE: &str = "examples/resin-kettle/kettle.toml";
+const PHASES: &str = "examples/resin-kettle/phases.st";
 
 /// The harness knows a plant's first line as `line-01`.
 fn put_kettle(site: &Site) {
@@ -38,4 +41,74 @@ fn the_console_makes_a_batch_through_a_takeover_and_exports_its_record() {
         put_kettle(site);
         format!("--from {KETTLE}")
     });
+}
+
+/// A kettle that charges 700 kg of formalin at a dribble, while a question that looks like a formula stands.
+fn charging() -> Plant {
+    let site = Site::new();
+    put_kettle(&site);
+    let steps = "steps = [{ name = 'METER', with = { Amount = 700 } }, { name = 'CONDENSE', with = { Wanted = 9 }, after = [] }]";
+    edit(
+        &site,
+        KETTLE,
+        "[[unit.recipes]]",
+        &format!("[[unit.recipes]]\nname = 'R'\n{steps}\n[[unit.recipes]]"),
+    );
+    edit(&site, PHASES, "Take a sample.", "=1+1, \"so\";");
+    edit(&site, PHASES, "Opening(Amount - Charged, 200.0)", "SEL(Charged < 690.0, 5.0, 20.0)");
+    site.ok(&format!("init plant --from {KETTLE}"));
+    let plant = Plant::run(site);
+    plant.site.fails("batch hold", "has made no batch");
+    plant.site.fails("batch start FU", "has no recipe FU; it has R, UF");
+    plant.site.fails("batch start UF Urea=9000", "range 250 to 650");
+    plant.site.fails("batch start UF Salt=1", "has no parameter Salt");
+    plant.site.ok("batch start R");
+    shows(&plant, "batch status", "CONDENSE asks");
+    plant
+}
+
+fn edit(site: &Site, file: &str, from: &str, to: &str) {
+    let text = fs::read_to_string(site.path(file)).unwrap();
+    assert!(text.contains(from), "{file} has no {from}");
+    fs::write(site.path(file), text.replace(from, to)).unwrap();
+}
+
+fn shows(plant: &Plant, command: &str, words: &str) {
+    eventually(|| {
+        let printed = text(plant.site.output(command).stdout);
+        if printed.contains(words) { Ok(()) } else { Err(format!("no `{words}` in: {printed}")) }
+    });
+}
+
+#[test]
+fn a_batch_is_resumed_to_its_weight_after_a_blackout_and_after_a_revision_that_is_rolled_back() {
+    let plant = charging();
+    let (site, nodes) = (&plant.site, ["a", "b", "c", "g1", "g1b"]);
+    site.fails("batch start UF", "batch 1 is running");
+    site.fails("batch answer 61", "answer from 5 to 60");
+    let viewers = block_on(plant.client_as("a", "ann --role viewer").order_batch(
+        "K1",
+        1,
+        &BatchOrder::Abort {},
+    ));
+    assert!(viewers.unwrap_err().to_string().contains("needs an operator"));
+    plant.kill(&nodes);
+    plant.restart(&nodes);
+    shows(&plant, "batch status", "is held: control lost its memory");
+    site.wait_for_health("healthy");
+
+    edit(site, PHASES, "Tare", "Zero");
+    assert!(site.ok(&format!("apply plant {KETTLE} --yes")).contains("its batch will be held"));
+    shows(&plant, "batch status", "is held: a revision changed its recipe");
+    site.fails("batch resume", "Roll back the revision");
+    site.ok("rollback --yes");
+    shows(&plant, "batch status", "is held: a revision changed its recipe again");
+    site.ok("batch resume");
+    site.ok("batch follow");
+    site.ok("batch answer 10");
+    site.ok("batch follow --to-the-end");
+    let metered = site.value("K1-METERED").as_f64().unwrap();
+    assert!((698.0..725.0).contains(&metered), "{metered} kg");
+    assert!(site.ok("batch record --csv").contains(r#","'=1+1, ""so""; How many"#));
+    site.fails("batch record 2", "no record of a batch 2");
 }

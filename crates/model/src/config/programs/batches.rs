@@ -193,6 +193,10 @@ fn prompts(code: &baton_logic::Program) -> impl Iterator<Item = Declared<'_>> {
         let name = variable.name.strip_suffix(".Answered")?;
         let member = |member: &str| code.variable(&format!("{name}.{member}"));
         let span = [member("Low")?.number(&initial)?, member("High")?.number(&initial)?];
-        Some(Declared { name, text: member("Text")?.text(&initial)?, span })
+        Some(Declared {
+            name,
+            text: member("Text")?.text(&initial)?.replace(char::is_control, " "),
+            span,
+        })
     })
 }

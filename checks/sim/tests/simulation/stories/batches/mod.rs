@@ -258,6 +258,45 @@ fn under_a_token_a_batch_finishes_its_step_and_begins_the_next_when_a_majority_i
     kettle.finish_with_the_right_weights();
 }
 
+/// The second time, the point that takes the order already has its value.
+#[test]
+fn a_hold_that_cannot_be_saved_shuts_the_valve_all_the_same() {
+    let mut kettle = Kettle::new(false, 0);
+    kettle.start(1, [1_600, 540, 60]);
+    for is_dosing in [|it: &Kettle| it.charged()[0] > 0.0, |it: &Kettle| it.charged()[1] > 0.0] {
+        kettle.run_until(20_000, is_dosing);
+        let stalled = kettle.story.inject_at(&[A, B, C], Fault::DiskStall);
+        kettle.restarts_when_held = false;
+        kettle.give(&[("K1-BATCH.HOLD", 1.0)]);
+        kettle.run(1_500);
+        let charged = kettle.charged();
+        kettle.run(3_000);
+        kettle.story.heal(stalled);
+        kettle.run(5_000);
+        assert_eq!((kettle.charged(), kettle.state()), (charged, BatchState::Held));
+        kettle.restarts_when_held = true;
+    }
+    kettle.finish_with_the_right_weights();
+}
+
+#[test]
+fn an_abort_under_a_token_shuts_the_valve_and_is_recorded_when_a_majority_is_back() {
+    let mut kettle = Kettle::new(false, 0);
+    kettle.start(1, [1_600, 540, 60]);
+    kettle.run_until(10_000, |it| it.charged()[0] > 0.0);
+    let down = kettle.story.kill(&[B, C]);
+    kettle.run(2_000);
+    let token = kettle.story.token_for(A, ms(60_000));
+    kettle.story.world.present(copy(A), token);
+    kettle.run(2_000);
+    kettle.give(&[("K1-BATCH.ABORT", 1.0)]);
+    kettle.run(3_000);
+    kettle.story.heal(down);
+    kettle.run_until(70_000, |it| it.state() == BatchState::Aborted);
+    assert!(kettle.charged()[0] < 1_100.0, "{:?}", kettle.charged());
+    kettle.story.end();
+}
+
 /// Failures overlap here, so a batch may be held any number of times. Its operator restarts it each time.
 #[test]
 fn no_storm_makes_a_batch_repeat_a_dose_or_lose_a_line_that_was_shown() {
