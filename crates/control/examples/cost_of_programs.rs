@@ -7,8 +7,6 @@ use baton_control::{Aged, Sample, Section, State, Step};
 use baton_model::{BootId, GatewayId, Io, Line, LocalTime, Stamp};
 use baton_plant::{Options, Simulator, generate};
 
-/// The file ends in the table of its 20 trains, so this gives each 15 function blocks.
-const PROGRAMS: &str = "programs = [{ name = 'METERS', file = 'meters.st' }]\n";
 const CYCLES: u32 = 5_000;
 
 struct Gateway {
@@ -21,10 +19,9 @@ struct Gateway {
 
 /// The two lines take turns, so that they meet the same noise from the rest of the machine.
 fn main() {
-    let mut lines = [false, true].map(|has_programs| {
-        let text = generate(&Options::default()) + if has_programs { PROGRAMS } else { "" };
-        let sources = [("meters.st".into(), include_str!("meters.st").into())].into();
-        let line = Line::parse_with("line.toml", &text, &sources).unwrap();
+    let mut lines = [false, true].map(|programs| {
+        let text = generate(&Options { programs, ..Options::default() });
+        let line = Line::parse_with("line.toml", &text, &baton_plant::sources()).unwrap();
         let gateways: Vec<_> =
             line.roster().gateway_ids().map(|id| Gateway::new(&line, id)).collect();
         (line, gateways, Vec::new(), Vec::new())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
-use baton_model::{Line, Restart, Takeover, Timing};
+use baton_model::{Line, Restart, Sources, Takeover, Timing};
 
 use crate::racks;
 
@@ -20,6 +20,9 @@ pub const FIRST_PORT: u16 = 7400;
 const TRAINS: u32 = 20;
 /// The families of monitoring sensors that `resin.toml` has in each train, in equal numbers.
 const FAMILIES: u32 = 4;
+
+/// The template ends in the table of its trains.
+const PROGRAMS: &str = "programs = [{ name = 'METERS', file = 'meters.st' }]\n";
 
 /// A node's ports, counted up from its first.
 const PORTS: [&str; 5] = ["http", "lease", "points", "quiet", "opcua"];
@@ -58,6 +61,8 @@ pub struct Options {
     pub opcua: bool,
     /// The URL of the MQTT broker to which the line is published.
     pub mqtt: Option<String>,
+    /// Whether each train runs a program of 15 function blocks, whose points are beyond `points`. It is among [`sources`].
+    pub programs: bool,
 }
 
 impl Default for Options {
@@ -79,6 +84,7 @@ impl Default for Options {
             timing: Timing::default(),
             opcua: false,
             mqtt: None,
+            programs: false,
         }
     }
 }
@@ -93,7 +99,13 @@ pub fn generate(options: &Options) -> String {
     let smallest = Line::parse("resin.toml", &render(&Options::default(), 0));
     let least = smallest.expect("the template is valid").catalog.len() as u32;
     let extra = options.points.saturating_sub(least);
-    render(options, extra) + &devices(options, extra).unwrap_or_default()
+    let programs = if options.programs { PROGRAMS } else { "" };
+    render(options, extra) + programs + &devices(options, extra).unwrap_or_default()
+}
+
+/// The files that a generated line can name.
+pub fn sources() -> Sources {
+    [("meters.st".into(), include_str!("meters.st").into())].into()
 }
 
 /// Gives nothing if the rest of the line has a mistake, which its parsing will name.

@@ -7,5 +7,7 @@ mod racks;
 mod reactor;
 mod simulator;
 
-pub use generate::{BURST, FEWEST_POINTS, FIRST_PORT, Options, generate, most_points_on_racks};
+pub use generate::{
+    BURST, FEWEST_POINTS, FIRST_PORT, Options, generate, most_points_on_racks, sources,
+};
 pub use simulator::Simulator;

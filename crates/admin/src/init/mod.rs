@@ -191,8 +191,9 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
         timing: options.timing(),
         opcua: options.opcua,
         mqtt: options.mqtt.clone(),
+        programs: options.programs,
     });
-    match Line::parse("", &text) {
+    match Line::parse_with("", &text, &baton_plant::sources()) {
         Ok(line) => Ok(LineFile { text, line, saved: Vec::new() }),
         // Its user gave flags and has seen no file, so a place in the file would only confuse.
         Err(ConfigError::Invalid { problem, remedy, .. }) => Err(anyhow!("{problem}; {remedy}")),

@@ -68,6 +68,10 @@ pub struct PlantOptions {
     #[arg(long)]
     #[serde(default)]
     pub tls: bool,
+    /// Also run 300 function blocks of Structured Text on each line
+    #[arg(long)]
+    #[serde(default)]
+    pub programs: bool,
     /// Serve OPC UA at every copy
     #[arg(long)]
     #[serde(default)]
