@@ -76,6 +76,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## Machinery moves when it should not
 
+- [A tare is taken before the last valve has shut](a-tare-is-taken-before-the-last-valve-has-shut.md)
 - [What a second reader found in the ordered log, and how a survivor's write got its version back](breaking-the-ordered-log.md)
 - [What the tests of the old write path found in the new one](tests-of-the-old-write-path.md)
 - [`baton set` gives an order twice, and restarts a stopped pump](a-command-gives-an-order-twice.md)
