@@ -149,7 +149,7 @@ impl fmt::Display for Summary {
         for (promise, (checked, excused)) in &self.promises {
             writeln!(f, "{checked:>11} {excused:>8}  {promise:?}: {}", promise.summary())?;
         }
-        let Compared { outputs, takeovers, approximate_starts } = self.compared;
+        let Compared { outputs, takeovers, approximate_starts, .. } = self.compared;
         writeln!(
             f,
             "\nCompared {outputs} outputs with the reference controller's, bit for bit, across \

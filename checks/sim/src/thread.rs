@@ -37,6 +37,7 @@ pub(crate) enum Input {
     AskToYield(GatewayId),
     Token(Token),
     Write(CallId, Box<baton_points::Write>, Vec<Option<(Stamp, Duration)>>),
+    Force(Box<baton_model::Force>),
     HangUp(CallId),
     Act(CallId, Dose, Option<Heard>),
 }
@@ -266,6 +267,20 @@ fn feed_replica(
         Input::PointsSaved(result) => replica.handle_saved(now, result),
         Input::Write(call, write, stamps) => {
             return Some((call, replica.handle_write(now, *write, &stamps)));
+        }
+        Input::Force(force) => {
+            let mut table = replica.forces().to_vec();
+            table.retain(|it| it.subject != force.subject);
+            table.extend(
+                (force.span_ms > 0)
+                    .then(|| baton_model::Force { id: replica.next_force_id(), ..*force }),
+            );
+            let note = baton_points::Note {
+                ledger: baton_points::Ledger::Changes,
+                unix_ms: 0,
+                body: Vec::new(),
+            };
+            return Some((CallId::UNHEEDED, replica.handle_forces(now, &table, note)));
         }
         Input::Act(call, Dose { id, pump, value, duration }, heard) => {
             let command = baton_points::Command { actuator: pump, value, duration };

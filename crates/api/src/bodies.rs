@@ -327,12 +327,15 @@ pub struct Reading {
     /// In place of `value`, something that may be older than what this copy showed before it restarted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_known: Option<f64>,
+    /// What control reads in place of a forced sensor's `value`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forced: Option<f64>,
 }
 
 impl Reading {
     /// The newest that the copy has, which is what a display shows beside the `quality`.
     pub fn latest(&self) -> Option<f64> {
-        self.unsaved.or(self.value).or(self.last_known)
+        self.forced.or(self.unsaved).or(self.value).or(self.last_known)
     }
 }
 
@@ -344,6 +347,7 @@ impl From<baton_points::Reading> for Reading {
             quality: match reading.quality {
                 baton_points::Quality::Good => Quality::Good,
                 baton_points::Quality::Unconfirmed => Quality::Unconfirmed,
+                baton_points::Quality::Forced => Quality::Forced,
                 baton_points::Quality::Stale => Quality::Stale,
                 baton_points::Quality::Unsaved => Quality::Unsaved,
                 baton_points::Quality::Bad => Quality::Bad,
@@ -351,6 +355,7 @@ impl From<baton_points::Reading> for Reading {
             age_ms: reading.age.map(|age| age.as_millis() as u64),
             unsaved: reading.unsaved,
             last_known: reading.last_known,
+            forced: reading.forced,
         }
     }
 }
@@ -369,6 +374,8 @@ pub enum Quality {
     Unconfirmed,
     /// The newest is in `unsaved`: a survivor took it, and no majority has it.
     Unsaved,
+    /// A force or a bypass stands on it, or on its block.
+    Forced,
 }
 
 /// A write, which becomes visible whole.

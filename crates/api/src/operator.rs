@@ -7,7 +7,7 @@ use baton_model::Priority;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Quality, State, Status};
+use super::{Quality, Record, State, Status};
 
 /// Where every line of a plant answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -43,8 +43,11 @@ pub struct Overview {
     pub fetched: Option<f64>,
     /// The newest holder that a gateway has told it of.
     pub latest: Option<Tenure>,
-    /// What is wrong with the controller itself, the most urgent first.
+    /// What has failed in the controller or in the field, and the forces, the most urgent first.
     pub system_alarms: Vec<SystemAlarm>,
+    /// Those of high priority that are over, and that nobody has acknowledged.
+    #[serde(default)]
+    pub returned_alarms: Vec<SystemAlarm>,
     /// How many process alarms stand, unless the copy is catching up.
     pub process_alarms: Option<AlarmCount>,
     /// How far that count can be trusted, as the `quality` of `/v1/alarms` says.
@@ -70,7 +73,7 @@ pub struct Tenure {
     pub gaps_ms: BTreeMap<String, f64>,
 }
 
-/// Something that is wrong with the controller. It lasts as long as its cause.
+/// An alarm that nobody has to configure.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SystemAlarm {
     /// Its tag, which begins with `SYS-`.
@@ -82,6 +85,19 @@ pub struct SystemAlarm {
     pub text: String,
     /// What an operator can do about it.
     pub remedy: String,
+    /// When it was raised, since 1970, once that has been saved.
+    pub raised_unix_ms: Option<u64>,
+    /// Whether somebody has acknowledged it.
+    #[serde(default)]
+    pub acknowledged: bool,
+}
+
+/// System alarms to acknowledge.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AcknowledgeRequest {
+    /// Their tags.
+    pub alarms: Vec<String>,
 }
 
 /// The process alarms that are active or unacknowledged and not set aside, and those that are shelved.
@@ -108,6 +124,8 @@ pub struct Alarms<'a> {
     pub alarms: Vec<AlarmRow<'a>>,
     /// The latest changes of state, newest first.
     pub journal: Vec<JournalRow<'a>>,
+    /// The same for the system's alarms.
+    pub system_journal: Vec<Record>,
 }
 
 /// Faceplates. Each field names the point to write or to watch.

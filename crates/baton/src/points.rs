@@ -92,6 +92,11 @@ pub fn quality(reading: &Reading) -> String {
         Some(_) if reading.unsaved.is_none() => "last known, may be old".into(),
         _ => format!("{:?}", reading.quality).to_lowercase(),
     };
+    let word = if reading.forced.is_some() && reading.quality != Quality::Forced {
+        word + ", forced"
+    } else {
+        word
+    };
     if reading.quality == Quality::Good { word } else { styled(DOUBTFUL, word) }
 }
 

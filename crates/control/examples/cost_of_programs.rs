@@ -81,6 +81,7 @@ impl Gateway {
             through: Some(Default::default()),
             unsettled: Vec::new(),
             placed: Vec::new(),
+            forces: Default::default(),
         };
         let began = Instant::now();
         let next = self.section.step(&self.state, &step).state;

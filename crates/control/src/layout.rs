@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use baton_logic::Role;
 use baton_model::{
-    ActuatorId, GatewayId, Line, PointId, PointKind, Serial, Target, as_shown, value_of,
+    ActuatorId, ForceKey, GatewayId, Line, PointId, PointKind, Serial, Target, as_shown, value_of,
 };
 
 use crate::carry::{Naming, Scope};
@@ -153,6 +153,8 @@ pub struct Layout<'a> {
     /// For each point that takes orders, when control last made earlier ones void.
     pub cutoffs: BTreeMap<PointId, Cell<u64>>,
     pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
+    /// The conditions that can be bypassed.
+    pub interlocks: Vec<ForceKey>,
     pub naming: Naming,
 }
 
@@ -173,6 +175,7 @@ impl<'a> Layout<'a> {
             settings: Vec::new(),
             cutoffs: BTreeMap::new(),
             mirrors: Vec::new(),
+            interlocks: Vec::new(),
             naming,
         };
         for block in loops.clone() {

@@ -14,6 +14,7 @@ mod blocks;
 mod calculation;
 mod carry;
 mod dynamics;
+mod force;
 mod journal;
 mod layout;
 mod motor;

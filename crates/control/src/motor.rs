@@ -134,8 +134,8 @@ impl MotorBlock {
             fails_open: config.fails_open,
             stops_when_safe: layout.line.actuators[config.actuator.index()].safe.is_some(),
             auto: config.auto.map(|auto| (layout.signal(auto.pv), auto)),
-            permissives: Guards::permissives(layout, &config.permissives),
-            interlocks: Guards::interlocks(layout, &config.interlocks),
+            permissives: Guards::permissives(layout, &config.name, &config.permissives),
+            interlocks: Guards::interlocks(layout, &config.name, &config.interlocks),
             lags,
             feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
             command: Halt::new(layout, config.command, config.held),
@@ -189,6 +189,35 @@ impl MotorBlock {
         }
     }
 
+    /// Whether a force would have it on or off, if one stands.
+    fn forced(&self, scan: &Scan<'_>) -> Option<bool> {
+        let upset = Some(scan.upset(self.actuator)).filter(|it| !it.is_claimed)?;
+        Some((upset.forced_to? >= 50.0) != self.fails_open)
+    }
+
+    /// Otherwise it would start when the force's time ran out, with nobody there.
+    fn take_force_to_stop(&self, scan: &mut Scan<'_>) {
+        if self.forced(scan) == Some(false) && self.command(scan) != Command::Stop {
+            scan.reply(self.command.point, Command::Stop.value());
+            self.command.cutoff.move_to_now(scan);
+        }
+    }
+
+    /// A force runs it only where its command could, and anybody's stop ends that.
+    fn is_forced_on(&self, scan: &mut Scan<'_>, may_run: bool) -> bool {
+        if self.forced(scan) != Some(true) {
+            return false;
+        }
+        let is_stopped = scan.is_written(self.command.point) && self.command(scan) == Command::Stop;
+        let given = scan.upset(self.actuator).forced_at;
+        let is_void = given.is_some_and(|given| self.command.cutoff.is_after(scan, given));
+        let is_on = may_run && !is_void && !is_stopped && !self.is_halted(scan);
+        if !is_on {
+            scan.claim(self.actuator);
+        }
+        is_on
+    }
+
     /// At a start, even the file's own command to stop is news.
     fn has_just_been_halted(&self, scan: &Scan<'_>) -> bool {
         [&self.command, &self.trip].iter().any(|it| it.is_news(scan) && scan.is_written(it.mark))
@@ -196,6 +225,7 @@ impl MotorBlock {
 
     pub fn run(&self, scan: &mut Scan<'_>) {
         self.take_programs_order(scan);
+        self.take_force_to_stop(scan);
         let (upset, is_known) = (scan.upset(self.actuator), scan.get(self.state).is_some());
         let is_long_lost = self.lost.has_lasted(scan, upset.is_lost, GRACE_S);
         scan.set(self.is_sound, !upset.is_lost);
@@ -234,7 +264,9 @@ impl MotorBlock {
             scan.reply(self.command.point, Command::Stop.value());
         }
         let is_wanted = self.is_wanted(scan, runs_on);
-        let on = is_wanted && (runs_on || free && !waits);
+        let may_run = runs_on || free && !waits;
+        let is_clear = !tripped && !matches!(interlocks, Verdict::Obstacle(_));
+        let on = self.is_forced_on(scan, may_run && is_clear) || is_wanted && may_run;
         self.switch(scan, on);
         let since =
             Some(scan.get(self.waits_since)).filter(|&since| since != 0).unwrap_or(scan.now);

@@ -22,6 +22,10 @@ impl Cutoff {
         scan.set(self.0, scan.now);
     }
 
+    pub fn is_after(&self, scan: &Scan<'_>, given: Millis) -> bool {
+        given < scan.get(self.0)
+    }
+
     /// Whether a client has just written this point, after that event, and no sooner than the write at `halt`.
     pub fn judge(&self, scan: &Scan<'_>, slot: Slot, halt: Option<Turn>) -> Order {
         match scan.order(slot, scan.get(self.0)) {

@@ -65,6 +65,11 @@ impl Pins {
         self.pins.get(&point).filter(counts).map_or(0, |pin| state.get(pin.at))
     }
 
+    /// When the section last took such a halt of any point, or zero.
+    pub fn latest(&self, state: &State) -> Millis {
+        self.pins.values().map(|pin| state.get(pin.at)).max().unwrap_or_default()
+    }
+
     /// Whether the point keeps this value against a write that is not known to be later. A program may have changed it.
     pub fn holds(&self, scan: &Scan<'_>, point: PointId, value: f64) -> bool {
         self.pins.get(&point).is_some_and(|pin| scan.get(pin.key) != 0)

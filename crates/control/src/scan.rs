@@ -1,9 +1,10 @@
 //! One step under way: what its blocks see, and what they decide.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{LogPosition, Serial, Timing};
+use baton_model::{ForceKey, LogPosition, Serial, Timing};
 
 use crate::layout::{Author, Held, Signal, Slot, Source};
 use crate::state::{Cell, Word};
@@ -44,6 +45,11 @@ pub struct Upset {
     pub was_safe: bool,
     /// Its device is out of reach.
     pub is_lost: bool,
+    /// Where a force will put it at the end of this step, unless its block has [claimed](Scan::claim) it.
+    pub forced_to: Option<f32>,
+    /// When that was given, if this step has just taken it.
+    pub forced_at: Option<Millis>,
+    pub is_claimed: bool,
 }
 
 /// What became of a write that asks for something to be done.
@@ -70,6 +76,9 @@ pub struct Written {
 pub struct Scan<'a> {
     pub step: &'a Step,
     pub timing: Timing,
+    /// The sample's, with the forced ones in their places.
+    pub inputs: Cow<'a, [f32]>,
+    pub bypassed: Vec<ForceKey>,
     /// The state after the last step.
     pub before: &'a State,
     pub next: Stepped,
@@ -115,17 +124,17 @@ impl Scan<'_> {
 
     /// The value of one of a block's own points, if it has one.
     pub fn read(&self, source: Source) -> Option<f64> {
-        read(source, &self.next.state, &self.step.sample.inputs)
+        read(source, &self.next.state, &self.inputs)
     }
 
     /// The value of any point, if it has a good one.
     pub fn raw(&self, signal: Signal) -> Option<f64> {
-        signal.raw(&self.next.state, &self.step.sample.inputs)
+        signal.raw(&self.next.state, &self.inputs)
     }
 
     /// The same, to compare with: see [`Signal::read`].
     pub fn value(&self, signal: Signal) -> Option<f64> {
-        signal.read(&self.next.state, &self.step.sample.inputs)
+        signal.read(&self.next.state, &self.inputs)
     }
 
     /// A written point's value: it always has one.
@@ -151,6 +160,11 @@ impl Scan<'_> {
     pub fn force(&mut self, actuator: Cell<f32>) {
         self.interlock(actuator);
         self.next.forced.push(actuator.0 as u16);
+    }
+
+    /// Ends any force of this actuator, for good. One that only waited would move it again unasked.
+    pub fn claim(&mut self, actuator: Cell<f32>) {
+        self.upsets[actuator.0 as usize].is_claimed = true;
     }
 
     /// What is not a number moves nothing.

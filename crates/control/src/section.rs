@@ -1,5 +1,6 @@
 //! The blocks that one gateway's scans run, as one function from state to state.
 
+mod forces;
 mod likeness;
 mod relief;
 
@@ -17,6 +18,7 @@ use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
 use crate::blocks::Block;
 use crate::carry::{Naming, Scope};
+use crate::force::Forces;
 use crate::layout::{Author, Held, Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
 use crate::pins::Pins;
@@ -65,6 +67,7 @@ pub struct Section {
     pub(crate) pins: Pins,
     relief: Relief,
     is_paired: bool,
+    forces: Forces,
 }
 
 /// What a state holds that belongs to no block.
@@ -128,6 +131,7 @@ impl Section {
             other_alarms: AlarmQueue::new(others, layout),
             orders: actuators.map(|id| layout.cell_of(Scope::Actuator(id))).collect(),
             pins: Pins::new(layout),
+            forces: Forces::new(layout),
             words: layout.words as usize,
             ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
             signals: layout.signals().collect(),
@@ -151,12 +155,19 @@ impl Section {
         step.offers.iter().for_each(|offer| self.take_offer(&mut scan, offer));
         self.note_position(&mut scan);
         self.note_confirmation(&mut scan);
+        // A gateway that has restarted cannot say how long it was off. A pair's change of writer takes no such time.
+        let has_lost_time = scan.is_new_life && (!self.is_paired || scan.gap > self.timing.hold);
+        self.forces.begin(&mut scan, has_lost_time, |scan, issued| {
+            // It may be older than a halt that went round the log, which it must not undo.
+            self.issued(scan, Some(issued)).filter(|&at| at >= self.pins.latest(&scan.next.state))
+        });
 
         // Every late order is refused before any block can read it.
         self.blocks.iter().for_each(|block| block.take_orders(&mut scan));
         self.other_alarms.blocks.iter().for_each(|block| block.take_orders(&mut scan));
 
         self.blocks.iter().for_each(|block| block.run(&mut scan));
+        self.forces.finish(&mut scan);
         self.other_alarms.run(&mut scan);
         let room = scan.room();
         self.motors().for_each(|block| block.save_marks(&mut scan, room));
@@ -365,6 +376,8 @@ impl Section {
         state.set(self.header.taken, sample.taken.millis());
         Scan {
             step,
+            inputs: sample.inputs.as_slice().into(),
+            bypassed: Vec::new(),
             timing: self.timing,
             before,
             is_approximate: state.get(self.header.lost_at) != 0,
@@ -407,7 +420,8 @@ impl Section {
             let found = found.filter(is_output).filter(is_elsewhere).filter(is_known);
             scan.set(cell, found.or(left).unwrap_or(rest));
             let is_moved = found.is_some() || left.is_none();
-            scan.upsets[usize::from(position)] = Upset { is_moved, was_safe, is_lost };
+            scan.upsets[usize::from(position)] =
+                Upset { is_moved, was_safe, is_lost, ..Upset::default() };
         }
     }
 

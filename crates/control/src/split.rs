@@ -60,9 +60,12 @@ impl Legs {
     pub fn upset(&self, scan: &Scan<'_>) -> Upset {
         let upsets = self.each.iter().map(|&(_, actuator)| scan.upset(actuator));
         upsets.fold(Upset::default(), |any, leg| Upset {
-            is_moved: any.is_moved || leg.is_moved,
+            // A loop goes on from where a force has put an actuator, as from where it has found one.
+            is_moved: any.is_moved || leg.is_moved || leg.forced_to.is_some(),
             was_safe: any.was_safe || leg.was_safe,
             is_lost: any.is_lost || leg.is_lost,
+            forced_to: any.forced_to.or(leg.forced_to),
+            ..any
         })
     }
 

@@ -36,7 +36,7 @@ impl Station {
             None => Duty::Actions {
                 rest: actuator.rest,
                 safe: actuator.safe.unwrap_or(actuator.rest),
-                interlocks: Guards::interlocks(layout, &actuator.interlocks),
+                interlocks: Guards::interlocks(layout, &actuator.name, &actuator.interlocks),
             },
         };
         Self { actuator: layout.output(id), duty }
@@ -48,9 +48,16 @@ impl Station {
                 Verdict::Clear => f64::from(*rest),
                 // A dose cannot be taken back, so doubt forbids one to begin. It ends none: a new
                 // holder's first step may have no young reading from behind another gateway.
-                Verdict::Unknown => return scan.interlock(self.actuator),
+                Verdict::Unknown => {
+                    // The same goes for a force.
+                    if scan.upset(self.actuator).forced_to != Some(scan.before.get(self.actuator)) {
+                        scan.claim(self.actuator);
+                    }
+                    return scan.interlock(self.actuator);
+                }
                 Verdict::Obstacle(_) => {
                     scan.force(self.actuator);
+                    scan.claim(self.actuator);
                     f64::from(*safe)
                 }
             },
@@ -58,6 +65,9 @@ impl Station {
                 let wanted = scan.raw(point).map(|value| 100.0 * (value - min) / (max - min));
                 let safe =
                     fallback.filter(|(_, bad)| bad.has_lasted(scan, wanted.is_none(), GRACE_S));
+                if safe.is_some() {
+                    scan.claim(self.actuator);
+                }
                 let Some(output) = wanted.or(safe.map(|(safe, _)| safe.into())) else { return };
                 output
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{LogPosition, Loops, OpenBooks, PointId, Stamp};
+use baton_model::{Forces, LogPosition, Loops, OpenBooks, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Offer, Placed, State};
@@ -153,6 +153,8 @@ pub struct Step {
     pub is_confirmed: bool,
     /// The `.CMD` of each motor that reads blocks which may not yet show all that earlier writes do.
     pub unsettled: Vec<PointId>,
+    /// The log's table of forces, as it is at [`Self::through`].
+    pub forces: Forces,
 }
 
 /// The outcome of a step.
@@ -162,7 +164,7 @@ pub struct Stepped {
     pub state: State,
     /// The actuators whose interlocks hold, or are in doubt. They begin no action.
     pub interlocked: Vec<u16>,
-    /// Those of them that an interlock is forcing. Any action of theirs ends.
+    /// Those of them that an interlock or a force has placed. Any action of theirs ends.
     pub forced: Vec<u16>,
     /// The loops that a fault has stopped.
     pub faulted: Loops,

@@ -1,6 +1,6 @@
 //! Conditions and timers, as they unfold from cycle to cycle.
 
-use baton_model::{Comparison, Condition, Formula};
+use baton_model::{Comparison, Condition, ForceKey, Formula};
 
 use crate::State;
 use crate::carry::Scope;
@@ -125,7 +125,7 @@ impl Watch {
 /// Conditions, any one of which is an obstacle.
 #[derive(Debug)]
 pub struct Guards {
-    watches: Vec<Watch>,
+    watches: Vec<(Watch, ForceKey)>,
     /// Whether a condition is an obstacle when it holds, or when it does not.
     adverse: bool,
 }
@@ -143,19 +143,22 @@ impl Guards {
         self.watches.is_empty()
     }
 
-    pub fn interlocks(layout: &mut Layout<'_>, conditions: &[Condition]) -> Self {
+    pub fn interlocks(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
+        let keys = conditions.iter().map(|condition| ForceKey::of_interlock(block, condition));
+        layout.interlocks.extend(keys.clone());
         let watches = conditions.iter().map(|condition| Watch::new(layout, condition));
-        Self { watches: watches.collect(), adverse: true }
+        Self { watches: watches.zip(keys).collect(), adverse: true }
     }
 
-    pub fn permissives(layout: &mut Layout<'_>, conditions: &[Condition]) -> Self {
-        Self { adverse: false, ..Self::interlocks(layout, conditions) }
+    pub fn permissives(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
+        Self { adverse: false, ..Self::interlocks(layout, block, conditions) }
     }
 
     pub fn check(&self, scan: &mut Scan<'_>) -> Verdict {
         let mut verdict = Verdict::Clear;
-        for (position, watch) in self.watches.iter().enumerate().rev() {
+        for (position, (watch, key)) in self.watches.iter().enumerate().rev() {
             match watch.check(scan, 0.0, self.adverse) {
+                _ if scan.bypassed.contains(key) => {}
                 Some(holds) if holds == self.adverse => verdict = Verdict::Obstacle(position),
                 None if verdict == Verdict::Clear => verdict = Verdict::Unknown,
                 _ => {}

@@ -31,6 +31,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let service = &*started.insert(copy::start(&node, me, data, access, &options)?);
         // A task of its own, so that its many wake-ups do not poll all the rest.
         let turning = tokio::spawn(service.clone().keep_turning());
+        tokio::spawn(service.clone().keep_records());
         tokio::select! {
             result = turning => result?,
             result = service.keep_beat() => Ok(result?),

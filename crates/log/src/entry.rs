@@ -7,7 +7,7 @@ use baton_model::{ActionId, Append, CopyId, Epoch, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{InSync, Reply, Revise, Terms, UsedIds, Version, View};
+use crate::{InSync, Note, Reply, Revise, Terms, UsedIds, Version, View};
 
 /// Something that has a value: a written point, or a stream's era. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
@@ -15,10 +15,12 @@ use crate::{InSync, Reply, Revise, Terms, UsedIds, Version, View};
 pub struct Register(pub u32);
 
 /// What a client asks for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Request {
     /// The client's name for it. A repeat under that name gets the first one's verdict, and changes nothing.
     pub key: Option<Key>,
+    /// What to record with it, if it is carried out.
+    pub note: Option<Box<Note>>,
     /// It is refused if an entry after this index has written one of its registers through another copy.
     pub since: Option<u64>,
     /// The revision of the line that it was checked against. It is refused once there is a later one.
@@ -46,7 +48,7 @@ impl Request {
 
 impl From<Operation> for Request {
     fn from(operation: Operation) -> Self {
-        Self { key: None, since: None, revision: None, operation }
+        Self { key: None, note: None, since: None, revision: None, operation }
     }
 }
 

@@ -29,6 +29,7 @@ pub mod disk;
 mod belief;
 mod effect;
 mod entry;
+mod entry_form;
 mod fetch;
 mod history;
 mod message;
@@ -53,8 +54,9 @@ pub use position::{Mark, Position, Version, View};
 pub use quorum::{InSync, Trust};
 pub use replica::{Replica, Status};
 pub use state::{
-    ALL_BOOKS_BYTES, BOOK_BYTES, Book, Bounds, Cell, Change, KEY_HONOURED, LogTime, MOST_ACTIONS,
-    MOST_KEYS, RETENTION, Refusal, Replied, Reply, Revise, State, Terms, UsedIds, Verdict,
+    ALL_BOOKS_BYTES, BOOK_BYTES, Book, Bounds, Cell, Change, KEY_HONOURED, Ledger, LogTime,
+    MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied, Reply, Revise, State,
+    Terms, UsedIds, Verdict,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
 pub use writes::{LONGEST_KEY, LONGEST_WAIT};

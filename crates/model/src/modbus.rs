@@ -58,6 +58,8 @@ pub struct Device {
     pub is_simulated: bool,
     /// Its sensors, in the order of their tables and addresses.
     pub inputs: Vec<(PointId, Channel)>,
+    /// Those of them that control reads, at a node that has [forgotten](Line::keep_only_the_inputs_of) their channels.
+    pub read_by_control: Vec<PointId>,
     /// Its actuators by their positions at the gateway, in the same order.
     pub outputs: Vec<(usize, Channel)>,
 }
@@ -159,10 +161,13 @@ impl Line {
     pub fn keep_only_the_inputs_of(&mut self, node: NodeId) {
         for section in self.roster().gateway_ids() {
             let readers = [Some(section), self.partner(section)].map(|it| it.map(NodeId::Gateway));
-            let devices = self.gateways[section.index()].devices.iter_mut();
-            devices
-                .filter(|_| !readers.contains(&Some(node)))
-                .for_each(|it| it.inputs = Vec::new());
+            let crate::GatewayConfig { devices, inputs, .. } = &mut self.gateways[section.index()];
+            for device in devices.iter_mut().filter(|_| !readers.contains(&Some(node))) {
+                let sensors = std::mem::take(&mut device.inputs).into_iter().map(|it| it.0);
+                device
+                    .read_by_control
+                    .extend(sensors.filter(|it| inputs.binary_search(it).is_ok()));
+            }
         }
     }
 }
@@ -192,6 +197,7 @@ impl Device {
             has_one_connection: false,
             is_simulated: false,
             inputs: Vec::new(),
+            read_by_control: Vec::new(),
             outputs: Vec::new(),
         }
     }

@@ -51,6 +51,7 @@ impl Shown {
 fn status_of(reading: &Reading) -> StatusCode {
     match reading.quality {
         Quality::Good => StatusCode::Good,
+        Quality::Forced => StatusCode::GoodLocalOverride,
         Quality::Unconfirmed => StatusCode::UncertainSubNormal,
         Quality::Stale => StatusCode::UncertainNoCommunicationLastUsableValue,
         Quality::Unsaved => StatusCode::UncertainSubstituteValue,

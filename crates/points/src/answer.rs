@@ -29,6 +29,8 @@ pub struct Write {
     pub deadline: Option<LocalTime>,
     /// When its client sent it, if that may give up without hanging up. It then replaces nothing that began later.
     pub sent: Option<LocalTime>,
+    /// What to record with it, if a majority saves it.
+    pub note: Option<Box<baton_log::Note>>,
 }
 
 impl From<Vec<(PointId, f64)>> for Write {
@@ -81,6 +83,8 @@ pub struct Reading {
     pub unsaved: Option<f64>,
     /// In place of `value`, something that may be older than what this copy showed before a restart.
     pub last_known: Option<f64>,
+    /// What control reads in a forced sensor's place. A replica leaves this to whoever shows it.
+    pub forced: Option<f64>,
 }
 
 impl Reading {
@@ -91,6 +95,7 @@ impl Reading {
         age: None,
         unsaved: None,
         last_known: None,
+        forced: None,
     };
 
     /// As control takes a written point, which may have been saved under a wider span.
@@ -113,6 +118,8 @@ pub enum Quality {
     Good,
     /// The copy is Provisional or a survivor, and may lack a saved write.
     Unconfirmed,
+    /// A force or a bypass stands on it, or on its block.
+    Forced,
     /// The copy is cut off from its majority, or from the point's source.
     Stale,
     /// A survivor took it, and no majority has it yet.

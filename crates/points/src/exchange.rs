@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use baton_model::{
-    Action, ActionId, Append, Copies, Epoch, GatewayId, KeyId, LoggedCeiling, OpenBooks, Outcome,
-    PointId, Reply, RevisionId, Stamp, Transition, Writes,
+    Action, ActionId, Append, Copies, Epoch, ForcePhase, Forces, GatewayId, KeyId, LoggedCeiling,
+    OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,8 @@ pub enum Notice {
     InTouch,
     /// The next committed entries, whole and in order.
     Settings(Writes),
+    /// The table of forces as the next [`Self::Settings`] leave it.
+    Forces(Forces),
     /// From now on ids are those of the next revision that the driver has been given. These are all its settings.
     Revised(Writes),
     /// What a survivor runs on beyond those: the rest of its log, and the writes that it has taken alone.
@@ -110,6 +112,8 @@ pub enum Request {
     Save(Reply),
     /// And these, until it sees them in the [books](Notice::Books).
     Append(Append),
+    /// Control has brought the forces of these ids so far. It says so until it sees that in the table.
+    Forces(Vec<(u32, ForcePhase)>),
     /// A survivor's control runs on these. They came with a gateway's state, and bear its position.
     InUse(Writes),
     /// Answers [`Notice::Revised`]. The requests that follow have the new ids.

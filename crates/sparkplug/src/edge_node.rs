@@ -168,7 +168,7 @@ impl Told {
     fn of(reading: &Reading) -> Self {
         let quality = match reading.quality {
             Quality::Good => GOOD,
-            Quality::Unconfirmed | Quality::Stale | Quality::Unsaved => STALE,
+            Quality::Unconfirmed | Quality::Stale | Quality::Unsaved | Quality::Forced => STALE,
             Quality::Bad => BAD,
         };
         Self { value: reading.latest(), quality }

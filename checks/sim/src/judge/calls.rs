@@ -47,6 +47,9 @@ pub(super) struct Exchange {
 }
 
 impl CallId {
+    /// That of a request whose answer nobody waits for.
+    pub(crate) const UNHEEDED: Self = Self(usize::MAX);
+
     /// The value that this call writes, if it is a write.
     pub fn value(self) -> f64 {
         self.0 as f64

@@ -48,6 +48,8 @@ pub struct Compared {
     pub takeovers: u64,
     /// How often one that had been driven began again from the blank state.
     pub approximate_starts: u64,
+    /// Commands in which a force ran a motor.
+    pub forced: u64,
 }
 
 impl AddAssign for Compared {
@@ -55,6 +57,7 @@ impl AddAssign for Compared {
         self.outputs += other.outputs;
         self.takeovers += other.takeovers;
         self.approximate_starts += other.approximate_starts;
+        self.forced += other.forced;
     }
 }
 
@@ -197,7 +200,11 @@ impl Judge {
         }
         // The gateway puts a running dose in place of the pump's output.
         let mut positions = (0..values.len()).filter(|&at| at != PUMP);
+        let motor = self.control.references[gateway.index()].motor();
+        let running = motor.filter(|_| !self.forces.is_empty() && values[MOTOR] > 0.0);
+        let is_forced = running.is_some_and(|motor| self.check_running(t, gateway, motor));
         self.control.compared += Compared {
+            forced: is_forced.into(),
             outputs: positions.clone().count() as u64,
             takeovers: (!is_approximate && last.is_some_and(|last| last.epoch != epoch)).into(),
             approximate_starts: (is_approximate && last.is_some()).into(),
@@ -285,6 +292,7 @@ impl Judge {
         let is_old = |&(point, of, value): &(PointId, GatewayId, f32)| {
             let position = self.line.gateways[of.index()].inputs.binary_search(&point);
             !references[of.index()].has_read(position.expect("it is an input"), value, since)
+                && !self.may_be_forced(t, self.line.catalog.point(point).name, value)
         };
         let old =
             references[gateway.index()].remote_readings(&self.line, id).into_iter().find(is_old);
@@ -315,7 +323,9 @@ impl Judge {
         let mut recent = self.exchanges.iter().rev().take_while(|asked| t - asked.begun <= longest);
         let is_order =
             |it: &Exchange| matches!(&it.asked, Asked::Write(points) if points.contains(&command));
-        if !recent.any(is_order) && self.clocks_have_kept_the_margin(t, longest) {
+        let is_forced =
+            self.was_forced(t, &self.line.motors[gateway.index()].name, 100.0, |_| longest);
+        if !recent.any(is_order) && !is_forced && self.clocks_have_kept_the_margin(t, longest) {
             self.accuse(t, format!("late order: {}'s motor started unasked", self.name(gateway)));
         }
     }
@@ -416,6 +426,7 @@ mod tests {
                 is_confirmed: true,
                 unsettled: Vec::new(),
                 placed: Vec::new(),
+                forces: Default::default(),
             };
             let id = StateId { epoch, cycle };
             let parent = cycle.checked_sub(1).map(|cycle| StateId { epoch, cycle });

@@ -28,6 +28,8 @@ pub(super) struct Machinery {
     waited: Duration,
     /// The writes that told the motor to run, less one for each start.
     unused_orders: BTreeSet<CallId>,
+    /// How many forces have told it to, less one for each start.
+    unused_forces: usize,
     /// When the watchdog last stopped the motor.
     tripped_at: Option<Time>,
     /// So that an output which stays wrong is reported once.
@@ -41,6 +43,12 @@ impl Judge {
             if batch.iter().any(|&(point, value)| point == motor.command && value > 0.0) {
                 machinery.unused_orders.insert(call);
             }
+        }
+    }
+
+    pub(super) fn watch_force(&mut self, force: &baton_model::Force) {
+        if force.value > 0.0 && self.line.motors.iter().any(|it| it.name == force.subject) {
+            self.machinery[force.gateway.index()].unused_forces += 1;
         }
     }
 
@@ -109,6 +117,8 @@ impl Judge {
         };
         if let Some(order) = unused_orders.iter().copied().find(is_later) {
             self.machinery[gateway.index()].unused_orders.remove(&order);
+        } else if self.machinery[gateway.index()].unused_forces > 0 {
+            self.machinery[gateway.index()].unused_forces -= 1;
         } else {
             let name = self.name(gateway);
             self.accuse(t, format!("restart: {name}'s motor started with no order of its own"));

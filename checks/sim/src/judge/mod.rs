@@ -4,6 +4,7 @@
 mod calls;
 mod control;
 mod devices;
+mod forces;
 mod logs;
 mod machinery;
 mod prefix;
@@ -61,6 +62,8 @@ pub(crate) struct Judge {
     watched: Vec<PointId>,
     names: BTreeMap<PointId, Name>,
     exchanges: Vec<Exchange>,
+    /// Every force that was asked for, and when.
+    forces: Vec<(Time, baton_model::Force)>,
     control: Control,
     scrutiny: Option<Scrutiny>,
     outages: BTreeMap<NodeId, FaultId>,
@@ -101,6 +104,7 @@ impl Judge {
             names: watched.iter().map(|&id| (id, Name::new(line.catalog.point(id).name))).collect(),
             watched,
             exchanges: Vec::new(),
+            forces: Vec::new(),
             control: Control::new(&line, tanks),
             scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),

@@ -160,6 +160,13 @@ impl Reference {
         Ok((self.state.outputs(self.sections[&self.revision].1.actuators()), !is_exact))
     }
 
+    /// The `.CMD` and the `.TRIP` of its motor in the last state that was obeyed, if it has one.
+    pub fn motor(&self) -> Option<[f64; 2]> {
+        let (line, section) = &self.sections[&self.revision];
+        let motor = line.motors.get(self.gateway.index())?;
+        Some([section.read(&self.state, motor.command)?, section.read(&self.state, motor.trip)?])
+    }
+
     /// The sensors behind other gateways that a step has used as good, with the values that it used.
     pub fn remote_readings(&self, line: &Line, id: StateId) -> Vec<(PointId, GatewayId, f32)> {
         let (own, section) = &self.sections[&self.steps[&id].0.revision.number];

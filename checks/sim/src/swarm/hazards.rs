@@ -45,6 +45,19 @@ const PROGRAM_ORDERS: &[&[(&str, f64)]] = &[
     &[("TANK.Mischief", 2.0)],
 ];
 
+/// What engineers force, and to what.
+const FORCES: &[(&str, f32)] = &[
+    ("M", 100.0),
+    ("M", 100.0),
+    ("M", 0.0),
+    ("LV", 70.0),
+    ("TV1", 10.0),
+    ("TE", 40.25),
+    ("TE", 98.5),
+    ("M.INTERLOCK1", 0.0),
+    ("LIC.INTERLOCK1", 0.0),
+];
+
 /// Something that some seeds have, if it is switched on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hazard {
@@ -74,6 +87,8 @@ pub enum Hazard {
     Revisions,
     /// A minority of a strict line's copies have been away for so long that they are out of sync. Some return in the storm.
     DeadCopies,
+    /// The line has logic, and engineers force its sensors, motors and valves, and bypass its interlocks.
+    Forces,
 }
 
 impl Hazard {
@@ -97,6 +112,7 @@ impl Hazard {
         Self::Pairs,
         Self::Revisions,
         Self::DeadCopies,
+        Self::Forces,
     ];
 
     /// Whether a seed has it, when it is switched on.
@@ -117,6 +133,7 @@ impl Hazard {
             | Self::Programs
             | Self::Pairs
             | Self::Revisions
+            | Self::Forces
             | Self::DeadCopies => 1,
         }
     }
@@ -167,7 +184,8 @@ impl Hazards {
         if self.drawn.contains(&Hazard::DeadCopies) {
             setup.restart = Restart::Strict;
         }
-        setup.has_logic = self.drawn.contains(&Hazard::Logic);
+        setup.has_logic =
+            self.drawn.contains(&Hazard::Logic) || self.drawn.contains(&Hazard::Forces);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
         setup.is_revised = self.drawn.contains(&Hazard::Revisions);
         setup.is_paired = self.drawn.contains(&Hazard::Pairs);
@@ -232,6 +250,7 @@ impl Hazards {
                         Hazard::Logic => self.give_order(world, ORDERS),
                         Hazard::Programs => self.give_order(world, PROGRAM_ORDERS),
                         Hazard::Pairs => self.strike_a_pair(world),
+                        Hazard::Forces => self.force(world),
                         Hazard::Revisions => self.apply(world),
                         Hazard::LateWrites => self.delay_write(world),
                         Hazard::Noise
@@ -335,6 +354,18 @@ impl Hazards {
     fn inject(&mut self, world: &mut World, fault: Fault, span: Duration) {
         let id = world.inject(fault);
         self.agenda.push(world.now() + span, Task::Heal(id));
+    }
+
+    fn force(&mut self, world: &mut World) -> Duration {
+        if self.dice.one_in(4) {
+            return self.give_order(world, &[&[("M.TRIP", 1.0)], &[("M.TRIP", 0.0)]]);
+        }
+        let copy = self.dice.pick(&Vec::from_iter(world.line().roster().copy_ids()));
+        let (tank, (tag, value)) =
+            (self.dice.between(1, world.tanks.len() as i32), self.dice.pick(FORCES));
+        let span = ms(self.dice.pick(&[0, 1_000, 1_000, 3_000, 8_000]));
+        world.force(copy, &format!("T{tank}-{tag}"), value, span);
+        self.dice.up_to(ms(700))
     }
 
     fn apply(&mut self, world: &mut World) -> Duration {

@@ -82,6 +82,7 @@ impl World {
             (Output::Revision(news), _) => self.pass_on_revision(at, news),
             // Whoever applies a revision learns the outcome from the nodes.
             (Output::Answer(CallId(0), _), _) => return,
+            (Output::Answer(crate::CallId::UNHEEDED, _), _) => {}
             (Output::Answer(call, answer), _) => {
                 trace!(self, Story, Some(node), "answers {}: {answer:?}", call.0);
                 self.judge.answered(self.now, call, answer);

@@ -3,6 +3,7 @@
 mod action_log;
 mod effects;
 mod faults;
+mod forces;
 mod host;
 mod pairs;
 mod people;

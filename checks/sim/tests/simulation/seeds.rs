@@ -12,7 +12,7 @@ fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
     let summary = run_all(0..2_000, Hazard::ALL);
     assert_eq!(summary.reached.missed(), [], "{summary}");
     assert!(summary.promises.values().all(|&(checked, _)| checked > 0), "{summary}");
-    let Compared { outputs, takeovers, approximate_starts } = summary.compared;
+    let Compared { outputs, takeovers, approximate_starts, .. } = summary.compared;
     assert!(outputs > 100 * summary.runs && takeovers > summary.runs, "{summary}");
     assert!(approximate_starts > summary.runs / 20, "{summary}");
 }
@@ -102,4 +102,10 @@ fn a_survivor_shows_its_write_between_its_merge_and_the_sync_of_that() {
 #[test]
 fn seeds_in_which_copies_have_long_been_dead() {
     run_all(0..200, &[Hazard::ALL, &[Hazard::DeadCopies]].concat());
+}
+
+#[test]
+fn forces_keep_to_their_time_and_yield_to_lock_outs_through_storms_revisions_and_switches() {
+    assert!(run_all(0..200, &[Hazard::ALL, &[Hazard::Forces]].concat()).compared.forced > 500);
+    run_all(0..100, &[Hazard::Forces, Hazard::Revisions, Hazard::Pairs]);
 }

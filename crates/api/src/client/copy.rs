@@ -249,6 +249,29 @@ impl CopyClient {
         self.call(Method::POST, "/v1/drain", &json!({ "machine": machine, "undo": undo })).await
     }
 
+    /// What this copy has of the line's records.
+    pub async fn records(&self, query: &crate::RecordQuery) -> Result<crate::Records, Error> {
+        self.call(Method::POST, "/v1/records", query).await
+    }
+
+    /// Acknowledges system alarms.
+    pub async fn acknowledge(&self, alarms: &[&str]) -> Result<crate::Overview, Error> {
+        self.change(Method::POST, "/v1/acknowledge", &json!({ "alarms": alarms }), None).await
+    }
+
+    /// Makes a force or a bypass, and gives all that stand.
+    pub async fn force(
+        &self,
+        force: &crate::ForceRequest,
+    ) -> Result<Vec<crate::StandingForce>, Error> {
+        self.change(Method::POST, "/v1/forces", force, None).await
+    }
+
+    /// Ends one, and gives all that still stand.
+    pub async fn release(&self, subject: &str) -> Result<Vec<crate::StandingForce>, Error> {
+        self.change(Method::POST, "/v1/forces/release", &json!({ "subject": subject }), None).await
+    }
+
     /// What the arbiter must sign to let this copy drive alone.
     pub async fn petition(&self) -> Result<Petition, Error> {
         self.get("/v1/arbiter/request").await

@@ -56,7 +56,9 @@ async fn read(line: &LineClient, names: &[&str]) -> Result<Readings> {
     let mut readings = readings
         .map_err(|error| anyhow!("{error:#}\nTo see what their disks hold, add --last-known"))?;
     print::warning("no majority has confirmed these values, so they may be old");
-    let is_trusted = |it: &&mut Reading| matches!(it.quality, Quality::Good | Quality::Unconfirmed);
+    let is_trusted = |it: &&mut Reading| {
+        matches!(it.quality, Quality::Good | Quality::Unconfirmed | Quality::Forced)
+    };
     readings.points.values_mut().filter(is_trusted).for_each(|it| it.quality = Quality::Stale);
     Ok(readings)
 }

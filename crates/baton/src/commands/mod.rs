@@ -1,7 +1,9 @@
 //! One module for each command, with its `Args` and its `run`.
 
+mod acknowledge;
 mod act;
 mod adapters;
+mod alarms;
 mod apply;
 mod arbiter;
 mod audit;
@@ -17,6 +19,7 @@ mod device;
 mod drain;
 mod drill;
 mod export;
+mod force;
 mod gateway;
 mod get;
 mod handover;
@@ -24,6 +27,7 @@ mod init;
 mod line;
 mod load;
 mod monitor;
+mod records;
 mod renew;
 mod restore;
 mod revisions;
@@ -75,6 +79,14 @@ pub enum Command {
     Act(act::Args),
     /// Start, hold, resume and abort batches, and print their records
     Batch(batch::Args),
+    /// List the alarms of every line, or of one
+    Alarms(alarms::Args),
+    /// Acknowledge alarms, for everyone
+    Acknowledge(acknowledge::Args),
+    /// List who changed what on a line, with its alarms, takeovers and revisions
+    Records(records::Args),
+    /// Force a sensor or an actuator, or bypass an interlock, for a stated time
+    Force(force::Args),
     /// Move a line to another copy without a gap
     Handover(handover::Args),
     /// Make the other gateway of a pair its writer, without a gap
@@ -139,6 +151,10 @@ impl Command {
             Self::Watch(args) => watch::run(args),
             Self::Act(args) => act::run(args),
             Self::Batch(args) => batch::run(args),
+            Self::Alarms(args) => alarms::run(args),
+            Self::Acknowledge(args) => acknowledge::run(args),
+            Self::Records(args) => records::run(args),
+            Self::Force(args) => force::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Switch(args) => switch::run(args),
             Self::Drain(args) => drain::run(args),

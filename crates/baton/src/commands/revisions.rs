@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use baton_api::{AppliedRevision, Revisions};
@@ -11,9 +10,6 @@ use futures_util::future::join_all;
 use crate::block_on;
 use crate::print::{self, BOLD, Format, styled};
 use crate::target::Target;
-
-/// The last time that has a year of four digits.
-const LAST_MS: u64 = 253_402_300_799_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -58,9 +54,7 @@ fn text(name: &str, Revisions { running, nodes, applied }: &Revisions) -> String
             &number.map_or(format!(" {node} is not heard."), |it| format!(" {node} runs {it}."));
     }
     let row = |AppliedRevision { number, author, unix_ms, summary }: &AppliedRevision| {
-        let time = humantime::format_rfc3339_seconds(
-            UNIX_EPOCH + Duration::from_millis(LAST_MS.min(*unix_ms)),
-        );
+        let time = print::time(*unix_ms);
         format!("{number}\t{time}\t{author}\t{summary}")
     };
     text + "\n" + &print::table("REVISION\tAPPLIED\tBY\tCHANGES", applied.iter().map(row))

@@ -63,7 +63,10 @@ async fn watch(args: &Args) -> Result<()> {
                 };
                 // Whoever reads our output may have held us up in the middle of this event.
                 if stream.is_behind()
-                    && matches!(reading.quality, Quality::Good | Quality::Unconfirmed)
+                    && matches!(
+                        reading.quality,
+                        Quality::Good | Quality::Unconfirmed | Quality::Forced
+                    )
                 {
                     reading.quality = Quality::Stale;
                 }
@@ -148,7 +151,15 @@ mod tests {
 
     fn reading(version: &str, value: f64, quality: Quality) -> Reading {
         let (value, version) = (Some(value), Some(version.into()));
-        Reading { value, version, quality, age_ms: None, unsaved: None, last_known: None }
+        Reading {
+            value,
+            version,
+            quality,
+            age_ms: None,
+            unsaved: None,
+            last_known: None,
+            forced: None,
+        }
     }
 
     #[test]

@@ -273,12 +273,15 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
     let token: Value = read_json(&plant.site.path("token.json"), "a token").unwrap();
     for (path, calls) in document["paths"].as_object().unwrap() {
         let body = match path.as_str() {
-            "/v1/read" | "/v1/last-known" | "/v1/watch" => continue,
+            "/v1/read" | "/v1/last-known" | "/v1/watch" | "/v1/records" => continue,
             "/v1/write" => json!({ "points": { RECIPE: 1.0 } }),
             "/v1/actions/{id}" => json!(dose(100)),
             "/v1/handover" | "/v1/switch" => json!({ "to": "b" }),
             "/v1/drain" => json!({ "machine": "m1" }),
             "/v1/adapters/{kind}" => json!({ "life": 1, "ready": true }),
+            "/v1/acknowledge" => json!({ "alarms": ["SYS-STOPPED"] }),
+            "/v1/forces" => json!({ "subject": "R01-FV101", "value": 1, "duration_ms": 1000 }),
+            "/v1/forces/release" => json!({ "subject": "R01-FV101" }),
             "/v1/arbiter/token" => token.clone(),
             "/v1/revisions" => json!({ "signed": "00" }),
             _ if calls.as_object().unwrap().keys().eq(["get"]) => continue,

@@ -33,7 +33,9 @@ impl LoopBlock {
         let (is_parked, is_manual) = (scan.get(self.is_parked), self.target(scan) == Mode::Manual);
         let is_held = is_manual && scan.get(self.is_placed) && !upset.was_safe;
         match &self.downstream {
-            Downstream::Legs(_) if upset.is_moved && is_parked && !upset.was_safe => {
+            Downstream::Legs(_)
+                if upset.is_moved && is_parked && !upset.was_safe && upset.forced_to.is_none() =>
+            {
                 self.tracked_output.into_iter().for_each(|output| self.place(scan, output));
             }
             Downstream::Legs(legs) if upset.is_moved || upset.was_safe => {

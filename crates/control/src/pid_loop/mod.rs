@@ -46,6 +46,8 @@ pub struct LoopBlock {
     held: Option<Slot>,
     tracking: Guards,
     tracked_output: Option<f64>,
+    /// The actuators that tracking would move, through any other loops.
+    tracked_actuators: Box<[Cell<f32>]>,
     setpoint: Setpoint,
     controller: Controller,
     downstream: Downstream,
@@ -98,8 +100,15 @@ impl LoopBlock {
             target_mode: layout.slot(config.points.mode),
             manual: layout.slot(config.points.manual),
             held: config.points.held.map(|point| layout.slot(point)),
-            tracking: Guards::interlocks(layout, tracking.map_or(&[], |tracking| &tracking.when)),
+            tracking: Guards::interlocks(
+                layout,
+                &config.name,
+                tracking.map_or(&[], |tracking| &tracking.when),
+            ),
             tracked_output: tracking.map(|tracking| tracking.output),
+            tracked_actuators: tracking
+                .map(|_| moved_by(layout, number).into())
+                .unwrap_or_default(),
             setpoint: Setpoint::new(layout, config),
             controller: Controller::new(layout, config),
             mode: layout.kept(config.points.actual_mode),
@@ -212,10 +221,14 @@ impl LoopBlock {
             && self.limits.room(scan).is_some();
         let long_bad = self.bad_input.has_lasted(scan, !good, GRACE_S);
         let forced = matches!(tracking, Verdict::Obstacle(_));
+        if forced {
+            self.tracked_actuators.iter().for_each(|&actuator| scan.claim(actuator));
+        }
         // A gateway that has restarted does not know whether its last life went safe.
         let was_safe = upset.was_safe
             || upset.is_moved
                 && !scan.is_start
+                && upset.forced_to.is_none()
                 && self.legs().is_some_and(|it| it.stand_safe(scan));
         let latched = self.latches && (long_bad || forced || was_safe);
         // A sensor that stays bad does not latch it again, or no operator could move the output.
@@ -231,7 +244,9 @@ impl LoopBlock {
         let waits = self.awaits_feeders(scan, upset) && target != Mode::Manual;
         match () {
             _ if forced => Mode::Tracking,
-            _ if is_unheard || upset.is_lost || waits => Mode::Initializing,
+            _ if is_unheard || upset.is_lost || upset.forced_to.is_some() || waits => {
+                Mode::Initializing
+            }
             _ if latched || !good || tracking == Verdict::Unknown => Mode::Manual,
             _ => target,
         }
@@ -379,5 +394,15 @@ impl LoopBlock {
 
     fn others(&self) -> Option<&Others> {
         if let Downstream::Others(others) = &self.downstream { Some(others) } else { None }
+    }
+}
+
+/// The section's actuators that lie downstream of a loop.
+fn moved_by(layout: &Layout<'_>, number: usize) -> Vec<Cell<f32>> {
+    let config = &layout.line.loops[number];
+    match &config.target {
+        _ if config.gateway != layout.gateway => Vec::new(),
+        Target::Legs(legs) => legs.iter().map(|leg| layout.output(leg.actuator)).collect(),
+        target => target.loops().iter().flat_map(|&below| moved_by(layout, below)).collect(),
     }
 }

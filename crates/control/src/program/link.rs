@@ -112,7 +112,10 @@ impl Link {
     /// The program is stopped. A motor is told so only once, and is then the operator's.
     pub fn fall_back(self, scan: &mut Scan<'_>, has_just_stopped: bool) {
         match self {
-            Self::Actuator { output, safe: Some(safe) } => scan.drive(output, safe.into()),
+            Self::Actuator { output, safe: Some(safe) } => {
+                scan.claim(output);
+                scan.drive(output, safe.into());
+            }
             Self::Order { slot, motor: Some(true), .. } if has_just_stopped => {
                 scan.ask(slot, Command::Stop.value());
             }

@@ -116,6 +116,9 @@ impl ProgramBlock {
                     scan.reply(self.stop.point, stop.value());
                     self.stop.cutoff.move_to_now(scan);
                 }
+                if !was_halted {
+                    self.moved.iter().for_each(|&actuator| scan.claim(actuator));
+                }
                 self.routine.links.iter().for_each(|link| link.fall_back(scan, !was_halted));
             }
         }

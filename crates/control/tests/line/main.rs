@@ -7,6 +7,7 @@ mod control_law;
 mod dead_devices;
 mod expressions;
 mod floods;
+mod forces;
 mod generated;
 mod loops;
 mod memory;

@@ -1,5 +1,6 @@
 //! A holder, its gateways and its points, reduced to what control can tell apart.
 
+mod forces;
 mod revise;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +49,8 @@ pub struct Rig {
     readings: Vec<f32>,
     /// Sensors that read a given value whatever the process does.
     forced: BTreeMap<PointId, f32>,
+    /// The log's table of forces.
+    pub forces: Vec<baton_model::Force>,
 }
 
 struct Gateway {
@@ -149,6 +152,7 @@ impl Rig {
             computed: BTreeMap::new(),
             readings: vec![f32::NAN; line.catalog.len()],
             forced: BTreeMap::new(),
+            forces: Vec::new(),
             line,
         };
         rig.restart();
@@ -385,6 +389,7 @@ impl Rig {
         let lines = section.unsaved_lines(&next.state, Some(time)).into_iter();
         lines.filter(|_| !self.loses_saves).for_each(|it| it.add_to(&mut self.books));
         self.last[at] = next;
+        self.note_forces(at);
         self.batches += usize::from(!replies.is_empty());
         replies.retain(|_| !self.loses_saves);
         self.save(Writer::Control, replies.into_iter().map(|(id, value, _)| (id, value)));
@@ -424,6 +429,7 @@ impl Rig {
             is_confirmed: true,
             unsettled: Vec::new(),
             placed: Vec::new(),
+            forces: self.forces.as_slice().into(),
         }
     }
 

@@ -13,6 +13,7 @@ mod metered;
 mod operator;
 mod patience;
 mod problem;
+mod records;
 mod revisions;
 mod routes;
 mod sign_in;

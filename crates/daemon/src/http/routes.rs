@@ -53,6 +53,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(adapter))
         .merge(super::batches::documented())
         .merge(super::operator::documented())
+        .merge(super::records::documented())
         .merge(super::revisions::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))

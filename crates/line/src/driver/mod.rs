@@ -4,6 +4,7 @@ mod bequest;
 mod chains;
 mod claim;
 mod currency;
+mod forces;
 mod halts;
 mod lineage;
 mod links;
@@ -32,6 +33,7 @@ use self::bequest::{Awaiting, Bequest, Giving};
 use self::chains::Chains;
 use self::claim::Claim;
 use self::currency::Currency;
+use self::forces::ForceTable;
 use self::halts::{Asking, Taking};
 use self::lineage::Named;
 use self::pair::Pair;
@@ -112,6 +114,7 @@ pub struct Driver {
     cause: Option<Cause>,
     pending_actions: PendingActions,
     chains: Chains,
+    forces: ForceTable,
     /// Revisions that are ready, and wait for the point plane's notice.
     prepared: VecDeque<DriverRevision>,
     asking: Asking,
@@ -141,6 +144,7 @@ impl Driver {
             elector: Elector::new(&line, me, boot, notary, now),
             read_remotely: read_remotely(&line, tasks.iter().map(|it| &it.section)),
             chains: Chains::new(&line),
+            forces: ForceTable::default(),
             prepared: VecDeque::new(),
             asking: Asking::default(),
             taking: Taking::default(),
@@ -281,7 +285,9 @@ impl Driver {
                 self.currency.note_in_touch(now.local);
                 self.elector.handle_points_in_touch(now);
             }
+            Notice::Forces(forces) => self.forces.stage(forces),
             Notice::Settings(writes) => {
+                self.forces.take_up();
                 self.tasks.iter_mut().for_each(|task| task.update(&writes, Settings::update));
                 self.note_writes(&writes);
             }
@@ -661,9 +667,10 @@ impl Driver {
     ) -> Context {
         let task = &self.tasks[gateway.index()];
         let remote = task.section.remote_points();
+        let forces = self.forces.in_epoch(epoch);
         let tell = |(point, of): (_, GatewayId)| {
             let other = &self.tasks[of.index()];
-            other.tell(now, other.own_id(task.newest_id(point)?)?)
+            other.tell(now, other.own_id(task.newest_id(point)?)?, &forces)
         };
         Context {
             epoch,
@@ -676,6 +683,7 @@ impl Driver {
             lacks_settings: self.lacks_settings(now, epoch, task),
             is_refreshed: self.currency.refreshed >= epoch,
             is_confirmed: self.currency.is_confirmed(now, epoch),
+            forces,
         }
     }
 
@@ -691,6 +699,7 @@ impl Driver {
         let lines = reporter.lines(now, section.unsaved_lines(state, self.time_of_day));
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.missed(section, state));
+        let news = section.news_of(state, &self.forces.in_epoch(epoch));
         // The last commit before a gateway was cut off becomes known only when it is back.
         let Timing { max_input_age, cycle, .. } = self.line.timing;
         let is_current = committed.made_at.is_some_and(|at| now - at <= max_input_age + cycle * 2);
@@ -699,6 +708,9 @@ impl Driver {
             self.request_for(gateway, Request::Computed { epoch, gateway, cycle, values });
         }
         lines.into_iter().for_each(|it| self.request(Request::Append(it)));
+        if !news.is_empty() {
+            self.request(Request::Forces(news));
+        }
         if let Some(settings) = missed {
             self.request_for(gateway, Request::InUse(Writes::new(seen, settings)));
         }

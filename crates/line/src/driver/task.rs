@@ -9,7 +9,8 @@ use std::time::Duration;
 use baton_control::{Aged, Offer, Placed, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Halts, Line, LocalTime, OpenBooks, PointId, Stamp, Timing,
+    BootId, CopyId, Epoch, Forces, GatewayId, Halts, Line, LocalTime, OpenBooks, PointId, Stamp,
+    Timing,
 };
 
 pub(super) use self::revision::Successor;
@@ -110,6 +111,7 @@ pub(super) struct Context {
     pub unsettled: Vec<PointId>,
     pub unsaved_halts: Vec<Offer>,
     pub placed: Vec<Placed>,
+    pub forces: Forces,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
     /// Whether the point plane has brought every setting that was saved before this epoch,
@@ -331,18 +333,28 @@ impl Task {
     }
 
     /// What this gateway's scans or its committed state say of a point, for another section.
-    pub fn tell(&self, now: LocalTime, point: PointId) -> Option<Aged> {
+    pub fn tell(&self, now: LocalTime, point: PointId, forces: &Forces) -> Option<Aged> {
         let line = &self.line;
         let age_of = |stamp| self.clock_bound.age(now, stamp, &line.timing);
+        let committed = || {
+            let Named { state, made_at, .. } = self.lineage.as_ref()?.committed()?;
+            let age = made_at.map(|at| now - at).or_else(|| age_of(self.section.scanned(state)))?;
+            Some((state, age))
+        };
         if let Ok(position) = line.gateways[self.gateway.index()].inputs.binary_search(&point) {
             let scanned = (self.scan.as_ref())
                 .and_then(|(scan, _)| Some((&scan.sample.inputs, age_of(scan.read())?)));
             let asked = self.inputs.as_ref().map(|(inputs, read_at)| (inputs, now - *read_at));
             let (inputs, age) = scanned.into_iter().chain(asked).min_by_key(|&(_, age)| age)?;
-            return Some(Aged { value: Some(inputs[position]), age });
+            let mut forced = None;
+            if self.section.may_be_forced(forces, position) {
+                // A successor that lacks the state says nothing, since the true reading might trip something.
+                let (state, age) = committed()?;
+                forced = self.section.forced_input(state, age, position);
+            }
+            return Some(Aged { value: forced.or(Some(inputs[position])), age });
         }
-        let Named { state, made_at, .. } = self.lineage.as_ref()?.committed()?;
-        let age = made_at.map(|at| now - at).or_else(|| age_of(self.section.scanned(state)))?;
+        let (state, age) = committed()?;
         Some(Aged { value: self.section.read(state, point).map(|value| value as f32), age })
     }
 
@@ -544,6 +556,7 @@ impl Task {
             through: self.settings.through(&self.section, &parent.state),
             is_confirmed: context.is_confirmed,
             unsettled: context.unsettled,
+            forces: context.forces,
         };
         step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use baton_model::{Append, BookLine};
 use serde::{Deserialize, Serialize};
 
-use super::{Refusal, State};
+use super::{Ledger, Refusal, State};
 
 /// One book may weigh so many bytes. Beyond that, its oldest lines go.
 pub const BOOK_BYTES: usize = 256 << 10;
@@ -54,11 +54,11 @@ impl Book {
         at.is_ok_and(|at| self.lines[at].body != line.body)
     }
 
-    fn add(&mut self, line: BookLine) {
+    fn add(&mut self, line: BookLine, most_bytes: usize) {
         self.last = if line.number == 0 { self.last + 1 } else { line.number };
         self.weight += line.body.len() + LINE_BYTES;
         self.lines.push_back(BookLine { number: self.last, ..line });
-        while self.weight > BOOK_BYTES && self.drop_oldest() {}
+        while self.weight > most_bytes && self.lines.len() > 1 && self.drop_oldest() {}
     }
 
     fn has_spare_lines(&self) -> bool {
@@ -90,7 +90,7 @@ impl Books {
         let last = book.last;
         for line in &append.lines {
             if line.number == 0 || line.number > book.last {
-                book.add(line.clone());
+                book.add(line.clone(), Ledger::bytes_of(&append.book).unwrap_or(BOOK_BYTES));
             }
         }
         let has_grown = book.last > last;

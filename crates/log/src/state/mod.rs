@@ -5,6 +5,7 @@ mod annex;
 mod books;
 mod gap;
 mod keys;
+mod notes;
 mod orders;
 mod recent;
 mod revisions;
@@ -24,6 +25,7 @@ use self::gap::Gap;
 pub use self::gap::UsedIds;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
+pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
 use self::recent::Recent;
@@ -367,7 +369,7 @@ impl State {
     }
 
     fn judge(&mut self, copy: CopyId, request: &Request, change: &mut Change) -> Verdict {
-        let Request { key, since, revision, operation } = request;
+        let Request { key, note, since, revision, operation } = request;
         let fresh = Verdict { position: change.position, refusal: None, is_repeat: false };
         if let Some(known) = key.as_ref().and_then(|key| self.verdict_under(key)) {
             return if known.is_repeat {
@@ -387,7 +389,7 @@ impl State {
         if key.is_some() && self.keys.is_full() {
             return Verdict { refusal: Some(Refusal::TooManyKeys), ..fresh };
         }
-        let verdict = match self.perform(operation, change) {
+        let verdict = match self.perform_noted(operation, note.as_deref(), change) {
             Ok(()) => {
                 let is_repeat = matches!(operation, Operation::Act(..)) && change.action.is_none();
                 Verdict { is_repeat, ..fresh }

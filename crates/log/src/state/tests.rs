@@ -4,6 +4,7 @@ use super::*;
 use crate::history::History;
 
 mod books;
+mod notes;
 mod orders;
 mod revisions;
 

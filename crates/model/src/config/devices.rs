@@ -102,6 +102,7 @@ impl Taken {
         }
         let (timeout, poll) = pace(table, line.partner(gateway).is_some(), &line.timing)?;
         Ok(Device {
+            read_by_control: Vec::new(),
             name: name.into(),
             address: sockets.first(),
             second_address: sockets.second_address(),

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::allowance::Allowance;
+use super::pace::Pace;
 use super::{Digest, Grant, Role};
 
 /// Enough to read every point of a full line by name. It is also the most that one token's large
@@ -31,6 +32,7 @@ pub(super) struct Account {
     pub name: String,
     pub grant: Grant,
     allowance: Option<Mutex<Allowance>>,
+    pace: Mutex<Pace>,
     connections: Arc<Semaphore>,
     memory: Arc<Semaphore>,
     watching: Arc<Semaphore>,
@@ -54,7 +56,16 @@ impl Account {
         let connections = if allowance.is_some() { CONNECTIONS } else { CONNECTIONS_WITHOUT_RATE };
         let [connections, memory, watching] =
             [connections, MAX_BODY, WATCHING].map(|share| Arc::new(Semaphore::new(share)));
-        Self { name, grant, allowance, connections, memory, watching, last_bound: Mutex::default() }
+        Self {
+            name,
+            grant,
+            allowance,
+            pace: Mutex::default(),
+            connections,
+            memory,
+            watching,
+            last_bound: Mutex::default(),
+        }
     }
 }
 
@@ -100,6 +111,11 @@ impl Caller {
     /// Counts so many more requests against its rate.
     pub fn charge(&self, requests: usize) {
         self.with_allowance(|allowance| allowance.charge(requests));
+    }
+
+    /// Counts a change, and says whether its token makes them at a person's pace.
+    pub(crate) fn keeps_a_persons_pace(&self) -> bool {
+        self.account.pace.lock().expect("a panic ends the process").admit(Instant::now())
     }
 
     /// Leave to keep one more connection open.

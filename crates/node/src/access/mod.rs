@@ -2,6 +2,7 @@
 
 mod account;
 mod allowance;
+mod pace;
 mod sign_in;
 
 use std::collections::BTreeMap;

@@ -1,24 +1,24 @@
-//! The record of who changed what: one JSON object a line, in `changes.log`.
+//! What this copy was asked to change: one JSON object a line, in `changes.log`. It has what the line's
+//! [records](super::records) cannot: requests that were refused or never answered, and every write of a program.
 //!
 //! No change waits for it. A handover away from a stalled disk must not need that disk, and a write
 //! should not pay for a second sync. The price is that a crash can lose the last second of records.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::net::IpAddr;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use baton_api::{ActionRequest, ActionState};
-use baton_files::disk::sync_entry;
+use baton_api::{ActionRequest, ActionState, ForceRequest, RecordKind};
 use baton_os::{clock, threads};
 use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
 
+use super::line_files::LineFiles;
+use super::records::Remark;
 use crate::access::{Caller, Role};
 
 /// A lone change is synced at once. Those that follow it share one sync in this time.
@@ -27,8 +27,7 @@ const SYNC_EVERY: Duration = Duration::from_secs(1);
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 /// While the disk is stalled, records beyond this many bytes are lost, and counted.
 const MAX_WAITING: usize = 16 << 20;
-const FILE_BYTES: u64 = 32 << 20;
-const OLDER_FILES: usize = 15;
+const FILES: LineFiles = LineFiles { name: "changes.log", bytes: 32 << 20, older: 15 };
 
 const CLOSING_TRIES: usize = 30;
 const CLOSING_PAUSE: Duration = Duration::from_millis(10);
@@ -58,10 +57,30 @@ pub enum Change<'a> {
     ArbiterToken {
         epoch: u64,
     },
+    Force(&'a ForceRequest),
+    Release {
+        subject: &'a str,
+    },
+    Acknowledgement {
+        alarms: usize,
+    },
     /// Its details are left out, or a viewer could push the history off the disk.
     Forbidden {
         needs: Role,
     },
+}
+
+impl Change<'_> {
+    /// Its record once it is done, if it has no entry in the log to carry that.
+    pub fn remark(&self) -> Option<Remark> {
+        let (subject, text) = match *self {
+            Self::Switch { to } => (to, "was made its pair's writer".into()),
+            Self::Handover { to } => (to, "was handed the line".into()),
+            Self::ArbiterToken { epoch } => ("arbiter", format!("gave a token for epoch {epoch}")),
+            _ => return None,
+        };
+        Some(Remark::new(RecordKind::Order, subject, text))
+    }
 }
 
 /// What came of it.
@@ -195,7 +214,7 @@ fn keep_writing(dir: &Path, waiting: &Mutex<Waiting>, lost_ever: &Counter, healt
             continue;
         }
         lock(&health.0).get_or_insert(Instant::now() + HUNG_AFTER);
-        match append(dir, &text) {
+        match FILES.append(dir, &text) {
             Ok(()) => unreported = 0,
             Err(error) => {
                 if unreported == 0 {
@@ -210,41 +229,6 @@ fn keep_writing(dir: &Path, waiting: &Mutex<Waiting>, lost_ever: &Counter, healt
     }
 }
 
-/// The file is opened each time, so that anyone may move it away.
-fn append(dir: &Path, text: &[u8]) -> io::Result<()> {
-    let path = dir.join("changes.log");
-    fs::create_dir_all(dir)?;
-    let mut file = File::options().read(true).append(true).create(true).mode(0o640).open(&path)?;
-    let length = file.metadata()?.len();
-    if ends_torn(&file, length)? {
-        file.write_all(b"\n")?;
-    }
-    file.write_all(text)?;
-    file.sync_data()?;
-    if length >= FILE_BYTES {
-        rotate(&path)?;
-    } else if length > 0 {
-        return Ok(());
-    }
-    sync_entry(&path)?;
-    sync_entry(dir)
-}
-
-fn ends_torn(file: &File, length: u64) -> io::Result<bool> {
-    let Some(end) = length.checked_sub(1) else { return Ok(false) };
-    let mut last = [0];
-    file.read_exact_at(&mut last, end)?;
-    Ok(last != *b"\n")
-}
-
-fn rotate(path: &Path) -> io::Result<()> {
-    let older = |age: usize| path.with_extension(format!("log.{age}"));
-    for age in (1..OLDER_FILES).rev().filter(|&age| older(age).exists()) {
-        fs::rename(older(age), older(age + 1))?;
-    }
-    fs::rename(path, older(1))
-}
-
 fn wall() -> String {
     humantime::format_rfc3339_millis(clock::wall()).to_string()
 }
@@ -255,6 +239,8 @@ fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::{self, File};
+
     use super::*;
 
     #[test]
@@ -277,12 +263,12 @@ mod tests {
     fn a_torn_line_spoils_no_other_and_a_full_file_is_kept_as_an_older_one() {
         let dir = tempfile::tempdir().unwrap();
         let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
-        append(dir.path(), b"torn").unwrap();
-        append(dir.path(), b"whole\n").unwrap();
+        FILES.append(dir.path(), b"torn").unwrap();
+        FILES.append(dir.path(), b"whole\n").unwrap();
         assert_eq!(read("changes.log"), "torn\nwhole\n");
 
-        for text in [&vec![b'\n'; FILE_BYTES as usize][..], b"last\n", b"first\n"] {
-            append(dir.path(), text).unwrap();
+        for text in [&vec![b'\n'; FILES.bytes as usize][..], b"last\n", b"first\n"] {
+            FILES.append(dir.path(), text).unwrap();
         }
         assert!(read("changes.log.1").ends_with("last\n"));
         assert_eq!(read("changes.log"), "first\n");

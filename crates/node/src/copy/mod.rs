@@ -3,9 +3,11 @@
 mod change_log;
 mod drive_thread;
 mod last_look;
+mod line_files;
 mod plant_directory;
 mod point_log;
 mod point_thread;
+mod records;
 mod report;
 mod revising;
 mod service;
@@ -45,8 +47,8 @@ pub fn start(
     let thread = start_planes(node, me, data)?;
     let changes_dir = node.changes_dir(options);
     let (lost, health) = (thread.metrics.changes_lost.clone(), thread.record_health.clone());
-    let change_log = ChangeLog::start(changes_dir, lost, health)?;
-    Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
+    let change_log = ChangeLog::start(changes_dir.clone(), lost, health)?;
+    Ok(Service::new(thread, access, change_log, &changes_dir, DirectoryFile::of(node)))
 }
 
 fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {

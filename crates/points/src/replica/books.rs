@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use baton_log::{Book, Effect, LONGEST_WAIT, Operation};
-use baton_model::{Append, Now, OpenBooks};
+use baton_log::{Book, Effect, LONGEST_WAIT, Operation, Register, Version};
+use baton_model::{Append, Now, OpenBooks, PointId};
 
 use super::Replica;
 use super::context::Context;
@@ -14,6 +14,16 @@ impl Replica {
     pub fn handle_append(&mut self, now: Now, lines: Append) {
         self.take_input(now);
         append(&mut self.cx, lines);
+    }
+
+    /// The point that a line of a book names by its register, unless a revision has removed it.
+    pub fn point_in(&self, register: Register) -> Option<PointId> {
+        self.cx.registers.point(register)
+    }
+
+    /// The version of a written point's committed value, which readers may not have yet.
+    pub fn saved_version(&self, point: PointId) -> Version {
+        self.cx.cell(point).version
     }
 
     /// The committed lines of a book. It has none if it has not been begun.

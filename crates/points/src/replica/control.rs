@@ -9,6 +9,7 @@ use baton_model::{
 
 use super::books::Told;
 use super::context::Context;
+use super::forces::ForceTable;
 use super::survivor::Survivor;
 use super::writes;
 use crate::registers::Purpose;
@@ -28,6 +29,7 @@ pub(super) struct Control {
     level_at: Option<LocalTime>,
     /// Whose answers it has been told of meanwhile.
     sources: Copies,
+    pub forces: ForceTable,
 }
 
 impl Control {
@@ -41,6 +43,7 @@ impl Control {
             refresh: None,
             level_at: None,
             sources: Copies::default(),
+            forces: ForceTable::default(),
         };
         control.follow(cx, &[Effect::Replaced]);
         control
@@ -60,6 +63,7 @@ impl Control {
         if !settings.is_empty() || through != self.through {
             self.tell_keys(cx, &settings, is_replaced);
             self.through = through;
+            self.forces.follow(cx);
             cx.effects.notify(Notice::Settings(self.writes(cx, settings)));
         }
     }

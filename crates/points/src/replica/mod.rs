@@ -7,7 +7,7 @@
 //! | [`halts`] | their stops, which get through even if the log fails them |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
-//! | [`control`], [`ceiling`] | what control and the lease have been told |
+//! | [`control`], [`forces`], [`ceiling`] | what control and the lease have been told |
 //! | [`streams`], [`eras`] | measured and computed values |
 //! | [`revisions`] | the change from one revision of the line to the next |
 //! | [`start`], [`opening`] | how far a start has come |
@@ -26,6 +26,7 @@ mod dated;
 mod disk;
 mod effects;
 mod eras;
+mod forces;
 mod freshness;
 mod halts;
 mod link;

@@ -137,6 +137,7 @@ impl Replica {
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
+            Request::Forces(news) => self.control.forces.save_news(cx, &news),
             Request::InUse(in_use) => {
                 survivor.inherit_from_state(cx, in_use);
                 self.survivor.refresh(&mut self.cx);

@@ -92,7 +92,7 @@ impl Writes {
         write: Write,
         heard: &Stamps,
     ) -> Result<Ticket, Error> {
-        let Write { values, key, conditions, deadline, sent } = write;
+        let Write { values, key, conditions, deadline, sent, note } = write;
         let mut values = BTreeMap::from_iter(values);
         values.extend(cx.line.marks(|point| values.get(&point).copied()));
         if cx.is_surviving() {
@@ -108,7 +108,7 @@ impl Writes {
         let since = sent.map(|_| cx.log.state().mark().index());
         self.submit(
             cx,
-            Request { key, since, revision: Some(cx.revisions.settled()), operation },
+            Request { key, note, since, revision: Some(cx.revisions.settled()), operation },
             deadline,
         )
     }

@@ -27,6 +27,7 @@ mod exact_states;
 mod failed_writes;
 mod floors;
 mod floors_under_faults;
+mod forces;
 mod forgetting;
 mod half_working_links;
 mod holder_histories;

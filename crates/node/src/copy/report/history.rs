@@ -69,6 +69,26 @@ impl History {
         positions.filter_map(|position| line.loops.get(position))
     }
 
+    /// The gaps that no gateway was spared, oldest first: how long ago each ended, and its length.
+    pub fn shared_gaps(&self, now: LocalTime) -> Vec<[Duration; 2]> {
+        let mut shortest = BTreeMap::<Epoch, [Duration; 2]>::new();
+        for (history, heard) in self.0.values() {
+            for (seen, gap) in history.tenures.iter().filter_map(|it| Some((it, it.gap?))) {
+                let own = [seen.first.saturating_add(now - *heard), gap];
+                let known = shortest.entry(seen.epoch).or_insert(own);
+                *known = if gap < known[1] { own } else { *known };
+            }
+        }
+        // One holder may also have left them all without commands, and then gone on.
+        let late = Vec::from_iter(self.lateness(now));
+        let ended = late.iter().map(|it| it.ago).max().filter(|_| late.len() == self.0.len());
+        let began = late.iter().map(|it| it.ago.saturating_add(it.gap)).min();
+        let within = ended.zip(began).map(|(ended, began)| [ended, began.saturating_sub(ended)]);
+        let mut gaps = Vec::from_iter(shortest.into_values().chain(within));
+        gaps.sort_by(|a, b| b.cmp(a));
+        gaps
+    }
+
     pub fn lateness(&self, now: LocalTime) -> impl Iterator<Item = Lateness> {
         self.0.iter().filter_map(move |(&gateway, (history, heard))| {
             let (ago, gap) = history.late?;

@@ -1,6 +1,8 @@
 //! What a copy tells people: its status, its history, its alarms, its metrics and its diagnostics.
 
 pub mod events;
+pub mod failures;
+pub mod forces;
 pub mod system_alarms;
 
 mod adapters;

@@ -13,13 +13,12 @@ use super::history::{History, Lateness};
 use super::{devices, waits};
 
 /// A takeover is promised within this, and is no alarm.
-const STOPPED_AFTER_MS: u64 = 2_000;
+pub const STOPPED_AFTER_MS: u64 = 2_000;
 /// A late cycle is over at once, so its alarm stands this long to be seen.
 const LATE_FOR: Duration = Duration::from_secs(60);
 /// Likewise an approximate start, which gives an operator more to look over.
 const APPROXIMATE_FOR: Duration = Duration::from_secs(600);
 
-/// The most urgent first.
 pub fn all(
     line: &Line,
     seen: &Overview,
@@ -66,7 +65,6 @@ pub fn all(
         )
     }));
     alarms.extend(history.faulted_loops(line).map(faulted));
-    alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
     alarms
 }
 
@@ -197,6 +195,24 @@ fn late_cycle(line: &Line, late: &Lateness) -> SystemAlarm {
     )
 }
 
-fn alarm(name: &str, priority: Priority, text: impl Into<String>, remedy: &str) -> SystemAlarm {
-    SystemAlarm { name: format!("SYS-{name}"), priority, text: text.into(), remedy: remedy.into() }
+/// The copy that an alarm is about, if no other can see it.
+pub fn only_seen_by(alarm: &str) -> Option<&str> {
+    let of_adapter = || Some(alarm.strip_prefix("SYS-ADAPTER-")?.rsplit_once('.')?.0);
+    alarm.strip_prefix("SYS-COPY-").or_else(of_adapter)
+}
+
+pub(super) fn alarm(
+    name: &str,
+    priority: Priority,
+    text: impl Into<String>,
+    remedy: &str,
+) -> SystemAlarm {
+    SystemAlarm {
+        name: format!("SYS-{name}"),
+        priority,
+        text: text.into(),
+        remedy: remedy.into(),
+        raised_unix_ms: None,
+        acknowledged: false,
+    }
 }

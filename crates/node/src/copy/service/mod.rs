@@ -4,11 +4,14 @@ mod adapters;
 mod backlog;
 mod batches;
 mod confirm;
+mod forces;
 mod keys;
 mod operator;
 mod orders;
 mod points;
 mod programs;
+mod recorder;
+mod records;
 mod revisions;
 mod roles;
 mod terms;
@@ -16,6 +19,7 @@ mod watch;
 mod writes;
 
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -28,6 +32,7 @@ use tokio::sync::Notify;
 
 use self::backlog::Backlog;
 use self::keys::SurvivorsKeys;
+use self::recorder::Recording;
 use self::revisions::Edition;
 pub use self::terms::Terms;
 use self::watch::Watchers;
@@ -85,6 +90,7 @@ struct Shared {
     life: u32,
     access: Access,
     change_log: ChangeLog,
+    recording: Recording,
     directory: DirectoryFile,
     watchers: Watchers,
     /// Only one thread ever takes this lock, and never across an `await`.
@@ -99,6 +105,7 @@ impl Service {
         thread: PointThread,
         access: Access,
         change_log: ChangeLog,
+        changes_dir: &Path,
         directory: DirectoryFile,
     ) -> Self {
         let edition = Edition::of(thread.line.clone());
@@ -108,6 +115,7 @@ impl Service {
                 life: random::number() as u32,
                 access,
                 change_log,
+                recording: Recording::new(changes_dir),
                 directory,
                 watchers: Watchers::new(),
                 thread: Mutex::new(thread),

@@ -6,7 +6,7 @@ use baton_api::{AlarmCount, Alarms, Faceplates, Overview, Quality, State, Tenure
 use baton_control::AlarmState;
 use baton_control::panel::Panel;
 use baton_model::{Line, Now, PointId, Priority};
-use baton_points::{self as points, Standing};
+use baton_points::{self as points, Ledger, Standing};
 
 use super::points::open_state;
 use super::{Refusal, Service};
@@ -16,6 +16,9 @@ use crate::copy::report::system_alarms;
 /// A peer that has stopped voting and has been silent for this long is dead, and not catching up.
 const GONE_AFTER_MS: u64 = 250;
 
+/// So many changes of the system's alarms are shown beside the process alarms. The records have more.
+const JOURNAL_LENGTH: u64 = 100;
+
 type Reader<'a> = &'a dyn Fn(PointId) -> Option<f64>;
 
 impl Service {
@@ -24,6 +27,12 @@ impl Service {
         let line = self.line();
         let (process_alarms, alarm_quality) =
             self.at_panel(|panel, quality| (count_alarms(line, panel), quality())).ok().unzip();
+        Overview { process_alarms, alarm_quality, ..self.overview_of_system() }
+    }
+
+    /// The same, without the process alarms.
+    pub(super) fn overview_of_system(&self) -> Overview {
+        let line = self.line();
         self.look(|thread, now| {
             let (status, points) = (thread.status(now), thread.replica.status(now));
             let peers = points.peers.iter().filter_map(|&(copy, standing)| {
@@ -44,8 +53,9 @@ impl Service {
                 system_alarms: Vec::new(),
                 status,
                 copies,
-                process_alarms,
-                alarm_quality,
+                returned_alarms: Vec::new(),
+                process_alarms: None,
+                alarm_quality: None,
             };
             overview.system_alarms = system_alarms::all(
                 line,
@@ -56,8 +66,21 @@ impl Service {
                 thread.spares_in_trouble(now),
                 now.local,
             );
+            self.complete_alarms(thread, now, &mut overview);
             overview
         })
+    }
+
+    /// Adds the field's failures, and what the line remembers.
+    fn complete_alarms(&self, thread: &PointThread, now: Now, seen: &mut Overview) {
+        let (mut recorder, standing) = (self.recorder(), &mut seen.system_alarms);
+        standing.extend(thread.failures(now, &recorder.bad_sensors, &seen.status));
+        standing.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
+        if let Ok(book) = thread.replica.book(Ledger::Alarms.name()) {
+            recorder.alarms.follow(&book);
+            standing.iter_mut().for_each(|alarm| recorder.alarms.annotate(alarm));
+            seen.returned_alarms = recorder.alarms.returned(standing);
+        }
     }
 
     /// Who has held the line.
@@ -67,7 +90,12 @@ impl Service {
 
     /// The alarms, and their journal.
     pub fn alarms(&self) -> Result<Alarms<'_>, Refusal> {
+        let last = self.lock().replica.book(Ledger::Alarms.name()).map_or(0, |it| it.last());
+        let mut system_journal =
+            self.ledgers_records(&[Ledger::Alarms], |_, number, _| number + JOURNAL_LENGTH > last)?;
+        system_journal.reverse();
         self.at_panel(|panel, quality| Alarms {
+            system_journal,
             quality: quality(),
             alarms: panel.alarms(),
             journal: panel.journal(),
@@ -91,7 +119,10 @@ impl Service {
     ) -> Result<T, Refusal> {
         let shown = self.look(|thread, now| {
             open_state(thread, now)?;
-            let read = |id| thread.replica.read(now, &[id]).ok()?.pop()?.latest();
+            let marks = thread.marks();
+            let forced = |id| marks.iter().find(|it| it.0 == id)?.1;
+            let read =
+                |id| forced(id).or_else(|| thread.replica.read(now, &[id]).ok()?.pop()?.latest());
             Ok(show(&Panel::new(self.line(), &read), &|| quality_of_alarms(thread, now)))
         });
         shown.map_err(|error| self.refusal(error))

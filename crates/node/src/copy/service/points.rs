@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, State};
+use baton_api::{
+    ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, RecordKind, State,
+};
 use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
 use baton_points::{self as points, Acted, Command, Error, Heard, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
@@ -11,6 +13,7 @@ use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
+use crate::copy::records::Remark;
 
 /// After this long a reader is given the older value, which by then reads as stale.
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
@@ -58,7 +61,7 @@ impl Service {
         &self,
         points: &[PointId],
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
-        self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
+        self.look(|thread, now| Ok((open_state(thread, now)?, thread.read(now, points)?)))
             .map_err(|error| self.refusal(error))
     }
 
@@ -87,7 +90,15 @@ impl Service {
         let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
         let work = service.pursue(ActionId(id.into()), actuator, request, terms);
         let outcome = |&ActionAnswer { state, .. }: &_| change_log::Outcome::Answered { state };
-        self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
+        let answer = self.on_behalf_of(caller, Role::Operator, change, work, outcome).await?;
+        if !answer.repeat && caller.keeps_a_persons_pace() {
+            let text = format!(
+                "asked to go to {}% for {} ms, as {id}",
+                request.value, request.duration_ms
+            );
+            self.record(&Remark::new(RecordKind::Action, &request.actuator, text).by(caller));
+        }
+        Ok(answer)
     }
 
     async fn pursue(
@@ -141,8 +152,11 @@ impl Service {
                 Refusal::Invalid(words)
             }
             Error::Condition(id) => Refusal::Changed(format!(
-                "{} is not at the version given; nothing was changed, read it again",
-                self.line().catalog.point(id).name
+                "{} is not at the version given; nothing was changed, read it again{}",
+                self.line().catalog.point(id).name,
+                self.last_writer(id)
+                    .map(|who| format!(". It was written by {who}"))
+                    .unwrap_or_default()
             )),
             Error::Conflict | Error::Untraceable | Error::Overtaken => Refusal::Conflict(words),
             Error::Busy | Error::LedgerFull => Refusal::Busy(words),

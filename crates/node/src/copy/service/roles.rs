@@ -19,8 +19,12 @@ impl Service {
         outcome: impl FnOnce(&T) -> Outcome,
     ) -> Result<T, Refusal> {
         self.require(caller, needs)?;
+        let remark = change.remark();
         let mut entry = self.0.change_log.begin(caller, change);
         let result = work.await;
+        if let Some(remark) = remark.filter(|_| result.is_ok()) {
+            self.record(&remark.by(caller));
+        }
         entry.outcome = match &result {
             Ok(answer) => outcome(answer),
             Err(Refusal::Unavailable(_)) => Outcome::Unknown,

@@ -175,7 +175,7 @@ impl Watcher {
         let sent_ms = self.began.get_or_insert_with(Instant::now).elapsed().as_millis() as u64;
         let Self { service, points, given, .. } = self;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
-            let shown = (reading.latest(), reading.quality);
+            let shown = (reading.forced.or(reading.latest()), reading.quality);
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
         });

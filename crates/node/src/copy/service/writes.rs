@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{MAX_BATCH, State, WriteRequest, Written};
+use baton_api::{MAX_BATCH, RecordKind, State, WriteRequest, Written};
 use baton_model::{Now, PointId, PointKind, Stamp};
-use baton_points::{self as points, Error, LONGEST_WAIT, Version, Write};
+use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
 use super::keys::{FirstAnswer, key_of};
 use super::points::{Answer, enlist, open_state, wait_for};
@@ -12,6 +12,7 @@ use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
+use crate::copy::records::Remark;
 
 /// What a condition is taken to name if its text is no version. No point ever has it.
 const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
@@ -64,6 +65,7 @@ impl Service {
         terms: &Terms,
     ) -> Result<points::Written, Refusal> {
         let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
+        let ledger = if caller.keeps_a_persons_pace() { Ledger::Changes } else { Ledger::Bulk };
         let result = loop {
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let mut write = Write {
@@ -71,6 +73,7 @@ impl Service {
                 conditions: self.conditions(request)?,
                 key: terms.key.as_ref().map(|key| key_of(caller, key, request)),
                 deadline,
+                note: Some(Remark::new(RecordKind::Write, "", "").by(caller).note(ledger).into()),
                 ..Write::default()
             };
             let result = self.save(&mut write, terms).await;
@@ -85,10 +88,25 @@ impl Service {
             self.require(caller, needs)?;
         };
         self.lock().metrics.count_write(&result, began.elapsed());
+        let is_unsaved =
+            result.map_or_else(|it| it == Error::HaltedUnsaved, |it| !it.saved && !it.is_repeat);
+        if is_unsaved && ledger == Ledger::Changes {
+            self.record_unsaved(caller, request);
+        }
         if result == Err(Error::TooLate) {
             timeliness?;
         }
         result.map_err(|error| self.refusal(error))
+    }
+
+    /// A survivor's write, or a stop that went straight to control, has no entry to carry its record.
+    fn record_unsaved(&self, caller: &Caller, request: &WriteRequest) {
+        let Some((point, value)) = request.points.first_key_value() else { return };
+        let text = match request.points.len() - 1 {
+            0 => format!("set to {value}, without a majority"),
+            more => format!("set to {value}, with {more} more, without a majority"),
+        };
+        self.record(&Remark::new(RecordKind::Write, point, text).by(caller));
     }
 
     /// For how long a write may be begun again. An order is dated anew then, and must not pass a halt by that.

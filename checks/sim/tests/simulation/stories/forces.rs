@@ -1,0 +1,88 @@
+//! Forces, through takeovers, switches and the loss of a majority.
+
+use baton_model::ForcePhase;
+use baton_points::Error;
+use baton_sim::{Answer, MOTOR};
+
+use super::*;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+/// Each motor runs only while the first tank's temperature is forced to a value that it never has.
+fn running_on_a_forced_sensor(is_paired: bool) -> Story {
+    let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['T1-TE != 40.25']")];
+    let mut story =
+        Story::steady(Setup { has_logic: true, is_paired, amendments, ..Setup::default() }, 0);
+    story.world.force(copy(B), "T1-TE", 40.25, HOUR);
+    story.wait(500);
+    story.order(B, &[("T1-M.CMD", 1.0), ("T2-M.CMD", 1.0)]);
+    story.wait(1_000);
+    story
+}
+
+fn trips(story: &mut Story, at: NodeId) -> [Option<f64>; 2] {
+    ["T1-M.TRIP", "T2-M.TRIP"].map(|point| story.value_at(at, point))
+}
+
+#[test]
+fn no_takeover_lets_a_block_behind_any_gateway_glimpse_the_true_value_of_a_forced_sensor() {
+    let mut story = running_on_a_forced_sensor(false);
+    for _ in 0..5 {
+        let holder = story.holder_at(G1).expect("the line is driven");
+        story.restart(&[holder]);
+        story.wait(6_000);
+    }
+    assert_eq!((trips(&mut story, B), story.outputs(G2)[MOTOR]), ([Some(0.0); 2], 100.0));
+    story.world.force(copy(B), "T1-TE", 0.0, Duration::ZERO);
+    story.within(400, |story| story.outputs(G2)[MOTOR] == 0.0);
+}
+
+#[test]
+fn a_force_outlasts_the_writer_of_its_pair() {
+    let mut story = running_on_a_forced_sensor(true);
+    story.kill(&[G1]);
+    story.wait(5_000);
+    assert_eq!(story.world.force_phase(copy(A), "T1-TE"), Some(ForcePhase::Standing));
+    assert_eq!((trips(&mut story, A), story.outputs(G2)[MOTOR]), ([Some(0.0); 2], 100.0));
+}
+
+fn forced_on() -> Story {
+    let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = []")];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    story.world.force(copy(B), "T1-M", 100.0, HOUR);
+    story.within(400, |story| story.outputs(G1)[MOTOR] == 100.0);
+    story.wait(500);
+    story
+}
+
+#[test]
+fn a_stop_that_cannot_be_saved_ends_the_force_of_its_motor_for_good() {
+    let mut story = forced_on();
+    story.plane = Some(Plane::Points);
+    let cut = story.part(&[A], &[B, C]);
+    let stop = story.order(A, &[("T1-M.CMD", 0.0)]);
+    assert_eq!(story.await_answer(stop), Answer::Failed(Error::HaltedUnsaved));
+    story.heal(cut);
+    story.kill(&[A]);
+    for _ in 0..100 {
+        story.wait(50);
+        assert_eq!(story.outputs(G1)[MOTOR], 0.0);
+    }
+    assert_eq!(story.world.force_phase(copy(B), "T1-M"), Some(ForcePhase::Overruled));
+}
+
+#[test]
+fn a_survivor_ends_a_force_and_the_majority_does_not_bring_it_back() {
+    let mut story = forced_on();
+    let dead = story.kill(&[B, C]);
+    story.wait(2_000);
+    let token = story.token_for(A, HOUR);
+    story.world.present(copy(A), token);
+    story.within(5_000, |story| story.epoch_at(G1).is_some_and(Epoch::is_token));
+    story.heal(dead);
+    for _ in 0..200 {
+        story.wait(50);
+        assert_eq!(story.outputs(G1)[MOTOR], 0.0);
+    }
+    assert_eq!(story.world.force_phase(copy(B), "T1-M"), Some(ForcePhase::Forgotten));
+}

@@ -1,0 +1,154 @@
+//! The line's records: who changed what, with its alarms, takeovers and revisions.
+
+use std::collections::BTreeMap;
+
+use baton_model::Priority;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What a record is of. Disks hold these by number, so a new one goes last.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantNames,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum RecordKind {
+    /// A client's write.
+    Write,
+    /// A one-shot action.
+    Action,
+    /// A force or a bypass, or its end.
+    Force,
+    /// A change of an alarm's state.
+    Alarm,
+    /// Somebody has acknowledged an alarm.
+    Acknowledgement,
+    /// A copy has begun to drive.
+    Takeover,
+    /// The line has been given a revision.
+    Revision,
+    /// A handover, a pair's switch, or the arbiter's token.
+    Order,
+}
+
+/// One thing that happened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Record {
+    /// When, since 1970, by the clock of the copy that made the record.
+    pub unix_ms: u64,
+    /// The series in which it is numbered.
+    pub series: String,
+    /// With that and its time, this names it at every copy.
+    pub number: u64,
+    /// What it is of.
+    pub kind: RecordKind,
+    /// The name of the token that asked for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub who: Option<String>,
+    /// That client's address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
+    /// The tag or the node that it concerns. A write has `points` instead.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub subject: String,
+    /// What happened, in words.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub text: String,
+    /// An alarm's: `low`, `medium` or `high`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub priority: Option<Priority>,
+    /// What a write changed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub points: BTreeMap<String, Changed>,
+    /// How many more points it wrote than are listed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub more: Option<usize>,
+    /// The version that it gave them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
+}
+
+/// One point of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Changed {
+    /// The value that it replaced.
+    pub was: f64,
+    /// The new one.
+    pub value: f64,
+}
+
+/// Which records to list. They must meet every field that is given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RecordQuery {
+    /// Its subject, or one of its points, begins with this.
+    pub prefix: String,
+    /// It was asked for by the token of this name.
+    pub who: Option<String>,
+    /// It is of one of these.
+    pub kinds: Vec<RecordKind>,
+    /// It is from this Unix time or later.
+    pub from_ms: Option<i64>,
+    /// It is from this one or earlier.
+    pub to_ms: Option<i64>,
+    /// Whether to list the last few hundred writes of programs too.
+    pub bulk: bool,
+    /// The newest so many: 100 if absent.
+    #[schema(minimum = 1, maximum = 2000)]
+    pub limit: Option<usize>,
+}
+
+/// What one copy has of the records.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Records {
+    /// Newest first.
+    pub records: Vec<Record>,
+    /// Whether its disk could not be read, so that only the latest are here.
+    pub incomplete: bool,
+}
+
+impl RecordQuery {
+    /// The most records in one answer.
+    pub const MOST: usize = 2_000;
+
+    /// How many it asks for.
+    pub fn count(&self) -> usize {
+        self.limit.unwrap_or(100)
+    }
+
+    /// Whether a record is one of those.
+    pub fn admits(&self, record: &Record) -> bool {
+        let mut tags = record.points.keys().chain([&record.subject]);
+        tags.any(|tag| tag.starts_with(&self.prefix))
+            && (self.who.is_none() || self.who == record.who)
+            && (self.kinds.is_empty() || self.kinds.contains(&record.kind))
+            && (self.from_ms.unwrap_or(0)..=self.to_ms.unwrap_or(i64::MAX))
+                .contains(&(record.unix_ms as i64))
+    }
+
+    /// The newest of these, each once.
+    pub fn newest(&self, mut records: Vec<Record>) -> Vec<Record> {
+        records.sort_by(|a, b| b.place().cmp(&a.place()));
+        records.dedup_by(|a, b| a.place() == b.place());
+        records.truncate(self.count());
+        records
+    }
+}
+
+impl Record {
+    /// Its place in the list, oldest first.
+    pub fn place(&self) -> (u64, &str, u64) {
+        (self.unix_ms, &self.series, self.number)
+    }
+}

@@ -1,0 +1,96 @@
+//! `baton records`.
+
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use baton_api::{Changed, Record, RecordKind, RecordQuery, Records};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures_util::future::join_all;
+use strum::VariantNames;
+
+use crate::block_on;
+use crate::print::{self, Format};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only those of tags that begin with this
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Only what the token of this name asked for
+    #[arg(long, value_name = "NAME")]
+    who: Option<String>,
+    /// Only these kinds
+    #[arg(long, value_delimiter = ',')]
+    #[arg(value_parser = PossibleValuesParser::new(RecordKind::VARIANTS).try_map(|it| it.parse::<RecordKind>()))]
+    kind: Vec<RecordKind>,
+    /// Only those since this long ago, such as 8h
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    since: Option<Duration>,
+    /// Only those until this long ago
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    until: Option<Duration>,
+    /// With the last few hundred writes of programs
+    #[arg(long)]
+    bulk: bool,
+    /// The newest so many
+    #[arg(short, default_value_t = 50, value_parser = clap::value_parser!(u16).range(1..=RecordQuery::MOST as i64))]
+    n: u16,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(
+    Args { prefix, who, kind, since, until, bulk, n, target, format }: Args,
+) -> Result<ExitCode> {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    let [from_ms, to_ms] =
+        [since, until].map(|age| Some(now.saturating_sub(age?).as_millis() as i64));
+    let query =
+        RecordQuery { prefix, who, kinds: kind, from_ms, to_ms, bulk, limit: Some(n.into()) };
+    let found = block_on(gather(&target, &query))?;
+    let rows = found.records.iter().rev().flat_map(rows);
+    format.report(&found, print::table("TIME\tKIND\tWHO\tSUBJECT\tWHAT", rows))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A copy that has been replaced lacks the older records, so every copy is asked.
+async fn gather(target: &Target, query: &RecordQuery) -> Result<Records> {
+    let line = target.connect().await?;
+    let answers = join_all(line.copies().iter().map(|copy| copy.records(query))).await;
+    let (mut all, mut whole) = (Vec::new(), 0);
+    for (copy, answer) in line.copies().iter().zip(&answers) {
+        match answer {
+            Ok(Records { incomplete: true, .. }) => {
+                print::warning(format!("{} cannot read its older records", copy.id()))
+            }
+            Ok(_) => whole += 1,
+            Err(error) => print::warning(format!("{}: {error}", copy.id())),
+        }
+    }
+    ensure!(
+        answers.iter().any(Result::is_ok),
+        "no copy of {} could answer; `baton status` says more",
+        line.name()
+    );
+    all.extend(answers.into_iter().flatten().flat_map(|it| it.records));
+    Ok(Records { records: query.newest(all), incomplete: whole == 0 })
+}
+
+fn rows(record: &Record) -> Vec<String> {
+    let Record { unix_ms, kind, who, subject, text, points, more, .. } = record;
+    let head = format!(
+        "{}\t{kind}\t{}",
+        print::time(*unix_ms),
+        who.as_deref().unwrap_or("-").escape_debug()
+    );
+    let values =
+        points.iter().map(|(tag, Changed { was, value })| format!("{tag}\t{was} → {value}"));
+    let words =
+        points.is_empty().then(|| format!("{subject}\t{}", text.replace(char::is_control, " ")));
+    let rest = more.map(|more| format!("\tand {more} more"));
+    values.chain(words).chain(rest).map(|cells| format!("{head}\t{cells}")).collect()
+}

@@ -1,0 +1,53 @@
+//! The alarms that nobody has to configure.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use nix::sys::signal::Signal;
+
+use crate::guide;
+use crate::harness::{Plant, Site};
+use crate::modbus::start_device;
+
+#[test]
+fn a_bad_sensor_a_tripped_motor_and_a_lost_device_raise_alarms_on_a_line_whose_file_has_none() {
+    let site = Site::new();
+    let device = start_device(&site);
+    // The device gives no value for that sensor.
+    let file = guide::line_file(include_str!("../../../../docs/modbus.md"), &site);
+    let file = file
+        .replace(r#"{ actuator = "PUMP","#, r#"{ actuator = "PUMP", interlocks = ["PT3 > 5"],"#);
+    fs::write(site.path("tank.toml"), file).unwrap();
+    site.ok("init plant --from tank.toml");
+    let plant = Plant::run(site);
+    let site = &plant.site;
+    site.wait_for_row("alarms", &["high", "unacknowledged", "Sensor T1-PT3 is bad"]);
+    site.wait_for_row("alarms", &["medium", "T1-PUMP has tripped: PT3 > 5"]);
+    site.ok("acknowledge SYS-SENSOR-T1-PT3");
+    plant.kill(&[site.status()["holder"].as_str().unwrap()]);
+    site.wait_for_row("alarms", &[" acknowledged", "SYS-SENSOR-T1-PT3"]);
+
+    device.signal(Signal::SIGSTOP);
+    site.wait_for_row("records", &["SYS-DEVICE", "raised"]);
+    thread::sleep(Duration::from_secs(2));
+    let listed = site.ok("alarms") + &site.ok("records");
+    assert!(!listed.contains("SYS-SENSOR-T1-TEMP"), "the device's alarm stands for it:\n{listed}");
+    device.signal(Signal::SIGCONT);
+    site.wait_for_row("alarms", &["returned", "SYS-DEVICE"]);
+    site.wait_for_row("records", &["SYS-DEVICE", "cleared"]);
+}
+
+#[test]
+fn a_time_without_output_is_recorded_once_and_awaits_an_operator_though_no_copy_lived_through_it() {
+    let plant = Plant::start("");
+    let site = &plant.site;
+    plant.kill(&["a", "b", "c"]);
+    thread::sleep(Duration::from_secs(3));
+    plant.restart(&["a", "b", "c"]);
+    site.wait_for_row("alarms", &["high", "returned", "SYS-STOPPED", "Output stopped for"]);
+    site.ok("acknowledge SYS-STOPPED");
+    site.ok("handover");
+    site.wait_for_row("records", &["takeover", "handover"]);
+    assert!(!site.ok("alarms").contains("SYS-STOPPED"));
+    assert_eq!(site.ok("records SYS-STOPPED").matches("raised").count(), 1);
+}

@@ -1,0 +1,121 @@
+//! The line's own records. A request's note is entered by the entry that carries it out, so no saved change lacks
+//! its record, and the old values in that are exactly those which it replaced.
+
+use baton_model::{Append, BookLine};
+use serde::{Deserialize, Serialize};
+
+use super::{Change, Refusal, State};
+use crate::{Operation, Register, Version};
+
+/// The books that the line's records fill. Disks hold these by number, so a new one goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Ledger {
+    /// What people have asked for.
+    Changes,
+    /// The writes of programs, which would soon push those out.
+    Bulk,
+    /// The system's own alarms.
+    Alarms,
+    /// By epoch.
+    Takeovers,
+    /// By revision.
+    Revisions,
+    /// Each line is the whole table of forces.
+    Forces,
+}
+
+/// What a request is to be recorded with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Note {
+    /// Where.
+    pub ledger: Ledger,
+    /// As in a [`BookLine`].
+    pub unix_ms: u64,
+    /// The beginning of its line. For a write, a [`Replacement`] follows.
+    pub body: Vec<u8>,
+}
+
+/// What a write changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// The version that it gave.
+    pub version: Version,
+    /// Each register, with its value before, if it had been written, and after. Those that changed come first.
+    pub values: Vec<(Register, Option<f64>, f64)>,
+    /// How many more it wrote.
+    pub more: usize,
+}
+
+impl Ledger {
+    const ALL: [Self; 6] =
+        [Self::Changes, Self::Bulk, Self::Alarms, Self::Takeovers, Self::Revisions, Self::Forces];
+
+    /// Its book's.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Changes => "changes",
+            Self::Bulk => "bulk",
+            Self::Alarms => "alarms",
+            Self::Takeovers => "takeovers",
+            Self::Revisions => "revisions",
+            Self::Forces => "forces",
+        }
+    }
+
+    /// What the book of this name may weigh, if it is one of these. Every copy of every line holds them in memory.
+    pub(super) fn bytes_of(name: &str) -> Option<usize> {
+        Some(match Self::ALL.into_iter().find(|it| it.name() == name)? {
+            Self::Changes | Self::Alarms => 48 << 10,
+            Self::Bulk => 16 << 10,
+            Self::Takeovers | Self::Revisions | Self::Forces => 4 << 10,
+        })
+    }
+
+    fn most_values(self) -> usize {
+        if self == Self::Bulk { 8 } else { 100 }
+    }
+}
+
+impl State {
+    pub(super) fn perform_noted(
+        &mut self,
+        operation: &Operation,
+        note: Option<&Note>,
+        change: &mut Change,
+    ) -> Result<(), Refusal> {
+        let Some(&Note { ledger, unix_ms, ref body }) = note else {
+            return self.perform(operation, change);
+        };
+        let mut body = body.clone();
+        if let Some(values) = operation.written() {
+            let replacement = self.replacement(values, Version::of(change.position), ledger);
+            body = postcard::to_extend(&replacement, body).expect("our types encode");
+        }
+        self.perform(operation, change)?;
+        // Its author went by a line so old that the book no longer has the next one to compare.
+        if matches!(operation, Operation::Append(_)) && change.book.is_none() {
+            return Err(Refusal::Contradicted);
+        }
+        let lines = vec![BookLine { number: 0, unix_ms, body: body.into() }];
+        self.annex
+            .books
+            .append(&Append { book: ledger.name().into(), lines, keep_from: None })
+            .map(drop)
+    }
+
+    fn replacement(
+        &self,
+        all: &[(Register, f64)],
+        version: Version,
+        ledger: Ledger,
+    ) -> Replacement {
+        let each = all.iter().map(|&(register, value)| {
+            let was = self.cell(register).filter(|it| it.version != Version::INITIAL);
+            (register, was.map(|it| it.value), value)
+        });
+        let changed = each.clone().filter(|it| it.1 != Some(it.2));
+        let same = each.filter(|it| it.1 == Some(it.2));
+        let values = Vec::from_iter(changed.chain(same).take(ledger.most_values()));
+        Replacement { version, more: all.len() - values.len(), values }
+    }
+}

@@ -1,0 +1,63 @@
+//! Forces in words, and the marks that they leave on what is read.
+
+use baton_model::{Force, ForceKind, ForcePhase, Line, Now, PointId, as_shown};
+use baton_points::{Error, Quality, Reading};
+
+use crate::copy::point_thread::PointThread;
+
+impl PointThread {
+    /// Reads points, with the marks of the forces that stand.
+    pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
+        let mut readings = self.replica.read(now, points)?;
+        for (marked, forced) in self.marks() {
+            for (_, reading) in points.iter().zip(&mut readings).filter(|it| *it.0 == marked) {
+                // To be out of date is the worse news, and so is an output that is not known.
+                let is_worse = reading.quality == Quality::Stale
+                    || reading.quality == Quality::Bad && forced.is_none();
+                reading.forced = forced;
+                reading.quality = if is_worse { reading.quality } else { Quality::Forced };
+            }
+        }
+        Ok(readings)
+    }
+
+    /// The points that show a force, each with what control reads in its place if it is a sensor.
+    pub fn marks(&self) -> Vec<(PointId, Option<f64>)> {
+        let open = self.replica.forces().iter().filter(|it| it.phase.is_open());
+        let found = open.filter_map(|it| Some((self.line.forceable(&it.subject)?, it.value)));
+        let marks = found.flat_map(|(subject, value)| {
+            let forced = matches!(subject.kind, ForceKind::Sensor(_)).then(|| as_shown(value));
+            subject.shown_by.into_iter().map(move |point| (point, forced))
+        });
+        marks.collect()
+    }
+}
+
+/// What its subject is: "forced to 80%".
+pub fn describe(line: &Line, Force { subject, value, .. }: &Force) -> String {
+    match line.forceable(subject).map(|it| it.kind) {
+        Some(ForceKind::Interlock(condition)) => format!("bypassed ({})", condition.text),
+        Some(ForceKind::Sensor(id)) => {
+            format!("forced to {value} {}", line.catalog.unit(id)).trim_end().into()
+        }
+        Some(ForceKind::Actuator(_)) => format!("forced to {value}%"),
+        None => "forced".into(),
+    }
+}
+
+/// Why a force is over, if it is.
+pub fn ending(phase: ForcePhase) -> Option<&'static str> {
+    Some(match phase {
+        ForcePhase::Asked | ForcePhase::Standing => return None,
+        ForcePhase::Expired => "its time ran out",
+        ForcePhase::Late => "it reached control too late",
+        ForcePhase::Forgotten => "its gateway restarted, or a survivor drove",
+        ForcePhase::Overruled => {
+            "a stop, a lock-out, a trip, an interlock or a permissive overruled it"
+        }
+        ForcePhase::Upset => {
+            "the actuator went to its safe state, was found elsewhere, or was out of reach"
+        }
+        ForcePhase::Revised => "a revision changed what it was on",
+    })
+}

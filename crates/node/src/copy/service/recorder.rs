@@ -1,0 +1,253 @@
+//! A look over the line, once a second. The log's leader enters what no request records: the system's alarms,
+//! takeovers, revisions and the ends of forces. Every copy then archives what is new.
+//!
+//! Nothing here is remembered as done. Each look compares what is so with what the ledgers say, so a new leader goes
+//! on where the last one stopped.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use baton_api::{Overview, RecordKind, Tenure};
+use baton_model::{Append, Force, ForcePhase, Line};
+use baton_points::{Ledger, Note, Version};
+use tokio::sync::Notify;
+
+use super::records::KEPT;
+use super::{Service, Terms};
+use crate::copy::records::alarms::Remembered;
+use crate::copy::records::archive::Archive;
+use crate::copy::records::{Outbox, Remark, numbered, unix_ms};
+use crate::copy::report::failures::BadSensors;
+use crate::copy::report::forces::ending;
+use crate::copy::report::system_alarms::{self, STOPPED_AFTER_MS};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// By then every gateway has said what gap a takeover left.
+const TOLD_AFTER_MS: u64 = 1_000;
+
+pub(super) struct Recording {
+    recorder: Mutex<Recorder>,
+    archive: Archive,
+    /// The same, for whoever searches it.
+    pub searched: Arc<tokio::sync::Mutex<Archive>>,
+    has_looked: Notify,
+}
+
+#[derive(Default)]
+pub(super) struct Recorder {
+    pub alarms: Remembered,
+    pub bad_sensors: BadSensors,
+    outbox: Outbox,
+    /// What the last look would have entered of alarms. Some stand for an instant in every takeover.
+    suspected: Vec<Remark>,
+    /// When this copy first saw each force, by its id.
+    forces: BTreeMap<u32, Instant>,
+}
+
+impl Recording {
+    pub fn new(dir: &Path) -> Self {
+        let archive = Archive::within(dir);
+        let searched = Arc::new(archive.clone().into());
+        Self { recorder: Mutex::default(), archive, searched, has_looked: Notify::new() }
+    }
+}
+
+impl Service {
+    /// Keeps the records, for ever.
+    pub async fn keep_records(self) {
+        tokio::spawn(self.clone().keep_archiving());
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            self.latest().look_over().await;
+            self.0.recording.has_looked.notify_one();
+        }
+    }
+
+    /// Records something that has been done without an entry of its own.
+    pub(super) fn record(&self, remark: &Remark) {
+        self.recorder().outbox.push(remark.note(Ledger::Changes));
+        self.empty_outbox();
+    }
+
+    pub(super) fn recorder(&self) -> MutexGuard<'_, Recorder> {
+        self.0.recording.recorder.lock().expect("a panic ends the process")
+    }
+
+    /// A task of its own, since a disk that hangs must hold up nothing else.
+    async fn keep_archiving(self) {
+        let archive = || self.0.recording.archive.clone();
+        let (ours, mut archived) = (archive(), None);
+        let reach = tokio::task::spawn_blocking(move || ours.reach()).await;
+        let mut reach = reach.ok().and_then(Result::ok).unwrap_or_default();
+        loop {
+            self.0.recording.has_looked.notified().await;
+            let (service, ours) = (self.latest(), archive());
+            let Some(ends) = service.ends().filter(|ends| Some(ends) != archived.as_ref()) else {
+                continue;
+            };
+            let lacks = |series: &str, number, unix_ms| reach.lacks(series, number, unix_ms);
+            let Ok(mut new) = service.latest_records(KEPT, lacks) else { continue };
+            new.sort_by(|a, b| a.place().cmp(&b.place()));
+            if let Ok(Ok(added)) =
+                tokio::task::spawn_blocking(move || ours.add(&new).map(|()| new)).await
+            {
+                added.iter().for_each(|record| reach.extend_to(record));
+                archived = Some(ends);
+            }
+        }
+    }
+
+    /// Changes whenever the ledgers that are kept do, or the alarm journal.
+    fn ends(&self) -> Option<(Vec<u64>, Option<Version>)> {
+        let lasts = KEPT.iter().map(|&ledger| self.last_in(ledger)).collect::<Option<_>>()?;
+        let (thread, ring) = (self.lock(), self.line().journal);
+        let slots = ring.iter().flat_map(|ring| ring.slots());
+        Some((lasts, slots.map(|[first, ..]| thread.replica.saved_version(first)).max()))
+    }
+
+    async fn look_over(&self) {
+        let leads = self.look(|thread, now| {
+            self.recorder().bad_sensors.look(thread, now);
+            let points = thread.replica.status(now);
+            points.leader == Some(thread.me) && !points.cut_off
+        });
+        let seen = self.overview_of_system();
+        self.empty_outbox();
+        self.enter_alarms(&seen, leads);
+        if leads {
+            self.enter_takeovers();
+            self.enter_revisions();
+        }
+        for (id, phase) in self.forces_that_are_over().into_iter().filter(|_| leads) {
+            if self.enter_end(id, phase).await.is_err() {
+                break;
+            }
+        }
+    }
+
+    fn last_in(&self, ledger: Ledger) -> Option<u64> {
+        Some(self.lock().replica.book(ledger.name()).ok()?.last())
+    }
+
+    fn append(&self, lines: Append) {
+        if !lines.lines.is_empty() {
+            self.change(|thread, now| thread.replica.handle_append(now, lines));
+        }
+    }
+
+    fn empty_outbox(&self) {
+        let Ok(book) = self.lock().replica.book(Ledger::Changes.name()) else { return };
+        let owed = self.recorder().outbox.owed_to(&book);
+        self.append(owed);
+    }
+
+    fn enter_alarms(&self, seen: &Overview, leads: bool) {
+        let Some(last) = self.last_in(Ledger::Alarms) else { return };
+        let outages = if leads { self.outages() } else { Vec::new() };
+        let notes = {
+            let Recorder { alarms, suspected, .. } = &mut *self.recorder();
+            let is_ours = |it: &Remark| {
+                system_alarms::only_seen_by(&it.subject)
+                    .map_or(leads, |copy| copy == seen.status.copy)
+            };
+            let before = std::mem::replace(
+                suspected,
+                alarms.news(&seen.system_alarms).filter(is_ours).collect(),
+            );
+            let lasts = |it: &&Remark| {
+                before.iter().any(|old| (&old.subject, old.priority) == (&it.subject, it.priority))
+            };
+            let news = suspected.iter().filter(lasts).map(|it| it.note(Ledger::Alarms));
+            let outage = outages.into_iter().find_map(|(from, to)| alarms.outage(from, to));
+            Vec::from_iter(outage.into_iter().flatten().chain(news))
+        };
+        self.append(numbered(Ledger::Alarms, (last + 1..).zip(notes)));
+    }
+
+    /// The times of the last minute at which output came back to every gateway, each with when it had stopped.
+    fn outages(&self) -> Vec<(u64, u64)> {
+        let mut thread = self.lock();
+        let (now, wall_ms) = (thread.clock.now().local, unix_ms());
+        let gaps = thread
+            .history
+            .shared_gaps(now)
+            .into_iter()
+            .map(|it| it.map(|it| it.as_millis() as u64));
+        let long = gaps.filter(|&[ago, gap]| {
+            gap >= STOPPED_AFTER_MS && (TOLD_AFTER_MS..60_000).contains(&ago)
+        });
+        long.map(|[ago, gap]| {
+            (wall_ms.saturating_sub(ago.saturating_add(gap)), wall_ms.saturating_sub(ago))
+        })
+        .collect()
+    }
+
+    fn enter_takeovers(&self) {
+        let Some(last) = self.last_in(Ledger::Takeovers) else { return };
+        let new = self.holders().into_iter().rev().filter(|it| it.epoch > last);
+        let told = new.take_while(|it| it.began_ms_ago >= TOLD_AFTER_MS);
+        self.append(numbered(Ledger::Takeovers, told.map(|it| (it.epoch, takeover(it)))));
+    }
+
+    fn enter_revisions(&self) {
+        let running = self.line().revision;
+        let last = self.last_in(Ledger::Revisions).filter(|&last| last < running.number);
+        let Some(last) = last.filter(|_| running.is_applied()) else { return };
+        let new = self.revisions().applied.into_iter().rev().filter(|it| it.number > last);
+        let notes = new.map(|it| {
+            let remark =
+                Remark::new(RecordKind::Revision, format!("revision {}", it.number), it.summary);
+            (
+                it.number,
+                Remark { who: Some(it.author), ..remark }.note_at(Ledger::Revisions, it.unix_ms),
+            )
+        });
+        self.append(numbered(Ledger::Revisions, notes));
+    }
+
+    /// Control says when one is over. But it cannot while nobody drives its section.
+    fn forces_that_are_over(&self) -> Vec<(u32, ForcePhase)> {
+        let (thread, seen) = (self.lock(), &mut self.recorder().forces);
+        let forces = thread.replica.forces();
+        seen.retain(|&id, _| forces.iter().any(|it| it.id == id));
+        let phases = forces.iter().map(|force| {
+            let age = seen.entry(force.id).or_insert_with(Instant::now).elapsed();
+            (force.id, phase_after(&thread.line, force, age))
+        });
+        phases.filter(|it| !it.1.is_open()).collect()
+    }
+
+    async fn enter_end(&self, id: u32, phase: ForcePhase) -> Result<(), super::Refusal> {
+        self.edit_forces(&Terms::default(), |_, _, table| {
+            let at = table.iter().position(|it| it.id == id);
+            let force = table.remove(at.ok_or(super::Refusal::Late)?);
+            let text = format!("ended: {}", ending(phase).unwrap_or_default());
+            Ok(Remark::new(RecordKind::Force, force.subject, text))
+        })
+        .await
+    }
+}
+
+/// For its first moments it stays in the table, so that its client can learn why it has ended.
+fn phase_after(line: &Line, force: &Force, age: Duration) -> ForcePhase {
+    let span = line.timing.on_another_clock(Duration::from_millis(force.span_ms.into()));
+    let subject = line.forceable(&force.subject).map(|it| (it.gateway, it.key));
+    match force.phase {
+        _ if age < LOOK_EVERY / 2 => ForcePhase::Asked,
+        phase if !phase.is_open() => phase,
+        _ if subject != Some((force.gateway, force.key)) => ForcePhase::Revised,
+        _ if age > span + LOOK_EVERY => ForcePhase::Expired,
+        phase => phase,
+    }
+}
+
+fn takeover(Tenure { epoch, holder, cause, began_ms_ago, gaps_ms, .. }: Tenure) -> Note {
+    let gap =
+        gaps_ms.into_values().reduce(f64::max).map(|ms| format!(", after a gap of {ms:.0} ms"));
+    let text =
+        format!("drives in epoch {epoch} ({}){}", cause.replace('_', " "), gap.unwrap_or_default());
+    let remark = Remark::new(RecordKind::Takeover, holder, text);
+    remark.note_at(Ledger::Takeovers, unix_ms().saturating_sub(began_ms_ago))
+}
