@@ -2,20 +2,24 @@
 
 import { draw } from "./dom.js";
 import { hasToken, signInWithCode } from "./model/api.js";
-import { openPlant } from "./model/plant.js";
+import { isHornOn, keepHorn } from "./model/horn.js";
+import { openPlant, survey } from "./model/plant.js";
 import { announce, news, sleep } from "./model/tasks.js";
 import { alarmsPage } from "./views/alarms.js";
 import { batchesPage } from "./views/batches.js";
+import { forcesPage } from "./views/forces.js";
 import { frame, notice, signInForm } from "./views/frame.js";
 import { linePage } from "./views/line.js";
 import { loopsPage } from "./views/loops.js";
+import { plantAlarmsPage } from "./views/plant-alarms.js";
 import { plantPage } from "./views/plant.js";
 import { pointsPage } from "./views/points.js";
 import { programsPage } from "./views/programs.js";
+import { recordsPage } from "./views/records.js";
 import { disarm, link } from "./views/widgets.js";
 
 /** A page takes its line and a signal that ends its work, and returns the function that draws it. */
-const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, programs: programsPage, batches: batchesPage };
+const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, records: recordsPage, forces: forcesPage, programs: programsPage, batches: batchesPage };
 /** Ages and trends move on even when there is no news. */
 const REDRAW_EVERY_MS = 500;
 
@@ -34,7 +38,7 @@ function redraw() {
   });
 }
 
-/** The address is `#/LINE/PAGE/TAG`. A change of tag alone keeps the page, and so its trends. */
+/** The address is `#/LINE/PAGE/TAG`, with no line for the plant. A change of tag alone keeps the page, and so its trends. */
 function route() {
   const [, name, page, tag] = location.hash.split("/").map(decoded);
   return { name, page: Object.hasOwn(PAGES, page) ? page : "redundancy", tag };
@@ -54,20 +58,27 @@ function show(plant) {
   lastTags.set(name, Object.assign(tags, { [page]: tag }));
   disarm();
   const line = plant.lines.find((line) => line.name === name);
-  const place = line ? `${name} ${page}` : "plant";
+  const place = `${line?.name} ${page}`;
   if (place !== visit.place || visit.isOutdated()) {
     visit.end.abort();
     const edition = line?.edition;
-    visit = { place, isOutdated: () => line?.edition !== edition, end: new AbortController() };
+    visit = { place, line, isOutdated: () => line?.edition !== edition, end: new AbortController() };
     const { signal } = visit.end;
     plant.lines.forEach((other) => other !== line && other.forgetCatalog());
     line?.follow(signal);
-    const body = line ? PAGES[page](line, signal) : plantPage(plant.lines, signal);
+    const body = line ? PAGES[page](line, signal) : (page === "alarms" ? plantAlarmsPage : plantPage)(plant.lines, signal);
     const unknown = () => !line && route().name && notice(`There is no such line: ${route().name}`);
     view = () => frame({ plant, line, page, tags }, [unknown(), body(route().tag)]);
     document.title = `${line?.name ?? "Plant"} · Baton`;
   }
   announce();
+}
+
+/** The horn is for every line, whichever is shown. */
+function listenToOtherLines() {
+  if (!visit.line || visit.isSurveying || !isHornOn()) return;
+  visit.isSurveying = true;
+  survey(plant.lines.filter((line) => line !== visit.line), visit.end.signal);
 }
 
 const codeInAddress = () => new URLSearchParams(location.hash.slice(1)).get("code");
@@ -111,4 +122,6 @@ const plant = await connect();
 addEventListener("hashchange", () => (codeInAddress() ? location.reload() : plant && show(plant)));
 news.addEventListener("change", () => visit.isOutdated() && show(plant));
 if (plant?.lines.length === 1 && !location.hash) history.replaceState(null, "", link(plant.lines[0].name));
+news.addEventListener("change", listenToOtherLines);
+if (plant) keepHorn(plant.lines);
 if (plant) show(plant);

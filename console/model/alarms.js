@@ -1,7 +1,7 @@
 // The system's alarms and the process's, as one list.
 //
-// A system alarm stands just when nothing may be saveable, so it is acknowledged in this browser
-// and not on the line. The acknowledgement lapses when the alarm clears or changes priority.
+// A system alarm may stand just when nothing can be saved. It is then acknowledged in this browser
+// alone, and that lapses when the alarm clears or changes priority.
 
 import { announce, repeat } from "./tasks.js";
 
@@ -37,8 +37,9 @@ const notes = JSON.parse(localStorage.getItem("system alarms")) ?? {};
 const keepNotes = () => localStorage.setItem("system alarms", JSON.stringify(notes));
 
 export function systemAlarms(line) {
-  const standing = line.overview?.system_alarms;
-  if (!standing) return [];
+  const { system_alarms: active, returned_alarms: returned = [] } = line.overview ?? {};
+  if (!active) return [];
+  const standing = [...active, ...returned];
   const before = notes[line.name] ?? {};
   const keys = standing.map(({ name, priority }) => `${name} ${priority}`);
   if (String(keys) !== String(Object.keys(before))) {
@@ -47,7 +48,9 @@ export function systemAlarms(line) {
   }
   return standing.map((alarm, at) => {
     const note = notes[line.name][keys[at]];
-    return { ...alarm, note, since: note.since, state: note.isAcknowledged ? "acknowledged" : "unacknowledged" };
+    const isAcknowledged = alarm.acknowledged || note.isAcknowledged;
+    const state = at >= active.length ? "returned" : isAcknowledged ? "acknowledged" : "unacknowledged";
+    return { ...alarm, note, state, since: alarm.raised_unix_ms ?? note.since };
   });
 }
 
@@ -61,13 +64,13 @@ export function acknowledgeHere(alarm) {
 export function allAlarms(line, process) {
   const raised = ({ name }) => process.journal.find((entry) => entry.name === name && entry.state === "unacknowledged");
   const rows = (process?.alarms ?? []).map((alarm) => ({ ...alarm, since: raised(alarm)?.unix_ms }));
-  return [...systemAlarms(line), ...rows].sort(
-    (a, b) =>
-      STATES.indexOf(a.state) - STATES.indexOf(b.state) ||
-      PRIORITIES.indexOf(a.priority) - PRIORITIES.indexOf(b.priority) ||
-      Math.floor((b.since ?? 0) / 1000) - Math.floor((a.since ?? 0) / 1000),
-  );
+  return [...systemAlarms(line), ...rows].map((alarm) => ({ ...alarm, line, key: `${line.name} ${alarm.name}` })).sort(byUrgency);
 }
+
+export const byUrgency = (a, b) =>
+  STATES.indexOf(a.state) - STATES.indexOf(b.state) ||
+  PRIORITIES.indexOf(a.priority) - PRIORITIES.indexOf(b.priority) ||
+  Math.floor((b.since ?? 0) / 1000) - Math.floor((a.since ?? 0) / 1000);
 
 /** How many alarms of each priority stand on these lines, and how many are unacknowledged or shelved. */
 export function tally(lines) {

@@ -12,7 +12,7 @@ const UNKNOWN = { value: null, quality: "pending" };
 
 /** The operator must see what the plant runs on, even where a survivor cannot vouch for it. The quality says so. */
 const withLatest = (reading) =>
-  reading && { ...reading, value: reading.unsaved ?? reading.value ?? reading.last_known ?? null };
+  reading && { ...reading, value: reading.forced ?? reading.unsaved ?? reading.value ?? reading.last_known ?? null };
 
 export class Live {
   #line;

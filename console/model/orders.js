@@ -34,7 +34,7 @@ export function write(line, what, points, sight) {
       noteOwn(line, taken);
       return outcomes(line, { points, ...taken });
     } catch (error) {
-      if (error.state === "overtaken") error.message = await present(line, sight);
+      if (error.state === "overtaken") error.message = await present(line, sight, error.message);
       throw error;
     }
   });
@@ -53,6 +53,14 @@ export function orderBatch(line, unit, number, label, body) {
     const { is_taken } = await deliver(line, body, isWanted, `/v1/batches/${encodeURIComponent(unit)}/${number}`);
     if (is_taken) return [{ state: "done", detail: "It is in the batch's record." }];
     return [{ state: "unknown", detail: "The line has the order, but the record does not show it taken." }];
+  });
+}
+
+/** A change that is sent once, and is done when it is answered. */
+export function ask(line, subject, what, path, body) {
+  return order(line, subject, what, async () => {
+    await deliverOnce(line, line.source, path, body);
+    return [{ state: "saved" }];
   });
 }
 

@@ -49,13 +49,14 @@ export function noteOwn(line, { saved, versions }) {
 
 /**
  * Says who got there first, as far as that can be told.
- * @type {(line: Line, sight: Sight) => Promise<string>}
+ * @type {(line: Line, sight: Sight, refusal: string) => Promise<string>}
  */
-export async function present(line, { point }) {
+export async function present(line, { point }, refusal) {
   own.delete(`${line.name} ${point}`);
   const value = (await read(line, point, true))?.value;
   const now = value == null ? "" : `: ${point} is now ${value}`;
-  return `Somebody else, or control, got there first${now}. Yours was not made. Give it again if you still want it.`;
+  const who = /written by (.+)$/.exec(refusal)?.[1];
+  return `${who ? `A write by ${who}` : "Somebody else, or control,"} got there first${now}. Yours was not made. Give it again if you still want it.`;
 }
 
 /** @type {(line: Line, point: string, confirm: boolean) => Promise<Reading | undefined>} */

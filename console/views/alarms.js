@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { number, plural, sentence, span, timeOfDay, unit, words } from "../format.js";
 import { acknowledgeHere, allAlarms, followAlarms } from "../model/alarms.js";
-import { write } from "../model/orders.js";
+import { ask, write } from "../model/orders.js";
 import { lacks, onlyFor } from "../model/roles.js";
 import { Places } from "./places.js";
 import { flag, link, panel, symbol, table } from "./widgets.js";
@@ -15,61 +15,58 @@ const needsAcknowledging = ({ state }) => ["unacknowledged", "returned"].include
 
 export function alarmsPage(line, signal) {
   const [process, places] = [followAlarms(line, signal), new Places()];
-  const cleared = (alarm) => ({ ...alarm, state: "normal", note: undefined });
-
-  return () => {
-    const { answer, quality } = process;
-    const alarms = places.arrange(allAlarms(line, answer), cleared);
-    const waiting = alarms.filter((alarm) => needsAcknowledging(alarm) && (alarm.note || !lacks("operator")));
-    const all = h(
-      "button",
-      { disabled: !waiting.length, onclick: () => acknowledge(line, waiting) },
-      "Acknowledge all",
-    );
-    const nothing = quality === "good" ? "No alarms." : "The process alarms are not known.";
-    return h(
-      ".alarms",
-      panel("Alarms", [flag(quality), all], h(".scroll", places.listeners, alarmList(line, alarms, nothing))),
-      journal(answer?.journal ?? []),
-    );
-  };
+  return () => h(".alarms", alarmsPanel(allAlarms(line, process.answer), process.quality, places), journal(process.answer));
 }
 
-function alarmList(line, alarms, whenEmpty) {
-  const headings = ["", "Raised", "Tag", "Alarm", "Value>", "State", ""];
-  return table(
-    headings,
-    alarms.map((alarm) => row(line, alarm)),
-    whenEmpty,
-  );
+export function alarmsPanel(standing, quality, places, { showsLines = false } = {}) {
+  const alarms = places.arrange(standing, (alarm) => ({ ...alarm, state: "normal", note: undefined }));
+  const waiting = alarms.filter((alarm) => needsAcknowledging(alarm) && (alarm.note || !lacks("operator")));
+  const acknowledgeAll = () => Map.groupBy(waiting, ({ line }) => line).forEach((its, line) => acknowledge(line, its));
+  const all = h("button", { disabled: !waiting.length, onclick: acknowledgeAll }, "Acknowledge all");
+  const headings = ["", "Raised", ...(showsLines ? ["Line"] : []), "Tag", "Alarm", "Value>", "State", ""];
+  const rows = alarms.map((alarm) => row(alarm, showsLines));
+  const nothing = quality === "good" ? "No alarms." : "The process alarms are not known.";
+  return panel("Alarms", [flag(quality), all], h(".scroll", places.listeners, table(headings, rows, nothing)));
 }
 
 function acknowledge(line, alarms) {
-  alarms.filter(({ note }) => note).forEach(acknowledgeHere);
-  const saved = alarms.filter(({ acknowledge }) => acknowledge);
-  const what = `Acknowledge ${saved.length === 1 ? saved[0].name : plural(saved.length, "alarm")}`;
-  if (saved.length) write(line, what, Object.fromEntries(saved.map(({ acknowledge }) => [acknowledge.point, 1])));
+  const what = (some) => `Acknowledge ${some.length === 1 ? some[0].name : plural(some.length, "alarm")}`;
+  const [system, process] = [alarms.filter(({ note }) => note), alarms.filter(({ acknowledge }) => acknowledge)];
+  if (process.length) write(line, what(process), Object.fromEntries(process.map(({ acknowledge }) => [acknowledge.point, 1])));
+  const names = system.map(({ name }) => name);
+  if (lacks("operator") || !line.source || line.overview?.spare < 0) system.forEach(acknowledgeHere);
+  else if (names.length) {
+    const asked = ask(line, String(names), what(system), "/v1/acknowledge", { alarms: names });
+    asked.then((isSaved) => isSaved === undefined && system.forEach(acknowledgeHere));
+  }
 }
 
 /** Each control has a place of its own, so that a second click never finds another there. */
 const slot = (isOffered, control) => h("span", { style: isOffered ? null : "visibility:hidden" }, control);
 
-function row(line, alarm) {
-  const { name, watched, state } = alarm;
+function row(alarm, showsLine) {
+  const { key, line, name, watched, state } = alarm;
   const left = state === "shelved" && `, ${span(alarm.shelf_left_h * HOUR_MS)} left`;
   const allowed = alarm.acknowledge && onlyFor("operator");
   const button = h("button", { ...allowed, onclick: () => acknowledge(line, [alarm]) }, "Acknowledge");
   return h(
     "tr",
-    { key: name, class: state, "data-alarm": name },
+    { key, class: state, "data-alarm": name },
     h("td", symbol(alarm.priority, state)),
     h("td", alarm.since ? timeOfDay(alarm.since) : "–"),
-    h("td", h("a", { href: watched ? link(line.name, "points", watched.point) : link(line.name) }, name)),
+    showsLine && h("td", h("a", { href: link(line.name, "alarms") }, line.name)),
+    h("td", h("a", { href: link(line.name, ...(watched ? ["points", watched.point] : placeOf(name))) }, name)),
     h("td.text", alarm.text, h("small", alarm.condition ?? sentence(alarm.remedy))),
     h("td.number", watched && `${number(watched.value, watched)} ${unit(watched)}`),
-    h("td", words(state), left, alarm.note?.isAcknowledged && " here"),
+    h("td", words(state), left, state === "acknowledged" && alarm.note && !alarm.acknowledged && " here"),
     h("td", h(".actions", slot(needsAcknowledging(alarm), button), alarm.shelve && shelf(line, alarm))),
   );
+}
+
+/** The page and the tag at which a system alarm's cause shows. */
+function placeOf(name) {
+  const [, kind, tag] = /^SYS-(SENSOR|TRIP|FORCE)-(.*)/.exec(name) ?? [];
+  return { SENSOR: ["points", tag], TRIP: ["loops", tag], FORCE: ["forces"] }[kind] ?? [];
 }
 
 function shelf(line, alarm) {
@@ -95,13 +92,18 @@ function shelf(line, alarm) {
   ];
 }
 
-function journal(entries) {
+function journal({ journal: process = [], system_journal: system = [] } = {}) {
+  const ofSystem = ({ unix_ms, subject: name, priority, text, who }) => {
+    const [, state, rest] = /^(\w+):? ?(.*)/s.exec(text);
+    return { unix_ms, name, priority, state, text: who ? `By ${who}` : rest, value: null };
+  };
+  const entries = [...process, ...system.map(ofSystem)].sort((a, b) => b.unix_ms - a.unix_ms);
   const row = (entry) =>
     h(
       "tr",
       h("td.number.muted", entry.sequence),
       h("td", entry.unix_ms ? timeOfDay(entry.unix_ms) : "–"),
-      h("td", symbol(entry.priority, "past")),
+      h("td", entry.priority && symbol(entry.priority, "past")),
       h("td", entry.name),
       h("td.text", entry.text),
       h("td.number", entry.value === null ? "–" : +entry.value.toPrecision(5)),

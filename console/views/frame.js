@@ -2,8 +2,9 @@
 
 import { h } from "../dom.js";
 import { count, timeOfDay, words } from "../format.js";
-import { PRIORITIES, tally } from "../model/alarms.js";
+import { tally } from "../model/alarms.js";
 import { signIn, signOut } from "../model/api.js";
+import { hornState, pressHorn } from "../model/horn.js";
 import { outage, unwelcome } from "./outage.js";
 import { receipts } from "./receipts.js";
 import { alarmCounts, link } from "./widgets.js";
@@ -16,8 +17,10 @@ export function frame({ plant, line, page, tags }, body) {
     "header.bar",
     h("a.brand", { href: "#/" }, h("img", { src: "icon.svg", alt: "" }), "Baton"),
     h("nav.crumbs", h("a", { href: "#/" }, "Plant"), line && h("b", line.name)),
-    h("nav.tabs", line && Object.entries(tags).map(tab)),
+    h("nav.tabs", line ? Object.entries(tags).map(tab) : plantTabs(page)),
+    line && forced(line),
     summary(line ? [line] : plant.lines),
+    horn(),
     line && h("span.source", source(line)),
     h("span", plant.me.name === plant.me.role ? plant.me.name : `${plant.me.name} (${plant.me.role})`),
     h("a.sign-out", { href: "/", onclick: signOut }, "Sign out"),
@@ -27,17 +30,30 @@ export function frame({ plant, line, page, tags }, body) {
   return h(".frame", bar, h("main", { key: `${line?.name} ${page}` }, banner, body), receipts());
 }
 
-/** It leads to the alarms of the line that has the worst. */
+const plantTabs = (page) => [
+  h("a", { href: "#/", "aria-current": page !== "alarms" && "page" }, "Lines"),
+  h("a", { href: link("", "alarms"), "aria-current": page === "alarms" && "page" }, "Alarms"),
+];
+
+function forced(line) {
+  const forces = line.overview?.system_alarms.filter(({ name }) => name.startsWith("SYS-FORCE-")).length;
+  return forces > 0 && h("a.flag", { href: link(line.name, "forces") }, `${forces} forced`);
+}
+
+function horn() {
+  const state = hornState();
+  const label = { off: "Horn off", on: "Horn on", sounding: "Silence", blocked: "Allow horn" }[state];
+  return h("button.horn", { class: state, onclick: pressHorn }, label);
+}
+
 function summary(lines) {
   const total = tally(lines);
   const counts = alarmCounts(total);
   const isKnown = lines.every((line) => line.overview?.alarm_quality === "good");
   const quiet = !isKnown ? "Alarms not known" : !total.shelved && "No alarms";
-  const kind = [...PRIORITIES, "shelved"].find((kind) => total[kind]);
-  const worst = lines.length === 1 ? lines[0] : kind && lines.find((line) => tally([line])[kind]);
   const shelved = total.shelved > 0 && h("span", `${count(total.shelved)} shelved`);
   const unacknowledged = total.unacknowledged > 0 && h("b", `${count(total.unacknowledged)} unacknowledged`);
-  const href = worst && link(worst.name, "alarms");
+  const href = link(lines.length === 1 ? lines[0].name : "", "alarms");
   return h("a.summary", { href }, counts.length ? counts : quiet, unacknowledged, shelved);
 }
 

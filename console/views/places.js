@@ -3,7 +3,7 @@
 
 const HOLD_MS = 5000;
 
-/** @template {{ name: string }} Row */
+/** @template {{ key: string }} Row */
 export class Places {
   /** @type {Row[]} */
   #shown = [];
@@ -24,8 +24,8 @@ export class Places {
    */
   arrange(rows, gone) {
     const held = performance.now() < this.#heldUntil ? this.#shown : [];
-    const places = new Map(held.map((row) => [row.name, gone(row)]));
-    rows.forEach((row) => places.set(row.name, row));
+    const places = new Map(held.map((row) => [row.key, gone(row)]));
+    rows.forEach((row) => places.set(row.key, row));
     return (this.#shown = [...places.values()]);
   }
 }

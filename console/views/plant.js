@@ -9,6 +9,7 @@ import { machinesOfPlant } from "./machines.js";
 import { alarmCounts, figure, link, panel, searchBox, symbol } from "./widgets.js";
 
 const MOST_LISTED = 50;
+const MOST_TEXTS = 4;
 /** From the worst. */
 const CONDITIONS = ["stopped", "unreachable", ...PRIORITIES, "normal", "pending"];
 
@@ -145,6 +146,9 @@ function attention(all) {
 function trouble({ line, overview, worst }) {
   const process = processAlarms(overview);
   const texts = overview ? overview.system_alarms.map(({ text }) => text) : [line.refusal ?? "No copy answers"];
+  const returned = overview?.returned_alarms?.length;
+  if (texts.length > MOST_TEXTS + 1) texts.push(`and ${texts.splice(MOST_TEXTS).length} more`);
+  if (returned) texts.push(`${plural(returned, "alarm")} over, but not acknowledged`);
   if (process) texts.push(plural(process, "process alarm"));
   const page = overview?.system_alarms.length === 0 ? "alarms" : "redundancy";
   return h(

@@ -53,6 +53,21 @@ fn alarms_of_the_process_and_of_the_system_are_acknowledged_in_one_list() {
 }
 
 #[test]
+fn one_list_has_the_alarms_of_every_line_and_the_horn_sounds_for_a_line_that_is_not_shown() {
+    in_a_browser("accounting.py", "whole_plant", "--lines 2");
+}
+
+#[test]
+fn the_console_names_who_got_there_first_and_lists_who_changed_what() {
+    in_a_browser("accounting.py", "records", "");
+}
+
+#[test]
+fn an_engineer_forces_a_sensor_and_its_faceplate_is_marked_until_it_is_released() {
+    in_a_browser("accounting.py", "forces", "");
+}
+
+#[test]
 fn the_console_leaves_a_copy_whose_disk_hangs_and_shows_the_alarm_that_only_it_raises() {
     in_chromium("hung_disk");
 }

@@ -77,7 +77,10 @@ def alarms(plant, page):
     gateway = page.locator('[data-alarm="SYS-GATEWAY-g2"]')
     expect(gateway).to_contain_text("Gateway g2 is silent")
     gateway.get_by_role("button", name="Acknowledge").click()
-    expect(gateway).to_contain_text("Acknowledged here")
+    expect(gateway).to_have_class("acknowledged")
+    expect(page.get_by_role("region", name="Journal").locator("tr", has_text="SYS-GATEWAY-g2").first).to_contain_text(
+        "Acknowledged"
+    )
     plant.start("g2")
     expect(gateway).to_have_count(0)
 

@@ -29,6 +29,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "model/orders.js" "model/outcomes.js" "model/plant.js" "model/roles.js" "model/tasks.js"
     "model/typing.js"
     "style/batches.css" "views/batch-record.js" "views/batches.js"
+    "model/horn.js" "views/forces.js" "views/plant-alarms.js" "views/records.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
     "views/line.js" "views/loops.js" "views/machines.js" "views/outage.js" "views/plant.js"
     "views/places.js" "views/points.js" "views/programs.js" "views/receipts.js"
