@@ -33,6 +33,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Current.*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
 - [Evidence for an exact state](decisions/evidence-for-an-exact-state.md): only a node that ran throughout can rule out a token, and no disk can. It replaces rule 10 of floors. *Current.*
+- [A holder succeeds itself](decisions/a-holder-succeeds-itself.md): to meet a floor it gets its votes first, fences the farthest gateway first, and waits for no write of its own. *Current.*
 - [Admitting a gateway](decisions/admitting-a-gateway.md): a gateway that had forgotten waited for all who might remember a token, or for the arbiter's pass. *Replaced by [floors](decisions/floors.md).*
 - [Old images after a blackout](decisions/old-images-after-a-blackout.md): gateways save how far each copy's log has come, so that an old image is found out. *Current.*
 - [Why the lease is not kept in etcd](decisions/why-not-etcd.md): the lease protocol is our own, because a gateway cannot check etcd's lease, and its defaults break the 2 s promise. *Current.*

@@ -44,6 +44,7 @@ impl Message {
             Self::Echo(_, report) | Self::Word(_, report) => {
                 report.fits(roster, report.quote.gateway)
             }
+            Self::HiddenFence(quote) => quote.fits(roster),
             Self::Fence(certificate, _) => roster.could_draw(certificate.body),
             Self::Renew { lease, case: Case { reach, serving, present, .. }, .. } => {
                 lease.fits(roster)
@@ -97,6 +98,7 @@ impl Message {
             Self::Offer(token) => token.terms.epoch,
             Self::PreVote(pre_vote) => pre_vote.suspect,
             Self::Echo(_, report) | Self::Word(_, report) => report.highest_epoch(),
+            Self::HiddenFence(quote) => quote.fence,
             Self::Fence(certificate, _) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)

@@ -18,6 +18,8 @@ pub struct FloorQuestion {
     pub stamp: Stamp,
     /// The copies whose answers it lacks.
     pub lacks: Copies,
+    /// The fence that its disk or its log had at its start.
+    pub found: Epoch,
 }
 
 /// What one voter knew at some time in one life of one gateway.

@@ -121,6 +121,8 @@ pub enum Message {
     Ceiling { branch: u64, epoch: Epoch },
     /// A copy tells a paired gateway whether its machine is drained. If so, a writer also yields.
     Drain(bool),
+    /// A gateway has raised this fence, and shows it only once a write in flight has ended.
+    HiddenFence(Quote),
 }
 
 /// Why a copy is invited to take the line.

@@ -6,6 +6,7 @@ use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp
 
 use super::detector::{Detector, Suspicion};
 use super::links::Links;
+use super::stagger::Stagger;
 use super::stand_in::make_up_for_a_survivor;
 use super::term::Term;
 use crate::figures;
@@ -205,9 +206,13 @@ impl Campaign {
         self.suspect_still_drives |= !detector.served(now, |_| true).is_empty();
         let (may_fence, release) =
             (self.may_fence(clocks, detector, out), self.release(detector, out));
+        // No gateway that we drive is to wait for a slow voter or a slow sibling.
+        let driven = self.driven_meanwhile(now, detector);
+        let may_fence = may_fence && (driven.is_empty() || self.has_its_votes(out));
         if let Phase::Elected { claim, fencing_since, term } = &mut self.phase {
-            if may_fence {
-                fencing_since.get_or_insert(now);
+            if may_fence && fencing_since.is_none() {
+                term.stagger = Stagger::new(now, driven, out);
+                *fencing_since = Some(now);
                 term.fence_with(claim);
             }
             term.release = release;
@@ -338,6 +343,13 @@ impl Campaign {
         }
     }
 
+    /// If we stand only to meet a floor, the gateways that go on obeying our last epoch.
+    fn driven_meanwhile(&self, now: LocalTime, detector: &Detector) -> Gateways {
+        let Suspicion { suspect, cause, .. } = self.suspicion;
+        let is_for_a_floor = cause == Cause::Outranked && detector.floor(now) > suspect;
+        detector.served(now, |epoch| is_for_a_floor && epoch == suspect)
+    }
+
     /// A fence stops the old holder, so while that one still drives we fence only if our own lease
     /// will follow at once.
     fn may_fence(&self, now: Now, detector: &Detector, out: &Outbox) -> bool {
@@ -350,7 +362,7 @@ impl Campaign {
             >= majority
             || term
                 .requests()
-                .any(|request| request.bound(soon).filter(is_freed).count() >= majority);
+                .any(|request| request.bound(soon, detector).filter(is_freed).count() >= majority);
         would_release && self.release(detector, out) == Release::Fence
             || detector.served(now.local, |_| true).is_empty()
     }

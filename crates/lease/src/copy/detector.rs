@@ -12,6 +12,7 @@ use baton_model::{
 };
 
 use super::Cause;
+use super::departures::Departures;
 use crate::figures;
 use crate::{Quote, Report};
 
@@ -24,6 +25,7 @@ pub(super) struct Detector {
     partners: Vec<Option<GatewayId>>,
     /// The last that we heard of the life before each of those.
     earlier_lives: Vec<Option<Heard>>,
+    pub departures: Departures,
     newest_fence: Epoch,
     /// The newest epoch that any gateway has been seen to obey, and when that was first seen.
     newest_obeyed: Epoch,
@@ -110,6 +112,7 @@ impl Detector {
             gateways: vec![None; line.gateways.len()],
             partners: line.roster().gateway_ids().map(|id| line.partner(id)).collect(),
             earlier_lives: vec![None; line.gateways.len()],
+            departures: Departures::default(),
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
             newest_obeyed_since: LocalTime::default(),

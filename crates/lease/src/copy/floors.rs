@@ -98,7 +98,8 @@ impl Elector {
         from: NodeId,
         question: FloorQuestion,
     ) {
-        let FloorQuestion { gateway, stamp, lacks } = question;
+        let FloorQuestion { gateway, stamp, lacks, .. } = question;
+        self.detector.departures.hear_start(question);
         self.aging[gateway.index()].hear(now.patient, stamp, self.out.timing.lease);
         if lacks.contains(self.me) {
             self.floors.open.insert((gateway, from), question);
@@ -166,8 +167,9 @@ impl Elector {
                     && (is_served || listening.contains(grant.gateway))
             })
         };
-        let left =
-            voter.grants(now.patient).filter(|it| !is_releasable(it)).map(|it| it.left).max();
+        let holder = self.detector.newest_obeyed().owner();
+        let binds = |it: &Remainder| !is_releasable(it) && !self.detector.excuses(holder, it);
+        let left = voter.grants(now.patient).filter(binds).map(|it| it.left).max();
         let ended = self.floors.bound_until.map(|until| until.min(now.local));
         self.floors.bound_until = left.map(|left| now.local + left).or(ended);
         left.into_iter().for_each(|left| self.out.wake_at(now.local + left));

@@ -4,6 +4,7 @@ mod aging;
 mod campaign;
 mod ceiling;
 mod claimant;
+mod departures;
 mod detector;
 mod drain;
 mod floors;
@@ -18,6 +19,7 @@ mod quoting;
 mod request;
 mod rivals;
 mod role;
+mod stagger;
 mod stand_in;
 mod start;
 mod status;
@@ -190,6 +192,9 @@ impl Elector {
             {
                 self.detector.hear_echo(now.local, gateway, life);
                 self.role.campaign_mut().into_iter().for_each(|it| it.links.proven.insert(gateway));
+            }
+            (NodeId::Gateway(gateway), Message::HiddenFence(quote)) if quote.gateway == gateway => {
+                self.detector.departures.hear_hidden_fence(quote);
             }
             (NodeId::Gateway(gateway), Message::WouldCosign(epoch)) => {
                 self.handle_would_cosign(gateway, epoch);

@@ -56,7 +56,11 @@ impl Request {
         let quotes = detector.quotes(now.local);
         let wait = |grants: &Grants| {
             let standing = grants.standing(now.patient, &quotes, release);
-            standing.map(|remainder| remainder.left).max().unwrap_or_default()
+            standing
+                .filter(|it| self.is_held_by(it, detector))
+                .map(|remainder| remainder.left)
+                .max()
+                .unwrap_or_default()
         };
         let mut waits: Vec<_> = self.inherited.iter().map(wait).collect();
         waits.sort_unstable();
@@ -64,7 +68,14 @@ impl Request {
     }
 
     /// For each vote, the gateways that would still hold it back at that time, but for a fence.
-    pub fn bound(&self, at: PatientTime) -> impl Iterator<Item = Gateways> {
-        self.inherited.iter().map(move |grants| grants.bound(at))
+    pub fn bound(&self, at: PatientTime, detector: &Detector) -> impl Iterator<Item = Gateways> {
+        self.inherited.iter().map(move |grants| {
+            let standing = grants.standing(at, &[], Release::Fence);
+            standing.filter(|it| self.is_held_by(it, detector)).map(|it| it.gateway).collect()
+        })
+    }
+
+    fn is_held_by(&self, grant: &Remainder, detector: &Detector) -> bool {
+        !detector.excuses(self.certificate.body.epoch.owner(), grant)
     }
 }

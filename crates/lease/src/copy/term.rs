@@ -8,6 +8,7 @@ use baton_model::{Copies, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, Stam
 use super::detector::Detector;
 use super::quoting::Quoting;
 use super::request::Request;
+use super::stagger::Stagger;
 use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::{Release, Remainder};
@@ -29,6 +30,7 @@ pub(super) struct Term {
     /// What the gateways had said before those promises were asked for.
     pub claimed_after: Vec<Quote>,
     next_fence: LocalTime,
+    pub stagger: Stagger,
     /// Requests that lack votes, or whose votes do not count yet, oldest first.
     requests: VecDeque<Request>,
     granted: Option<Request>,
@@ -54,6 +56,7 @@ impl Term {
             claim: None,
             claimed_after: Vec::new(),
             next_fence: now,
+            stagger: Stagger::default(),
             requests: VecDeque::new(),
             granted: None,
             granted_at: now,
@@ -305,7 +308,10 @@ impl Term {
     }
 
     fn fence(&mut self, now: LocalTime, detector: &Detector, out: &mut Outbox) {
-        let unfenced = detector.unfenced(now, self.epoch);
+        if self.stagger.advance(now, out) {
+            self.next_fence = now;
+        }
+        let unfenced = detector.unfenced(now, self.epoch).without(self.stagger.waiting());
         if let Some(claim) = self.claim.as_ref().filter(|_| !unfenced.is_empty())
             && out.fires(now, &mut self.next_fence, detector.retry(now))
         {

@@ -162,7 +162,11 @@ impl Gate {
                 self.out.send(from, Message::LongEcho(asked, self.out.boot, padding));
             }
             (NodeId::Copy(_), Message::Fence(claim, date)) => {
-                self.handle_fence(now.local, &claim, date)
+                self.handle_fence(now.local, &claim, date);
+                if self.keeps_its_holder_waiting() {
+                    let quote = Quote { fence: self.fence, ..self.report(now.local).quote };
+                    self.out.send(from, Message::HiddenFence(quote));
+                }
             }
             (NodeId::Copy(copy), Message::Offer(token)) => {
                 self.handle_offer(now.local, copy, &token)
@@ -291,7 +295,8 @@ impl Gate {
                 .last_command
                 .filter(|last| is_open && is_latest(last))
                 .and_then(|last| Some(now - last.repeated_at?)),
-            complaint: self.pulse.complaint(),
+            // The wait is ours, and complaints would only bring a new holder, who must stop the others for it.
+            complaint: self.pulse.complaint().filter(|_| !self.keeps_its_holder_waiting()),
             response_timeout: self.pulse.response_timeout(),
         }
     }
@@ -304,6 +309,11 @@ impl Gate {
 
     fn hides_fence(&self) -> bool {
         self.shown_fence() < self.fence
+    }
+
+    /// Whether the hidden fence is of the very copy whose write is in flight.
+    fn keeps_its_holder_waiting(&self) -> bool {
+        self.hides_fence() && self.shown_fence().owner() == self.fence.owner()
     }
 
     /// The fence of a claimant that we could not obey would only end a token.

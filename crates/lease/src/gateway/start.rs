@@ -146,7 +146,8 @@ impl Gate {
         let copies = roster.copy_ids().filter(|_| !lacks.is_empty()).map(Into::into);
         let asked: Vec<NodeId> = copies.chain(siblings).collect();
         if !asked.is_empty() && self.out.fires(now, &mut inquiry.next_ask, self.out.timing.retry) {
-            let question = FloorQuestion { gateway: self.me, stamp: self.out.stamp(now), lacks };
+            let (stamp, found) = (self.out.stamp(now), inquiry.found.unwrap_or_default());
+            let question = FloorQuestion { gateway: self.me, stamp, lacks, found };
             asked.into_iter().for_each(|node| self.out.send(node, Message::AskFloor(question)));
         }
     }

@@ -153,9 +153,8 @@ fn gateways_that_restart_one_after_another_are_each_driven_within_two_seconds() 
     }
     story.wait(4_000);
     let gaps = [G1, G2, G3, G4].map(|it| story.gap_at(it));
-    baton_known::still_fails("a-gateways-restart-can-delay-the-others", "the gaps are", || {
-        assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "the gaps are {gaps:?}");
-    });
+    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "the gaps are {gaps:?}");
+    story.end();
 }
 
 #[test]
@@ -168,7 +167,70 @@ fn a_gateways_restart_costs_a_sound_sibling_no_cycle_while_a_third_ones_write_ha
     story.respawn(G1);
     story.wait(7_000);
     let gap = story.gap_at(G2);
+    assert!(gap < ms(200), "the gap is {gap:?}");
+    story.end();
+}
+
+/// The longest gap at a `sibling` while G1 restarts, if C is dead and one node's messages to A are so much late.
+fn gap_beside_a_slow_link(sibling: NodeId, (slow, delay): (NodeId, u64), phase: u64) -> Duration {
+    let mut story = line(3);
+    story.kill(&[C]);
+    story.inject(Fault::Delay(Links { from: vec![slow], to: vec![A], only: None }, ms(delay)));
+    story.wait(4_000);
+    story.forget();
+    story.wait(200 + phase * 17);
+    story.respawn(G1);
+    story.wait(3_500);
+    assert_eq!([G1, G3].map(|it| story.holder_at(it)), [Some(A); 2]);
+    let gap = story.gap_at(sibling);
+    story.end();
+    gap
+}
+
+#[test]
+fn a_gateways_restart_costs_a_sound_sibling_no_cycle_beside_a_slow_gateway_or_voter() {
+    for link in [(G3, 60), (G3, 200), (G3, 350), (B, 150)] {
+        let gaps = over_seeds(6, |phase| gap_beside_a_slow_link(G2, link, phase));
+        assert!(gaps.iter().all(|&gap| gap < ms(120)), "{link:?}: {gaps:?}");
+    }
+}
+
+#[test]
+fn a_gateways_restart_costs_no_cycle_at_a_sibling_whose_own_link_is_slow() {
+    let gap = gap_beside_a_slow_link(G3, (G3, 200), 0);
     baton_known::still_fails("a-gateways-restart-can-delay-the-others", "the gap is", || {
         assert!(gap < ms(200), "the gap is {gap:?}");
     });
+}
+
+#[test]
+fn a_second_restart_at_any_moment_of_the_first_costs_a_sound_sibling_no_cycle() {
+    over_seeds(24, |phase| {
+        let mut story = line(3);
+        story.forget();
+        story.wait(200);
+        story.respawn(G1);
+        story.wait(1_300 + phase / 2 * 25);
+        match phase % 2 {
+            0 => story.respawn(G3),
+            _ => story.restart_with(G3, Damage::Empty),
+        }
+        story.wait(4_000);
+        assert!(story.epoch_at(G1).is_some() && story.gap_at(G2) < ms(120), "at {phase}");
+        story.end();
+    });
+}
+
+#[test]
+fn another_copy_still_waits_for_a_write_that_hung_while_the_holder_met_a_floor() {
+    let mut story = line(3);
+    story.inject(Fault::DeviceStall(G3));
+    story.respawn(G1);
+    story.wait(500);
+    story.within(2_000, |story| story.epoch_at(G1).is_some());
+    story.kill(&[A]);
+    story.wait(700);
+    assert_eq!(story.epoch().owner(), copy(A));
+    story.within(1_300, |story| story.holder_at(G2).is_some());
+    story.end();
 }

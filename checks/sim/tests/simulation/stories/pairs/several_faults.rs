@@ -91,3 +91,25 @@ fn a_writer_that_a_token_left_out_has_no_exact_state_though_the_survivor_and_its
     story.wait(4_000);
     assert_eq!((story.writer(G1), story.approximate_starts()), (writer, before + 1));
 }
+
+#[test]
+fn the_return_of_a_machine_with_the_spares_costs_the_writers_no_cycle() {
+    over_seeds(12, |phase| {
+        let setup = Setup { is_paired: true, ..Setup::default() };
+        let mut story = Story::of_pairs(setup, Conditions::HEALTHY, 0);
+        let machine = [C, story.spare(G1), story.spare(G2)].map(|it| story.kill(&[it]));
+        let writers = [G1, G2].map(|it| story.writer(it));
+        story.forget();
+        story.wait(300 + phase * 309);
+        for node in machine {
+            story.heal(node);
+            story.wait(phase * 150);
+        }
+        story.wait(4_000);
+        let gaps = writers.map(|it| story.gap_at(it));
+        assert!(gaps.iter().all(|&gap| gap < ms(120)), "at {phase}: {gaps:?}");
+        assert!(story.epoch() >= Epoch::NONE.next_era());
+        assert_eq!(story.approximate_starts(), 0);
+        story.end();
+    });
+}
