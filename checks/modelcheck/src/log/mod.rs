@@ -4,6 +4,11 @@
 //! acknowledgement counts for ever. That covers loss, delay, repeats, detours and pauses. Elections go answer by answer.
 //! A copy answers from its memory, and its disk follows at any later time.
 
+mod branches;
+mod strides;
+
+pub use self::branches::Trust;
+pub use self::strides::Strides;
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Guarantee, Observer, Specification};
@@ -28,6 +33,10 @@ pub struct Log {
     pub changes: u8,
     /// The copies that vote at first, and those that one of the changes may put in their place. Otherwise all do.
     pub voters: Option<[&'static [u8]; 2]>,
+    /// How many of the elections may be relaxed.
+    pub branches: u8,
+    /// What those take on trust.
+    pub trust: Trust,
     /// Whether every copy syncs in the step that changes it, which makes room for the other bounds.
     pub syncs_at_once: bool,
     /// Whether a restarted copy vouches on a note in its machine's memory. Baton's do not.
@@ -68,6 +77,14 @@ pub enum Rule {
     JointStage,
     /// Only a voter that has not restarted can say that it never had an entry.
     OnlyTheRunningDeny,
+    /// A relaxed election's view is above every round of the branch before it.
+    OpenABranch,
+    /// A reseed's is above every branch from before its token, even one that no voter remembers.
+    ReseedOutranks,
+    /// A reseed drops nothing on an old leader's word, since it may have lost all trace of a later commit.
+    ReseedIgnoresEndings,
+    /// Even a provisional election does not trust a disk that is known to be bad.
+    LostDisksNeverVouch,
 }
 
 /// What a copy finds when it restarts.
@@ -88,6 +105,8 @@ pub enum Found {
 pub enum Step {
     /// A copy stands for a number that is so far above its promise.
     Stand { copy: usize, leap: u8 },
+    /// A copy stands in a relaxed election.
+    Branch { copy: usize },
     /// A voter promises, or says that it still does.
     Answer { view: usize, voter: usize },
     /// A candidate goes on from the best log of these voters and itself, less what that log's leader has dropped if it hears of that.
@@ -156,6 +175,8 @@ struct Ballot {
     is_running: bool,
     is_noted: bool,
     is_synced: bool,
+    /// Whether a provisional election is fooled by its disk. Only the checker knows.
+    is_image: bool,
     /// The voters that had promised when it last answered.
     after: Set,
     is_alive: bool,
@@ -164,6 +185,9 @@ struct Ballot {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct View {
     number: u8,
+    trust: Trust,
+    /// The last [break](branches) that its log comes from. Until it is won, the one that it must come from.
+    descent: u8,
     /// Its candidate or leader, until that restarts or promises another.
     owner: Option<u8>,
     ballots: [Option<Ballot>; COPIES],
@@ -180,6 +204,7 @@ pub struct State {
     nodes: [Node; COPIES],
     views: [View; VIEWS],
     stood: u8,
+    branches: u8,
     writes: u8,
     restarts: u8,
     changes: u8,
@@ -228,6 +253,8 @@ impl Log {
         writes: 1,
         restarts: 1,
         changes: 0,
+        branches: 0,
+        trust: Trust::Strict,
         voters: None,
         syncs_at_once: true,
         notes: Notes::Ignored,
@@ -278,12 +305,12 @@ impl Log {
         Some((committed + 1..=view.log.length).rfind(changes).unwrap_or(committed))
     }
 
-    fn stand(&self, state: &mut State, copy: usize, leap: u8) -> Option<()> {
+    fn stand(&self, state: &mut State, copy: usize, number: u8, trust: Trust) -> Option<()> {
         require(usize::from(state.stood) < self.elections)?;
         state.stood += 1;
-        let (view, number) = (usize::from(state.stood), state.nodes[copy].memory.promised + leap);
+        let (view, descent) = (usize::from(state.stood), state.last_break());
         self.promise(state, copy, number);
-        state.views[view] = View { number, owner: Some(copy as u8), ..View::default() };
+        state.views[view] = View { number, trust, descent, owner: Some(copy as u8), ..View::default() };
         state.nodes[..self.copies]
             .iter_mut()
             .filter(|it| !it.is_running)
@@ -292,10 +319,11 @@ impl Log {
         Some(())
     }
 
-    fn ballot_of(node: &Node, after: Set) -> Ballot {
+    fn ballot_of(&self, node: &Node, after: Set) -> Ballot {
         let is_synced = node.disk.promised == node.memory.promised;
         let Node { memory: label, is_running, is_noted, .. } = *node;
-        Ballot { label, is_running, is_noted, is_synced, after, is_alive: true }
+        let is_image = self.trust == Trust::Provisional && node.is_bad && !label.is_lost;
+        Ballot { label, is_running, is_noted, is_synced, is_image, after, is_alive: true }
     }
 
     fn answer(&self, state: &mut State, view: usize, voter: usize) -> Option<()> {
@@ -310,7 +338,7 @@ impl Log {
             state.views[view].ballots.iter_mut().flatten().for_each(|it| it.after.remove(voter));
         }
         let others = (0..self.copies).filter(|&it| it != voter && ballots[it].is_some()).collect();
-        let fresh = Self::ballot_of(&state.nodes[voter], others);
+        let fresh = self.ballot_of(&state.nodes[voter], others);
         state.views[view].ballots[voter] =
             Some(Ballot { label: known.unwrap_or(fresh).label, ..fresh });
         Some(())
@@ -324,7 +352,7 @@ impl Log {
         hears_of_ending: bool,
         seen: &mut Observer,
     ) -> Option<()> {
-        let View { owner, start, mut ballots, .. } = state.views[view];
+        let View { owner, start, trust, mut ballots, .. } = state.views[view];
         let me = usize::from(owner.filter(|_| start.is_none())?);
         require(voters.iter().all(|it| ballots[it].is_some()))?;
         let overlap = |a: usize| {
@@ -332,7 +360,7 @@ impl Log {
         };
         require(voters.iter().all(overlap) || !self.has(Rule::OneMoment))?;
         (0..COPIES).filter(|&it| !voters.contains(it)).for_each(|it| ballots[it] = None);
-        ballots[me] = Some(Self::ballot_of(&state.nodes[me], Set::default()));
+        ballots[me] = Some(self.ballot_of(&state.nodes[me], Set::default()));
         let rank = |it: &Label| {
             let number = state.views[usize::from(it.joined)].number;
             (
@@ -345,11 +373,12 @@ impl Log {
         let best = ballots.iter().flatten().map(|it| it.label).max_by_key(rank)?;
         let source = state.views[usize::from(best.joined)];
         require(
-            self.sets(&source.log.until(best.length))
+            self.in_sync(state, best.joined.into(), best.length)
                 .into_iter()
-                .all(|set| self.can_elect(set, &ballots)),
+                .all(|set| self.can_elect(set, &ballots, trust)),
         )?;
         let length = if hears_of_ending {
+            require(trust != Trust::Reseed || !self.has(Rule::ReseedIgnoresEndings))?;
             self.ending(&source).filter(|&it| it < best.length)?
         } else {
             self.undenied(state, view, me, best)
@@ -367,20 +396,21 @@ impl Log {
         let log = source.log.until(length);
         state.views[view] =
             View { start: Some(length), log, ballots: [None; COPIES], ..state.views[view] };
+        Self::trace_descent(state, view, (best, &ballots), seen);
         self.join(state, me, view, length);
         Some(())
     }
 
     /// How much of the best log is left, without what enough running voters lack.
     fn undenied(&self, state: &State, view: usize, me: usize, best: Label) -> u8 {
-        let (mut ballots, log) =
-            (state.views[view].ballots, state.views[usize::from(best.joined)].log);
-        ballots[me] = Some(Self::ballot_of(&state.nodes[me], Set::default()));
-        let [old, new] = self.sets(&log.until(best.length));
+        let mut ballots = state.views[view].ballots;
+        let sets_at = |length| self.in_sync(state, best.joined.into(), length);
+        ballots[me] = Some(self.ballot_of(&state.nodes[me], Set::default()));
+        let [old, new] = sets_at(best.length);
         let can_deny = |it: &Ballot| {
             (it.is_running || !self.has(Rule::OnlyTheRunningDeny))
                 && it.label.joined == best.joined
-                && self.sets(&log.until(it.label.length)) == [new, new]
+                && sets_at(it.label.length) == [new, new]
         };
         let mut lengths = Vec::from_iter(
             new.in_sync
@@ -396,12 +426,12 @@ impl Log {
             .map_or(best.length, |&it| it.min(best.length))
     }
 
-    fn can_elect(&self, side: Side, ballots: &[Option<Ballot>; COPIES]) -> bool {
+    fn can_elect(&self, side: Side, ballots: &[Option<Ballot>; COPIES], trust: Trust) -> bool {
         let is_synced = |it: &Ballot| it.is_synced;
         let (set, quorum) = (side.in_sync, side.voters.majority());
         let lost =
             side.voters.iter().filter_map(|it| ballots[it]).filter(|it| it.label.is_lost).count();
-        let images = if self.has(Rule::DoubtRestartedDisks) {
+        let images = if trust == Trust::Strict && self.has(Rule::DoubtRestartedDisks) {
             minority(side.voters).saturating_sub(lost)
         } else {
             0
@@ -409,9 +439,10 @@ impl Log {
         let voters = set.iter().filter_map(|it| ballots[it]);
         let is_sure = |it: &Ballot| it.is_running || it.is_noted;
         let running = voters.clone().filter(is_sure).count();
-        let restarted = voters.clone().filter(|it| !is_sure(it) && !it.label.is_lost).count();
+        let trusts_all = trust == Trust::Provisional && !self.has(Rule::LostDisksNeverVouch);
+        let restarted = voters.clone().filter(|it| !is_sure(it) && (trusts_all || !it.label.is_lost)).count();
         let vouching = running + restarted.saturating_sub(images);
-        voters.filter(is_synced).count() >= quorum && set.len() - vouching < quorum
+        voters.filter(is_synced).count() >= quorum && (trust == Trust::Reseed || set.len() - vouching < quorum)
     }
 
     fn join(&self, state: &mut State, copy: usize, view: usize, length: u8) {
@@ -434,12 +465,12 @@ impl Log {
     /// Each of its two entries waits until the one before is committed.
     fn change(&self, state: &mut State, view: usize, to: Set, moves: bool) -> Option<()> {
         let View { log, committed, .. } = state.views[view];
-        let [old, new] = self.sets(&log);
+        let [old, new] = self.in_sync(state, view, log.length);
         let to = Side { voters: if moves { self.voters()[1] } else { new.voters }, in_sync: to };
         require(
             to.in_sync.within(to.voters) == to.in_sync && to.in_sync.len() >= to.voters.majority(),
         )?;
-        require(self.sets(&log.until(committed?)) == [old, new])?;
+        require(self.in_sync(state, view, committed?) == [old, new])?;
         if old != new {
             require(to == new)?;
             return self.append(state, view, [new, new]);
@@ -500,12 +531,13 @@ impl Log {
             side.in_sync.iter().filter(|&copy| it.acknowledged[copy] >= Some(length)).count()
                 >= side.voters.majority()
         };
+        let sets = self.in_sync(state, view, it.log.length);
         let is_committed =
-            |&length: &u8| self.sets(&it.log).into_iter().all(|set| has_quorum(length, set));
+            |&length: &u8| sets.into_iter().all(|set| has_quorum(length, set));
         let least = if self.has(Rule::JoinWithWholeLog) { it.start? } else { 0 };
         let length = (least..=it.log.length).rfind(is_committed)?.max(it.start?);
         state.views[view].committed = it.committed.max(Some(length));
-        let committed = |view: &View| Some((view.number, view.log.until(view.committed?)));
+        let committed = |view: &View| Some((view.number, view.log.until(view.committed?), view.descent));
         for (earlier, later) in state
             .views
             .iter()
@@ -514,9 +546,10 @@ impl Log {
         {
             seen.check(
                 Guarantee::SavedIsNeverLost,
-                earlier.0 > later.0 || later.1.all().starts_with(earlier.1.all()),
+                earlier.0 > later.0 || earlier.2 != later.2 || later.1.all().starts_with(earlier.1.all()),
             );
         }
+        seen.reach(branches::OPENS, it.trust != Trust::Strict && it.start < Some(length));
         seen.reach("the last view opens", view == self.elections);
         seen.reach(
             "a smaller set opens a view",
@@ -536,14 +569,15 @@ impl Log {
         let bad: Set =
             (0..self.copies).filter(|&it| it == copy || state.nodes[it].is_bad).collect();
         let is_bearable = |voters: Set| bad.within(voters).len() <= minority(voters);
-        require(found == Found::Synced || self.voters().into_iter().all(is_bearable))?;
+        let is_lost = !self.voters().into_iter().all(is_bearable);
+        require(found == Found::Synced || !is_lost || self.may_lose_most(state))?;
         let disk = match found {
             Found::Synced => node.disk,
             Found::Empty => Label { is_lost: true, ..Label::default() },
             Found::Old { view, length } => {
                 let View { number, start, acknowledged, .. } = state.views[view];
                 require((start?..=acknowledged[copy]?).contains(&length))?;
-                Label { promised: number, joined: view as u8, length, is_lost: false }
+                Label { promised: number, joined: view as u8, length, is_lost }
             }
         };
         let is_bad = node.is_bad || found != Found::Synced;
@@ -589,6 +623,7 @@ impl Specification for Log {
         for copy in copies.clone() {
             steps.extend((1..=self.elections as u8).map(|leap| Step::Stand { copy, leap }));
             steps.extend([Found::Synced, Found::Empty].map(|found| Step::Restart { copy, found }));
+            steps.extend((self.branches > 0).then_some(Step::Branch { copy }));
             steps.push(Step::Sync { copy });
             for view in views.clone() {
                 steps.push(Step::Answer { view, voter: copy });
@@ -620,7 +655,11 @@ impl Specification for Log {
 
     fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
         match step {
-            Step::Stand { copy, leap } => self.stand(state, copy, leap),
+            Step::Stand { copy, leap } => self.stand(state, copy, state.nodes[copy].memory.promised + leap, Trust::Strict),
+            Step::Branch { copy } => {
+                let above = self.branch_off(state, copy)?;
+                self.stand(state, copy, above + 1, self.trust)
+            }
             Step::Answer { view, voter } => self.answer(state, view, voter),
             Step::Win { view, voters, hears_of_ending } => {
                 self.win(state, view, voters, hears_of_ending, seen)
@@ -628,7 +667,7 @@ impl Specification for Log {
             Step::Write { view } => {
                 require(state.writes < self.writes)?;
                 state.writes += 1;
-                self.append(state, view, self.sets(&state.views[view].log))
+                self.append(state, view, self.in_sync(state, view, state.views[view].log.length))
             }
             Step::Change { view, to } => self.change(state, view, to, false),
             Step::Move { view, to } => self.change(state, view, to, true),
@@ -646,6 +685,8 @@ impl Specification for Log {
             ("a bad disk's copy votes", self.restarts > 0),
             ("a smaller set opens a view", self.changes > 0),
             ("the next voters open a view", self.voters.is_some()),
+            (branches::OPENS, self.branches > 0 && self.writes > 0),
+            (branches::GIVES_UP, self.branches > 0 && self.writes > 0),
         ];
         all.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
