@@ -123,9 +123,6 @@ common::each_rule_is_needed! {
         in Leases { copy_restarts: AtMost(2), ..ONE_RESTART };
     without_enough_witnesses: LearnFromWitnesses keeps NoOverlap in ONE_RESTART;
     without_the_ceiling: Ceiling keeps NoOverlap in ONE_RESTART;
-    without_hearing_all_at_a_cold_start: ColdStartHearsAll keeps NoOverlap
-        in Leases { copy_restarts: AtMost(1), ..STRICT };
-    without_disks_for_a_provisional_start: ProvisionalNeedsDisks keeps NoOverlap in ONE_RESTART;
     without_every_gateway_as_a_witness: EveryGatewayWitnesses keeps NoOverlap in ONE_WITNESSED;
     without_witnesses_that_have_obeyed: WitnessHasObeyed keeps NoOverlap in ONE_WITNESSED;
     without_witnesses_that_outlast_old_leases: WitnessOutlastsLeases keeps NoOverlap in ONE_WITNESSED;

@@ -86,12 +86,8 @@ pub enum Rule {
     SilenceBeforeLearning,
     /// It learns from enough voters to meet every majority, itself not counted.
     LearnFromWitnesses,
-    /// A voter promises only what a ceiling on its disk covers.
+    /// A voter promises only what the log's ceiling covers.
     Ceiling,
-    /// A cold start hears from all copies.
-    ColdStartHearsAll,
-    /// A copy whose disk is lost does not count toward a provisional start.
-    ProvisionalNeedsDisks,
     /// A copy that learns the newest epoch from the gateways hears all of them.
     EveryGatewayWitnesses,
     /// A gateway is a witness only if it has obeyed in its present boot.
@@ -130,7 +126,7 @@ pub enum Step {
     RestartCopy { copy: usize, disk: Disks },
     /// All copies restart.
     Blackout,
-    /// A starting copy is told another's promised epoch, or its ceiling if that is starting too.
+    /// A starting copy is told another's promised epoch, or that it is starting too.
     Hear { copy: usize, from: usize },
     /// A starting copy hears the same from several others at once, and then has enough to vote.
     Rejoin { copy: usize, from: Set },
@@ -150,10 +146,8 @@ const VOID: &str = "a voter signs because fences made its promise void";
 const EARLY: &str = "a voter signs while an older promise stands";
 const HANDED_VOID: &str = "a claimant drives because fences made a handed promise void";
 const WITNESSES: &str = "a copy rejoins by witnesses";
-const COLD_START: &str = "a copy rejoins by a cold start";
-const PROVISIONAL: &str = "a copy rejoins provisionally";
+const BY_CEILING: &str = "a copy rejoins on the log's ceiling";
 const BY_GATEWAYS: &str = "a copy rejoins on the gateways' word";
-const LOST_DISK: &str = "a copy that lost its disk promises again";
 
 impl Leases {
     /// The bounds from which the others are derived.
@@ -228,7 +222,7 @@ impl Specification for Leases {
 
     fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
         match step {
-            Step::Back { voter, epoch } => self.back(state, voter, epoch, seen),
+            Step::Back { voter, epoch } => self.back(state, voter, epoch),
             Step::Redraw { epoch } => self.redraw(state, epoch),
             Step::Fence { gateway, epoch } => self.fence(state, gateway, epoch),
             Step::Ask { epoch, gateways } => self.ask(state, epoch, gateways),
@@ -257,10 +251,8 @@ impl Specification for Leases {
             (HANDED_VOID, fences_release),
             (EARLY, self.clocks == Clocks::Bounded),
             (WITNESSES, restarts),
-            (COLD_START, restarts && self.blackouts),
-            (PROVISIONAL, restarts && self.restart == Restart::Provisional),
+            (BY_CEILING, restarts),
             (BY_GATEWAYS, restarts && self.gateways_witness),
-            (LOST_DISK, restarts && self.disks >= Disks::Lost),
         ];
         milestones.into_iter().filter_map(|(name, expected)| expected.then_some(name)).collect()
     }

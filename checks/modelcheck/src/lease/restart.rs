@@ -1,7 +1,7 @@
 //! How a copy restarts, and learns the newest epoch again.
 
 use super::state::{Learning, State, Vote, Voter};
-use super::{BY_GATEWAYS, COLD_START, Leases, PROVISIONAL, Rule, WITNESSES};
+use super::{BY_GATEWAYS, BY_CEILING, Leases, Rule, WITNESSES};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Clocks, Disks, Observer, Restart};
@@ -10,8 +10,9 @@ impl Leases {
     pub(super) fn restart_copy(&self, state: &mut State, copy: usize, disk: Disks) -> Option<()> {
         state.copy_restarts.spend()?;
         self.forget(state, copy);
-        if disk != Disks::Kept {
-            state.voters[copy].ceiling = (disk == Disks::Old).then_some(0);
+        // Only this can make the log lose a ceiling.
+        if (disk, self.restart) == (Disks::Old, Restart::Provisional) {
+            state.voters[copy].ceiling = 0;
             state.voters[copy].has_bad_disk = true;
         }
         let bad_disks = state.voters.iter().filter(|voter| voter.has_bad_disk).count();
@@ -59,11 +60,9 @@ impl Leases {
         let learning = voter.learning.as_mut()?;
         require(!learning.heard.contains(from))?;
         let is_voting = source.learning.is_none();
-        let answer = if is_voting { Some(source.promised) } else { source.ceiling };
         learning.heard.insert(from);
         learning.voting += u8::from(is_voting);
-        learning.readable += u8::from(answer.is_some());
-        voter.promised = voter.promised.max(answer.unwrap_or(0));
+        voter.promised = voter.promised.max(if is_voting { source.promised } else { 0 });
         // Only a life that began after the request is sure to be new to the source.
         let votes = voter.votes;
         for slot in (0..self.requests).filter(|&slot| votes[slot] == Vote::Forgotten) {
@@ -88,21 +87,9 @@ impl Leases {
             seen.reach(WITNESSES, true);
             return Some(());
         }
-
-        let heard = learning.heard.len() + 1;
-        let readable = usize::from(learning.readable) + usize::from(voter.ceiling.is_some());
-        let is_cold_start = readable >= self.majority()
-            && (heard == self.copies || !self.keeps(Rule::ColdStartHearsAll));
-        let is_provisional = self.restart == Restart::Provisional
-            && if self.keeps(Rule::ProvisionalNeedsDisks) {
-                readable >= self.majority() && voter.ceiling.is_some()
-            } else {
-                heard >= self.majority()
-            };
-        seen.reach(COLD_START, is_cold_start);
-        seen.reach(PROVISIONAL, is_provisional && !is_cold_start);
-        voter.promised = voter.promised.max(voter.ceiling.unwrap_or(0));
-        require(is_cold_start || is_provisional)
+        seen.reach(BY_CEILING, true);
+        voter.promised = voter.promised.max(voter.ceiling);
+        Some(())
     }
 
     /// The gateway times its wait on its own clock, so whatever the copy signed in an earlier life
@@ -158,7 +145,7 @@ impl Leases {
         let voter = &mut state.voters[copy];
         let learning = voter.learning.take()?;
         let needed = if self.keeps(Rule::EveryGatewayWitnesses) { self.gateways } else { 1 };
-        require(learning.witnesses.len() >= needed && voter.ceiling.is_some())?;
+        require(learning.witnesses.len() >= needed)?;
         seen.reach(BY_GATEWAYS, true);
         voter.promised = learning.fence;
         Some(())

@@ -41,9 +41,10 @@ pub(super) struct Voter {
     /// The newest epoch promised or, while learning, heard of.
     pub promised: u8,
     pub learning: Option<Learning>,
-    /// The highest epoch that the disk covers, if it can be read. A higher one would only restrict.
-    pub ceiling: Option<u8>,
-    /// Whether the disk was lost or rolled back since the ceiling was last synced.
+    /// The least that the log's ceiling can be when it next starts: all that it has promised. The
+    /// [`ceiling`](crate::ceiling) model shows that.
+    pub ceiling: u8,
+    /// Whether the disk has misled a provisional election since it last promised.
     pub has_bad_disk: bool,
     pub votes: [Vote; REQUESTS],
     /// The requests for which its vote would not count. Kept only under wild clocks: it only forbids.
@@ -69,8 +70,6 @@ pub(super) enum Vote {
 pub(super) struct Learning {
     pub heard: Set,
     pub voting: u8,
-    /// Those that vote or have a ceiling.
-    pub readable: u8,
     /// The gateways that have borne witness, and the highest of their fences.
     pub witnesses: Set,
     pub fence: u8,
@@ -108,7 +107,7 @@ impl State {
         assert!(bounds.requests <= REQUESTS);
         let holder = Holder { epoch: 1, is_redrawn: false };
         let mut voters = [Voter::default(); COPIES];
-        voters[..bounds.copies].fill(Voter { promised: 1, ceiling: Some(1), ..Voter::default() });
+        voters[..bounds.copies].fill(Voter { promised: 1, ceiling: 1, ..Voter::default() });
         let mut gateways = [Gateway::default(); GATEWAYS];
         gateways[..bounds.gateways].fill(Gateway {
             fence: 1,

@@ -1,7 +1,7 @@
 //! What candidates and voters do.
 
 use super::state::{Holder, Request, State, Vote, Voter};
-use super::{EARLY, LOST_DISK, Leases, Rule, VOID};
+use super::{EARLY, Leases, Rule, VOID};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Clocks, Observer, Takeover};
@@ -13,13 +13,12 @@ impl Leases {
         state: &mut State,
         voter: usize,
         epoch: u8,
-        seen: &mut Observer,
     ) -> Option<()> {
         require(!state.won.contains(epoch))?;
         // A copy that is asking the gateways backs any claim, and is not bound by that.
         if state.voters[voter].learning.is_none() || !self.gateways_witness {
             require(epoch >= state.voters[voter].promised)?;
-            self.promise(&mut state.voters[voter], epoch, seen)?;
+            self.promise(&mut state.voters[voter], epoch)?;
         }
         state.voters[voter].backed.insert(epoch);
         let backers = state.voters.iter().filter(|voter| voter.backed.contains(epoch));
@@ -98,7 +97,7 @@ impl Leases {
                 state.voters[voter].votes[slot] = Vote::Dropped;
             }
         }
-        self.promise(&mut state.voters[voter], epoch, seen)?;
+        self.promise(&mut state.voters[voter], epoch)?;
         state.voters[voter].votes[index] = Vote::Promised;
         state.requests[index] = Some(request);
         let is_clear = state.signatures(index) >= self.majority() && request.waits_for.is_empty();
@@ -130,12 +129,11 @@ impl Leases {
         voter.learning.is_none() && self.may_speak(voter)
     }
 
-    fn promise(&self, voter: &mut Voter, epoch: u8, seen: &mut Observer) -> Option<()> {
+    fn promise(&self, voter: &mut Voter, epoch: u8) -> Option<()> {
         require(self.is_voting(voter))?;
-        seen.reach(LOST_DISK, voter.ceiling.is_none());
         voter.promised = voter.promised.max(epoch);
         if self.keeps(Rule::Ceiling) {
-            voter.ceiling = voter.ceiling.max(Some(voter.promised));
+            voter.ceiling = voter.ceiling.max(voter.promised);
             voter.has_bad_disk = false;
         }
         Some(())
