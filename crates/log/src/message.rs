@@ -148,8 +148,10 @@ pub(crate) struct Append {
     pub invitation: Option<Invitation>,
     pub after: Mark,
     pub entries: Vec<Entry<Option<Arc<Request>>>>,
-    /// The leader's latest sequence number, its clock and the log's, once the view is open.
-    pub moment: Option<(u64, Stamp, u64)>,
+    /// The leader's clock.
+    pub stamp: Stamp,
+    /// Its latest sequence number and the log's clock, once the view is open.
+    pub moment: Option<(u64, u64)>,
     /// Who wants an [`Ack`] at once: the leader, or copies whose clients wait to hear of this commit.
     pub tell: Copies,
     /// Whether its entries are all committed, and nobody waits for their [`Ack`].

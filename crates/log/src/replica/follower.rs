@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, LocalTime};
+use baton_model::{Copies, CopyId, LocalTime, Stamp};
 
 use crate::fetch::Need;
 use crate::history::Run;
@@ -49,6 +49,8 @@ enum Office {
 #[derive(Clone, Debug, Default)]
 struct Following {
     invitation: Option<Invitation>,
+    /// That of its last message.
+    stamp: Option<Stamp>,
     moment: Option<Moment>,
     early: VecDeque<Run>,
     /// Whether we have had all that it had committed, at some time.
@@ -227,11 +229,7 @@ impl Follower {
             &mut self.chief
         {
             // One whose clock stands still goes on answering, but does nothing that waits for a timer.
-            let stands_still = append
-                .moment
-                .zip(following.moment)
-                .is_some_and(|(new, known)| new.1 == known.stamp);
-            if !stands_still {
+            if following.stamp.replace(append.stamp) != Some(append.stamp) {
                 *trusted_until = node.now() + TERM_OF_GRACE;
             }
             following.take_append(node, news, append);
@@ -332,11 +330,11 @@ impl Following {
     }
 
     fn take_append(&mut self, node: &mut Node, news: News, append: Append) {
-        let Append { view, invitation, after, entries, moment, tell, is_lazy } = append;
+        let Append { view, invitation, after, entries, stamp, moment, tell, is_lazy } = append;
         self.invitation = invitation.or(self.invitation);
         self.tell = self.tell.iter().chain(tell.iter()).collect();
-        if let Some((number, stamp, time)) = moment.filter(|it| {
-            self.moment.is_none_or(|known| known.stamp.precedes(it.1) || known.number < it.0)
+        if let Some((number, time)) = moment.filter(|it| {
+            self.moment.is_none_or(|known| known.stamp.precedes(stamp) || known.number < it.0)
         }) {
             self.moment = Some(Moment {
                 view,

@@ -1,6 +1,6 @@
 //! What a leader knows of one follower, and what it sends it next.
 
-use baton_model::{BootId, Copies, CopyId, LocalTime};
+use baton_model::{BootId, Copies, CopyId, LocalTime, Stamp};
 use baton_wire::HEARTBEAT;
 
 use crate::history::Chained;
@@ -289,7 +289,8 @@ impl Progress {
             invitation: self.member.is_none().then_some(self.invitation),
             after,
             entries: entries.filter_map(hollow).collect(),
-            moment: moment.map(|it| (it.number, it.stamp, it.time)),
+            stamp: Stamp::new(node.me.boot, node.now()),
+            moment: moment.map(|it| (it.number, it.time)),
             tell,
             is_lazy,
         };

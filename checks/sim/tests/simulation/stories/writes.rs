@@ -213,6 +213,25 @@ fn a_leader_whose_clock_stands_still_is_replaced() {
     story.save(A);
 }
 
+/// Only one copy hears it, so its view never opens. Each of its answers used to make that copy drop its own election.
+#[test]
+fn a_leader_whose_clock_stops_before_its_view_opens_is_given_up() {
+    let mut story = Story::serving(small(4));
+    let before = story.status(A);
+    let leader = NodeId::from(before.leader.unwrap());
+    let rest = Vec::from_iter(story.copies().into_iter().filter(|&it| it != leader));
+    story.restart(&rest[2..]);
+    story.the_moment(2_000, |story| story.status(leader).view > before.view);
+    story.inject_at(&[rest[1], rest[2]], Fault::PowerCut);
+    story.inject(Fault::ClockRate(leader, -100));
+    story.wait(3_000);
+    assert!(story.status(rest[0]).view > before.view);
+    for _ in 0..1_000 {
+        story.wait(1);
+        assert_eq!(story.status(rest[0]).leader, None);
+    }
+}
+
 #[test]
 fn writes_are_saved_when_one_way_links_make_a_ring_through_the_leader() {
     let mut story = Story::serving(small(3));
