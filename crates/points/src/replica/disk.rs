@@ -151,10 +151,15 @@ impl OwnDisk {
     /// Takes the positions that another node remembers. Returns whether they show our disk to have been old.
     pub fn remember(&mut self, cx: &mut Context, theirs: &[Position]) -> bool {
         self.own_words.remember(cx.now.local, &mut self.remembered, theirs);
-        let first_view = cx.log.status().first_view;
+        let log @ baton_log::Status { first_view, .. } = cx.log.status();
         let earlier =
             theirs.get(cx.me.index()).filter(|it| first_view.is_none_or(|first| it.view < first));
-        let is_old = self.found.take_if(|found| earlier > Some(found)).is_some();
+        // A reseed brings every copy into sync. A log from before it would elect without some that have saved writes since.
+        let is_short = cx.roster().copy_ids().any(|it| !log.in_sync.counts_fully(it));
+        let missed_a_reseed = is_short
+            && first_view.is_none()
+            && theirs.iter().any(|it| it.view.reseed() > log.joined.reseed());
+        let is_old = self.found.take_if(|found| earlier > Some(found) || missed_a_reseed).is_some();
         if is_old {
             cx.log.handle_old_disk(cx.now);
             announce_loss(cx, Loss::Old);

@@ -149,8 +149,7 @@ fn beside_a_copy_that_is_out_of_sync_a_stop_is_carried_out_and_an_empty_disk_bri
     }
 }
 
-#[test]
-fn a_majority_that_could_save_nothing_leaves_a_survivor_alone_until_that_reseeds() {
+fn reseeded_without_a() -> Story {
     let mut story = Story::steady(Setup::default(), 0);
     let saved = story.save(B);
     swap_a_for_c(&mut story);
@@ -163,7 +162,25 @@ fn a_majority_that_could_save_nothing_leaves_a_survivor_alone_until_that_reseeds
     let token = story.world.grant(terms);
     story.world.present(copy(B), token);
     story.expect_to_resume(&[B, C, G1, G2], saved);
-    story.end();
+    story
+}
+
+#[test]
+fn a_majority_that_could_save_nothing_leaves_a_survivor_alone_until_that_reseeds() {
+    reseeded_without_a().end();
+}
+
+/// By A's log, those two need no third. Only the gateways can tell them of the reseed.
+#[test]
+fn a_copy_that_missed_a_reseed_does_not_go_on_beside_an_empty_disk() {
+    let mut story = reseeded_without_a();
+    story.blackout();
+    story.world.damage(B, Damage::Empty);
+    story.start(&[A, B]);
+    story.expect_stuck(A);
+    story.start(&[G1, G2]);
+    story.expect_stuck(A);
+    story.expect_stuck(B);
 }
 
 #[test]
