@@ -186,8 +186,11 @@ impl Judge {
     }
 
     /// Such a view gives up what an unnoticed old disk lacks, even before any copy says that it is Provisional.
-    pub fn provisional_view_opened(&mut self, t: Time) {
+    pub fn provisional_view_opened(&mut self, t: Time, leader: CopyId, state: State) {
         if self.has_a_copy_with_an_old_disk() {
+            // The audit knows of it only by such a sighting.
+            let sightings = [State::Provisional, state].map(|it| (self.call(leader, t, t), it));
+            self.records.statuses.extend(sightings);
             self.misled_since = self.misled_since.min(t);
         }
     }

@@ -281,8 +281,11 @@ impl World {
                 self.enqueue(at, Plane::Lease, Input::Notice(notice));
             }
             Effect::Event(event) => {
-                if matches!(event, baton_points::Event::Leading(view) if view.is_provisional()) {
-                    self.judge.provisional_view_opened(self.now);
+                if let baton_points::Event::Leading(view) = event
+                    && view.is_provisional()
+                {
+                    let copy = view.leader();
+                    self.judge.provisional_view_opened(self.now, copy, self.state_of(copy));
                 }
                 trace!(self, Story, Some(node), "{event:?}");
                 if event == baton_points::Event::Opened {
