@@ -100,6 +100,7 @@ impl Hazard {
         Self::LargeBatches,
         Self::Logic,
         Self::RealState,
+        Self::DeadCopies,
     ];
 
     /// A seed has these only if they are asked for, and then always. They would tell every recorded
@@ -111,7 +112,6 @@ impl Hazard {
         Self::Programs,
         Self::Pairs,
         Self::Revisions,
-        Self::DeadCopies,
         Self::Forces,
     ];
 
@@ -127,14 +127,14 @@ impl Hazard {
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
+            Self::DeadCopies => 10,
             Self::Watchdogs
             | Self::LateWrites
             | Self::OwnLink
             | Self::Programs
             | Self::Pairs
             | Self::Revisions
-            | Self::Forces
-            | Self::DeadCopies => 1,
+            | Self::Forces => 1,
         }
     }
 }
@@ -156,7 +156,9 @@ impl Hazards {
         let mut dice = Dice::new(!seed);
         let mut later_dice = Dice::new(!seed.rotate_left(32));
         let is_drawn = |hazard: &Hazard| match hazard {
-            Hazard::Logic | Hazard::RealState => later_dice.one_in(hazard.rarity()),
+            Hazard::Logic | Hazard::RealState | Hazard::DeadCopies => {
+                later_dice.one_in(hazard.rarity())
+            }
             _ => dice.one_in(hazard.rarity()),
         };
         let mut drawn: Vec<_> = Hazard::ALL.iter().copied().filter(is_drawn).collect();

@@ -71,8 +71,11 @@ fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../../failed-seeds.txt").lines();
     let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
     let seeds: Vec<u64> = numbers.map(|number| number.parse().unwrap()).collect();
-    // Most of them failed before there were hazards.
-    for hazards in [&[], Hazard::ALL] {
+    // Most of them failed before there were hazards, and dead copies would tell any of them anew.
+    let earlier =
+        Vec::from_iter(Hazard::ALL.iter().copied().filter(|&it| it != Hazard::DeadCopies));
+    run_all(seeds.clone().into_iter().filter(|&it| Hazard::DeadCopies.is_in(it)), Hazard::ALL);
+    for hazards in [&[], &earlier[..]] {
         assert!(run_all(seeds.clone().into_iter(), hazards).runs > 0);
     }
 }
@@ -100,8 +103,9 @@ fn a_survivor_shows_its_write_between_its_merge_and_the_sync_of_that() {
 }
 
 #[test]
-fn seeds_in_which_copies_have_long_been_dead() {
-    run_all(0..200, &[Hazard::ALL, &[Hazard::DeadCopies]].concat());
+fn seeds_in_which_a_paired_lines_copies_have_long_been_dead() {
+    let seeds = (2_000..).filter(|&seed| Hazard::DeadCopies.is_in(seed)).take(100);
+    run_all(seeds, &[Hazard::ALL, &[Hazard::Pairs]].concat());
 }
 
 #[test]
