@@ -95,9 +95,10 @@ impl Specification for Ceilings {
         let mut steps = Vec::from_iter(self.log.steps().into_iter().map(|step| match step {
             log::Step::Restart { copy, found } => Step::Restart { copy, found },
             log::Step::Write { .. } | log::Step::Change { .. } => Step::Entry(step),
-            log::Step::Stand { .. } | log::Step::Branch { .. } | log::Step::Answer { .. } | log::Step::Win { .. } => {
-                Step::Election(step)
-            }
+            log::Step::Stand { .. }
+            | log::Step::Branch { .. }
+            | log::Step::Answer { .. }
+            | log::Step::Win { .. } => Step::Election(step),
             _ => Step::Replication(step),
         }));
         let sets_of = |size| Set::all_below(copies).filter(move |it| it.len() == size);

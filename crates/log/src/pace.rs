@@ -48,6 +48,7 @@ pub(crate) struct Pace {
     yields_until: LocalTime,
     /// When the last answer came.
     heard_at: LocalTime,
+    first_heard_at: Option<LocalTime>,
     /// When the last few separate losses showed, newest first.
     losses: VecDeque<LocalTime>,
 }
@@ -69,12 +70,14 @@ impl Pace {
             round_trips,
             yields_until,
             heard_at,
+            first_heard_at: None,
             losses,
         }
     }
 
     pub fn note_answer(&mut self, now: LocalTime, from: CopyId, round_trip: Duration) {
         self.heard_at = now;
+        self.first_heard_at.get_or_insert(now);
         self.round_trips.truncate(SAMPLES - 1);
         self.round_trips.push_front(round_trip);
         for lane in [from, self.me] {
@@ -93,9 +96,9 @@ impl Pace {
         self.losses.get(LOSSES - 1).is_some_and(|&first| self.heard_at - first < LOSSES_WITHIN)
     }
 
-    /// Whether this life has been too short to show that the network is lossy.
+    /// Whether this life has had answers for too short a time to show that the network is lossy.
     pub fn is_untried(&self) -> bool {
-        self.heard_at - LocalTime::default() < LOSSES_APART * LOSSES as u32
+        self.first_heard_at.is_none_or(|first| self.heard_at - first < LOSSES_APART * LOSSES as u32)
     }
 
     pub fn make_room(&mut self, until: LocalTime) {

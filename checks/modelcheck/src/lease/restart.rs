@@ -1,7 +1,7 @@
 //! How a copy restarts, and learns the newest epoch again.
 
 use super::state::{Learning, State, Vote, Voter};
-use super::{BY_GATEWAYS, BY_CEILING, Leases, Rule, WITNESSES};
+use super::{BY_CEILING, BY_GATEWAYS, Leases, Rule, WITNESSES};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Clocks, Disks, Observer, Restart};

@@ -8,12 +8,7 @@ use crate::{Clocks, Observer, Takeover};
 
 impl Leases {
     /// Any epoch may be claimed at any time: failure detection can be wrong in every way.
-    pub(super) fn back(
-        &self,
-        state: &mut State,
-        voter: usize,
-        epoch: u8,
-    ) -> Option<()> {
+    pub(super) fn back(&self, state: &mut State, voter: usize, epoch: u8) -> Option<()> {
         require(!state.won.contains(epoch))?;
         // A copy that is asking the gateways backs any claim, and is not bound by that.
         if state.voters[voter].learning.is_none() || !self.gateways_witness {

@@ -310,7 +310,8 @@ impl Log {
         state.stood += 1;
         let (view, descent) = (usize::from(state.stood), state.last_break());
         self.promise(state, copy, number);
-        state.views[view] = View { number, trust, descent, owner: Some(copy as u8), ..View::default() };
+        state.views[view] =
+            View { number, trust, descent, owner: Some(copy as u8), ..View::default() };
         state.nodes[..self.copies]
             .iter_mut()
             .filter(|it| !it.is_running)
@@ -440,9 +441,11 @@ impl Log {
         let is_sure = |it: &Ballot| it.is_running || it.is_noted;
         let running = voters.clone().filter(is_sure).count();
         let trusts_all = trust == Trust::Provisional && !self.has(Rule::LostDisksNeverVouch);
-        let restarted = voters.clone().filter(|it| !is_sure(it) && (trusts_all || !it.label.is_lost)).count();
+        let restarted =
+            voters.clone().filter(|it| !is_sure(it) && (trusts_all || !it.label.is_lost)).count();
         let vouching = running + restarted.saturating_sub(images);
-        voters.filter(is_synced).count() >= quorum && (trust == Trust::Reseed || set.len() - vouching < quorum)
+        voters.filter(is_synced).count() >= quorum
+            && (trust == Trust::Reseed || set.len() - vouching < quorum)
     }
 
     fn join(&self, state: &mut State, copy: usize, view: usize, length: u8) {
@@ -532,12 +535,12 @@ impl Log {
                 >= side.voters.majority()
         };
         let sets = self.in_sync(state, view, it.log.length);
-        let is_committed =
-            |&length: &u8| sets.into_iter().all(|set| has_quorum(length, set));
+        let is_committed = |&length: &u8| sets.into_iter().all(|set| has_quorum(length, set));
         let least = if self.has(Rule::JoinWithWholeLog) { it.start? } else { 0 };
         let length = (least..=it.log.length).rfind(is_committed)?.max(it.start?);
         state.views[view].committed = it.committed.max(Some(length));
-        let committed = |view: &View| Some((view.number, view.log.until(view.committed?), view.descent));
+        let committed =
+            |view: &View| Some((view.number, view.log.until(view.committed?), view.descent));
         for (earlier, later) in state
             .views
             .iter()
@@ -546,7 +549,9 @@ impl Log {
         {
             seen.check(
                 Guarantee::SavedIsNeverLost,
-                earlier.0 > later.0 || earlier.2 != later.2 || later.1.all().starts_with(earlier.1.all()),
+                earlier.0 > later.0
+                    || earlier.2 != later.2
+                    || later.1.all().starts_with(earlier.1.all()),
             );
         }
         seen.reach(branches::OPENS, it.trust != Trust::Strict && it.start < Some(length));
@@ -655,7 +660,9 @@ impl Specification for Log {
 
     fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
         match step {
-            Step::Stand { copy, leap } => self.stand(state, copy, state.nodes[copy].memory.promised + leap, Trust::Strict),
+            Step::Stand { copy, leap } => {
+                self.stand(state, copy, state.nodes[copy].memory.promised + leap, Trust::Strict)
+            }
             Step::Branch { copy } => {
                 let above = self.branch_off(state, copy)?;
                 self.stand(state, copy, above + 1, self.trust)

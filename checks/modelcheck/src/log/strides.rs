@@ -36,7 +36,11 @@ impl Specification for Strides {
             match step {
                 Step::Stand { leap: ..=2, .. } | Step::Branch { .. } => {
                     strides.extend(others.clone().flat_map(|voters| {
-                        [false, true].map(|it| Stride::Elect { stand: step, voters, hears_of_ending: it })
+                        [false, true].map(|it| Stride::Elect {
+                            stand: step,
+                            voters,
+                            hears_of_ending: it,
+                        })
                     }));
                 }
                 Step::Count { view } => {
@@ -58,7 +62,10 @@ impl Specification for Strides {
             Stride::Elect { stand, voters, hears_of_ending } => {
                 log.take(state, stand, seen)?;
                 let view = state.stood.into();
-                voters.iter().chain(voters.iter()).try_for_each(|it| log.answer(state, view, it))?;
+                voters
+                    .iter()
+                    .chain(voters.iter())
+                    .try_for_each(|it| log.answer(state, view, it))?;
                 log.win(state, view, voters, hears_of_ending, seen)
             }
             Stride::Commit { view, with } => {

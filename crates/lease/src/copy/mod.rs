@@ -407,9 +407,7 @@ impl Elector {
 
     fn handle_recall(&mut self, now: Now, from: CopyId, asker: BootId) {
         self.home.hear_start(from);
-        if let Some(memory) = self.memory(now) {
-            self.out.send(from, Message::Memory { asker, memory });
-        }
+        self.out.send(from, Message::Memory { asker, memory: self.memory() });
         if let Some(recall) = self.role.recall() {
             recall.hear_question(now, from, &mut self.out);
         }

@@ -179,11 +179,12 @@ impl Elector {
         if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 }
     }
 
-    /// Our answer to a starting copy.
-    pub(super) fn memory(&self, now: Now) -> Option<Memory> {
+    /// Our answer to a starting copy. To say that we are starting too binds us to nothing, so it need not wait for our
+    /// silence. The asker can then take the ceiling, and be elected by the time that we vote.
+    pub(super) fn memory(&self) -> Memory {
         match self.role.voter() {
-            Some(voter) => Some(Memory::Live(voter.promised().max(self.floors.backed))),
-            None => self.role.recall().filter(|it| !it.is_silent(now)).map(|_| Memory::Starting),
+            Some(voter) => Memory::Live(voter.promised().max(self.floors.backed)),
+            None => Memory::Starting,
         }
     }
 }

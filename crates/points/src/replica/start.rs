@@ -90,7 +90,8 @@ impl Start {
             && !reports.unanswered_gateways().is_empty();
         let may_guess = cx.line.restart == Restart::Provisional
             && (is_urgent || cx.uptime() + TICK + round_trip * ELECTION_ROUND_TRIPS >= lease);
-        self.would_guess = is_bare && may_guess && (self.is_stuck || !has_witnesses(cx));
+        // A holder that has just died stays in reach for longer than it is waited for.
+        self.would_guess = is_bare && may_guess && !has_witnesses_among(cx, self.present(cx));
         self.was_stuck |= self.would_guess && has_witnesses(cx);
         let are_disks_slow = has_witnesses(cx) && cx.uptime() >= lease / 2;
         if (is_bare || are_disks_slow) && !std::mem::replace(&mut self.has_said_held_up, true) {
@@ -202,7 +203,12 @@ fn count_peers(cx: &Context, test: impl Fn(Condition) -> bool) -> usize {
 
 /// Whether the Serving copies in reach meet every majority.
 fn has_witnesses(cx: &Context) -> bool {
-    count_peers(cx, |it| it.standing == Standing::Serving) >= cx.roster().witnesses()
+    has_witnesses_among(cx, cx.others().collect())
+}
+
+fn has_witnesses_among(cx: &Context, copies: Copies) -> bool {
+    let in_reach = cx.peers.in_reach(cx.now.local).filter(|it| copies.contains(it.0));
+    in_reach.filter(|it| it.1.standing == Standing::Serving).count() >= cx.roster().witnesses()
 }
 
 fn absent(cx: &Context) -> impl Iterator<Item = CopyId> {

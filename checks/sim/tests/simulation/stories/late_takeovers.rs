@@ -270,6 +270,23 @@ fn a_spell_after_a_restarting_standbys_silence_can_make_output_late() {
     assert!(wait < G4_LIMIT + ms(1_000), "it stayed dark: {wait:?}");
 }
 
+/// B cannot have every gateway's word, so it needs a view and a higher ceiling before its silence ends.
+#[test]
+fn a_dead_holder_that_a_starting_copy_has_heard_does_not_put_off_a_provisional_election() {
+    let mut story = Story::steady(provisional(Setup { gateways: 4, ..Setup::default() }), 0);
+    story.kill(&[G4]);
+    story.wait(3_000);
+    story.restart(&[B]);
+    let unheard = story.cut(&[B], &[C]);
+    let disk = story.inject(Fault::DiskStall(B));
+    story.wait(50);
+    story.inject(Fault::PowerCut(A));
+    story.heal(unheard);
+    story.heal(disk);
+    story.within(800, |story| story.status(B).view.is_provisional());
+    assert!(story.darkest(&[G1, G2, G3]) < G4_LIMIT);
+}
+
 /// After a blackout only A votes, C has an empty disk, and the gateways wait for a majority. Then B starts.
 fn majority_returns_to_waiting_gateways(network: Conditions, drift: i32, seed: u64) -> Duration {
     let setup = provisional(Setup { gateways: 3, encodes: false, ..Setup::default() });
@@ -323,15 +340,9 @@ fn gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_retu
     let late_on = |network, drift| {
         late_of(24, |seed| majority_returns_to_running_gateways(network, drift, seed))
     };
-    for network in [Conditions::HEALTHY, Conditions::BUSY, Conditions::LOSSY] {
+    let congested = Conditions::congested(HEALTHY_RATE);
+    for network in [Conditions::HEALTHY, Conditions::BUSY, Conditions::LOSSY, congested, DISTANT] {
         assert_eq!(late_on(network, -10), []);
-    }
-    for network in [Conditions::congested(HEALTHY_RATE), DISTANT] {
-        let late = late_on(network, -10);
-        assert!(late.iter().all(|&(gap, _)| gap < ms(4_000)), "it stayed dark: {late:?}");
-        baton_known::still_fails("waiting-gateways-are-driven-late", "are late", || {
-            assert!(late.is_empty(), "{late:?} are late");
-        });
     }
 }
 
