@@ -51,6 +51,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A survivor's write replaces one that a majority saved later](a-survivors-write-replaces-a-later-saved-one.md)
 - [A write from before a reseed replaces one that was saved after it](an-old-write-replaces-one-saved-after-a-reseed.md)
 - [A write that a reseed gave up comes back](a-write-that-a-reseed-gave-up-comes-back.md)
+- [A copy that missed a reseed goes on beside an empty disk](a-copy-that-missed-a-reseed-goes-on.md)
 - [A write that got no answer replaces a later saved one](an-unanswered-write-replaces-a-saved-one.md)
 - [A write whose client hung up replaces a later saved one](an-abandoned-write-replaces-a-saved-one.md)
 - [A backup missed the survivor's writes](a-backup-missed-the-survivors-writes.md)
@@ -214,6 +215,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A standby whose disk hangs stops voting](a-standby-whose-disk-hangs-stops-voting.md)
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
 - [Gateways that wait for a majority are driven late on a congested network](waiting-gateways-are-driven-late.md)
+- [A frozen leader whose view never opened keeps the rest from electing](a-frozen-leader-of-an-unopened-view.md)
 - [A successor that goes deaf as it is elected is replaced late](a-deaf-successor-is-replaced-late.md)
 - [A takeover is late just after the network has turned bad](a-takeover-is-late-as-the-network-turns-bad.md)
 - [A spell of loss after a lease is waited out makes output late](loss-after-a-waited-lease.md)

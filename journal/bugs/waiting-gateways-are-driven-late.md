@@ -1,6 +1,6 @@
 # Gateways that wait for a majority are driven late on a congested network
 
-**Still open,** for gateways that have restarted and need the starting copy's answer, and [when every copy has restarted](#when-only-the-copies-have-restarted).
+**Fixed,** by [the ceiling in the log](#with-the-ceiling-in-the-log). The rest is how it stood before.
 
 **Showed.** Seed 76040323. A blackout left one voter, a copy with an empty disk, and gateways that waited for a majority. The third copy's clock was 10% slow, and output returned 2.09 s after that copy did.
 It is rare among the seeds, and usual in its own story. Of 400 runs on the congested network 239 were late, by up to 0.6 s, and with the slow clock all were, by up to 1 s. On the busy network none was, or 4 with the slow clock.
@@ -66,3 +66,15 @@ A pre-vote could say that its sender has heard no majority's ceilings, so that i
 
 A starting copy now gives the gateways [their floor](../decisions/floors.md) during its silence. After a blackout, none of 24 congested runs is late on true clocks, and 8 are with the slow one, by up to 93 ms.
 Those 24 were lucky: of 600 on true clocks, 17 are late, by up to 0.2 s.
+
+## With the ceiling in the log
+
+After a blackout, [none of 1,200 is late](../decisions/a-machine-may-stay-dead.md). The first copy also needs nothing from the second but its part in a view, and it claims above the whole line's ceiling, so the story that refuted the earlier attempt holds.
+
+| Gateways that never stopped: late of 600 on the congested network, and the worst | True clocks | The slow clock |
+|---|---|---|
+| A silent copy says that it is starting, so the first takes the ceiling at once | 1, 2.19 s | 2, 2.25 s |
+| And a copy doubts that the network is lossless for 2 s from its first *answer*, not from its start | 0, 1.83 s | 0, 1.96 s |
+
+In those three late runs, the raise took over a second. The first copy had been alone, had seen no loss, and so repeated little.
+Both tests are now ordinary ones.

@@ -58,6 +58,9 @@ The one takeover that now waits for the log is on a provisional line whose holde
 
 The last two were measured with five seconds in place of two. With all of them, [gateways that wait after a blackout](../bugs/waiting-gateways-are-driven-late.md) were driven late in none of 600 draws, against 17 before, and in none with a slow clock.
 
+That still left 15 of 1,200. We meant to let a provisional view imply a raise, as a reseed's does, but traced eight late runs first. In each the election began after 1.1 s or more, not 0.6: the restarted copy had heard the holder once, and took it for a witness for a second.
+Counting only the witnesses that it still waits for leaves 1 of 1,200, at 2.03 s. So the implied raise was not built.
+
 A survivor cannot append, so a token that opens a generation is no longer noted on its disk. The gateways' fences and the arbiter's records have it, and a full disk no longer keeps such a token from driving.
 
 ## Vouching on a note in memory
@@ -68,9 +71,9 @@ The log's model has that option (`Notes`). It holds in 176,518 states if a note 
 a virtual machine that goes back to a snapshot with its memory, or a copy that ran on a spare machine and returns to the first, which never rebooted.
 Nothing in the machine tells either from a crash. Baton promises to survive one old image, so **this was not built.** `restart = "provisional"` remains for plants that accept the risk.
 
-## Why it is not merged
+## Why it was merged late
 
-Its own stories, its test with real processes and 1,000 seeds pass. But it changes which messages a starting line sends, and so every older story's losses and delays. In each of its last four whole runs, one to three of those failed, and mostly different ones.
+Its own stories, its test with real processes and 1,000 seeds passed. But it changes which messages a starting line sends, and so every older story's losses and delays. In each of its last four whole runs, one to three of those failed, and mostly different ones.
 
 | Story | Finding |
 |---|---|
@@ -79,8 +82,30 @@ Its own stories, its test with real processes and 1,000 seeds pass. But it chang
 | `a_successor_keeps_the_line_while…`, `a_stream_of_recipes_does_not_keep…` | Each failed in one of the four runs. Not traced |
 | `a_line_set_to_wait_does_not_take_a_dead_holder…`, `a_spell_that_takes_all_that_the_wait_leaves…` | Failed in the last run, the only one with staggered heartbeats. Not traced |
 
+When it was merged, one story of 882 failed: the one of recipes on a slow link. Of 16 other draws it failed 4 without the change, and 3 with it.
+
+## Logs that have no ceiling
+
+A log of format 7 had its ceiling in a file beside it. Opened as it is, it would elect old epochs again.
+
+| Option | Verdict |
+|---|---|
+| A starting copy reads its old file, and has the log raised above it | The file may be empty or old, so the copies would have to pool them: the very rule that this removes |
+| Jump to a far generation | A token's generation is in no log, so none is known to be far enough |
+| **Format 8, and `baton upgrade migrate` gives every log one ceiling** | Chosen. It has all the files and fences in one place, and the line is stopped for the new protocol anyway |
+
+The old files go first, so the old release cannot use an epoch after an interrupted run. A log that is migrated later gets the others' ceiling, since a higher one would let its copy sign what no quorum has saved.
+The new field comes first in the state, so the conversion only inserts bytes, and needs no second set of types.
+
+## Reseeds and provisional elections in the model
+
+`checks/modelcheck/src/log/branches.rs` adds both to the log's model. Three of their four rules matter only after two or three elections. Random paths found none of three such stories in two minutes, and every step of three elections is too much to search.
+With each election as one step (`strides.rs`), each takes 5 to 7 steps. Two reseeds among three elections, with a write, hold in 15,851,774 states.
+
+The model knows no gateways, and so confirms a limit: a copy that missed a reseed can elect beside a bad disk. We guessed that the gateways already prevented it. [They did not](../bugs/a-copy-that-missed-a-reseed-goes-on.md).
+
 ## For changes of members
 
 `State::ceiling` is a pure function of the entries, so a step can open the generation above it. Take a reseed's generation into account, as `Node::ceiling` does. `Notice::Ceiling` is the one way by which the lease hears of it.
 
-One fix was taken from the branch by itself. On a provisional line with an old disk, a copy could say that it serves before it showed a write that had been salvaged meanwhile. Only the branch's draws reach that case, so it has no test here.
+One fix came before the rest. On a provisional line with an old disk, a copy could say that it serves before it showed a write that had been salvaged meanwhile.

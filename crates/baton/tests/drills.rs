@@ -113,6 +113,7 @@ mod on_one_line {
         modes_latches_ramps_acknowledgements_and_shelves_outlast_takeovers_and_a_blackout: "control-state", "G2 G4";
         a_bare_majority_resumes_as_provisional: "provisional", "G2";
         a_strict_line_waits_for_every_copy: "strict", "";
+        a_paired_line_needs_nobody_after_any_outage_while_a_machine_stays_dead: "dead-machine --paired", "G2 Writers";
         a_token_lets_one_survivor_drive_for_one_outage: "arbiter", "G2 G3";
         two_survivors_never_both_drive: "two-tokens", "G2 G3";
         empty_copies_reseed_from_a_survivor: "reseed", "";
