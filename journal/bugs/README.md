@@ -216,6 +216,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
 - [Gateways that wait for a majority are driven late on a congested network](waiting-gateways-are-driven-late.md)
 - [A frozen leader whose view never opened keeps the rest from electing](a-frozen-leader-of-an-unopened-view.md)
+- [A candidate waits for a log that its voter no longer has](a-candidate-waits-for-a-log-that-is-gone.md)
 - [A successor that goes deaf as it is elected is replaced late](a-deaf-successor-is-replaced-late.md)
 - [A takeover is late just after the network has turned bad](a-takeover-is-late-as-the-network-turns-bad.md)
 - [A spell of loss after a lease is waited out makes output late](loss-after-a-waited-lease.md)

@@ -86,7 +86,9 @@ impl Candidate {
     pub fn take_promise(&mut self, voter: Life, serial: u64, promise: Promise) {
         if let Some(ballot) = self.ballots.iter_mut().find(|it| it.voter == voter) {
             ballot.answered = ballot.answered.max(serial);
-            ballot.promise.is_synced |= promise.is_synced;
+            // A voter goes on fetching what is committed, and after a snapshot cannot lend the log that it first named.
+            ballot.promise =
+                Promise { is_synced: ballot.promise.is_synced || promise.is_synced, ..promise };
             return;
         }
         self.ballots.retain(|it| it.voter.copy != voter.copy);
