@@ -23,6 +23,7 @@ The `ceiling` file went, with its thread, the ordering of its removal against th
 
 In the simulator, on a quiet network, 74 outages of lines with 3, 4 and 5 copies and of a paired line, each with one or two machines dead for 31 s: reboots, empty disks, and blackouts with an empty or old disk.
 Output and saved writes were back 1.2 to 1.6 s after the start, which is the silence of one lease. With no removal, all of these need a person.
+With real processes under load (`baton drill dead-machine`, five such outages, on a machine with no idle core), the longest gap was 2.0 s, and 2.4 s on a paired line. That includes the outage.
 
 `checks/modelcheck/src/ceiling.rs` puts the lease's promises on top of the log's whole model. A blackout of three copies with a bad disk takes 2,674,653 states. It also holds beside a copy that is out of sync, and on random paths with up to five copies.
 An epoch is elected twice if a voter signs under a ceiling that is only appended, or reads it from its own disk, *even a sound one* (7 steps): it can know of a commit that its disk lacks.
