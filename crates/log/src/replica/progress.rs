@@ -294,12 +294,6 @@ impl Progress {
             tell,
             is_lazy,
         };
-        // A copy pursues an action until it hears of its end.
-        let is_of_action = |it: &Chained| {
-            it.entry.request().is_some_and(|it| {
-                matches!(it.operation, Operation::Act(..) | Operation::Report(..))
-            })
-        };
         let has_action = history.after(after.index()).take(append.entries.len()).any(is_of_action);
         // One that sleeps through a burst would fill its window.
         let is_quiet =
@@ -331,6 +325,14 @@ impl Progress {
         let is_counting = |&copy: &CopyId| copy == node.me.copy || node.roster().majority() > 2;
         news.filter_map(|it| Some(it.entry.id()?.copy)).filter(is_counting).collect()
     }
+}
+
+/// A copy pursues an action until it hears of its end.
+fn is_of_action(chained: &Chained) -> bool {
+    chained
+        .entry
+        .request()
+        .is_some_and(|it| matches!(it.operation, Operation::Act(..) | Operation::Report(..)))
 }
 
 fn size_as_sent(chained: &Chained) -> usize {
