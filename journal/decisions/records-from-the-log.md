@@ -22,4 +22,19 @@ so a request without a note had to keep its bytes: the note shares the tag of th
 **Why `changes.log` stays.** It was to be replaced. But it is documented to hold each request once, at its own copy, and programs add the copies' files up. It also has what no log can: refused, forbidden and unanswered
 requests, those without a majority, and every write of a program. It is now the file of requests, and the records are the line's history. The two share the code that appends and rotates.
 
+## What it costs
+
+One line of three copies under the standard load, sampled by `perf` for 40 s: 15,263 samples of its seven processes. It is one run, in the development profile, on a machine with a load of over 100. Inlined code is not counted.
+
+| Under | Samples | Share |
+|---|--:|--:|
+| The look each second, at every copy | 110 | 0.7% |
+| Adding lines to the ledgers | 58 | 0.4% |
+| Making the notes | 22 | 0.1% |
+| Forces, with none standing | 12 | 0.1% |
+| Archiving | 7 | 0.05% |
+
+The archive took the load's first 600 writes, at 228 bytes each, and nothing after that. The bulk ledger held 256. By arithmetic, a write's entry grows by about 28 bytes, and full ledgers take about 0.2 MiB at a copy,
+and half that under the load alone. A healthy line adds no entry of its own.
+
 **Left open.** An action's record follows its answer, and is lost if its copy dies in between. A replaced copy does not fetch the older archive, so replacing every copy in turn leaves only what the log has. Nothing signs a record.
