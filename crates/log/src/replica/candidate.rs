@@ -79,6 +79,10 @@ impl Candidate {
         self.source.map(|source| (source, self.view))
     }
 
+    pub fn has_ballot_of(&self, voter: Life) -> bool {
+        self.ballots.iter().any(|it| it.voter == voter)
+    }
+
     pub fn take_log(&mut self, run: Run) {
         self.fetched = Some(run);
     }
@@ -185,16 +189,22 @@ mod tests {
 
     use super::*;
     use crate::disk::MemoryDisk;
+    use crate::message::{Entries, News};
+    use crate::replica::Role;
     use crate::{Options, Replica, State, Store};
 
-    #[test]
-    fn voters_count_together_only_once_each_has_answered_after_the_others_promised() {
+    fn first_of_five() -> Replica {
         let (roster, owner) = (Roster { copies: 5, gateways: 0 }, Owner::named("line", "a", None));
         let mut disk = MemoryDisk::default();
         Store::init(&mut disk, &owner, State::first(roster, [])).unwrap();
         let (_, recovered) = Store::open(disk, owner, roster).unwrap();
         let options = Options { roster, removes_after: None };
-        let node = &mut Replica::new(options, CopyId(0), BootId(1), recovered, Now::default()).node;
+        Replica::new(options, CopyId(0), BootId(1), recovered, Now::default())
+    }
+
+    #[test]
+    fn voters_count_together_only_once_each_has_answered_after_the_others_promised() {
+        let node = &mut first_of_five().node;
         let mut candidate = Candidate::new(node, &[], (View::default(), Trust::Strict));
         let promise = Promise { is_synced: true, standing: Standing::Running, ..node.promise() };
         for is_second_round in [false, true] {
@@ -204,5 +214,21 @@ mod tests {
             }
             assert_eq!(candidate.advance(node).is_some(), is_second_round);
         }
+    }
+
+    #[test]
+    fn a_candidate_does_not_give_up_its_log_for_that_of_a_voter_that_has_since_lost_its_disk() {
+        let (mut replica, copy) = (first_of_five(), CopyId(1));
+        let node = &mut replica.node;
+        let mut candidate = Candidate::new(node, &[], (View::default(), Trust::Strict));
+        candidate.take_promise(Life { copy, boot: BootId(2) }, 0, node.promise());
+        candidate.source = Some(copy);
+        // It says that it lacks our last commit.
+        let (ours, for_view) = (node.history.committed(), Some(candidate.view));
+        let snapshot = Some((ours, node.history.state().clone()));
+        replica.role = Role::Candidate(candidate);
+        let entries = Entries { for_view, snapshot, after: ours, entries: Vec::new() };
+        replica.take_entries(Life { copy, boot: BootId(3) }, News::default(), entries);
+        assert_eq!(replica.node.label.loss, None);
     }
 }

@@ -210,7 +210,7 @@ impl Replica {
             (Body::Append(append), Role::Follower(it)) => it.take_append(node, from, news, append),
             (Body::Ack(ack), Role::Leader(it)) => it.take_ack(node, from, ack),
             (Body::Fetch(fetch), _) => self.serve(from, news.committed, fetch),
-            (Body::Entries(entries), _) => self.take_entries(from.copy, news, entries),
+            (Body::Entries(entries), _) => self.take_entries(from, news, entries),
 
             (Body::Forward { view, serials, proposals }, Role::Leader(it)) if view == it.view => {
                 it.propose(node, from.copy, serials, proposals);
@@ -258,11 +258,14 @@ impl Replica {
         fetch::serve(&mut self.node, to.copy, committed, &Fetch { for_view, ..fetch });
     }
 
-    fn take_entries(&mut self, from: CopyId, news: News, entries: Entries) {
+    fn take_entries(&mut self, from: Life, news: News, entries: Entries) {
         if matches!(self.role, Role::Leader(_)) {
             return;
         }
-        let is_needed = entries.for_view.is_some_and(|view| self.need() == Some((from, view)));
+        // A voter's next life lends its log too, but may have lost the one for which it was chosen.
+        let is_another_life = matches!(&self.role, Role::Candidate(it) if !it.has_ballot_of(from));
+        let is_needed = !is_another_life
+            && entries.for_view.is_some_and(|view| self.need() == Some((from.copy, view)));
         match (fetch::take(&mut self.node, news, entries, is_needed), &mut self.role) {
             (Some(run), Role::Follower(follower)) => follower.take_log(&mut self.node, run),
             (Some(run), Role::Candidate(candidate)) => candidate.take_log(run),
