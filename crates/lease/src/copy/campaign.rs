@@ -26,7 +26,7 @@ pub(super) struct Campaign {
     reach: Gateways,
     pub links: Box<Links>,
     suspect_still_drives: bool,
-    /// Whether our points have long been out of touch with a majority.
+    /// Whether our points are out of touch with a majority.
     pub is_out_of_touch: bool,
     /// The gateways for which each backer said that it has a grant standing.
     bound: Vec<Option<Gateways>>,

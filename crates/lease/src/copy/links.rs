@@ -19,8 +19,8 @@ pub(super) struct Links {
     /// No proof is from before this.
     since: LocalTime,
     pub proven: Gateways,
-    /// When each gateway was last sent a long probe.
-    probed: BTreeMap<GatewayId, Stamp>,
+    /// When each gateway was sent its last two long probes, the older first.
+    probed: BTreeMap<GatewayId, [Stamp; 2]>,
 }
 
 impl Links {
@@ -66,7 +66,7 @@ impl Links {
     }
 
     /// A long probe is repeated only when a later short one has overtaken it. On a timer, the repeats
-    /// would fill a deep queue in which it was merely waiting.
+    /// would fill a deep queue in which it was merely waiting. Once one is lost, two are kept on their way.
     pub fn hear_short_echo(
         &mut self,
         now: LocalTime,
@@ -74,14 +74,15 @@ impl Links {
         asked: Stamp,
         out: &mut Outbox,
     ) {
-        let is_overtaken = self.probed.get(&from).is_some_and(|long| long.precedes(asked));
+        let is_overtaken = self.probed.get(&from).is_some_and(|[older, _]| older.precedes(asked));
         if is_overtaken && !self.proven.contains(from) {
             self.send(now, from, out);
         }
     }
 
     fn send(&mut self, now: LocalTime, gateway: GatewayId, out: &mut Outbox) {
-        self.probed.insert(gateway, out.stamp(now));
+        let last = self.probed.get(&gateway).map_or(out.stamp(now), |it| it[1]);
+        self.probed.insert(gateway, [last, out.stamp(now)]);
         out.send(gateway, Message::LongProbe(out.stamp(now), Padding));
     }
 }

@@ -117,7 +117,7 @@ impl Elector {
         // Its time to make do with fewer gateways still counts from their complaints.
         let resumption = self.resumption(now).filter(|_| !is_taken && !self.is_leaving);
         let reason = resumption.or(suspicion).map(|it| (it, self.wait_for_turn(now, it)));
-        let is_out_of_touch = self.is_out_of_touch(now);
+        let is_out_of_touch = !self.is_in_touch(now);
 
         let Member { office, turn, .. } = self.role.member_mut().expect("it has a voter");
         turn.suspecting_since = suspicion.and(turn.suspecting_since.or(Some(now)));

@@ -38,8 +38,8 @@ pub(super) struct Term {
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
-    /// Whether a vote for the newest request could not count, so that it takes another.
-    has_lost_a_vote: bool,
+    /// The copies whose votes for the newest request cannot count.
+    lost_votes: Copies,
     next_retry: LocalTime,
     quoting: Quoting,
     /// When each copy last voted.
@@ -62,7 +62,7 @@ impl Term {
             granted_at: now,
             next_renewal: now,
             renewal_is_due: false,
-            has_lost_a_vote: false,
+            lost_votes: Copies::default(),
             next_retry: now,
             quoting: Quoting::new(now, pre_voted, out),
             votes_at: vec![None; out.roster.copies.into()],
@@ -143,14 +143,18 @@ impl Term {
                 && request.tenures.get(&copy) != tenure.as_ref()
                 && detector.newest_obeyed() < self.epoch
         };
-        self.has_lost_a_vote |= self.requests.back().is_some_and(is_void);
-        !self.requests.iter().any(is_void)
+        let counts = !self.requests.iter().any(is_void);
+        if self.requests.back().is_some_and(is_void) {
+            self.handle_new_tenure(copy);
+        }
+        counts
     }
 
     /// A voter says beforehand what its next vote would show.
     pub fn handle_new_tenure(&mut self, from: CopyId) {
-        self.has_lost_a_vote |=
-            self.requests.back().is_some_and(|it| !it.certificate.has(from.into()));
+        if self.requests.back().is_some_and(|it| !it.certificate.has(from.into())) {
+            self.lost_votes.insert(from);
+        }
     }
 
     pub fn handle_vote(
@@ -269,7 +273,9 @@ impl Term {
         out: &Outbox,
     ) -> bool {
         let Some(newest) = self.newest_request() else { return true };
-        if self.has_lost_a_vote && newest.certificate.signature_count() < self.voters.needed {
+        // If we hear too few to win it, a new request would only bind the voters that we do not hear.
+        let lacking = self.voters.needed.saturating_sub(newest.certificate.signature_count());
+        if (1..=self.lost_votes.len()).contains(&lacking) {
             return true;
         }
         let (lease, age) = (&newest.certificate.body, now - newest.at);
@@ -300,7 +306,7 @@ impl Term {
             self.requests.pop_front();
         }
         self.requests.push_back(request);
-        (self.next_retry, self.has_lost_a_vote) = (now, false);
+        (self.next_retry, self.lost_votes) = (now, Copies::default());
     }
 
     fn newest_request(&self) -> Option<&Request> {
@@ -424,5 +430,28 @@ mod tests {
         }
         term.take_up(at(600), &detector);
         assert_eq!(term.granted.unwrap().at, at(100).local);
+    }
+
+    #[test]
+    fn a_void_vote_brings_a_new_request_only_if_that_could_be_won() {
+        let line = baton_model::example(5);
+        let (out, detector) =
+            (Outbox::new(&line, A.into(), OURS, seal_of(A)), Detector::new(&line, A));
+        let mut term = Term::of_majority(at(0).local, at(0).local, epoch(2, A), &out);
+        let quotes = [quote(THEIRS, 0, epoch(1, B))];
+        term.begin_request(at(0).local, quotes.into(), &out);
+        term.handle_vote(
+            at(0),
+            A.into(),
+            out.stamp(at(0).local),
+            out.sign(&term.epoch),
+            &[],
+            &detector,
+        );
+        let asks_anew = [B, CopyId(2)].map(|restarted| {
+            term.handle_new_tenure(restarted);
+            term.cannot_wait(at(900).local, true, &quotes, &detector, &out)
+        });
+        assert_eq!(asks_anew, [false, true]);
     }
 }

@@ -65,6 +65,8 @@ pub(super) struct Task {
     reminded_at: LocalTime,
     /// The last command that was sent, and when.
     sent: Option<(StateId, LocalTime)>,
+    /// Whether our last lease quoted the gateway under a token's fence.
+    lease_shows_token: bool,
     /// What the gateway last said of the round trip, and when.
     in_flight_for: Option<(Duration, LocalTime)>,
     clock_bound: ClockBound,
@@ -147,6 +149,7 @@ impl Task {
             is_answered: true,
             reminded_at: LocalTime::default(),
             sent: None,
+            lease_shows_token: false,
             in_flight_for: None,
             clock_bound: ClockBound::default(),
             fetched: None,
@@ -488,6 +491,12 @@ impl Task {
         cause: Option<Cause>,
         in_flight_for: Duration,
     ) -> Option<Command> {
+        // A gateway that has co-signed for a token refuses a lease that does not yet show our fence.
+        let quote = certificate.body.quotes.iter().find(|it| it.gateway == self.writer);
+        let shows_token = quote.is_some_and(|it| it.fence.is_token());
+        if std::mem::replace(&mut self.lease_shows_token, shows_token) && !shows_token {
+            (self.is_answered, self.sent) = (false, None);
+        }
         let (scan, _) = self.scan.as_ref().filter(|_| !self.is_answered)?;
         let is_current = |last: &&Answer| {
             (last.id.epoch, last.scan) == (certificate.body.epoch, scan.sample.taken)

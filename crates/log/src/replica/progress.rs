@@ -58,6 +58,8 @@ pub(super) struct Progress {
     heard_at: LocalTime,
     /// While it owes an answer.
     repeat: Option<Repeat>,
+    /// Until it knows that the view is open.
+    opening: Repeat,
     needs_reminder: bool,
 }
 
@@ -77,6 +79,7 @@ impl Progress {
             sent_at: node.now(),
             heard_at: node.now(),
             repeat: None,
+            opening: Repeat::begun(&node.timer),
             needs_reminder: true,
         }
     }
@@ -177,6 +180,7 @@ impl Progress {
         let timeout = timeout + node.saver.allowance();
         let is_late =
             self.repeat.as_mut().is_some_and(|it| poll(it, &node.timer, timeout).is_some());
+        let is_late = self.repeats_the_opening(node, view) || is_late;
         let is_idle = node.timer.has_come(self.sent_at.min(self.heard_at) + HEARTBEAT)
             && (self.repeat.is_none() && !self.is_barred
                 || node.timer.has_come(self.sent_at + HEARTBEAT));
@@ -210,6 +214,14 @@ impl Progress {
         }
         self.repeat.as_mut().map(|it| poll(it, &node.timer, timeout));
         node.timer.has_come(self.sent_at + HEARTBEAT);
+    }
+
+    /// Every write waits for the view to open, and then for its copy to hear of that. So neither backs off.
+    fn repeats_the_opening(&mut self, node: &Node, view: View) -> bool {
+        let timeout = node.peers.election_timeout().max(CYCLE / 2);
+        node.peers.news(self.copy).open < view
+            && self.takes_entries(node)
+            && self.opening.poll(&node.timer, timeout).is_some()
     }
 
     /// The bytes of the next entries that it has yet to be sent.

@@ -26,7 +26,11 @@ impl Story {
                 self.plane = plane;
                 return;
             }
-            let [spokes, rim] = [self.part(&[node], &others), self.cut(&others, &others)];
+            // Copies that lose each other at one instant canvass in step, and the same one wins every tie.
+            let mut spokes = self.cut(&[node], &others);
+            self.wait(phase * 37 % 400);
+            spokes.extend(self.cut(&others, &[node]));
+            let rim = self.cut(&others, &others);
             self.wait(1_100 + phase * 7);
             self.heal(spokes);
             self.wait(200);

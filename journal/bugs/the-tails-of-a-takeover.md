@@ -1,0 +1,25 @@
+# What other draws found in takeovers
+
+**Showed.** Each of the first five `STORY_DRAWS` failed between one and seven stories. We traced every datagram of each failure.
+
+| Showed | Cause | Fix |
+|---|---|---|
+| Under a stream of recipes, 4 takeovers of 240 were late at a restarted gateway | We had blamed the size of entries. In fact a copy that had been cut off for 3 s was elected, with five recipes to fetch, and soon handed the line on. It called itself out of touch only after 2.5 s, and voters held that against it for only 400 ms | It says so after 1 s, and the others have until the takeover is overdue. None of 240 is late, and the p99 fell from 2,013 ms to 1,352 |
+| A deaf successor was replaced half a second late (seed 7001435) | A restarted copy that it could hear gave it a vote that could not count. So it asked afresh, with a new stamp, and bound the voters that it could not hear for another lease | It asks afresh only if the void votes would complete its majority |
+| A returning majority lost a cycle | Its first lease quoted the token's fence, so the gateways refused its command. The next lease came 2 ms later, and the command waited for the next scan | The command goes again with that lease |
+| A gateway was dark for over 0.9 s after a long spell, in 24 runs of 400 | Its lease had run out. While the holder renewed that, a rival took the line | Such a command begins the complaints afresh, once. 5 of 400 |
+| A state took 0.9 s to arrive, and a long probe 0.6 | Each of several losses in a row cost a round trip to find out | After one loss, pieces go again in place of polls, and two probes are kept on their way. The p99 for a lost gateway on the saturated network went from 1,748 ms to 1,722, which may be chance |
+
+Two stories were wrong. One waited for a copy to win an election that it always tied, since both copies canvassed in step. In the other, a meter's noise alone could move its valve by more than a bump.
+
+**Test.** Those stories, `no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway` and `a_void_vote_brings_a_new_request_only_if_that_could_be_won`.
+
+**Cost.** A copy that is out of touch, and alone could drive, waits 400 ms longer. A state that has lost a piece may go several times.
+
+## When the log's leader dies
+
+With 50 writes a second at three copies, and a recipe in half of the runs, the slowest write took 840 ms at the median and 1,465 at p99 on the congested network (400 runs), and 68 and 86 on a healthy one (100).
+The slowest runs each had a spell of 400 to 650 ms on the one link that was left. A new leader's first messages backed off meanwhile, and now do not: 816 and 1,437 (200 runs).
+
+The [4,010 ms on real processes](../decisions/measuring-the-log-and-pairs.md#the-pause-when-the-leader-dies) cannot have been one wait in the log, which gives a write up after 1,750.
+A client gives a copy 4,000, and that leader had lost power, so the write was probably refused by the others and then tried there. We did not reproduce it.
