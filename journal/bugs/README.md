@@ -17,6 +17,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 - [Stories of bad networks pass by luck](two-stories-pass-by-luck.md)
 - [More stories pass by luck](more-stories-pass-by-luck.md)
+- [What other draws found in takeovers](the-tails-of-a-takeover.md)
 - [Values go stale for a moment, ten seconds after heavy loss](values-go-stale-when-a-spell-of-loss-is-forgotten.md)
 - [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
 - [A test that counts cycles fails on a gateway's note that it is waiting](a-test-of-lost-cycles-fails-on-a-late-one.md)
@@ -26,6 +27,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## Saved data is lost
 
+- [A candidate gives up a sound disk](a-candidate-gives-up-a-sound-disk.md)
 - [A request that was given up takes effect when its client's path heals](a-held-up-request-lands-when-its-path-heals.md)
 - [The previous release's gateway ran on a disk that this one had written](an-earlier-gateway-ran-on-a-later-disk.md)
 - [Four things that the switch to the log had lost about disks](what-the-log-had-lost-about-disks.md)

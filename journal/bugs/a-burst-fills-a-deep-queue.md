@@ -1,6 +1,6 @@
 # A recipe or a restart fills a deep queue
 
-**Partly open:** [pacing the log](../decisions/pacing-the-log.md#deep-queues) has the present figures.
+**Open only for a link that narrows all at once:** [one pacer](../decisions/one-pacer.md) has the present figures.
 
 **Showed.** After [the lease plane's repeats were mended](a-line-never-leaves-its-own-queue.md), the storm was given deep queues with a quarter more than each line's own healthy traffic, and G4 was judged on them.
 12 of 3,000 seeds failed, and 6 of 1,500 with a state of real size, all of them behind such a queue. On a line of full size whose sensors change little, a holder that restarted at once left gaps of up to 3.3 s.

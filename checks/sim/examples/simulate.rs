@@ -22,7 +22,7 @@ struct Args {
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
     /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches, Logic, RealState, DeadCopies. It may name none.
-    /// Watchdogs, LateWrites, OwnLink, Programs, Pairs and Revisions strike only if they are named.
+    /// Watchdogs, LateWrites, OwnLink, SlowLink, Programs, Pairs and Revisions strike only if they are named.
     #[arg(long, num_args = 0.., value_parser = hazard)]
     hazards: Option<Vec<Hazard>>,
     /// Pass over the seeds that lack this hazard, and do not count them.

@@ -173,6 +173,8 @@ pub const QUEUED_CYCLES: u32 = 2;
 pub fn lossless_queue(cycle: Duration) -> Duration {
     detection_cycle(cycle) * 5 / 4
 }
+/// A starting gateway asks every node, and each copy passes that on. On a narrow network it does so only this often.
+pub const NARROW_FLOOR_RETRY: Duration = ms(200);
 /// A queue may drain at any moment, so no answer is awaited in it for longer than this.
 pub const LONGEST_QUEUE: Duration = ms(500);
 

@@ -148,7 +148,29 @@ pub struct LastQuote {
     pub age: Duration,
 }
 
+/// A variant of [`Message`], and what it is about.
+pub(crate) type Kind = (std::mem::Discriminant<Message>, [u8; 2], Option<Stamp>);
+
 impl Message {
+    /// If each repeat of a question draws it: what it shares with the older ones that it replaces.
+    pub(crate) fn kind_of_answer(&self) -> Option<Kind> {
+        let (subject, request) = match self {
+            Self::Pong(heartbeat) => ([heartbeat.padding.is_some().into(), 0], None),
+            Self::Vote { asked, .. } => ([0, 0], Some(*asked)),
+            Self::AskFloor(relayed) => ([relayed.gateway.0, 0], None),
+            Self::Floor(answer) => ([answer.body.gateway.0, answer.body.copy.0], None),
+            Self::Echo(..)
+            | Self::LongEcho(..)
+            | Self::Word(..)
+            | Self::PreVoteReply { .. }
+            | Self::Outranked(_)
+            | Self::Memory { .. }
+            | Self::Reminder { .. } => ([0, 0], None),
+            _ => return None,
+        };
+        Some((std::mem::discriminant(self), subject, request))
+    }
+
     /// The sending that it answers, if it is an answer that comes at once.
     pub(crate) fn answers(&self) -> Option<Stamp> {
         match *self {
@@ -198,7 +220,7 @@ pub struct PreVote {
     pub unserved: Gateways,
     /// Whether it has tried for so long that a better candidate would have come.
     pub overdue: bool,
-    /// Whether its points have long been out of touch, so that it could not get the setpoints.
+    /// Whether its points are out of touch, so that it could not soon get the setpoints.
     pub out_of_touch: bool,
 }
 

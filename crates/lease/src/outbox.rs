@@ -6,10 +6,11 @@ use std::time::Duration;
 use baton_model::{
     BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing,
 };
-use baton_wire::{LinkTable, PeerLink};
+use baton_wire::{Heartbeat, LinkTable, PeerLink, Spacer};
 
 use crate::certificate::Statement;
 use crate::lives::Lives;
+use crate::message::Kind;
 use crate::{Effect, Event, Message, Notary, Signature};
 
 /// What every part of a machine needs: who it is, the line's rules, and a way to act.
@@ -31,6 +32,9 @@ pub(crate) struct Outbox {
     pub probed_at: Option<LocalTime>,
     pub lives: Lives,
     me: NodeId,
+    /// As of the last input.
+    now: LocalTime,
+    spacer: Spacer<(NodeId, Kind), Effect>,
     effects: VecDeque<Effect>,
     to_self: VecDeque<Message>,
 }
@@ -51,6 +55,8 @@ impl Outbox {
             probed_at: None,
             lives: Lives::new(boot),
             me,
+            now: LocalTime::default(),
+            spacer: Spacer::default(),
             effects: VecDeque::new(),
             to_self: VecDeque::new(),
         }
@@ -63,12 +69,26 @@ impl Outbox {
             to if to == self.me => self.to_self.push_back(message),
             to => {
                 self.effects.retain(|it| !matches!(it, Effect::Send(other, older) if *other == to && message.updates(older)));
-                let effect = Effect::Send(to, message);
-                if !self.effects.contains(&effect) {
-                    self.effects.push_back(effect);
+                match (message.kind_of_answer(), Effect::Send(to, message)) {
+                    (_, effect) if self.effects.contains(&effect) => {}
+                    (None, effect) => self.effects.push_back(effect),
+                    (Some(kind), effect) => {
+                        self.effects.extend(self.spacer.offer(self.now, (to, kind), effect))
+                    }
                 }
             }
         }
+    }
+
+    /// Call this before each input. It sends the answers that have waited for their turn.
+    pub fn advance(&mut self, now: LocalTime) {
+        self.now = now;
+        self.effects.extend(std::iter::from_fn(|| self.spacer.poll(now)));
+    }
+
+    /// The [deadline](Self::deadline), or an answer's turn if that is sooner.
+    pub fn wakes_at(&self) -> LocalTime {
+        self.spacer.deadline().map_or(self.deadline, |turn| turn.min(self.deadline))
     }
 
     /// Sends a question whose answer will name the time of its sending.
@@ -99,6 +119,11 @@ impl Outbox {
             link.note_answer(now, now - took);
             self.probed_at = None;
         }
+    }
+
+    pub fn answer_heartbeat(&mut self, from: NodeId, heartbeat: Heartbeat) {
+        self.links.hear_heartbeat(heartbeat);
+        self.send(from, Message::Pong(heartbeat));
     }
 
     /// Asks a gateway whether it hears us.

@@ -18,7 +18,9 @@ const BLIND_BYTES: (usize, usize) = (1_024, 6 * 1_024);
 /// How to send a state over a link whose answers take `timeout`. It `is_far` if even quick ones take a cycle.
 pub(crate) fn outlook(timeout: Duration, is_lossy: bool, is_far: bool) -> Outlook {
     let blind_bytes = if is_far { BLIND_BYTES.1 } else { BLIND_BYTES.0 };
-    Outlook { timeout, blind_bytes: if is_lossy { blind_bytes } else { 0 } }
+    let (blind_bytes, blind_after_loss) =
+        if is_lossy { (blind_bytes, BLIND_BYTES.1) } else { (0, 0) };
+    Outlook { timeout, blind_bytes, blind_after_loss }
 }
 
 /// One state, whole.
@@ -94,7 +96,7 @@ impl Transfers {
         if self.lives.insert(from, life).is_some_and(|last| last != life) {
             self.reliable.forget_received(from);
         }
-        postcard::from_bytes(&self.reliable.handle_packet(now, from, packet)?).ok()
+        postcard::from_bytes(&self.reliable.handle_packet(now, from, packet, None)?).ok()
     }
 
     /// The messages that are due.
@@ -102,7 +104,7 @@ impl Transfers {
         self.reliable.handle_timeout(now);
         let packets = std::iter::from_fn({
             let reliable = &mut self.reliable;
-            move || reliable.poll_packet(now)
+            move || reliable.poll_packet(now, None)
         });
         let boot = self.boot;
         packets.map(move |(to, packet)| (to, Message::Packet(boot, packet)))

@@ -38,6 +38,29 @@ impl Message {
         self.is_quiet
     }
 
+    /// If a later message says all that this one does: what the two share. Entries that are only
+    /// passed on count too, since they come at the link's own pace unless they are a pile of repeats.
+    pub fn kind_of_answer(&self) -> Option<(u8, u8)> {
+        let body = match &self.body {
+            Body::Ping => u8::from(self.is_question),
+            Body::Ack(_) => 2,
+            Body::Tell(_) => 3,
+            Body::Support { .. } => 4,
+            Body::Vote { .. } => 5,
+            Body::Ask(_) => 6,
+            Body::PreVote { .. } => 7,
+            Body::Append(it) if it.entries.is_empty() => 8,
+            Body::Append(_) if matches!(self.route, Route::From(..)) => 9,
+            _ => return None,
+        };
+        let route = match self.route {
+            Route::Direct => 0,
+            Route::For(copy) => 1 + 2 * copy.0,
+            Route::From(copy, _) => 2 + 2 * copy.0,
+        };
+        Some((body, route))
+    }
+
     /// Whether it may replace its recipient's state, and so the numbers of its registers.
     pub fn has_snapshot(&self) -> bool {
         matches!(&self.body, Body::Entries(it) if it.snapshot.is_some())

@@ -1,6 +1,6 @@
 //! How much the log may send, so that it leaves the network to the leases.
 //!
-//! Requests and entries have a [window](Pacer) of bytes for each peer, which a burst cannot exceed. Most of a busy
+//! Requests and entries have the [pacer's](Pacer) window for each peer, which a burst cannot exceed. Most of a busy
 //! line's bytes are headers and answers, though. So they also go only a few times in each round trip: the longer a
 //! queue grows, the more of them share a datagram. Elections, surveys and answers never wait.
 
@@ -24,16 +24,10 @@ const QUICK: Duration = Duration::from_millis(3);
 const QUICK_WINDOW: usize = 32;
 
 /// No window has more datagrams.
-const MOST: usize = 60;
+const MOST: usize = 120;
 
 /// While a queue stands, each peer has a turn only this often.
 const REST: Duration = Duration::from_millis(200);
-
-/// A cut that heals shows as one loss. A network is lossy if it has had so many, in so long.
-const LOSSES: usize = 4;
-const LOSSES_WITHIN: Duration = Duration::from_secs(10);
-/// Nearer ones count as one.
-const LOSSES_APART: Duration = Duration::from_millis(500);
 
 /// All peers together get so many turns in a round trip.
 const TURNS: u32 = 4;
@@ -41,21 +35,16 @@ const TURNS: u32 = 4;
 #[derive(Clone, Debug)]
 pub(crate) struct Pace {
     me: CopyId,
+    pub pacer: Pacer,
     /// By copy. Our own is for the requests that we append ourselves.
     lanes: Vec<Lane>,
     round_trips: VecDeque<Duration>,
-    /// Until then every window is one datagram.
-    yields_until: LocalTime,
     /// When the last answer came.
     heard_at: LocalTime,
-    first_heard_at: Option<LocalTime>,
-    /// When the last few separate losses showed, newest first.
-    losses: VecDeque<LocalTime>,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Lane {
-    pacer: Pacer,
     /// When it was last sent requests or entries, and when they last filled its window.
     turn: LocalTime,
     filled_at: Option<LocalTime>,
@@ -63,62 +52,31 @@ struct Lane {
 
 impl Pace {
     pub fn new(me: CopyId, roster: Roster) -> Self {
-        let (round_trips, yields_until, heard_at, losses) = Default::default();
+        let (round_trips, pacer, heard_at) = Default::default();
         Self {
             me,
+            pacer,
             lanes: vec![Lane::default(); roster.copies.into()],
             round_trips,
-            yields_until,
             heard_at,
-            first_heard_at: None,
-            losses,
         }
     }
 
     pub fn note_answer(&mut self, now: LocalTime, from: CopyId, round_trip: Duration) {
         self.heard_at = now;
-        self.first_heard_at.get_or_insert(now);
         self.round_trips.truncate(SAMPLES - 1);
         self.round_trips.push_front(round_trip);
-        for lane in [from, self.me] {
-            self.lanes[lane.index()].pacer.note_round_trip(now, from.into(), round_trip);
-        }
-    }
-
-    pub fn note_loss(&mut self, now: LocalTime) {
-        if self.losses.front().is_none_or(|&last| now - last >= LOSSES_APART) {
-            self.losses.truncate(LOSSES - 1);
-            self.losses.push_front(now);
-        }
-    }
-
-    pub fn is_lossy(&self) -> bool {
-        self.losses.get(LOSSES - 1).is_some_and(|&first| self.heard_at - first < LOSSES_WITHIN)
-    }
-
-    /// Whether this life has had answers for too short a time to show that the network is lossy.
-    pub fn is_untried(&self) -> bool {
-        self.first_heard_at.is_none_or(|first| self.heard_at - first < LOSSES_APART * LOSSES as u32)
-    }
-
-    pub fn make_room(&mut self, until: LocalTime) {
-        self.yields_until = self.yields_until.max(until);
+        self.pacer.note_round_trip(now, from.into(), round_trip);
     }
 
     /// Whether a burst could fill some link.
     fn may_be_narrow(&self) -> bool {
-        self.round_trips.iter().any(|&it| it > QUICK)
-    }
-
-    /// Whether most answers take as long as on a link that a cycle's own messages nearly fill.
-    pub fn is_slow(&self) -> bool {
-        self.round_trips.iter().filter(|&&it| it > QUICK * 2).count() > SAMPLES / 2
+        self.pacer.room.is_narrow || self.round_trips.iter().any(|&it| it > QUICK)
     }
 
     /// Whether a queue stands, or the leases have met one.
     pub fn has_queue(&self) -> bool {
-        self.heard_at < self.yields_until && self.is_slow()
-            || self.lanes[self.me.index()].pacer.has_queue(self.heard_at)
+        self.pacer.room.is_needed && self.may_be_narrow() || self.pacer.has_queue(self.heard_at)
     }
 
     /// What the network itself takes.
@@ -144,8 +102,8 @@ impl Pace {
     pub fn has_room(&mut self, now: LocalTime, to: CopyId, in_flight: usize) -> bool {
         let (may_be_narrow, lane) = (self.may_be_narrow(), &mut self.lanes[to.index()]);
         lane.filled_at.take_if(|&mut at| now - at > CYCLE * 10);
-        lane.pacer.handle_timeout(now, lane.filled_at.is_none());
-        let window = if now < self.yields_until { 1 } else { lane.pacer.window() };
+        self.pacer.handle_timeout(now);
+        let window = self.pacer.window();
         let has_room =
             in_flight < ROOM * if may_be_narrow { window } else { window.max(QUICK_WINDOW) };
         lane.filled_at = lane.filled_at.max((!has_room).then_some(now));
@@ -160,9 +118,9 @@ impl Pace {
 
     /// So many bytes have arrived. A window that is not being used shows nothing, and does not grow.
     pub fn note_arrival(&mut self, at: CopyId, bytes: usize) {
-        let lane = &mut self.lanes[at.index()];
-        if lane.filled_at.is_some() {
-            lane.pacer.grow(bytes as f64 / ROOM as f64, MOST);
+        let users = self.lanes.iter().filter(|it| it.filled_at.is_some()).count();
+        if self.lanes[at.index()].filled_at.is_some() {
+            self.pacer.grow(self.heard_at, bytes as f64 / (ROOM * users) as f64, MOST);
         }
     }
 }

@@ -134,10 +134,9 @@ impl Peers {
         least.max(silence.unwrap_or_default()).min(most)
     }
 
-    /// Whether the network is slow and loses nothing, so that a late answer is almost surely in a queue.
+    /// Whether the network is narrow, or has a queue, so that a late answer is almost surely in a queue.
     pub fn only_delays(&self) -> bool {
-        self.pace.has_queue()
-            || self.pace.is_slow() && !self.pace.is_lossy() && !self.pace.is_untried()
+        self.pace.pacer.room.is_narrow || self.pace.has_queue()
     }
 
     pub fn least_timeout(&self) -> Duration {
@@ -162,6 +161,11 @@ impl Peers {
     pub fn is_suspect(&self, now: LocalTime, copy: CopyId) -> bool {
         self.links.health(now, copy) >= Health::Suspect
             && (!self.only_delays() || self.links.lateness(copy) >= MOST_PATIENCE / 2)
+    }
+
+    /// Whether nothing has come straight from it for a while, but a spell of loss could still explain that.
+    pub fn is_just_cut(&self, now: LocalTime, copy: CopyId) -> bool {
+        self.links.link(copy).heard_at().is_some_and(|at| at < now && now - at < TERM_OF_GRACE)
     }
 
     /// Whether its link is suspect, and it has not been heard by a detour either.
@@ -257,9 +261,6 @@ impl Peers {
             Some(age) => {
                 link.note_answer(now, now - age);
                 self.pace.note_answer(now, from, age);
-                if link.lost_at() == Some(now) {
-                    self.pace.note_loss(now);
-                }
                 let known = &mut self.peers[from.index()].answered_by;
                 *known = known.filter(|it| it.1 > now - age).or(Some((hop.boot, now - age)));
             }

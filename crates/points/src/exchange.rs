@@ -120,8 +120,8 @@ pub enum Request {
     Revised,
     /// The [`Halt`] of this id has been carried out.
     Halted(Stamp),
-    /// The leases are in a queue, or a takeover needs the network. It is said again while that lasts.
-    MakeRoom,
+    /// What the network can spare has changed.
+    Room(baton_wire::Room),
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
     /// A gateway has sent this.

@@ -22,11 +22,28 @@ pub struct Message {
     pub(crate) is_quiet: bool,
 }
 
+/// A variant of [`Part`], and what it is about.
+pub(crate) type Kind = (std::mem::Discriminant<Part>, (u8, u8));
+
 impl Message {
     /// Whether it may lie unread until its recipient next wakes, or is read from. Waking a thread
     /// costs far more than handling a message.
     pub fn is_quiet(&self) -> bool {
         self.is_quiet
+    }
+
+    /// If a later message of such parts says all that this one does: what the two share.
+    pub(crate) fn kind_of_answer(&self) -> Option<Vec<Kind>> {
+        let kind = |part: &Part| {
+            let subject = match part {
+                Part::Log(message) => message.kind_of_answer()?,
+                Part::Newest { stream, .. } => (*stream as u8, 0),
+                Part::Heartbeat { .. } | Part::Report { .. } | Part::Remembered { .. } => (0, 0),
+                _ => return None,
+            };
+            Some((std::mem::discriminant(part), subject))
+        };
+        self.parts.iter().map(kind).collect()
     }
 
     /// What a node that runs this revision can read of it.

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{BootId, Line, NodeId, RevisionId};
+use baton_model::{BootId, Line, LocalTime, NodeId, RevisionId};
+use baton_wire::Spacer;
 use serde::Serialize;
 
-use crate::message::{Message, Part};
+use crate::message::{Kind, Message, Part};
 
 /// What the parts of one message may take if it is to fit in one datagram.
 pub(crate) const ROUTINE_BYTES: usize = 1_060;
@@ -48,6 +49,7 @@ pub(crate) struct Outbox {
     revision: RevisionId,
     copies: usize,
     mailboxes: Vec<Mailbox>,
+    spacer: Spacer<(NodeId, Vec<Kind>), (NodeId, Message)>,
 }
 
 impl Outbox {
@@ -65,6 +67,7 @@ impl Outbox {
             revision: line.revision,
             copies: roster.copies.into(),
             mailboxes: roster.node_ids().map(mailbox).collect(),
+            spacer: Spacer::default(),
         }
     }
 
@@ -126,7 +129,26 @@ impl Outbox {
         }
     }
 
-    pub fn poll(&mut self) -> Option<(NodeId, Message)> {
+    /// The next message. Where the network `is_narrow`, a pile of answers is thinned out.
+    pub fn poll(&mut self, now: LocalTime, is_narrow: bool) -> Option<(NodeId, Message)> {
+        while let Some((to, message)) = self.gather() {
+            let due = match is_narrow.then(|| message.kind_of_answer()).flatten() {
+                Some(kind) => self.spacer.offer(now, (to, kind), (to, message)),
+                None => Some((to, message)),
+            };
+            if due.is_some() {
+                return due;
+            }
+        }
+        self.spacer.poll(now)
+    }
+
+    /// When an answer that waits has its turn.
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.spacer.deadline()
+    }
+
+    fn gather(&mut self) -> Option<(NodeId, Message)> {
         let mailbox = self.mailboxes.iter_mut().find(|mailbox| !mailbox.parts.is_empty())?;
         let parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);
         let is_quiet = !mailbox.is_urgent && {
@@ -161,7 +183,7 @@ mod tests {
         let mut outbox = Outbox::new(&baton_model::example(3), BootId(1));
         let answer = |stream| Part::Newest { stream, mark: Mark::default() };
         [1, 2, 1, 2].into_iter().for_each(|round| outbox.greet(CopyId(1), answer(round)));
-        let (_, message) = outbox.poll().unwrap();
+        let (_, message) = outbox.gather().unwrap();
         assert_eq!(message.parts, [answer(1), answer(2)]);
     }
 }

@@ -68,6 +68,8 @@ pub struct Publisher {
     heard: Vec<LocalTime>,
     positions: Positions,
     outbox: Outbox,
+    /// As of the last input.
+    now: LocalTime,
 }
 
 impl Publisher {
@@ -93,6 +95,7 @@ impl Publisher {
             heard: vec![LocalTime::default(); roster.copies.into()],
             positions: Positions::new(roster.copies.into()),
             outbox: Outbox::new(&line, boot),
+            now: LocalTime::default(),
         }
     }
 
@@ -114,7 +117,7 @@ impl Publisher {
 
     /// Call it for every scan, because one without changes tells the copies that their values are current.
     pub fn handle_scan(&mut self, now: Now, Scanned { changed, needs_room, is_hidden }: &Scanned) {
-        self.is_hidden = *is_hidden;
+        (self.now, self.is_hidden) = (now.local, *is_hidden);
         self.outbid(now.local);
         self.newest = Mark { era: self.era, tick: self.newest.tick + 1 };
         self.table.record(now.local, self.newest, changed);
@@ -162,7 +165,7 @@ impl Publisher {
     /// Takes a message from a copy.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         let Some(copy) = self.roster.copy_ids().find(|&copy| from == copy.into()) else { return };
-        self.heard[copy.index()] = now.local;
+        (self.now, self.heard[copy.index()]) = (now.local, now.local);
         let mut introduce = self.outbox.meet(from, message.from);
         let message = message.under(self.revision);
         for part in message.parts {
@@ -197,7 +200,7 @@ impl Publisher {
 
     /// The next message to send.
     pub fn poll_effect(&mut self) -> Option<(NodeId, Message)> {
-        self.outbox.poll()
+        self.outbox.poll(self.now, true)
     }
 
     fn introduce(&mut self, to: CopyId) {

@@ -18,7 +18,6 @@ mod likeness;
 mod link;
 mod liveness;
 mod pacer;
-mod queue_watch;
 mod reliable;
 mod replay;
 mod session;
@@ -39,8 +38,7 @@ pub use liveness::{
     HEARTBEAT, Health, Heartbeat, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable,
     MOST_PATIENCE, PATIENCE_MEMORY, Padding, PeerLink,
 };
-pub use pacer::Pacer;
-pub use queue_watch::QueueWatch;
+pub use pacer::{Pacer, QueueWatch, Room, Spacer};
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.

@@ -52,11 +52,12 @@ impl Network {
         self.now = self.now + STEP;
         for (_, from, to, packet) in self.in_flight.extract_if(.., |packet| packet.0 <= self.now) {
             let Some(transport) = self.transports.get_mut(&to) else { continue };
-            self.arrived.extend(transport.handle_packet(self.now, from, packet).map(|m| (to, m)));
+            self.arrived
+                .extend(transport.handle_packet(self.now, from, packet, None).map(|m| (to, m)));
         }
         for (&from, transport) in &mut self.transports {
             transport.handle_timeout(self.now);
-            while let Some((to, packet)) = transport.poll_packet(self.now) {
+            while let Some((to, packet)) = transport.poll_packet(self.now, None) {
                 self.bytes_sent += postcard::to_stdvec(&packet).unwrap().len();
                 for _ in 0..1 + usize::from(self.rng.f64() < self.duplication) {
                     let arrival = self.now + STEP * self.rng.u64(self.delay_ms.clone()) as u32;
@@ -179,12 +180,13 @@ fn a_long_message_arrives_however_many_short_ones_overtake_it() {
     sender.send(now, to, 0, || vec![0; LONG]);
     let has_arrived = (1..3_000).any(|trip| {
         (0..4).for_each(|nth| sender.send(now, to, trip * 4 + nth, || vec![1; 1_100]));
-        let pieces: Vec<_> = std::iter::from_fn(|| sender.poll_packet(now)).collect();
+        let pieces: Vec<_> = std::iter::from_fn(|| sender.poll_packet(now, None)).collect();
         now = now + Duration::from_millis(10);
-        let whole = pieces.into_iter().filter_map(|(_, it)| receiver.handle_packet(now, from, it));
+        let whole =
+            pieces.into_iter().filter_map(|(_, it)| receiver.handle_packet(now, from, it, None));
         let longest = whole.map(|message| message.len()).max();
-        while let Some((_, receipt)) = receiver.poll_packet(now) {
-            sender.handle_packet(now, to, receipt);
+        while let Some((_, receipt)) = receiver.poll_packet(now, None) {
+            sender.handle_packet(now, to, receipt, None);
         }
         sender.handle_timeout(now);
         receiver.handle_timeout(now);
@@ -196,7 +198,11 @@ fn a_long_message_arrives_however_many_short_ones_overtake_it() {
 /// Sends four pieces over a round trip of 160 ms that loses everything for the first so many.
 fn after_a_burst_of_loss(blind_bytes: usize, millis: u32) -> Network {
     let mut network = Network { loss: 1.0, delay_ms: 80..81, ..Network::new(0) };
-    network.transports.get_mut(&A).unwrap().expect(Outlook { timeout: STEP * 100, blind_bytes });
+    network.transports.get_mut(&A).unwrap().expect(Outlook {
+        blind_after_loss: 0,
+        timeout: STEP * 100,
+        blind_bytes,
+    });
     network.send(B, "state", 4_000);
     network.run_ms(millis);
     network.loss = 0.0;

@@ -64,7 +64,8 @@ impl Sensors {
             changed.insert(self.temperature, (self.scans % 100) as f32);
         }
         for &point in &self.more_flows {
-            let noise = self.noise * (self.rng.f32() * 2.0 - 1.0);
+            // Bumps are judged at this meter's valve, and more noise would pass for one.
+            let noise = self.noise.min(crate::swarm::NOISE_PERCENT) * (self.rng.f32() * 2.0 - 1.0);
             changed.insert(point, self.steady[&self.flow] + noise);
         }
         for (&point, &value) in &self.steady {

@@ -12,7 +12,7 @@ use baton_log::{
     Trust,
 };
 use baton_model::{BootId, Clock, CopyId, LocalTime, NodeId, Now, Owner};
-use baton_wire::{Packet, ReliableTransport};
+use baton_wire::{Outlook, Packet, ReliableTransport};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -151,7 +151,7 @@ impl Host {
             replica: Replica::new(self.options, self.copy, boot, recovered, Now::default()),
             store,
             in_flight: None,
-            transport: ReliableTransport::paced(),
+            transport: ReliableTransport::default(),
             life: self.lives,
             lives: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -218,6 +218,7 @@ impl Host {
             Input::Datagram(from, bytes) => it.receive(from, &bytes),
             Input::Timer => {
                 it.timer = if it.timer <= time { Time::NEVER } else { it.timer };
+                it.replica.pacer_mut().handle_timeout(it.now.local);
                 it.transport.handle_timeout(it.now.local);
                 it.replica.handle_timeout(it.now);
             }
@@ -261,7 +262,9 @@ impl Host {
 
     pub fn poll_packet(&mut self) -> Option<(CopyId, Vec<u8>)> {
         let it = self.process();
-        let (NodeId::Copy(to), packet) = it.transport.poll_packet(it.now.local)? else {
+        let (NodeId::Copy(to), packet) =
+            it.transport.poll_packet(it.now.local, Some(it.replica.pacer()))?
+        else {
             return None;
         };
         let theirs = it.lives.get(&to).copied().unwrap_or_default();
@@ -276,13 +279,19 @@ impl Host {
             deadline > it.now.local,
             "a replica that has done its work asks to be woken at once"
         );
-        let deadline = it.transport.deadline().map_or(deadline, |other| other.min(deadline));
+        let deadline = it
+            .transport
+            .deadline()
+            .into_iter()
+            .chain(it.replica.pacer().deadline())
+            .fold(deadline, Ord::min);
         let time = now + self.clock.true_span(deadline - it.now.local)?;
         (time < it.timer).then(|| it.timer = time).map(|()| time)
     }
 
     pub fn carry(&mut self, to: CopyId, subject: Subject, message: &Message) {
         let it = self.process();
+        it.transport.expect(Outlook::of(it.replica.pacer(), it.now.local));
         it.transport.send(it.now.local, to.into(), subject, || encode(message));
     }
 
@@ -326,8 +335,14 @@ impl Process {
                 if packet.is_full_piece() {
                     self.replica.note_piece(self.now, from);
                 }
-                let whole = is_current
-                    .then(|| self.transport.handle_packet(self.now.local, from.into(), packet));
+                let whole = is_current.then(|| {
+                    self.transport.handle_packet(
+                        self.now.local,
+                        from.into(),
+                        packet,
+                        Some(self.replica.pacer_mut()),
+                    )
+                });
                 if self.transport.take_headway(from.into()) {
                     self.replica.note_headway(self.now, from);
                 }

@@ -16,7 +16,7 @@ use crate::{Conditions, Device, Fault, FaultId, Links, Queue, Setup, World, ms};
 /// About what a healthy line of the standard load sends, in bytes a second.
 const HEALTHY_RATE: f64 = 200_000.0;
 /// Twice this, the most that two readings differ by, stays under what counts as a bump.
-const NOISE_PERCENT: f32 = 0.25;
+pub(crate) const NOISE_PERCENT: f32 = 0.25;
 
 /// The storm of a line with dead copies begins so much later.
 const LONG_ABSENCE: Duration = ms(34_000);
@@ -79,6 +79,8 @@ pub enum Hazard {
     LateWrites,
     /// The line has a link of its own, with a deep buffer and a quarter more than it needs in health.
     OwnLink,
+    /// The same link from the start, and beneath whatever else befalls the network. The other comes and goes at once.
+    SlowLink,
     /// Each tank has a program, which operators start, upset and reset.
     Programs,
     /// Each gateway has a partner. Writers are asked to yield or to stop, and whole machines fail.
@@ -109,6 +111,7 @@ impl Hazard {
         Self::Watchdogs,
         Self::LateWrites,
         Self::OwnLink,
+        Self::SlowLink,
         Self::Programs,
         Self::Pairs,
         Self::Revisions,
@@ -131,6 +134,7 @@ impl Hazard {
             Self::Watchdogs
             | Self::LateWrites
             | Self::OwnLink
+            | Self::SlowLink
             | Self::Programs
             | Self::Pairs
             | Self::Revisions
@@ -173,7 +177,11 @@ impl Hazards {
         for &hazard in drawn.iter().filter(|&&hazard| {
             !matches!(hazard, Hazard::Noise | Hazard::RealState | Hazard::DeadCopies)
         }) {
-            let wait = if hazard == Hazard::Watchdogs { ms(0) } else { dice.up_to(ms(5_000)) };
+            let wait = if matches!(hazard, Hazard::Watchdogs | Hazard::SlowLink) {
+                ms(0)
+            } else {
+                dice.up_to(ms(5_000))
+            };
             agenda.push(begins + wait, Task::Strike(hazard));
         }
         Self { dice, drawn, agenda }
@@ -243,7 +251,8 @@ impl Hazards {
             match task {
                 Task::Heal(id) => world.heal(id),
                 Task::Strike(Hazard::Watchdogs) => self.fit_watchdogs(world),
-                Task::Strike(Hazard::OwnLink) => self.narrow_the_link(world),
+                Task::Strike(Hazard::OwnLink) => _ = self.narrow_the_link(world),
+                Task::Strike(Hazard::SlowLink) => world.lasting_queue = self.narrow_the_link(world),
                 Task::Strike(hazard) => {
                     let pause = match hazard {
                         Hazard::NamedNetworks => self.spoil_network(world),
@@ -259,6 +268,7 @@ impl Hazards {
                         | Hazard::RealState
                         | Hazard::Watchdogs
                         | Hazard::OwnLink
+                        | Hazard::SlowLink
                         | Hazard::DeadCopies => {
                             unreachable!("it stays")
                         }
@@ -270,10 +280,11 @@ impl Hazards {
     }
 
     /// Only the line itself could fill this queue, so output is owed behind it.
-    fn narrow_the_link(&mut self, world: &mut World) {
+    fn narrow_the_link(&mut self, world: &mut World) -> Option<Queue> {
         let rate = healthy_rate(world.setup.clone(), self.dice.seed()) * 1.25;
         let queue = Some(Queue { rate, others: 0.0, depth: ms(1_500) });
         world.inject(Fault::Network(Conditions { queue, has_room: true, ..Conditions::HEALTHY }));
+        queue
     }
 
     fn fit_watchdogs(&mut self, world: &mut World) {

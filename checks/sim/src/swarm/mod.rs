@@ -18,6 +18,7 @@ use self::clients::Clients;
 use self::dice::Dice;
 pub use self::hazards::Hazard;
 use self::hazards::Hazards;
+pub(crate) use self::hazards::NOISE_PERCENT;
 use self::nemesis::Nemesis;
 use crate::{Detail, Plane, Setup, Verdict, World, ms};
 

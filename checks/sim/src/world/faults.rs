@@ -230,7 +230,10 @@ impl World {
             Fault::Clog(links) => each(links, &|it, link| it.obstruct(link, Passage::Clogged)),
             Fault::Delay(links, by) => each(links, &|it, link| it.slow(link, *by)),
             Fault::Narrow(links, to) => each(links, &|it, link| it.narrow(link, *to)),
-            Fault::Network(conditions) => self.networks[network].conditions = *conditions,
+            Fault::Network(conditions) => {
+                let queue = conditions.queue.or(self.lasting_queue);
+                self.networks[network].conditions = crate::Conditions { queue, ..*conditions };
+            }
             _ => unreachable!("{fault:?} strikes no network"),
         }
     }

@@ -42,6 +42,8 @@ pub struct World {
     pub(crate) tanks: Vec<Tank>,
     pub(crate) judge: Judge,
     pub(crate) setup: Setup,
+    /// What any conditions that name no queue have all the same.
+    pub(crate) lasting_queue: Option<crate::Queue>,
     now: Time,
     rng: Rng,
     agenda: Agenda<Event>,
@@ -100,6 +102,7 @@ impl World {
                 .node_ids()
                 .map(|node| Host::new(&setup, &line, &tanks, node, seed))
                 .collect(),
+            lasting_queue: None,
             now: Time(0),
             rng: Rng::with_seed(seed),
             agenda: Agenda::new(),

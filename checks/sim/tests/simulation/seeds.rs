@@ -43,8 +43,15 @@ fn machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to() {
 
 #[test]
 fn output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill() {
+    run_all(0..200, &[Hazard::SlowLink]);
+}
+
+/// About one storm in 400 is late, so some of these will be, however the draws move. It stops at the first.
+#[test]
+fn output_is_in_time_though_such_a_link_comes_all_at_once() {
     baton_known::still_fails("a-burst-fills-a-deep-queue", "accepted no computed command", || {
-        run_all(0..200, &[Hazard::OwnLink]);
+        let summary = search(0..6_000, &[Hazard::OwnLink], 4, 1);
+        assert!(summary.failures.is_empty(), "{summary}");
     });
 }
 
@@ -52,18 +59,12 @@ fn output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill() {
 #[test]
 fn few_storms_fill_such_a_queue() {
     let summary = search(0..420, &[Hazard::OwnLink], 4, 420);
-    assert!(summary.failures.len() < 24, "{summary}");
+    assert!(summary.failures.len() < 8, "{summary}");
 }
 
 #[test]
 fn a_successor_that_goes_deaf_as_it_is_elected_is_replaced_in_time_on_a_line_that_waits() {
-    baton_known::still_fails(
-        "a-deaf-successor-can-be-replaced-late",
-        "no computed command",
-        || {
-            run_all([7_001_435].into_iter(), Hazard::ALL);
-        },
-    );
+    run_all([7_001_435].into_iter(), Hazard::ALL);
 }
 
 #[test]

@@ -36,6 +36,7 @@ pub(super) struct Detector {
     pub queued: Duration,
     /// The same, whether one stands or not.
     pub round_trip: Duration,
+    pub is_narrow: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -119,6 +120,7 @@ impl Detector {
             missed_report_at: None,
             queued: Duration::ZERO,
             round_trip: Duration::ZERO,
+            is_narrow: false,
         }
     }
 
@@ -369,9 +371,12 @@ impl Detector {
         figures::is_quiet(self.response_timeout(now), self.timing.cycle)
     }
 
-    /// Whether the network has lately lost a report. A deep queue only delays them.
+    /// Whether the network has lately lost a report, and has room for the repeats that this calls for.
     pub fn is_lossy(&self, now: LocalTime) -> bool {
-        self.missed_report_at.is_some_and(|at| now - at < self.timing.cycle * figures::LOSSY_CYCLES)
+        !self.is_narrow
+            && self
+                .missed_report_at
+                .is_some_and(|at| now - at < self.timing.cycle * figures::LOSSY_CYCLES)
     }
 
     /// How often to renew. A slow network spends part of each lease in delivering it, so that less is

@@ -2,17 +2,24 @@
 //!
 //! The gateways' reports wake a copy every cycle, so a heartbeat needs a timer only while its link is in doubt.
 
+use std::time::Duration;
+
 use baton_model::{Epoch, NodeId, Now};
 
 use super::Elector;
 use crate::Message;
 
+/// Copies that start together send their heartbeats so far apart, and not in one burst.
+pub(super) const STAGGER: Duration = Duration::from_millis(100);
+
 impl Elector {
     pub(super) fn step_heartbeats(&mut self, clocks @ Now { local: now, .. }: Now) {
         let holder = self.held_epoch(clocks).map(Epoch::owner);
+        let room = self.room(now);
         for node in self.out.roster.node_ids().filter(|&node| node != self.me.into()) {
             let link = self.out.links.link_mut(node);
             match (holder, node) {
+                _ if room.is_narrow && room.is_needed => link.hold_heartbeats(now),
                 _ if link.is_blocked(now) => {}
                 // A takeover needs the network.
                 (None, _) => link.put_off_heartbeats(now),

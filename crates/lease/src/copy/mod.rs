@@ -35,7 +35,7 @@ use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, LoggedCeiling, NodeId, Now,
     Restart, SanityLimit, Stamp,
 };
-use baton_wire::LinkTable;
+use baton_wire::{LinkTable, QueueWatch};
 
 use self::aging::Aging;
 use self::campaign::Campaign;
@@ -90,6 +90,8 @@ pub struct Elector {
     aging: Vec<Aging>,
     /// What the gateways say of a command's time on its way. Only they see whether any is lost.
     in_flight_for: Duration,
+    longest_in_flight: Duration,
+    queue_watch: QueueWatch,
     elections: Elections,
     home: Home,
     /// What the promises that we have been given say of the gateways' leases.
@@ -109,7 +111,8 @@ impl Elector {
     pub fn new(line: &Line, me: CopyId, boot: BootId, notary: Box<dyn Notary>, now: Now) -> Self {
         let mut out = Outbox::new(line, me.into(), boot, notary);
         let others = line.roster().node_ids().filter(|&node| node != me.into());
-        out.links = LinkTable::with_heartbeats(now.local, others);
+        out.links =
+            LinkTable::with_heartbeats(now.local + heartbeats::STAGGER * me.0.into(), others);
         Self {
             me,
             restart: line.restart,
@@ -129,6 +132,8 @@ impl Elector {
             detector: Detector::new(line, me),
             aging: vec![Aging::default(); line.gateways.len()],
             in_flight_for: Duration::ZERO,
+            longest_in_flight: Duration::ZERO,
+            queue_watch: QueueWatch::default(),
             elections: Elections::default(),
             home: Home::new(line.homes()),
             quoted: Quoted::default(),
@@ -149,6 +154,7 @@ impl Elector {
         {
             return;
         }
+        self.out.advance(now.local);
         self.out.wake_at(now.local);
         let message = self.quoted.take_from(now.local, message, &self.detector, &self.out);
         self.out.hear(now.local, from, &message);
@@ -156,7 +162,7 @@ impl Elector {
             self.note_lives(copy, &message);
         }
         match (from, message) {
-            (_, Message::Ping(heartbeat)) => self.out.send(from, Message::Pong(heartbeat)),
+            (_, Message::Ping(heartbeat)) => self.out.answer_heartbeat(from, heartbeat),
             (_, Message::AskFloor(question)) => self.handle_floor_question(now, from, question),
             (NodeId::Copy(_), Message::Floor(answer)) => self.relay_floor(answer),
             (NodeId::Copy(copy), Message::Recall { asker }) => self.handle_recall(now, copy, asker),
@@ -273,11 +279,6 @@ impl Elector {
         self.out.wake_at(now.local);
     }
 
-    /// Whether a gateway has just gone without its commands.
-    pub fn has_just_missed_output(&self, now: LocalTime) -> bool {
-        self.detector.has_just_missed_output(now)
-    }
-
     /// The copy's point plane is working. A holder that goes long without this would miss new
     /// setpoints, so it offers the line to the others; and only a copy that has it accepts.
     pub fn handle_points_in_touch(&mut self, now: Now) {
@@ -286,6 +287,7 @@ impl Elector {
 
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
+        self.out.advance(now.local);
         self.allow_for_a_queue(now.local);
         self.step_heartbeats(now);
         loop {
@@ -319,7 +321,7 @@ impl Elector {
 
     /// When to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> LocalTime {
-        self.out.deadline
+        self.out.wakes_at()
     }
 
     /// The epoch in which we hold a lease now.
@@ -442,7 +444,7 @@ impl Elector {
     /// Whether we have a reason of our own, as opposed to a voter's, not to back this candidate.
     fn passes_over(&self, now: LocalTime, from: CopyId, pre_vote: PreVote) -> bool {
         // A candidate without setpoints can only hold the outputs, so the rest of us try first.
-        let has_tried = |since| now - since >= self.out.timing.cycle * 4;
+        let has_tried = |since| now - since >= crate::figures::OVERDUE;
         let may_do_better = self.is_caught_up
             && self.is_in_touch(now)
             && !self.role.member().and_then(|it| it.turn.suspecting_since).is_some_and(has_tried);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_model::LocalTime;
+use baton_wire::Room;
 
 use super::Elector;
 use crate::figures::{self, QUEUED_CYCLES};
@@ -13,20 +14,32 @@ impl Elector {
         self.out.round_trip(now)
     }
 
+    /// What the network can spare. Where it loses, the point plane's repeats are worth their bytes even in a queue.
+    pub fn room(&self, now: LocalTime) -> Room {
+        let is_narrow = self.out.links.is_narrow();
+        let is_needed = self.queue_watch.has_queue() && !self.detector.is_lossy(now)
+            || is_narrow && self.detector.has_just_missed_output(now);
+        Room { is_narrow, is_needed }
+    }
+
     /// For how long a repeat would only lengthen a queue.
     pub fn least_retry(&self) -> Duration {
         self.out.least_retry
     }
 
     /// From now on, a question is taken to be on its way for this long, as the gateways say that a command is.
-    pub fn set_in_flight_for(&mut self, span: Duration) {
-        self.in_flight_for = span;
+    /// The slowest of them says `longest`.
+    pub fn set_in_flight_for(&mut self, span: Duration, longest: Duration) {
+        (self.in_flight_for, self.longest_in_flight) = (span, longest);
     }
 
     pub(super) fn allow_for_a_queue(&mut self, now: LocalTime) {
+        self.detector.is_narrow = self.out.links.is_narrow();
         let (is_quiet, is_lossy) = (self.detector.is_quiet(now), self.detector.is_lossy(now));
         let round_trip = self.round_trip(now).min(figures::LONGEST_QUEUE);
         self.detector.round_trip = round_trip;
+        // A gateway allows for twice its round trip.
+        self.queue_watch.note(now, self.round_trip(now).max(self.longest_in_flight / 2));
         let cycle = self.out.timing.cycle;
         // The gateways' timeouts allow for a cycle at most, and for next to nothing if they find the network quiet.
         let is_queued = round_trip >= cycle * QUEUED_CYCLES;
@@ -39,6 +52,10 @@ impl Elector {
         let unanswered = self.out.probed_at.filter(|_| !is_lossy).map(|at| now - at);
         let wait =
             unanswered.unwrap_or_default().max(self.in_flight_for).min(cycle * QUEUED_CYCLES);
-        self.out.least_retry = if is_in_flight { wait.max(round_trip) } else { wait };
+        self.out.least_retry = match self.out.links.is_narrow() {
+            true => wait.max(round_trip).max(figures::detection_cycle(cycle)),
+            false if is_in_flight => wait.max(round_trip),
+            false => wait,
+        };
     }
 }

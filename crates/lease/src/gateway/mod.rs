@@ -130,8 +130,9 @@ impl Gate {
         {
             return;
         }
+        self.out.advance(now.local);
         if let Message::Ping(heartbeat) = message {
-            return self.out.send(from, Message::Pong(heartbeat));
+            return self.out.answer_heartbeat(from, heartbeat);
         }
         self.expire(now.local);
         match (from, message) {
@@ -259,12 +260,17 @@ impl Gate {
 
     /// When to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> LocalTime {
-        self.out.deadline
+        self.out.wakes_at()
     }
 
     /// Whether the gateway is still keeping the silence with which it starts.
     pub fn is_silent(&self, now: Now) -> bool {
         self.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_silent(now))
+    }
+
+    /// Whether the copies have found the network [narrow](baton_wire::LinkTable::is_narrow).
+    pub fn network_is_narrow(&self) -> bool {
+        self.out.links.is_narrow()
     }
 
     /// Whether the latest scan still waits for its command.
@@ -365,6 +371,7 @@ impl Gate {
     }
 
     fn schedule(&mut self, now: Now) {
+        self.out.advance(now.local);
         self.out.deadline = now.local + self.out.timing.lease;
         self.continue_start(now);
         let news = self.owes_news.then_some(now.local);

@@ -145,7 +145,12 @@ impl Gate {
         let siblings = roster.gateway_ids().filter(is_unheard).map(Into::into);
         let copies = roster.copy_ids().filter(|_| !lacks.is_empty()).map(Into::into);
         let asked: Vec<NodeId> = copies.chain(siblings).collect();
-        if !asked.is_empty() && self.out.fires(now, &mut inquiry.next_ask, self.out.timing.retry) {
+        let retry = if self.out.links.is_narrow() {
+            crate::figures::NARROW_FLOOR_RETRY
+        } else {
+            self.out.timing.retry
+        };
+        if !asked.is_empty() && self.out.fires(now, &mut inquiry.next_ask, retry) {
             let (stamp, found) = (self.out.stamp(now), inquiry.found.unwrap_or_default());
             let question = FloorQuestion { gateway: self.me, stamp, lacks, found };
             asked.into_iter().for_each(|node| self.out.send(node, Message::AskFloor(question)));

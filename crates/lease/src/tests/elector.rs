@@ -108,6 +108,7 @@ fn what_it_is_told_during_its_silence_does_not_count() {
         Message::Ping(baton_wire::Heartbeat {
             sent: Stamp::new(THEIRS, at(0).local),
             padding: None,
+            is_narrow: None,
         }),
     );
     assert!(matches!(copy.readiness(), Readiness::Recalling(_)));

@@ -10,7 +10,6 @@ mod lineage;
 mod links;
 mod pair;
 mod pending_actions;
-mod queue_alarm;
 mod reporter;
 mod revision;
 mod staging;
@@ -27,7 +26,7 @@ use baton_model::{
     PointId, PointKind, Reply, RevisionId, Stamp, Timing, Writes,
 };
 use baton_points::{Halt, Notice, Request, Standing};
-use baton_wire::Packet;
+use baton_wire::{Packet, Room};
 
 use self::bequest::{Awaiting, Bequest, Giving};
 use self::chains::Chains;
@@ -38,7 +37,6 @@ use self::halts::{Asking, Taking};
 use self::lineage::Named;
 use self::pair::Pair;
 use self::pending_actions::PendingActions;
-use self::queue_alarm::QueueAlarm;
 pub use self::revision::DriverRevision;
 use self::task::{Context, Followed, Task};
 use crate::transfer::{self, Transfers};
@@ -119,7 +117,8 @@ pub struct Driver {
     prepared: VecDeque<DriverRevision>,
     asking: Asking,
     taking: Taking,
-    queue_alarm: QueueAlarm,
+    /// As the point plane was last told.
+    room: Room,
     /// Whether work has come, other than for the elector, since the last step.
     has_work: bool,
     effects: VecDeque<DriverEffect>,
@@ -165,7 +164,7 @@ impl Driver {
             currency: Currency::default(),
             cause: None,
             pending_actions: PendingActions::default(),
-            queue_alarm: QueueAlarm::default(),
+            room: Room::default(),
             has_work: false,
             effects: VecDeque::new(),
             line,
@@ -333,7 +332,8 @@ impl Driver {
         (self.has_work, self.now) = (false, now.local);
         // A candidate's questions also ask whether anything has changed, so it waits a third as long.
         let share = if self.elector.leased_epoch(now.local).is_some() { 1 } else { 3 };
-        self.elector.set_in_flight_for(self.in_flight_for(now.local) / share);
+        let longest = self.flights(now.local).max().unwrap_or_default();
+        self.elector.set_in_flight_for(self.in_flight_for(now.local) / share, longest);
         self.elector.handle_timeout(now);
         self.drain_elector();
         self.ask_for_halts(now);
@@ -354,7 +354,7 @@ impl Driver {
         }
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
-        self.look_for_a_queue(now.local);
+        self.tell_of_room(now.local);
         let (least, timing) = (self.least_repeat(now.local), &self.line.timing);
         let is_free = |wait: &mut _| self.chains.frees_dose(now.local, &self.tasks, wait);
         let due = self.pending_actions.due(now.local, epoch.is_some(), least, timing, is_free);
@@ -633,29 +633,25 @@ impl Driver {
 
     /// A queue delays every gateway's commands, and one that has seen a loss speaks for all.
     fn in_flight_for(&self, now: LocalTime) -> Duration {
-        let spans = self.tasks.iter().filter_map(|it| it.in_flight_for(now, &self.line.timing));
-        spans.min().unwrap_or_default()
+        self.flights(now).min().unwrap_or_default()
+    }
+
+    fn flights(&self, now: LocalTime) -> impl Iterator<Item = Duration> {
+        self.tasks.iter().filter_map(move |it| it.in_flight_for(now, &self.line.timing))
+    }
+
+    /// The point plane measures no width, and its own round trips show a queue most of a second later.
+    fn tell_of_room(&mut self, now: LocalTime) {
+        let room = self.elector.room(now);
+        if std::mem::replace(&mut self.room, room) != room {
+            self.request(Request::Room(room));
+        }
     }
 
     /// For how long nothing is sent to a gateway again. A new holder has timed its own questions, while
     /// the gateways have yet to time its commands.
     fn least_repeat(&self, now: LocalTime) -> Duration {
         self.in_flight_for(now).max(self.elector.least_retry())
-    }
-
-    /// On a network that loses, the point plane's repeats are worth their bytes.
-    fn look_for_a_queue(&mut self, now: LocalTime) {
-        let spans = self.tasks.iter().filter_map(|it| it.in_flight_for(now, &self.line.timing));
-        // A gateway allows for twice its round trip.
-        let in_flight_for = spans.max().unwrap_or_default();
-        let round_trip = self.elector.round_trip(now).max(in_flight_for / 2);
-        let alarm = self.queue_alarm.look(
-            now,
-            round_trip,
-            self.elector.network_is_lossy(now),
-            self.elector.has_just_missed_output(now),
-        );
-        self.effects.extend(alarm.map(DriverEffect::Points));
     }
 
     fn context(

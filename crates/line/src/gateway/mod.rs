@@ -225,6 +225,7 @@ impl Gateway {
         }
         self.pair.iter_mut().for_each(Pair::note_scan);
         self.claim_the_sensors(now.local);
+        self.round_trip.is_measured_narrow = self.gate.network_is_narrow();
         self.round_trip.note_scan(*self.scanned.insert(self.gate.handle_scan(now)));
         self.leeway.look(now.local, &self.round_trip, &self.line.timing);
         self.catch_up(now.local);
@@ -403,6 +404,7 @@ impl Gateway {
     fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
         let epoch = command.id().epoch;
         let stamp = self.gate.report(now.local).quote.stamp;
+        let ends_an_outage = self.round_trip.is_in_an_outage();
         self.round_trip.note_command(stamp, &command);
         let is_in_time = stamp.since(command.proof.scan) <= Some(self.line.timing.max_input_age);
         if let Some(stale) = self.stale_reading(now.local, &command) {
@@ -417,6 +419,10 @@ impl Gateway {
             Err(why) => {
                 let record = self.rejections.count(now.local, epoch, from, why);
                 self.effects.extend(record.map(GatewayEffect::Log));
+                // Its holder can renew sooner than a rival can take over.
+                if why == Rejection::LeaseExpired && is_in_time && ends_an_outage {
+                    self.gate.handle_link_back(now);
+                }
                 // Its holder sends the same steps until a scan proves that they came too late.
                 if why == Rejection::StaleInputs {
                     if is_in_time {

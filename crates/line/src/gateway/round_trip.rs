@@ -26,6 +26,7 @@ const QUEUED_CYCLES: u32 = 3;
 #[derive(Debug)]
 pub(super) struct RoundTrip {
     cycle: Duration,
+    pub is_measured_narrow: bool,
     /// The newest command, and the stamp of its scan.
     newest: Option<(StateId, Stamp)>,
     /// How old the last two new commands' scans were. One alone may have waited for a repeat.
@@ -40,7 +41,15 @@ pub(super) struct RoundTrip {
 impl RoundTrip {
     pub fn new(cycle: Duration) -> Self {
         let (ages, commands_since_a_loss) = (Default::default(), LOSSLESS_COMMANDS);
-        Self { cycle, newest: None, ages, commands_since_a_loss, unanswered: None, sent: None }
+        Self {
+            cycle,
+            is_measured_narrow: false,
+            newest: None,
+            ages,
+            commands_since_a_loss,
+            unanswered: None,
+            sent: None,
+        }
     }
 
     /// A command has come. One that is too late to obey says the most.
@@ -79,6 +88,10 @@ impl RoundTrip {
         self.unanswered = since_answered.map(|span| span.saturating_sub(self.cycle));
     }
 
+    pub fn is_in_an_outage(&self) -> bool {
+        self.unanswered >= Some(self.cycle * OUTAGE_CYCLES)
+    }
+
     pub fn unanswered(&self) -> Option<Duration> {
         self.unanswered
     }
@@ -86,7 +99,7 @@ impl RoundTrip {
     /// For how long a repeat would be needless. It is zero where repeats are worth their bytes.
     pub fn in_flight_for(&self) -> Duration {
         let (round_trip, _) = self.last_two();
-        if self.commands_since_a_loss >= LOSSLESS_COMMANDS {
+        if self.is_measured_narrow || self.commands_since_a_loss >= LOSSLESS_COMMANDS {
             // No command times a takeover's own queue, so on a narrow link one is taken to be forming.
             let is_forming = self.is_narrow() && self.unanswered > Some(self.cycle / 2);
             (round_trip * GROWTH).max(if is_forming { self.cycle * 3 / 2 } else { Duration::ZERO })

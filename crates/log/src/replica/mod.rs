@@ -20,7 +20,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use baton_model::{BootId, Copies, CopyId, Epoch, LocalTime, Now};
-use baton_wire::LinkTable;
+use baton_wire::{LinkTable, Pacer};
 
 use self::candidate::Candidate;
 use self::follower::Follower;
@@ -223,7 +223,7 @@ impl Replica {
                 }
                 if node.large.keep(node.timer.now.local, id, request) {
                     node.peers.send(from.copy, Body::Holding(id));
-                } else {
+                } else if !node.peers.is_just_cut(node.now(), from.copy) {
                     node.large.note_missing(node.timer.now.local);
                 }
             }
@@ -372,15 +372,25 @@ impl Replica {
         self.node.fetching_holder
     }
 
-    /// Whether the network is slow and loses nothing, or has a queue. To repeat anything there only lengthens that.
+    /// Whether the network is narrow, or has a queue. To repeat anything there only lengthens that.
     pub fn is_sparing(&self) -> bool {
         self.node.peers.only_delays()
     }
 
-    /// The leases need the network for so long. On a link that may be narrow, only one datagram of requests or
-    /// entries is then on its way to each peer.
-    pub fn make_room(&mut self, now: Now, span: Duration) {
-        self.node.peers.pace.make_room(now.local + span);
+    /// This copy's pacer. Whoever [carries](Effect::Carry) its large messages goes by it too.
+    pub fn pacer(&self) -> &Pacer {
+        &self.node.peers.pace.pacer
+    }
+
+    /// The same, to tell it something.
+    pub fn pacer_mut(&mut self) -> &mut Pacer {
+        &mut self.node.peers.pace.pacer
+    }
+
+    /// How many times more rarely to send what is routine. On a narrow network that is much of what fills a queue.
+    pub fn thrift(&self) -> u32 {
+        let pace = &self.node.peers.pace;
+        if pace.pacer.room.is_narrow && pace.has_queue() { 2 } else { 1 }
     }
 
     /// Lets an election of ours ask less of its voters, if it must. That opens a new [branch](View::branch).

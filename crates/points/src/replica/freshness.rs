@@ -38,8 +38,8 @@ impl Freshness {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let is_due =
-            cx.now.local - self.surveyed_at >= SURVEY_EVERY + cx.link.congestion().queue() / 2;
+        let is_due = cx.now.local - self.surveyed_at
+            >= SURVEY_EVERY * cx.log.thrift() + cx.link.congestion().queue() / 2;
         if is_due && cx.is_caught_up() {
             self.survey(cx);
         }

@@ -4,7 +4,7 @@
 
 use baton_log::Subject;
 use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, RevisionId};
-use baton_wire::{LinkTable, Packet, ReliableTransport};
+use baton_wire::{LinkTable, Outlook, Pacer, Packet, ReliableTransport};
 
 use super::peers::OUT_OF_REACH;
 use crate::Error;
@@ -23,7 +23,7 @@ impl Link {
     pub fn new(line: &Line, boot: BootId) -> Self {
         Self {
             outbox: Outbox::new(line, boot),
-            reliable: ReliableTransport::paced(),
+            reliable: ReliableTransport::default(),
             congestion: Congestion::default(),
         }
     }
@@ -71,12 +71,14 @@ impl Link {
         to: CopyId,
         subject: Subject,
         message: &baton_log::Message,
+        pacer: &Pacer,
     ) {
         if self.outbox.has_met(to)
             && !self.reliable.subjects(to.into()).any(|&it| subject.repeats(it))
         {
             let encode = || postcard::to_stdvec(message).expect("our types encode");
             self.reliable.cancel(to.into(), |&it| subject.replaces(it));
+            self.reliable.expect(Outlook::of(pacer, now));
             self.reliable.send(now, to.into(), subject, encode);
         }
     }
@@ -95,15 +97,18 @@ impl Link {
         now: LocalTime,
         from: CopyId,
         packet: Packet,
+        pacer: &mut Pacer,
     ) -> Option<postcard::Result<baton_log::Message>> {
-        self.reliable.handle_packet(now, from.into(), packet).map(|all| postcard::from_bytes(&all))
+        self.reliable
+            .handle_packet(now, from.into(), packet, Some(pacer))
+            .map(|all| postcard::from_bytes(&all))
     }
 
-    pub fn poll(&mut self, now: LocalTime) -> Option<(NodeId, Message)> {
-        while let Some((to, packet)) = self.reliable.poll_packet(now) {
+    pub fn poll(&mut self, now: LocalTime, pacer: &Pacer) -> Option<(NodeId, Message)> {
+        while let Some((to, packet)) = self.reliable.poll_packet(now, Some(pacer)) {
             self.outbox.send(to, Part::Packet(packet));
         }
-        self.outbox.poll()
+        self.outbox.poll(now, pacer.room.is_narrow)
     }
 
     pub fn congestion(&self) -> Congestion {
@@ -118,12 +123,7 @@ impl Link {
 
     /// `links` are the log's, whose questions time the network.
     pub fn tick(&mut self, now: LocalTime, links: &LinkTable) {
-        let round_trip = links.present_round_trip(now - OUT_OF_REACH);
-        self.congestion.note_round_trip(round_trip);
-        let answered = links.links().filter_map(|(_, link)| link.answered()).max();
-        if let Some((sent, round_trip)) = answered.zip(round_trip) {
-            self.reliable.note_passage(sent, round_trip);
-        }
+        self.congestion.note_round_trip(links.present_round_trip(now - OUT_OF_REACH));
     }
 
     pub fn handle_timeout(&mut self, now: LocalTime) {
@@ -131,6 +131,6 @@ impl Link {
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.reliable.deadline()
+        self.reliable.deadline().into_iter().chain(self.outbox.deadline()).min()
     }
 }

@@ -254,6 +254,7 @@ impl Replica {
     pub fn handle_timeout(&mut self, now: Now) {
         self.take_input(now);
         self.cx.log.handle_timeout(now);
+        self.cx.log.pacer_mut().handle_timeout(now.local);
         self.cx.link.handle_timeout(now.local);
         if self.writes.dated.deadline().is_some_and(|it| it <= now.local) {
             self.writes.release(&mut self.cx);
@@ -272,6 +273,7 @@ impl Replica {
             .chain(start)
             .chain(self.writes.dated.deadline())
             .chain(self.cx.link.deadline())
+            .chain(self.cx.log.pacer().deadline())
             .fold(self.next_tick, LocalTime::min)
     }
 
@@ -280,10 +282,10 @@ impl Replica {
         if mem::take(&mut self.has_input) {
             self.advance();
         }
-        let Context { effects, link, now, .. } = &mut self.cx;
-        effects
-            .poll()
-            .or_else(|| link.poll(now.local).map(|(to, message)| Effect::Send { to, message }))
+        let Context { effects, link, log, now, .. } = &mut self.cx;
+        effects.poll().or_else(|| {
+            link.poll(now.local, log.pacer()).map(|(to, message)| Effect::Send { to, message })
+        })
     }
 
     /// Begins to make sure of every write that has been saved by now.

@@ -6,7 +6,7 @@ use baton_log::{Cell, Change, Operation};
 use baton_model::{CopyId, GatewayId};
 
 use super::reseeds::Reseed;
-use super::{Replica, TICK, control, writes};
+use super::{Replica, control, writes};
 use crate::message::{Condition, Message, Part};
 use crate::registers::{Purpose, Registers};
 use crate::stream::{Delivery, Mark};
@@ -54,11 +54,13 @@ impl Replica {
         match part {
             Part::Log(_) | Part::Packet(_) if !self.start.has_begun() => {}
             Part::Log(message) => self.take_log_message(from, *message),
-            Part::Packet(packet) => match cx.link.take_packet(cx.now.local, from, packet) {
-                None => {}
-                Some(Ok(message)) => self.take_log_message(from, message),
-                Some(Err(_)) => cx.effects.report(Event::Misfit(from.into())),
-            },
+            Part::Packet(packet) => {
+                match cx.link.take_packet(cx.now.local, from, packet, cx.log.pacer_mut()) {
+                    None => {}
+                    Some(Ok(message)) => self.take_log_message(from, message),
+                    Some(Err(_)) => cx.effects.report(Event::Misfit(from.into())),
+                }
+            }
             Part::Heartbeat { condition, remembered } => {
                 cx.peers.note_condition(from, condition);
                 self.disk.note_own_word(
@@ -142,7 +144,7 @@ impl Replica {
                 survivor.inherit_from_state(cx, in_use);
                 self.survivor.refresh(&mut self.cx);
             }
-            Request::MakeRoom => cx.log.make_room(cx.now, TICK * 3),
+            Request::Room(room) => cx.log.pacer_mut().room = room,
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
             Request::Refill(from, refill) => self.refills.take(cx, from, refill),
             Request::Survive { number, reseed } => {
@@ -175,7 +177,8 @@ impl Replica {
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
         }
-        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || !(cx.is_caught_up() || cx.log.is_sparing())
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(cx.log.thrift()))
+            || !(cx.is_caught_up() || cx.log.is_sparing())
         {
             cx.others().for_each(|peer| self.send_heartbeat(peer, !self.cx.link.has_met(peer)));
         }
@@ -237,7 +240,9 @@ impl Replica {
         match effect {
             Send(to, message) if message.is_quiet() => cx.link.post(to, Part::Log(message.into())),
             Send(to, message) => cx.link.greet(to, Part::Log(message.into())),
-            Carry(to, subject, message) => cx.link.carry(cx.now.local, to, subject, &message),
+            Carry(to, subject, message) => {
+                cx.link.carry(cx.now.local, to, subject, &message, cx.log.pacer())
+            }
             Save(save) => {
                 self.disk.begin_save(cx.now.local, log);
                 let ack = cx.log.take_acknowledgement();
@@ -441,7 +446,9 @@ impl Replica {
             if let Some(newest) = self.streams.computed_up_to(stream) {
                 self.hear_origin(stream, newest);
             }
-            self.streams.publish(&mut self.cx, &self.eras, stream);
+            if self.ticks.is_multiple_of(self.cx.log.thrift().into()) {
+                self.streams.publish(&mut self.cx, &self.eras, stream);
+            }
             self.send_receipt(stream, are_receipts_due);
         }
     }

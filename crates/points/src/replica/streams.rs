@@ -240,7 +240,8 @@ impl Streams {
 
     /// Says whether receipts are due.
     pub fn tick(&mut self, cx: &Context) -> bool {
-        let share = if cx.link.congestion().is_draining() { CONGESTED_SHARE } else { 1 };
+        let share =
+            if cx.link.congestion().is_draining() { CONGESTED_SHARE } else { cx.log.thrift() };
         let ticks = self.ticks_since_receipts + 1;
         let is_due = TICK * ticks >= RECEIPT_PERIOD * share;
         self.ticks_since_receipts = if is_due { 0 } else { ticks };

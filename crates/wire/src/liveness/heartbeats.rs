@@ -10,6 +10,7 @@ use baton_model::{BootId, LocalTime, Stamp};
 use serde::{Deserialize, Serialize};
 
 use super::{HEARTBEAT, LinkTable, PeerLink};
+use crate::pacer::Width;
 
 /// A link that is only kept ready is tried this often. Each try wakes both ends, for 60 lines.
 const TRY_EVERY: Duration = HEARTBEAT.saturating_mul(2);
@@ -25,6 +26,8 @@ const FULL_EVERY: Duration = HEARTBEAT.saturating_mul(10);
 /// A slow link has little room to spare, so there it waits for so many round trips, but no longer than this.
 const FULL_EVERY_ROUND_TRIPS: u32 = 200;
 const RAREST_FULL: Duration = Duration::from_secs(15);
+/// The short one that goes just ahead of it is told from the one behind by a stamp that is so much earlier.
+const AHEAD: Duration = Duration::from_micros(2);
 /// A network that loses a quarter of its round trips loses so many in a row once in 16 million times.
 const LOST_IN_A_ROW: u32 = 12;
 
@@ -35,6 +38,8 @@ pub struct Heartbeat {
     pub sent: Stamp,
     /// Present if it is of full size.
     pub padding: Option<Padding>,
+    /// Whether its sender has found the network [narrow](LinkTable::is_narrow), if it has measured that.
+    pub is_narrow: Option<bool>,
 }
 
 /// Bytes that say nothing, and fill a datagram.
@@ -44,7 +49,7 @@ pub struct Padding;
 
 impl Padding {
     /// What the longest stamp and boot id leave of a datagram.
-    const BYTES: usize = 1_138;
+    const BYTES: usize = 1_137;
 }
 
 impl From<Padding> for Vec<u8> {
@@ -66,11 +71,37 @@ pub(super) struct FullSize {
     /// Its first turn. Links that fell into step, as after an outage, would make a burst for ever.
     first: LocalTime,
     due: LocalTime,
-    awaited: Option<LocalTime>,
+    trial: Option<Trial>,
     lost: u32,
 }
 
+/// A short heartbeat, a full one and another short one, until the last is answered.
+#[derive(Clone, Copy, Debug)]
+struct Trial {
+    sent: Stamp,
+    first_came: Option<LocalTime>,
+    full_came: Option<LocalTime>,
+}
+
 impl FullSize {
+    /// The two heartbeats that are to go just ahead of this one.
+    fn begin(&mut self, last: Heartbeat) -> [Heartbeat; 2] {
+        self.trial = Some(Trial { sent: last.sent, first_came: None, full_came: None });
+        [
+            Heartbeat { sent: last.sent.earlier_by(AHEAD), ..last },
+            Heartbeat { padding: Some(Padding), ..last },
+        ]
+    }
+
+    fn end(&mut self, now: LocalTime, took: Duration, trial: Trial, width: &mut Width) {
+        if let Some(full_came) = trial.full_came {
+            width.note_trial(took, trial.first_came, full_came, now);
+        } else {
+            self.lost = self.lost.saturating_add(1);
+            self.due = now + if self.lost < LOST_IN_A_ROW { TRY_AGAIN } else { TRY_EVERY };
+        }
+    }
+
     fn turn_after(&self, time: LocalTime) -> LocalTime {
         self.first + FULL_EVERY * (time - self.first).div_duration_f64(FULL_EVERY).ceil() as u32
     }
@@ -83,38 +114,70 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
         let peers = Vec::from_iter(peers);
         let link = |nth: u32| {
             let due = now + TRY_EVERY + FULL_EVERY * nth / peers.len() as u32;
-            let full_size = Some(FullSize { first: due, due, awaited: None, lost: 0 });
+            let full_size = Some(FullSize { first: due, due, trial: None, lost: 0 });
             PeerLink { asked_at: Some(now), full_size, ..PeerLink::default() }
         };
-        Self { links: (0..).zip(&peers).map(|(nth, &peer)| (peer, link(nth))).collect() }
+        let links = (0..).zip(&peers).map(|(nth, &peer)| (peer, link(nth))).collect();
+        Self { links, ..Self::default() }
     }
 
     /// The heartbeats to send now, in this order, from this life of ours.
     pub fn poll_heartbeats(&mut self, now: LocalTime, boot: BootId) -> Vec<(Peer, Heartbeat)> {
         let (sent, mut heartbeats) = (Stamp::new(boot, now), Vec::new());
+        let (passed, is_narrow) = (self.newest_answered(), self.width.measured());
+        let short = Heartbeat { sent, padding: None, is_narrow };
         for (&peer, link) in &mut self.links {
-            let next_try = link.next_try(now);
+            let next_try = link.next_try(now, passed);
             let Some(full) = link.full_size.as_mut().filter(|it| now >= next_try.min(it.due))
             else {
                 continue;
             };
             if now >= full.due {
                 full.due = now + TRY_EVERY;
-                if full.awaited.is_none() {
-                    full.awaited = Some(now);
-                    heartbeats.push((peer, Heartbeat { sent, padding: Some(Padding) }));
+                if full.trial.is_none() {
+                    heartbeats.extend(full.begin(short).map(|it| (peer, it)));
                 }
             }
             link.note_question(now);
-            heartbeats.push((peer, Heartbeat { sent, padding: None }));
+            heartbeats.push((peer, short));
+        }
+        if self.width.take_news() {
+            heartbeats.extend(self.links.keys().map(|&peer| (peer, short)));
+        } else if heartbeats.is_empty() {
+            heartbeats.extend(self.hurry_a_trial(now, short).into_iter().flatten());
         }
         heartbeats
+    }
+
+    /// One out of turn, if the width is in doubt and no other is on its way.
+    fn hurry_a_trial(&mut self, now: LocalTime, last: Heartbeat) -> Option<[(Peer, Heartbeat); 3]> {
+        let latest = self.links.values().filter_map(|link| link.latest).max();
+        let (_, [took, _]) = latest.unwrap_or_default();
+        self.width.note_round_trip(took);
+        let mut trials = self.links.values().filter_map(|link| link.full_size?.trial);
+        let is_free = trials.all(|it| last.sent.since(it.sent) > Some(HEARTBEAT.max(took * 3)));
+        let heard = self.links.iter_mut().filter(|(_, link)| {
+            link.heard_at > Some(now - HEARTBEAT)
+                && link.full_size.is_some_and(|it| it.trial.is_none())
+        });
+        let (&peer, link) = heard.max_by_key(|(_, link)| link.heard_at)?;
+        let [first, full] = link
+            .full_size
+            .as_mut()
+            .filter(|_| is_free && self.width.hurries(now, took))?
+            .begin(last);
+        Some([first, full, last].map(|heartbeat| (peer, heartbeat)))
     }
 
     /// When next to poll, if some link is in doubt. Otherwise the caller's own pace will do.
     pub fn heartbeat_deadline(&self, now: LocalTime) -> Option<LocalTime> {
         let in_doubt = self.links.values().filter(|link| link.is_in_doubt(now));
-        in_doubt.map(|link| link.next_try(now)).min()
+        in_doubt.map(|link| link.next_try(now, self.newest_answered())).min()
+    }
+
+    /// A queue keeps the order, so nothing that was sent before this is still in one that all links share.
+    fn newest_answered(&self) -> Option<LocalTime> {
+        self.links.values().filter_map(PeerLink::answered).max()
     }
 
     /// A heartbeat has come back.
@@ -137,12 +200,30 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
         let Some(full) = &mut link.full_size else { return };
         if heartbeat.padding.is_some() {
             let earliest = now + spacing.clamp(FULL_EVERY, RAREST_FULL) - FULL_EVERY / 2;
-            (full.due, full.awaited, full.lost) = (full.turn_after(earliest), None, 0);
-        } else if full.awaited.take_if(|at| *at - (now - took) < Duration::from_micros(1)).is_some()
+            (full.due, full.lost) = (full.turn_after(earliest), 0);
+            match full.trial.as_mut().filter(|it| it.sent == heartbeat.sent) {
+                Some(trial) => trial.full_came = Some(now),
+                // It was overtaken, which no queue allows.
+                None => self.width.note(false),
+            }
+        } else if let Some(trial) = full.trial.take_if(|it| !heartbeat.sent.precedes(it.sent)) {
+            full.end(now, took, trial, &mut self.width);
+        } else if let Some(trial) = &mut full.trial
+            && heartbeat.sent == trial.sent.earlier_by(AHEAD)
         {
-            full.lost = full.lost.saturating_add(1);
-            full.due = now + if full.lost < LOST_IN_A_ROW { TRY_AGAIN } else { TRY_EVERY };
+            trial.first_came = Some(now);
         }
+    }
+
+    /// Takes another node's heartbeat, for what it says of the network.
+    pub fn hear_heartbeat(&mut self, heartbeat: Heartbeat) {
+        self.width.hear(heartbeat.is_narrow);
+    }
+
+    /// Whether the network carries so little that the line's own repeats could fill it. An answer that is late
+    /// there is in a queue, whatever else may have been lost.
+    pub fn is_narrow(&self) -> bool {
+        self.width.is_narrow()
     }
 
     /// The peers that have owed an answer for longer than any burst of loss explains.
@@ -172,6 +253,13 @@ impl PeerLink {
     /// Something else needs the network, so no heartbeat is due for a while.
     pub fn put_off_heartbeats(&mut self, now: LocalTime) {
         self.note_use(now);
+        self.hold_heartbeats(now);
+    }
+
+    /// The same, but a link that is blocked stays so.
+    pub fn hold_heartbeats(&mut self, now: LocalTime) {
+        self.asked_at =
+            self.asked_at.max(Some(now - TRY_EVERY / 2).filter(|_| self.late_since().is_none()));
         self.full_size
             .iter_mut()
             .for_each(|full| full.due = full.due.max(full.turn_after(now + TRY_AGAIN)));
@@ -182,8 +270,14 @@ impl PeerLink {
         self.late_since().is_some_and(|since| now - since >= missed_after) && !self.is_blocked(now)
     }
 
-    fn next_try(&self, now: LocalTime) -> LocalTime {
-        self.asked_at.unwrap_or_default()
-            + if self.is_in_doubt(now) { TRY_AGAIN } else { TRY_EVERY }
+    /// Unless another link has answered what was sent later, ours may be in a queue, and the wait doubles.
+    fn next_try(&self, now: LocalTime, passed: Option<LocalTime>) -> LocalTime {
+        let asked_at = self.asked_at.unwrap_or_default();
+        asked_at
+            + match self.late_since().filter(|_| self.is_in_doubt(now)) {
+                None => TRY_EVERY,
+                Some(since) if passed >= Some(since - Duration::from_micros(1)) => TRY_AGAIN,
+                Some(since) => (asked_at - since).clamp(TRY_AGAIN, HEARTBEAT),
+            }
     }
 }

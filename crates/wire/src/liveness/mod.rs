@@ -16,6 +16,7 @@ use baton_model::{LocalTime, NodeId};
 
 use self::heartbeats::FullSize;
 pub use self::heartbeats::{Heartbeat, Padding};
+use crate::pacer::Width;
 
 /// A healthy peer answers in a millisecond, but its scheduler may not.
 pub const LEAST_TIMEOUT: Duration = Duration::from_millis(4);
@@ -243,11 +244,6 @@ impl PeerLink {
         self.lost_at.is_some_and(|at| now - at < LOSS_MEMORY)
     }
 
-    /// When an answer last showed that an earlier sending had been lost, or overtaken.
-    pub fn lost_at(&self) -> Option<LocalTime> {
-        self.lost_at
-    }
-
     /// The oldest sending for which an answer is owed.
     pub fn late_since(&self) -> Option<LocalTime> {
         self.unanswered.front().copied()
@@ -283,11 +279,12 @@ impl PeerLink {
 #[derive(Clone, Debug)]
 pub struct LinkTable<Peer = NodeId> {
     links: BTreeMap<Peer, PeerLink>,
+    width: Width,
 }
 
 impl<Peer> Default for LinkTable<Peer> {
     fn default() -> Self {
-        Self { links: BTreeMap::new() }
+        Self { links: BTreeMap::new(), width: Width::default() }
     }
 }
 

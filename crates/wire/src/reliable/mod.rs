@@ -111,6 +111,16 @@ pub struct Outlook {
     pub timeout: Duration,
     /// How much of a message may go again in place of polls, before anything shows that it was lost.
     pub blind_bytes: usize,
+    /// The same, each time that something has. A second loss in a row would cost another round trip.
+    pub blind_after_loss: usize,
+}
+
+impl Outlook {
+    /// For what is paced, of which even the first pieces allow for a queue.
+    pub fn of(pacer: &Pacer, now: LocalTime) -> Self {
+        let timeout = pacer.round_trip(now).unwrap_or_default().max(FIRST_TIMEOUT);
+        Self { timeout, blind_bytes: 0, blind_after_loss: 0 }
+    }
 }
 
 /// One node's large messages, to and from all its peers. It does no I/O and reads no clock.
@@ -123,7 +133,6 @@ pub struct ReliableTransport<Subject> {
     incoming: BTreeMap<NodeId, Incoming>,
     messages: u64,
     outlook: Outlook,
-    pacer: Option<Pacer>,
     preferred: Option<NodeId>,
 }
 
@@ -133,19 +142,13 @@ impl<Subject> Default for ReliableTransport<Subject> {
             outgoing: BTreeMap::new(),
             incoming: BTreeMap::new(),
             messages: 0,
-            outlook: Outlook { timeout: FIRST_TIMEOUT, blind_bytes: 0 },
-            pacer: None,
+            outlook: Outlook { timeout: FIRST_TIMEOUT, blind_bytes: 0, blind_after_loss: 0 },
             preferred: None,
         }
     }
 }
 
 impl<Subject: PartialEq> ReliableTransport<Subject> {
-    /// One that takes only what room the network has to spare, and leaves no queue in it.
-    pub fn paced() -> Self {
-        Self { pacer: Some(Pacer::default()), ..Self::default() }
-    }
-
     /// Begins to send a message, unless one on this subject is on its way to that peer or has only
     /// just arrived. `bytes` is called only if it is needed.
     pub fn send(
@@ -157,21 +160,10 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     ) {
         if !self.has_in_hand(to, &subject) {
             self.messages += 1;
-            let known = self.pacer.as_ref().and_then(|pacer| pacer.round_trip(now));
-            let timeout = self.outlook.timeout.max(known.unwrap_or_default());
+            let timeout = self.outlook.timeout;
             let outgoing = self.outgoing.entry(to).or_insert_with(|| Outgoing::new(timeout));
-            outgoing.begin(now, self.messages, subject, bytes(), self.outlook.blind_bytes);
+            outgoing.begin(now, self.messages, subject, bytes(), self.outlook);
         }
-    }
-
-    /// Takes a round trip that other messages have shown, so that even the first pieces allow for a queue.
-    pub fn note_round_trip(&mut self, now: LocalTime, peer: NodeId, round_trip: Duration) {
-        self.pacer.iter_mut().for_each(|pacer| pacer.note_round_trip(now, peer, round_trip));
-    }
-
-    /// Another message, which was `sent` to a peer then, has been answered. Its `round_trip` may be an overestimate.
-    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
-        self.pacer.iter_mut().for_each(|pacer| pacer.note_passage(sent, round_trip));
     }
 
     /// A peer that has had something which was sent at this time, after any piece of that time, still lacks a message.
@@ -255,6 +247,7 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         now: LocalTime,
         from: NodeId,
         Packet(content): Packet,
+        pacer: Option<&mut Pacer>,
     ) -> Option<Vec<u8>> {
         match content {
             Content::Piece(piece) => self.incoming.entry(from).or_default().take(now, piece),
@@ -264,8 +257,8 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
             }
             Content::Receipt(receipt) => {
                 let (round_trip, is_news) = self.outgoing.get_mut(&from)?.take(now, &receipt)?;
-                let most = self.window() + self.outgoing.len();
-                let pacer = self.pacer.as_mut()?;
+                let pacer = pacer?;
+                let most = self.window(Some(pacer)) + self.outgoing.len();
                 match is_news {
                     true => pacer.note_arrival(now, from, round_trip, most),
                     false => pacer.note_round_trip(now, from, round_trip),
@@ -279,23 +272,25 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     pub fn handle_timeout(&mut self, now: LocalTime) {
         self.outgoing.retain(|_, outgoing| outgoing.expire(now));
         self.incoming.retain(|_, incoming| incoming.expire(now));
-        self.pacer.iter_mut().for_each(|it| it.handle_timeout(now, self.outgoing.is_empty()));
     }
 
-    /// When a poll is due, a piece will be taken for lost, or a rest will end.
+    /// When a poll is due, or a piece will be taken for lost.
     pub fn deadline(&self) -> Option<LocalTime> {
-        let ours = self.outgoing.values().filter_map(Outgoing::deadline);
-        ours.chain(self.pacer.as_ref().and_then(Pacer::deadline)).min()
+        self.outgoing.values().filter_map(Outgoing::deadline).min()
     }
 
-    /// The next packet to send.
-    pub fn poll_packet(&mut self, now: LocalTime) -> Option<(NodeId, Packet)> {
+    /// The next packet to send. With a pacer, pieces take only what room the network has to spare.
+    pub fn poll_packet(
+        &mut self,
+        now: LocalTime,
+        pacer: Option<&Pacer>,
+    ) -> Option<(NodeId, Packet)> {
         let mut incoming = self.incoming.iter_mut();
         let receipt = incoming.find_map(|(&to, incoming)| Some((to, incoming.poll_receipt()?)));
         if let Some((to, receipt)) = receipt {
             return Some((to, Packet(Content::Receipt(receipt))));
         }
-        if let Some((to, message)) = self.next_in_turn() {
+        if let Some((to, message)) = self.next_in_turn(pacer) {
             let piece = self.outgoing.get_mut(&to)?.next_piece(now, message)?;
             return Some((to, Packet(Content::Piece(piece))));
         }
@@ -304,28 +299,28 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     }
 
     /// Distance holds pieces as a queue does not. So while nothing is lost, a paced sender may have more on a long path.
-    fn window(&self) -> usize {
+    fn window(&self, pacer: Option<&Pacer>) -> usize {
         let is_awaited = self.preferred.is_some_and(|peer| self.subjects(peer).next().is_some());
         let least = 1 + usize::from(is_awaited);
         let is_clean = !self.outgoing.values().any(Outgoing::has_lost_any);
-        let distance =
-            self.pacer.as_ref().filter(|_| is_clean).map(Pacer::distance).unwrap_or_default();
+        let distance = pacer.filter(|_| is_clean).map(Pacer::distance).unwrap_or_default();
         WINDOW * (distance.div_duration_f64(TIME_FOR_A_WINDOW) as usize).clamp(least, MOST_WINDOWS)
     }
 
     /// Each peer's oldest message comes first, so that none starves. The window goes to whichever
     /// has least left, so that a short message does not wait for a long one, and so that a message to
     /// several peers reaches the first of them as soon as it can.
-    fn next_in_turn(&self) -> Option<(NodeId, u64)> {
+    fn next_in_turn(&self, pacer: Option<&Pacer>) -> Option<(NodeId, u64)> {
         // A dead peer must not keep the window from the others.
         let peers = || self.outgoing.iter().filter(|(_, peer)| !peer.is_silent());
         let in_flight = peers().map(|(_, peer)| peer.in_flight());
-        if self.pacer.as_ref().is_some_and(|pacer| !pacer.has_room(in_flight.clone().sum())) {
+        if pacer.is_some_and(|pacer| !pacer.has_room(in_flight.clone().sum())) {
             return None;
         }
         let idle = peers().filter_map(|(&to, it)| Some((it.last_sent(), it.oldest_if_idle()?, to)));
         idle.min().map(|(_, message, to)| (to, message)).or_else(|| {
-            if in_flight.map(|pieces| pieces.saturating_sub(1)).sum::<usize>() >= self.window() {
+            if in_flight.map(|pieces| pieces.saturating_sub(1)).sum::<usize>() >= self.window(pacer)
+            {
                 return None;
             }
             let shortest = peers()

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::{Content, GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, PIECE_BYTES, Piece, Receipt};
+use super::{
+    Content, GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, Outlook, PIECE_BYTES, Piece, Receipt,
+};
 use crate::{LEAST_TIMEOUT, PeerLink};
 
 /// A poll goes after half a timeout, so that its receipt is there when the piece is overdue. Later ones
@@ -54,8 +56,9 @@ struct Message<Subject> {
     /// The newest piece or poll that has been sent, and the newest that has been answered.
     asked: LocalTime,
     answered: LocalTime,
-    /// What is left of [`Outlook::blind_bytes`](super::Outlook::blind_bytes).
+    /// What is left of [`Outlook::blind_bytes`].
     blind_bytes: usize,
+    blind_after_loss: usize,
     owes_poll: bool,
 }
 
@@ -81,7 +84,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         number: u64,
         subject: Subject,
         bytes: Vec<u8>,
-        blind_bytes: usize,
+        Outlook { blind_bytes, blind_after_loss, .. }: Outlook,
     ) {
         if self.messages.len() >= MAX_MESSAGES || bytes.len() > MAX_CARRIED {
             return;
@@ -102,6 +105,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
             asked,
             answered,
             blind_bytes,
+            blind_after_loss,
             owes_poll: false,
         };
         self.messages.insert(number, message);
@@ -130,9 +134,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     pub fn note_lack(&mut self, subject: &Subject, sent: LocalTime) {
         for message in self.messages.values_mut().filter(|it| it.subject == *subject) {
             // A stamp is rounded down to the microsecond.
-            let lost =
-                message.in_flight.extract_if(.., |_, at| *at - sent < Duration::from_micros(1));
-            message.unsent.extend(lost.map(|(index, _)| index));
+            message.lose(|at| at - sent < Duration::from_micros(1));
         }
     }
 
@@ -164,9 +166,9 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     /// Takes the pieces that are overtaken and overdue for lost, and says whether anything is left to remember.
     pub fn expire(&mut self, now: LocalTime) -> bool {
         let (wait, mut has_lost) = (self.wait(), false);
-        for Message { in_flight, unsent, answered, .. } in self.messages.values_mut() {
-            let lost = in_flight.extract_if(.., |_, sent| *sent < *answered && now >= *sent + wait);
-            lost.for_each(|(index, _)| has_lost |= unsent.insert(index));
+        for message in self.messages.values_mut() {
+            let answered = message.answered;
+            has_lost |= message.lose(|sent| sent < answered && now >= sent + wait);
         }
         self.fruitless_rounds += u32::from(has_lost);
         self.has_lost_any |= has_lost;
@@ -250,6 +252,17 @@ impl<Subject: PartialEq> Outgoing<Subject> {
 impl<Subject> Message<Subject> {
     fn piece(&self, index: u32) -> &[u8] {
         self.bytes.chunks(PIECE_BYTES).nth(index as usize).unwrap_or_default()
+    }
+
+    /// Takes some pieces in flight for lost, by when they were sent. Returns whether there were any.
+    fn lose(&mut self, is_lost: impl Fn(LocalTime) -> bool) -> bool {
+        let before = self.in_flight.len();
+        self.unsent.extend(self.in_flight.extract_if(.., |_, sent| is_lost(*sent)).map(|it| it.0));
+        let has_lost = self.in_flight.len() < before;
+        if has_lost {
+            self.blind_bytes = self.blind_after_loss;
+        }
+        has_lost
     }
 
     fn oldest_in_flight(&self) -> Option<LocalTime> {

@@ -133,9 +133,7 @@ fn recipes_one_after_another_on_a_slow_link_cost_no_cycle_in_any_draw() {
         story.end();
         gap
     });
-    baton_known::still_fails("recipes-on-a-slow-link-cost-a-cycle", "the gaps are", || {
-        assert!(gaps.iter().all(|&gap| gap < ms(200)), "the gaps are {gaps:?}");
-    });
+    assert!(gaps.iter().all(|&gap| gap < ms(200)), "the gaps are {gaps:?}");
 }
 
 #[test]
@@ -328,13 +326,11 @@ fn a_stream_of_recipes_is_saved_whichever_copy_gets_no_long_datagrams() {
     });
 }
 
-/// About one draw in 80 is late, so some of these will be, however the draws move. It stops at the first.
+/// About one in 80 was late while a copy that lacked several recipes could be elected.
 #[test]
 fn no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway() {
-    baton_known::still_fails("recipes-can-delay-a-takeover", "it is late", || {
-        for seed in 0..800 {
-            let (wait, _) = under_recipes_at(&[A, C, D, E], seed);
-            assert!(wait < ms(2_000), "it is late: {wait:?} with seed {seed}");
-        }
+    over_seeds(800, |seed| {
+        let (wait, _) = under_recipes_at(&[A, C, D, E], seed);
+        assert!(wait < ms(2_000), "it is late: {wait:?} with seed {seed}");
     });
 }

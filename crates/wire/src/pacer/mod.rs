@@ -3,21 +3,37 @@
 //! A fixed window will not do. Leases do not slow down for it, so it sits in the queue for as long as the
 //! link's *spare* capacity takes to carry it. Even one datagram can be too much, so a sender also rests.
 //! Loss alone shrinks nothing. The window is the node's, and not each peer's, since one link may carry them all.
+//!
+//! A copy has one pacer, for the log's requests and entries and for the pieces of whatever is larger. All their
+//! answers time it, and the leases tell it what [`Room`] they find.
+
+mod queue_watch;
+mod spacer;
+mod width;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_model::{LocalTime, NodeId};
 
-use crate::QueueWatch;
+pub use self::queue_watch::QueueWatch;
+pub use self::spacer::Spacer;
+pub(crate) use self::width::Width;
 
-/// After a pause, nothing is known of the network.
+/// After a pause of this length, nothing is known of the network.
+const PAUSE: Duration = Duration::from_secs(1);
 const FIRST_WINDOW: f64 = 2.0;
 /// The least that an answer adds to the window, however near its round trip is to a queue's.
 const LEAST_GROWTH: f64 = 0.1;
 
 /// Jitter delays some datagrams, and a queue all. So a round trip is the shortest of so many, if they are so recent.
 const SAMPLES: (usize, Duration) = (3, Duration::from_millis(200));
+
+/// On a narrow link, a round trip that is this much longer than without our load shows a queue of our own.
+/// Commands pass that twice, beside other senders' pieces, and must still come within their cycle.
+const OWN_QUEUE: Duration = Duration::from_millis(25);
+/// Each arrival then takes so much off the window, which halves it in a round trip.
+const SHRINKAGE: f64 = 0.5;
 
 /// No line takes a round trip as short as this for a queue.
 const QUICK: Duration = Duration::from_millis(150);
@@ -27,13 +43,26 @@ const RESTS_PER_DELAY: u32 = 3;
 /// Its peers must not think that the sender has given up.
 const LONGEST_REST: Duration = Duration::from_millis(400);
 
+/// What the network can spare, as the leases find it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Room {
+    /// Whether it is [narrow](crate::LinkTable::is_narrow).
+    pub is_narrow: bool,
+    /// Whether the leases need all of it, for a takeover or to get out of a queue.
+    pub is_needed: bool,
+}
+
 /// A window that follows the round trips. It does no I/O and reads no clock.
 #[derive(Clone, Debug)]
 pub struct Pacer {
+    /// As the leases have last found it.
+    pub room: Room,
     window: f64,
     /// What an arrival adds to it, by the last round trip.
     growth: f64,
     rests_until: Option<LocalTime>,
+    /// When the window was last in use.
+    used_at: LocalTime,
     /// The newest sending that anybody has answered quickly. Whatever went before it was in no queue of ours.
     passed: LocalTime,
     paths: BTreeMap<NodeId, Path>,
@@ -53,6 +82,8 @@ impl Default for Pacer {
             window: FIRST_WINDOW,
             growth: 1.0,
             rests_until: None,
+            room: Room::default(),
+            used_at: LocalTime::default(),
             passed: LocalTime::default(),
             paths: BTreeMap::new(),
         }
@@ -63,17 +94,19 @@ impl Pacer {
     /// A datagram that this has let go has arrived. The sender never has more than `most` on their way.
     pub fn note_arrival(&mut self, now: LocalTime, at: NodeId, round_trip: Duration, most: usize) {
         self.note_sample(now, at, round_trip);
-        self.grow(1.0, most);
+        self.grow(now, 1.0, most);
     }
 
     /// The same for so many datagrams whose own round trips are not known, as when their answers wait for a disk.
-    pub fn grow(&mut self, datagrams: f64, most: usize) {
-        self.window = (self.window + self.growth * datagrams).min(most as f64);
+    pub fn grow(&mut self, now: LocalTime, datagrams: f64, most: usize) {
+        let (least, most) = (self.window.min(FIRST_WINDOW), self.window.max(most as f64));
+        self.window = (self.window + self.growth * datagrams).clamp(least, most);
+        self.used_at = now;
     }
 
     /// How many datagrams may be on their way, for a sender that never rests.
     pub fn window(&self) -> usize {
-        self.window as usize
+        if self.room.is_needed { 1 } else { self.window as usize }
     }
 
     /// Anything else has been answered. A slow answer that a quick one has overtaken shows at most a queue on
@@ -88,15 +121,10 @@ impl Pacer {
         }
     }
 
-    /// The same for an answer whose `round_trip` may be an overestimate, and so counts only if it is quick.
-    pub fn note_passage(&mut self, sent: LocalTime, round_trip: Duration) {
-        if round_trip <= QUICK {
-            self.passed = self.passed.max(sent);
-        }
-    }
-
     fn note_sample(&mut self, now: LocalTime, from: NodeId, sample: Duration) {
-        self.note_passage(now - sample, sample);
+        if sample <= QUICK {
+            self.passed = self.passed.max(now - sample);
+        }
         let Path { watch, samples, unloaded } = self.paths.entry(from).or_default();
         samples.push_front((now, sample));
         samples.truncate(SAMPLES.0);
@@ -107,7 +135,9 @@ impl Pacer {
         let used = round_trip
             .saturating_sub(unloaded)
             .div_duration_f64(watch.limit().saturating_sub(unloaded));
-        self.growth = (1.0 - used).max(LEAST_GROWTH);
+        // On a narrow link any delay is a queue, and none is jitter.
+        let is_too_wide = self.room.is_narrow && round_trip > unloaded + OWN_QUEUE;
+        self.growth = if is_too_wide { -SHRINKAGE } else { (1.0 - used).max(LEAST_GROWTH) };
         if watch.has_queue() {
             self.growth = 0.0;
             let rest = round_trip.saturating_sub(watch.limit()) * RESTS_PER_DELAY;
@@ -138,10 +168,10 @@ impl Pacer {
         self.rests_until.is_none() && in_flight < self.window()
     }
 
-    /// Call this at the [deadline](Self::deadline), and when there is nothing more to send.
-    pub fn handle_timeout(&mut self, now: LocalTime, is_idle: bool) {
+    /// Call this at the [deadline](Self::deadline), and before the window is used.
+    pub fn handle_timeout(&mut self, now: LocalTime) {
         self.rests_until.take_if(|until| now >= *until);
-        if is_idle && self.rests_until.is_none() {
+        if now - self.used_at > PAUSE && self.rests_until.is_none() {
             self.window = FIRST_WINDOW;
             self.paths.values_mut().for_each(|it| it.unloaded = it.samples.front().map(|it| it.1));
         }
