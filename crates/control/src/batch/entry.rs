@@ -19,7 +19,7 @@ pub enum Entry {
     Order { order: Order, index: u64 },
     /// The batch of this number entered a state.
     State { number: u32, state: BatchState },
-    /// It is to be held, and `why` says so in words. If it `is_stranded`, it cannot go on under the recipe of this digest.
+    /// It is to be held, or a phase cannot help to end it, and `why` says so in words. If it `is_stranded`, it cannot go on under the recipe of this digest.
     Cause { cause: HoldCause, why: String, digest: u64, is_stranded: bool },
     /// A step began, and its phase, of this [shape](baton_model::Phase::shape), is `Starting`.
     Step { step: String, phase: String, shape: u64, inputs: Values },

@@ -74,9 +74,13 @@ impl BatchBlock {
     }
 
     pub(super) fn hold(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
+        self.enter_cause(scan, cause, why);
+        self.enter_state(scan, Holding);
+    }
+
+    pub(super) fn enter_cause(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
         let (digest, is_stranded) = (self.recipes_digest(scan), !self.is_intact(scan));
         self.enter(scan, &Entry::Cause { cause, why: why.into(), digest, is_stranded });
-        self.enter_state(scan, Holding);
     }
 
     /// After a recall the plant may have moved, so even a phase that was held runs its logic for that again.

@@ -91,21 +91,13 @@ impl BatchBlock {
         let lacks_input = matches!(outcome, Err(Stop::BadInput(_)));
         let is_given_up = phase.lacks_input.has_lasted(scan, lacks_input, GRACE_S);
         let stop = outcome.err().filter(|_| is_given_up || !lacks_input);
-        // Only once, so that an operator can run them.
-        if stop.is_some() && !scan.get(phase.cannot_run) {
-            phase.routine.links.iter().for_each(|it| it.release(scan));
-        }
-        scan.set(phase.cannot_run, stop.is_some());
         outcome.into_iter().for_each(|said| self.take_requests(scan, phase, said));
+        stop.into_iter().for_each(|stop| self.take_stop(scan, phase, stop));
+        scan.set(phase.cannot_run, stop.is_some());
         let has_failed = outcome.is_ok_and(|said| said.has_failed);
         let is_at_work = matches!(state, Starting | Running | Restarting);
-        if is_at_work && matches!(scan.get(self.state), Running | Restarting) {
-            if let Some(why) = stop.map(|it| it.explain(&phase.routine.memory.code)) {
-                let cause = if lacks_input { HoldCause::BadInput } else { HoldCause::Fault };
-                self.hold(scan, cause, &format!("phase {name} cannot run: {why}"));
-            } else if has_failed {
-                self.hold(scan, HoldCause::Failed, &format!("phase {name} asked for a hold"));
-            }
+        if has_failed && is_at_work && matches!(scan.get(self.state), Running | Restarting) {
+            self.hold(scan, HoldCause::Failed, &format!("phase {name} asked for a hold"));
         }
         let is_done = match (state, stop) {
             _ if is_at_work => outcome.is_ok_and(|said| said.is_done) && !has_failed,
@@ -115,6 +107,28 @@ impl BatchBlock {
         };
         if let Some(next) = after_its_logic(state).filter(|_| is_done) {
             self.enter_phase(scan, phase, next);
+        }
+    }
+
+    /// Its motors are stopped only once, so that an operator can run them.
+    fn take_stop(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, stop: Stop) {
+        let is_news = !scan.get(phase.cannot_run);
+        phase.routine.links.iter().filter(|_| is_news).for_each(|it| it.release(scan));
+        let cause =
+            if let Stop::BadInput(_) = stop { HoldCause::BadInput } else { HoldCause::Fault };
+        let why = || {
+            format!("phase {} cannot run: {}", phase.name, stop.explain(&phase.routine.memory.code))
+        };
+        match scan.get(self.state) {
+            Running | Restarting => self.hold(scan, cause, &why()),
+            // Any other cause has raised the alarm already.
+            Holding | Held if scan.get(self.cause) == HoldCause::Ordered as u64 => {
+                self.hold(scan, cause, &why())
+            }
+            Stopping | Aborting if is_news && self.outbox.has_room(&scan.next.state) => {
+                self.enter_cause(scan, cause, &why())
+            }
+            _ => {}
         }
     }
 

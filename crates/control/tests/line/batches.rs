@@ -254,6 +254,17 @@ fn a_phase_that_faults_fails_or_lacks_an_input_shuts_its_valve_at_once_and_holds
 }
 
 #[test]
+fn a_fault_in_the_logic_for_a_hold_raises_the_alarm_and_one_for_an_abort_is_recorded() {
+    for (order, state, alarm) in [("K-BATCH.HOLD", Held, 1.0), ("K-BATCH.ABORT", Aborted, 0.0)] {
+        let mut rig = charging();
+        rig.order(order, 1.0, 0.2);
+        rig.order("K-MISCHIEF", 1.0, 1.0);
+        assert_eq!((rig.valves(), rig.cause().0), ((state, 0.0, 0.0), HoldCause::Fault));
+        assert_eq!(rig.get("K-BATCH-HELD.ACTIVE"), alarm);
+    }
+}
+
+#[test]
 fn a_batch_can_be_aborted_while_a_sensor_stays_bad() {
     let mut rig = charging();
     rig.force("K-KG", f32::NAN);
