@@ -276,6 +276,7 @@ fn feed_replica(
                     .then(|| baton_model::Force { id: replica.next_force_id(), ..*force }),
             );
             let note = baton_points::Note {
+                signatures: Vec::new(),
                 ledger: baton_points::Ledger::Changes,
                 unix_ms: 0,
                 body: Vec::new(),

@@ -33,6 +33,8 @@ pub struct Note {
     pub unix_ms: u64,
     /// The beginning of its line. For a write, a [`Replacement`] follows.
     pub body: Vec<u8>,
+    /// A line for each of these other books, whose number is the entry's index. It names who gave a batch an order.
+    pub signatures: Vec<(String, String)>,
 }
 
 /// What a write changed.
@@ -83,7 +85,7 @@ impl State {
         note: Option<&Note>,
         change: &mut Change,
     ) -> Result<(), Refusal> {
-        let Some(&Note { ledger, unix_ms, ref body }) = note else {
+        let Some(&Note { ledger, unix_ms, ref body, ref signatures }) = note else {
             return self.perform(operation, change);
         };
         let mut body = body.clone();
@@ -95,6 +97,19 @@ impl State {
         // Its author went by a line so old that the book no longer has the next one to compare.
         if matches!(operation, Operation::Append(_)) && change.book.is_none() {
             return Err(Refusal::Contradicted);
+        }
+        for (book, name) in signatures {
+            let line = BookLine {
+                number: change.position.index,
+                unix_ms: 0,
+                body: name.as_bytes().into(),
+            };
+            // A reseed can bring an index round again. The write stands all the same.
+            _ = self.annex.books.append(&Append {
+                book: book.clone(),
+                lines: vec![line],
+                keep_from: None,
+            });
         }
         let lines = vec![BookLine { number: 0, unix_ms, body: body.into() }];
         self.annex

@@ -206,6 +206,11 @@ impl BatchUnit {
         format!("batch/{unit}")
     }
 
+    /// And of the one that has who gave each of its orders, by the index of that entry.
+    pub fn signatures_of(unit: &str) -> String {
+        format!("signed/{unit}")
+    }
+
     /// The actuators that its phases assign to.
     pub fn driven(&self) -> BTreeSet<ActuatorId> {
         self.phases.iter().flat_map(Phase::targets).filter_map(Binding::actuator).collect()

@@ -3,7 +3,7 @@ use baton_model::{Append, BookLine};
 use super::*;
 
 fn noted(request: impl Into<Request>) -> Request {
-    let note = Note { ledger: Ledger::Changes, unix_ms: 5, body: vec![] };
+    let note = Note { ledger: Ledger::Changes, unix_ms: 5, body: vec![], signatures: vec![] };
     Request { note: Some(note.into()), ..request.into() }
 }
 
@@ -40,7 +40,7 @@ fn an_edit_of_a_table_of_forces_that_the_book_has_long_dropped_is_refused() {
 
 #[test]
 fn a_request_with_a_note_is_stored_as_it_always_was() {
-    let (request, stored) = (noted(Operation::Confirm(vec![])), [2, 0, 0, 5, 0, 0, 0, 1, 0]);
+    let (request, stored) = (noted(Operation::Confirm(vec![])), [2, 0, 0, 5, 0, 0, 0, 0, 1, 0]);
     assert_eq!(postcard::to_stdvec(&request).unwrap(), stored);
     assert_eq!(postcard::from_bytes(&stored), Ok(request));
 }

@@ -51,7 +51,12 @@ impl Remark {
     }
 
     pub fn note_at(&self, ledger: Ledger, unix_ms: u64) -> Note {
-        Note { ledger, unix_ms, body: postcard::to_stdvec(self).expect("our types encode") }
+        Note {
+            ledger,
+            unix_ms,
+            signatures: Vec::new(),
+            body: postcard::to_stdvec(self).expect("our types encode"),
+        }
     }
 }
 

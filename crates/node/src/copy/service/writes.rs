@@ -68,12 +68,15 @@ impl Service {
         let ledger = if caller.keeps_a_persons_pace() { Ledger::Changes } else { Ledger::Bulk };
         let result = loop {
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
+            let note = Remark::new(RecordKind::Write, "", "").by(caller).note(ledger);
             let mut write = Write {
                 values: values.collect::<Result<_, Refusal>>()?,
                 conditions: self.conditions(request)?,
                 key: terms.key.as_ref().map(|key| key_of(caller, key, request)),
                 deadline,
-                note: Some(Remark::new(RecordKind::Write, "", "").by(caller).note(ledger).into()),
+                note: Some(
+                    points::Note { signatures: self.signatures(caller, &batch), ..note }.into(),
+                ),
                 ..Write::default()
             };
             let result = self.save(&mut write, terms).await;

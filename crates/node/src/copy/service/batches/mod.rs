@@ -31,7 +31,7 @@ impl Service {
             Ok(api::BatchUnit {
                 unit: unit.name.clone(),
                 recipes: unit.recipes.iter().map(|it| listed(line, it)).collect(),
-                batches: batches.map(|it| it.record(line, &unit.name).batch).collect(),
+                batches: batches.map(|it| it.summary(line, &unit.name)).collect(),
                 live_state: live[0].latest().map(|it| BatchState::of(it).to_string()),
                 quality,
             })
@@ -44,7 +44,8 @@ impl Service {
         let book = self.book_of(unit)?;
         let saved = record::batches(&book).find(|it| it.number() <= Some(number));
         let saved = saved.filter(|it| it.number() == Some(number));
-        Ok(saved.map(|it| it.record(self.line(), unit)))
+        let signatures = self.book_named(&BatchUnit::signatures_of(unit))?;
+        Ok(saved.map(|it| it.record(self.line(), unit, &signatures)))
     }
 
     /// Gives an order to the batch of this number, and waits a moment for the record to show it.
@@ -65,7 +66,7 @@ impl Service {
         };
         let verdict = || {
             let last =
-                record::batches(&*self.book_of(unit)?).next().map(|it| it.record(line, unit).batch);
+                record::batches(&*self.book_of(unit)?).next().map(|it| it.summary(line, unit));
             check(last.as_ref(), number, order)
         };
         // Its caller may have seen later lines at another copy.
@@ -87,11 +88,25 @@ impl Service {
         receipt()
     }
 
+    /// For each unit to which a write gives an order: its book of signatures, and the caller's name.
+    pub(super) fn signatures(
+        &self,
+        caller: &Caller,
+        values: &[(PointId, f64)],
+    ) -> Vec<(String, String)> {
+        let is_ordered =
+            |unit: &&BatchUnit| unit.orders().any(|order| values.iter().any(|it| it.0 == order));
+        let units = self.line().batch_units.iter().filter(is_ordered);
+        units.map(|it| (BatchUnit::signatures_of(&it.name), caller.name().into())).collect()
+    }
+
     fn book_of(&self, unit: &str) -> Result<Arc<Book>, Refusal> {
-        self.look(|thread, now| {
-            open_state(thread, now).and(thread.replica.book(&BatchUnit::book_of(unit)))
-        })
-        .map_err(|error| self.refusal(error))
+        self.book_named(&BatchUnit::book_of(unit))
+    }
+
+    fn book_named(&self, name: &str) -> Result<Arc<Book>, Refusal> {
+        self.look(|thread, now| open_state(thread, now).and(thread.replica.book(name)))
+            .map_err(|error| self.refusal(error))
     }
 }
 

@@ -31,7 +31,11 @@ impl Saved<'_> {
             .find_map(|it| if let Entry::State { number, .. } = it.1 { Some(number) } else { None })
     }
 
-    pub fn record(&self, line: &Line, unit: &str) -> BatchRecord {
+    pub fn summary(&self, line: &Line, unit: &str) -> Batch {
+        self.record(line, unit, &Book::default()).batch
+    }
+
+    pub fn record(&self, line: &Line, unit: &str, signatures: &Book) -> BatchRecord {
         let is_whole = matches!(self.0.first(), Some((_, Entry::Begun { .. })))
             && self.0.windows(2).all(|it| it[0].0.number + 1 == it[1].0.number);
         let (mut batch, mut lines) = (Batch::default(), Vec::new());
@@ -43,6 +47,7 @@ impl Saved<'_> {
                 kind: <&str>::from(entry).into(),
                 ..RecordLine::default()
             };
+            row.by = author(entry, signatures);
             add(&mut batch, &row, entry);
             let tag = entry.phase().map(|phase| format!("{unit}-{phase}"));
             row.step = tag.and_then(|tag| add_to_step(&mut batch, tag, &row, entry));
@@ -51,6 +56,12 @@ impl Saved<'_> {
         add_steps_to_come(&mut batch, line, unit);
         BatchRecord { line_name: line.name.clone(), unit: unit.into(), is_whole, batch, lines }
     }
+}
+
+fn author(entry: &Entry, signatures: &Book) -> Option<String> {
+    let (Entry::Order { index, .. } | Entry::Answered { index, .. }) = *entry else { return None };
+    let line = signatures.after(index.checked_sub(1)?).next().filter(|it| it.number == index)?;
+    Some(String::from_utf8_lossy(&line.body).into())
 }
 
 /// A row for the line, and one for each of its values.
