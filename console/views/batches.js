@@ -108,7 +108,7 @@ function progress(line, live, { unit, batches: [batch], live_state, quality }) {
     if (order === "hold") return h("button", { ...allowed, onclick: give }, label);
     return guarded(line, `${unit} ${number} ${JSON.stringify(body)}`, label, give, allowed, undefined);
   });
-  const doubt = live_state && live_state !== state && h("span.muted", `control shows ${live_state}`);
+  const doubt = live_state && live_state !== state && h("span.muted", `control last showed ${live_state}`);
   const rows = steps.map((step) => stepRow(step, batch.is_stranded ? undefined : live));
   return panel(
     `Batch ${number} of ${recipe ?? "a lost recipe"}`,

@@ -18,6 +18,8 @@ Only the last was built. Its price is that every snapshot carries the books, so 
 One batch of the example is 48 lines and 1,741 bytes, and weighs 2,221 with its numbers and times, so a unit keeps about 118. A line has names, and no id. The state has none either: what it knows of a step or a recipe lies in
 words that a revision carries by name.
 
+Control knows only the index of an order's entry. That entry also puts its caller's name in a second book, under its index, and a reader joins the two. The first version carried the name in eleven hidden points.
+
 ## When a recall is complete
 
 A holder that has lost the state may recall too early, since a request of the lost one's can still land.

@@ -109,4 +109,14 @@ A backup would have left out a program's inputs, taking them for control's own r
 3,000 seeds with programs and every usual hazard compared 3.1 million outputs with the reference controller's, through 11,184 takeovers of a gateway, and none failed. The fuzzer and OSCAT were not run again, since the compiler is unchanged.
 
 `cost_of_programs` after the port, four runs at a load of 40 to 110 on 32 cores: 300 function blocks add 41, 59, 64 and 64 µs to a cycle's median, of the 100 allowed, and a gateway's patch goes from 361 to 768 bytes as before.
-The generated line has no `--programs` now, so the gaps above were not measured again.
+
+## Measured again, with batches in
+
+On 32 shared cores at a load of 110 to 190, in the dev profile.
+
+| | Without | With |
+|---|---|---|
+| `cost_of_programs`, four runs: a cycle's median, µs | 151, 136, 154, 153 | 214, 189, 218, 217 |
+| `baton bench --lines 4 --case kill --rounds 8`, seeds 1 to 4, in turn without and with `--programs`: the median and the worst of 128 gaps, ms | 168.6, 183 | 169.8, 184 |
+
+So 300 function blocks add 53 to 64 µs, and 0.7% to the gap. The fuzzer ran for five minutes in each of two processes, with the examples' sources added to its seeds. It found nothing in 314,044 cases, which reached 4,585 edges.
