@@ -12,7 +12,7 @@ use baton_model::{BootId, CopyId, Now, Owner, Roster};
 
 use crate::{Edit, case};
 
-const ROSTER: Roster = Roster { copies: 3, gateways: 0 };
+const ROSTER: Roster = Roster::of(3, 0);
 const REGISTERS: u32 = 120;
 const STEP: Duration = Duration::from_millis(50);
 /// A lie may set two copies answering each other, which takes no time here.

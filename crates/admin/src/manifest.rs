@@ -14,6 +14,7 @@ use baton_files::layout::{LineDir, NodeDir, PlantDir};
 use baton_files::sign_in::sign_in_code;
 use baton_model::Line;
 use baton_wire::PublicKeys;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -48,6 +49,12 @@ pub struct Process {
     /// The gateway whose devices this one shares, if it is the second of a pair.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub partner_of: Option<String>,
+    /// A copy's number in epochs, once that may differ from its place among its line's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seat: Option<u8>,
+    /// The revision in which it joined its line, unless the line was made with it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub joined: Option<u64>,
     /// The address that it listens on and sends from.
     pub address: IpAddr,
     /// That one and its address on the second network, if it is on that.
@@ -160,6 +167,15 @@ impl Manifest {
         Ok(())
     }
 
+    /// The processes that its lines' files ask for. They differ from its own while a line's nodes change.
+    pub fn as_written(&self, dir: &Path) -> Result<Vec<Process>> {
+        let plant = PlantDir::new(dir);
+        let of = |name| {
+            Ok(Process::all_of(&Line::load(plant.line(name).config())?, &plant, Path::new("")))
+        };
+        Ok(self.lines().into_par_iter().map(of).collect::<Result<Vec<_>>>()?.concat())
+    }
+
     /// Whether this is one host's share of a plant. A share has no token.
     pub fn is_share(&self) -> bool {
         self.token.is_empty()
@@ -223,19 +239,25 @@ impl Manifest {
 impl Process {
     /// The processes of a line of `plant`, which run the program `binary`.
     pub(crate) fn all_of(line: &Line, plant: &PlantDir, binary: &Path) -> Vec<Self> {
-        let copies = line.copies.iter().map(|c| (Kind::Copy, &c.name, c.lease, Some(c)));
-        let gateways = line.gateways.iter().map(|g| (Kind::Gateway, &g.name, g.lease, None));
-        let racks = line.gateways.iter().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
+        let copies = line.each_copy().map(|c| (Kind::Copy, &c.name, c.lease, Some(c)));
+        let gateways = line.each_gateway().map(|g| (Kind::Gateway, &g.name, g.lease, None));
+        let racks = line.each_gateway().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
         let racks = racks.map(|rack| (Kind::Device, &rack.name, rack.sockets(), None));
         let processes = copies.chain(gateways).chain(racks).map(|(kind, id, socket, copy)| {
             let host = line.node_named(id).map(|node| line.host_of(node).to_owned());
-            let gateway = line.gateways.iter().find(|gateway| gateway.name == *id);
+            let gateway = line.each_gateway().find(|gateway| gateway.name == *id);
             let mut process = Self {
                 line: line.name.clone(),
                 kind,
                 id: id.clone(),
                 host: host.filter(|host| *host != socket.first().ip().to_string()),
                 partner_of: gateway.and_then(|it| Some(line.name_of(it.partner_of?).into())),
+                seat: line
+                    .roster()
+                    .copy_ids()
+                    .find(|&it| line.membership.has_changed() && line.name_of(it) == id)
+                    .map(|it| it.0),
+                joined: line.node_named(id).and_then(|it| line.membership.joined(it)),
                 address: socket.first().ip(),
                 addresses: socket
                     .second_address()
@@ -297,7 +319,11 @@ impl Process {
         let (node, adapter) =
             (plant.line(&self.line).node(&self.id), plant.adapter(&self.line, &self.id));
         let text = |path: &Path| path.display().to_string();
-        let run = |command: &str| vec![text(binary), command.into(), text(node.path())];
+        // A supervisor tells processes apart by their command lines, and a name may be used again.
+        let joined = self.joined.map(|it| format!("--joined={it}"));
+        let run = |command: &str| {
+            [text(binary), command.into(), text(node.path())].into_iter().chain(joined).collect()
+        };
         (self.argv, self.data, self.log) = match self.kind {
             Kind::Copy => (run("copy"), node.data(), None),
             Kind::Gateway => (run("gateway"), node.data(), Some(node.log())),
@@ -330,7 +356,8 @@ impl Process {
 
     /// A command line that someone has added to is theirs to keep right.
     fn is_plain(&self) -> bool {
-        self.argv.len() == if self.is_adapter() { 2 } else { 3 }
+        self.argv.len()
+            == if self.is_adapter() { 2 } else { 3 + usize::from(self.joined.is_some()) }
     }
 
     /// The directory of its keys, which in a split plant lies in its host's share.

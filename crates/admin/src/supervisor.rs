@@ -161,7 +161,8 @@ impl Supervisor {
 
     /// Runs this plant from now on, and stops the processes that it lacks. It starts none.
     pub fn change_to(&mut self, manifest: Manifest, grace: Duration) {
-        self.stop(grace, |id| manifest.process(id).is_none());
+        let joined = |plant: &Manifest, id: &ProcessId| plant.process(id).map(|it| it.joined);
+        self.stop(grace, |id| joined(&manifest, id) != joined(&self.manifest, id));
         self.manifest = manifest;
     }
 

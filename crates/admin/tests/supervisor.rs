@@ -9,6 +9,8 @@ use baton_admin::supervisor::{Launch, Supervisor};
 
 fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
     let process = Process {
+        seat: None,
+        joined: None,
         host: None,
         partner_of: None,
         line: "line".into(),

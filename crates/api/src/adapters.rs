@@ -38,7 +38,7 @@ pub enum AdapterKind {
 impl AdapterKind {
     /// Those that each copy of `line` has.
     pub fn all_of(line: &Line) -> impl Iterator<Item = Self> + use<> {
-        let opcua = line.copies.iter().any(|copy| copy.opcua.is_some()).then_some(Self::Opcua);
+        let opcua = line.each_copy().any(|copy| copy.opcua.is_some()).then_some(Self::Opcua);
         opcua.into_iter().chain(line.mqtt.as_ref().map(|_| Self::Sparkplug))
     }
 

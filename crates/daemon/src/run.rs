@@ -1,10 +1,11 @@
 //! A node's process, from its start to its exit.
 
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use baton_model::NodeId;
+use baton_model::{Fate, NodeId};
 use baton_node::access::Access;
 use baton_node::{Diagnostics, Node, NodeOptions};
 use baton_node::{copy, gateway};
@@ -22,6 +23,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
     let result = on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;
         let (node, manager) = (Node::load(&options)?, Manager::find()?);
+        let stop = either(stop, removal(&node));
         let NodeId::Copy(me) = node.id else {
             bail!("{} is a gateway; start it with `baton gateway`", node.name());
         };
@@ -53,9 +55,11 @@ pub fn run_gateway(options: NodeOptions) -> Result<()> {
         let stop = stop_signal()?;
         let (node, manager) = (Node::load(&options)?, Manager::find()?);
         let heartbeat = node.heartbeat.clone();
+        let (stop, mut fate) = (either(stop, removal(&node)), node.fate.subscribe());
         let (point_thread, leaving) = gateway::start(node, &options)?;
         tokio::select! {
             result = tokio::spawn(point_thread.run()) => result?,
+            Ok(_) = fate.wait_for(|&it| it == Fate::Restarts) => start_again(),
             Err(error) = manager.keep_told(&heartbeat, || "running".into()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping(); leaving.leave().await } => Ok(()),
         }
@@ -84,6 +88,30 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
     // To drop it would be to wait for any of its threads that a disk holds up.
     runtime.shutdown_background();
     result
+}
+
+/// Waits until a revision has taken the node off its line, and it has had time to tell the others that it has heard.
+fn removal(node: &Node) -> impl Future<Output = ()> + use<> {
+    let (mut fate, cycle) = (node.fate.subscribe(), node.line.timing.cycle);
+    async move {
+        _ = fate.wait_for(|it| matches!(it, Fate::Dismissed | Fate::Forgotten)).await;
+        tracing::info!("this node has been taken off its line, and stops");
+        tokio::time::sleep(cycle * 3).await;
+    }
+}
+
+async fn either(one: impl Future<Output = ()>, other: impl Future<Output = ()>) {
+    tokio::select! {
+        () = one => {}
+        () = other => {}
+    }
+}
+
+/// The process keeps its id, so no supervisor need notice.
+fn start_again() -> Result<()> {
+    let mut command = std::process::Command::new("/proc/self/exe");
+    let mut words = std::env::args_os();
+    Err(command.arg0(words.next().unwrap_or_default()).args(words).exec().into())
 }
 
 /// Starts to listen for SIGTERM and SIGINT, and gives a future that waits for either.

@@ -1,6 +1,6 @@
 //! What voters sign, and how a gateway checks that enough of them did.
 
-use baton_model::{Epoch, GatewayId, NodeId, Roster, Stamp};
+use baton_model::{Copies, Epoch, GatewayId, Gateways, NodeId, Stamp, Voters};
 use serde::{Deserialize, Serialize};
 
 /// A 64-byte signature, in two halves.
@@ -120,35 +120,58 @@ impl<T: Statement> Certificate<T> {
         self.signatures.iter().any(|&(node, _)| node == signer)
     }
 
-    pub(crate) fn signature_count(&self) -> usize {
-        self.signatures.len()
+    /// Whether it has enough signatures, checked or not.
+    pub(crate) fn has_enough(&self, signers: Signers) -> bool {
+        signers.are_enough(self.signatures.iter().map(|it| it.0))
     }
 
     /// Whether enough of the voters really signed it.
-    pub(crate) fn is_signed_by(&self, voters: &Voters, notary: &dyn Notary) -> bool {
-        let text = self.body.text();
-        let signed = |voter: &&NodeId| {
-            let signature = self.signatures.iter().find(|(node, _)| node == *voter);
-            signature.is_some_and(|(node, mark)| notary.verify(Signer::Node(*node), &text, mark))
+    pub(crate) fn is_signed_by(&self, signers: Signers, notary: &dyn Notary) -> bool {
+        let (text, mut genuine) = (self.body.text(), Vec::new());
+        let named =
+            signers.nodes().filter_map(|it| self.signatures.iter().find(|(node, _)| *node == it));
+        named.filter(|(node, mark)| notary.verify(Signer::Node(*node), &text, mark)).any(|it| {
+            genuine.push(it.0);
+            signers.are_enough(genuine.iter().copied())
+        })
+    }
+}
+
+/// Who must sign a certificate.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Signers {
+    /// A majority, as its holder counts.
+    MostOf(Voters),
+    /// As a gateway does, which can then follow a holder that is a revision ahead or behind. That only guards against a
+    /// stolen key: it is the voters that shut an earlier set out.
+    MostOfEither(Voters),
+    /// The gateways of a token.
+    AllOf(Gateways),
+}
+
+impl Signers {
+    pub fn nodes(self) -> impl Iterator<Item = NodeId> {
+        let (copies, gateways) = match self {
+            Self::MostOf(voters) | Self::MostOfEither(voters) => {
+                (voters.all(), Gateways::default())
+            }
+            Self::AllOf(gateways) => (Copies::default(), gateways),
         };
-        voters.nodes.iter().filter(signed).take(voters.needed).count() == voters.needed
-    }
-}
-
-/// Who may sign a certificate, and how many of them must.
-#[derive(Clone, Debug)]
-pub(crate) struct Voters {
-    pub nodes: Vec<NodeId>,
-    pub needed: usize,
-}
-
-impl Voters {
-    pub fn majority_of(roster: Roster) -> Self {
-        Self { nodes: roster.copy_ids().map(NodeId::Copy).collect(), needed: roster.majority() }
+        copies.iter().map(NodeId::Copy).chain(gateways.iter().map(NodeId::Gateway))
     }
 
-    pub fn all_of(gateways: impl Iterator<Item = GatewayId>) -> Self {
-        let nodes: Vec<_> = gateways.map(NodeId::Gateway).collect();
-        Self { needed: nodes.len().max(1), nodes }
+    pub fn are_enough(self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        let (mut copies, mut gateways) = (Copies::default(), Gateways::default());
+        nodes.for_each(|node| match node {
+            NodeId::Copy(copy) => copies.insert(copy),
+            NodeId::Gateway(gateway) => gateways.insert(gateway),
+        });
+        match self {
+            Self::MostOf(voters) => voters.is_majority(copies),
+            Self::MostOfEither(Voters { old, new, .. }) => {
+                [old, new].iter().any(|&set| copies.within(set).len() >= set.majority())
+            }
+            Self::AllOf(all) => !all.is_empty() && all.without(gateways).is_empty(),
+        }
     }
 }

@@ -9,6 +9,8 @@ use crate::{Lease, Message, Quote, Report, Start, Terms};
 
 impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
+        // A sender may be a revision ahead of us, and know of a newcomer.
+        let is_seat = |copy: baton_model::CopyId| copy.index() < Roster::MOST_COPIES;
         let has_all = |gateways: &Gateways| gateways.iter().all(|id| has(roster, id));
         match self {
             Self::Recall { .. }
@@ -24,13 +26,12 @@ impl Message {
             | Self::LongEcho(..) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|it| roster.could_draw(it)),
             Self::AskFloor(question) => {
-                has(roster, question.gateway)
-                    && question.lacks.iter().all(|it| it.0 < roster.copies)
+                has(roster, question.gateway) && question.lacks.iter().all(is_seat)
             }
             Self::Floor(answer) => {
                 let Recollection { gateway, copy, promised, token, .. } = answer.body;
                 has(roster, gateway)
-                    && copy.0 < roster.copies
+                    && is_seat(copy)
                     && [promised, token].into_iter().all(|it| roster.could_draw(it))
             }
             Self::PreVote(pre_vote) => {
@@ -50,7 +51,7 @@ impl Message {
                 lease.fits(roster)
                     && has_all(reach)
                     && has_all(serving)
-                    && present.iter().all(|copy| copy.0 < roster.copies)
+                    && present.iter().all(is_seat)
             }
             Self::Cosign { lease, token } => lease.fits(roster) && token.terms.fits(roster),
             Self::Offer(token) => token.terms.fits(roster),
@@ -65,7 +66,7 @@ impl Message {
             Self::Vote { epoch, remainders, .. } => {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
             }
-            Self::Claim(epoch, _)
+            Self::Claim(epoch, ..)
             | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
             | Self::WouldCosign(epoch)
@@ -104,7 +105,7 @@ impl Message {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)
             }
             Self::PreVoteReply { promised: epoch, .. }
-            | Self::Claim(epoch, _)
+            | Self::Claim(epoch, ..)
             | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
             | Self::WouldCosign(epoch)
@@ -159,5 +160,5 @@ impl Quote {
 }
 
 fn has(roster: Roster, gateway: GatewayId) -> bool {
-    gateway.0 < roster.gateways
+    gateway.index() < roster.gateway_seats().len()
 }

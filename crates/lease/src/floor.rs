@@ -33,6 +33,8 @@ pub struct Recollection {
     /// The newest token that it knew of.
     pub token: Epoch,
     pub past: Past,
+    /// The number of the newest voters that it knew.
+    pub voters: u32,
 }
 
 impl Statement for Recollection {

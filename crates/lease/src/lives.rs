@@ -17,6 +17,8 @@ use crate::Message;
 pub struct Tenure {
     life: BootId,
     askers: u64,
+    /// The number of the newest voters that it knows.
+    pub(crate) voters: u32,
 }
 
 /// The last tenure that we have heard of each copy, ourselves among them.
@@ -31,8 +33,12 @@ pub(crate) struct Lives {
 }
 
 impl Lives {
-    pub fn new(life: BootId) -> Self {
-        Self { ours: Tenure { life, askers: 0 }, heard: Tenures::new(), askers: BTreeMap::new() }
+    pub fn new(life: BootId, voters: u32) -> Self {
+        Self {
+            ours: Tenure { life, askers: 0, voters },
+            heard: Tenures::new(),
+            askers: BTreeMap::new(),
+        }
     }
 
     pub fn hear(&mut self, from: CopyId, message: &Message) {

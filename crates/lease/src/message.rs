@@ -17,8 +17,8 @@ use crate::{Certificate, Lease, PairReport, Quote, Signature, Tenure, Token, Tok
 pub enum Message {
     /// A starting copy, in its life `asker`, asks what the newest epoch is.
     Recall { asker: BootId },
-    /// The answer to `Recall`.
-    Memory { asker: BootId, memory: Memory },
+    /// The answer to `Recall`, from a copy that knows these `voters`.
+    Memory { asker: BootId, memory: Memory, voters: u32 },
     /// A starting gateway asks the copies for its floor, and its siblings for any token.
     AskFloor(FloorQuestion),
     /// A copy's answer, from that copy or by way of another.
@@ -42,8 +42,8 @@ pub enum Message {
     /// It does.
     Echo(Stamp, Report),
 
-    /// A candidate asks for a promise to sign no older epoch, and says how long its voters take to answer.
-    Claim(Epoch, #[serde(deserialize_with = "baton_model::bounded::span")] Duration),
+    /// A candidate asks for a promise to sign no older epoch, and says how long its voters take to answer, and their number.
+    Claim(Epoch, #[serde(deserialize_with = "baton_model::bounded::span")] Duration, u32),
     /// The promise. The voter has promised no other copy anything after `rival`, and has signed no
     /// lease between `leased` and this epoch.
     Promise { epoch: Epoch, signature: Signature, rival: Epoch, leased: Epoch, tenure: Tenure },
@@ -171,6 +171,16 @@ impl Message {
         Some((std::mem::discriminant(self), subject, request))
     }
 
+    /// The number of the newest voters that its sender knows, if it asks for a voter's word.
+    pub(crate) fn asks_by(&self) -> Option<u32> {
+        match *self {
+            Self::PreVote(PreVote { voters, .. })
+            | Self::Claim(.., voters)
+            | Self::Renew { case: Case { voters, .. }, .. } => Some(voters),
+            _ => None,
+        }
+    }
+
     /// The sending that it answers, if it is an answer that comes at once.
     pub(crate) fn answers(&self) -> Option<Stamp> {
         match *self {
@@ -222,6 +232,8 @@ pub struct PreVote {
     pub overdue: bool,
     /// Whether its points are out of touch, so that it could not soon get the setpoints.
     pub out_of_touch: bool,
+    /// The number of the newest voters that it knows.
+    pub voters: u32,
 }
 
 /// What a holder or a claimant says of itself when it asks for a lease.
@@ -235,6 +247,10 @@ pub struct Case {
     pub serving: Gateways,
     /// The copies that vote for it.
     pub present: Copies,
+    /// The number of the newest voters that it knows.
+    pub voters: u32,
+    /// Whether the old ones may now leave the line to those.
+    pub has_changed_voters: bool,
     /// How long a majority takes to answer it.
     #[serde(deserialize_with = "baton_model::bounded::span")]
     pub round_trip: Duration,
@@ -269,6 +285,8 @@ pub struct Report {
     pub response_timeout: Duration,
     /// Present if it has a partner.
     pub pair: Option<PairReport>,
+    /// The number of the newest voters that it knows.
+    pub voters: u32,
 }
 
 /// How far a gateway has come since it started.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_model::{
     BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing,
 };
-use baton_wire::{Heartbeat, LinkTable, PeerLink, Spacer};
+use baton_wire::{Heartbeat, LinkTable, Spacer};
 
 use crate::certificate::Statement;
 use crate::lives::Lives;
@@ -53,7 +53,7 @@ impl Outbox {
             least_retry: Duration::ZERO,
             links: LinkTable::default(),
             probed_at: None,
-            lives: Lives::new(boot),
+            lives: Lives::new(boot, line.roster().voters.number),
             me,
             now: LocalTime::default(),
             spacer: Spacer::default(),
@@ -67,6 +67,7 @@ impl Outbox {
     pub fn send(&mut self, to: impl Into<NodeId>, message: Message) {
         match to.into() {
             to if to == self.me => self.to_self.push_back(message),
+            to if !self.roster.has(to) => {}
             to => {
                 self.effects.retain(|it| !matches!(it, Effect::Send(other, older) if *other == to && message.updates(older)));
                 match (message.kind_of_answer(), Effect::Send(to, message)) {
@@ -99,7 +100,7 @@ impl Outbox {
         question: impl FnOnce(Stamp) -> Message,
     ) {
         let to = to.into();
-        if to != self.me {
+        if to != self.me && self.roster.has(to) {
             self.links.link_mut(to).note_question(now);
         }
         self.send(to, question(self.stamp(now)));
@@ -139,11 +140,18 @@ impl Outbox {
 
     /// How long the quickest majority takes to answer us, of the copies that have lately been heard.
     pub fn majority_round_trip(&self, now: LocalTime) -> Duration {
-        let links = self.roster.copy_ids().map(|copy| self.links.link(copy));
-        let heard = links.filter(|link| link.heard_at() > Some(now - self.timing.lease));
-        let mut answers = Vec::from_iter(heard.filter_map(PeerLink::round_trip));
-        answers.sort_unstable();
-        answers.into_iter().take(self.roster.majority() - 1).next_back().unwrap_or_default()
+        let answer = |copy: baton_model::CopyId| {
+            let link = self.links.link(copy);
+            let took =
+                link.round_trip().filter(|_| link.heard_at() > Some(now - self.timing.lease));
+            Some((copy, if self.me == copy.into() { Duration::ZERO } else { took? }))
+        };
+        let answers = self.roster.voters.all().iter().filter_map(answer);
+        self.roster
+            .voters
+            .lowest_of_a_majority(answers.clone())
+            .or(answers.map(|it| it.1).max())
+            .unwrap_or_default()
     }
 
     pub fn save(&mut self, epoch: Epoch) {

@@ -71,6 +71,16 @@ impl Recall {
         matches!(self.answer_of(source), Some(Memory::Live(_)))
     }
 
+    /// The sources whose answers pass the test.
+    pub fn sources(&self, test: impl Fn(Memory) -> bool) -> baton_model::Copies {
+        self.answers.iter().filter(|it| test(*it.1)).map(|it| *it.0).collect()
+    }
+
+    /// They may be from before the new voters had the old ones' promises.
+    pub fn forget_answers(&mut self) {
+        self.answers.clear();
+    }
+
     pub fn answers(&self) -> impl Iterator<Item = Memory> + Clone {
         self.answers.values().copied()
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_model::{CopyId, Epoch, GatewayId, Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
-use crate::certificate::{Statement, Voters};
+use crate::certificate::{Signers, Statement};
 use crate::{Notary, Signature, Signer};
 
 /// For how long a gateway co-signs nothing, after its start and after each new lease of a majority's.
@@ -41,6 +41,9 @@ pub struct Petition {
     pub fence: Epoch,
     /// Whether any gateway that it hears has been driven since it started. If not, the fence rests on their disks.
     pub is_any_driven: bool,
+    /// The lowest [number of voters](baton_model::Voters::number) that it or one of those gateways knows.
+    #[serde(default)]
+    pub voters: u32,
 }
 
 impl Petition {
@@ -117,8 +120,8 @@ impl Terms {
         self.stamps.iter().find(|(named, _)| *named == gateway).map(|&(_, stamp)| stamp)
     }
 
-    pub(crate) fn voters(&self) -> Voters {
-        Voters::all_of(self.stamps.iter().map(|&(gateway, _)| gateway))
+    pub(crate) fn voters(&self) -> Signers {
+        Signers::AllOf(self.stamps.iter().map(|&(gateway, _)| gateway).collect())
     }
 }
 
@@ -167,4 +170,6 @@ pub enum TokenError {
     Outranked,
     #[error("a majority has driven the line since the token was asked for")]
     MajorityDrives,
+    #[error("this copy is joining or leaving the line, and has no vote; choose another survivor")]
+    NoVoter,
 }

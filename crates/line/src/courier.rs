@@ -54,6 +54,7 @@ pub enum CourierEffect {
 /// One node's, apart from its socket and clock. It is silent once all its peers have what it has.
 #[derive(Debug)]
 pub struct Courier {
+    me: NodeId,
     stock: u64,
     signed: Option<Arc<Signed>>,
     peers: BTreeMap<NodeId, Peer>,
@@ -85,16 +86,26 @@ struct Fetch {
 impl Courier {
     /// A node's, while it runs its file. Gateways have nothing to tell each other.
     pub fn new(roster: Roster, me: NodeId) -> Self {
-        let is_copy = |node| matches!(node, NodeId::Copy(_));
-        let peers = roster.node_ids().filter(|&it| it != me && (is_copy(it) || is_copy(me)));
-        Self {
+        let mut courier = Self {
+            me,
             stock: 0,
             signed: None,
-            peers: peers.map(|it| (it, Peer::default())).collect(),
+            peers: BTreeMap::new(),
             tell_at: LocalTime::default(),
             fetch: None,
             effects: VecDeque::new(),
-        }
+        };
+        courier.handle_roster(roster);
+        courier
+    }
+
+    /// From now on the line has these nodes.
+    pub fn handle_roster(&mut self, roster: Roster) {
+        let is_copy = |node| matches!(node, NodeId::Copy(_));
+        let peers =
+            roster.node_ids().filter(|&it| it != self.me && (is_copy(it) || is_copy(self.me)));
+        self.peers = peers.map(|it| (it, self.peers.remove(&it).unwrap_or_default())).collect();
+        self.choose_fetch();
     }
 
     /// The node has taken up this revision, wherever it came from.
@@ -104,9 +115,12 @@ impl Courier {
         self.choose_fetch();
     }
 
-    /// How many peers have said what they have, since this node started.
-    pub fn peers_heard(&self) -> usize {
-        self.peers.values().filter(|it| it.is_heard).count()
+    /// The copies that have said what they have, since this node started.
+    pub fn copies_heard(&self) -> baton_model::Copies {
+        let heard = self.peers.iter().filter(|it| it.1.is_heard);
+        heard
+            .filter_map(|it| if let NodeId::Copy(copy) = *it.0 { Some(copy) } else { None })
+            .collect()
     }
 
     /// The number of the newest revision that this node or any of those has.

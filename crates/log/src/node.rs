@@ -97,10 +97,12 @@ impl Node {
         self.life.is_some() && self.label.joined == view && self.label.promised == view
     }
 
-    /// A new branch makes every copy in-sync, before its first entry says so.
+    /// A new branch makes every voter in-sync, before its first entry says so. A reseed may have lost who those are.
     pub fn in_sync(&self) -> InSync {
         match self.is_newly_branched() {
-            true => InSync::of(self.roster().copy_ids().collect()),
+            true => InSync::of(
+                self.history.in_sync().voters(self.roster()).unwrap_or(self.roster().voters),
+            ),
             false => self.history.in_sync(),
         }
     }
@@ -110,6 +112,18 @@ impl Node {
     pub fn ceiling(&self) -> Epoch {
         let reseeded = Epoch::of_generation(self.open.reseed()).min(SanityLimit::HALFWAY);
         self.history.state().ceiling().max(reseeded.past_tokens())
+    }
+
+    /// Whether these are a majority of the voters as of our last committed entry, as "saved" and a survey need.
+    pub fn is_majority(&self, copies: impl Iterator<Item = CopyId>) -> bool {
+        let in_sync =
+            if self.is_newly_branched() { self.in_sync() } else { self.history.state().in_sync() };
+        in_sync.voters(self.roster()).is_some_and(|it| it.is_majority(copies.collect()))
+    }
+
+    /// A copy that is on its way in or out does not.
+    pub fn may_lead(&self) -> bool {
+        self.roster().voters.new.contains(self.me.copy)
     }
 
     pub fn is_newly_branched(&self) -> bool {

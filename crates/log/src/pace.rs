@@ -51,15 +51,9 @@ struct Lane {
 }
 
 impl Pace {
-    pub fn new(me: CopyId, roster: Roster) -> Self {
+    pub fn new(me: CopyId) -> Self {
         let (round_trips, pacer, heard_at) = Default::default();
-        Self {
-            me,
-            pacer,
-            lanes: vec![Lane::default(); roster.copies.into()],
-            round_trips,
-            heard_at,
-        }
+        Self { me, pacer, lanes: vec![Lane::default(); Roster::MOST_COPIES], round_trips, heard_at }
     }
 
     pub fn note_answer(&mut self, now: LocalTime, from: CopyId, round_trip: Duration) {

@@ -74,16 +74,24 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(me: Life, roster: Roster) -> Self {
-        let peers = vec![Peer::default(); roster.copies.into()];
+        let peers = vec![Peer::default(); Roster::MOST_COPIES];
         let (letters, relayed) = Default::default();
         Self {
             me,
             roster,
             links: LinkTable::default(),
-            pace: Pace::new(me.copy, roster),
+            pace: Pace::new(me.copy),
             peers,
             letters,
             relayed,
+        }
+    }
+
+    /// Forgets all that the copies which have `gone` said, since their seats may be taken again.
+    pub fn revise(&mut self, roster: Roster, gone: Copies) {
+        self.roster = roster;
+        for copy in gone.iter() {
+            (self.peers[copy.index()], *self.links.link_mut(copy)) = Default::default();
         }
     }
 
@@ -314,6 +322,7 @@ impl Peers {
             }
         }
         let sent = Stamp::new(self.me.boot, now);
+        self.letters.retain(|it| self.roster.has(it.to));
         for letter in std::mem::take(&mut self.letters) {
             let Letter { is_question, is_quiet, .. } = letter;
             let detours = self.detours(timer, &letter);

@@ -1,15 +1,35 @@
 //! Which copies are enough to commit an entry, and which to elect a leader.
 
-use baton_model::{Copies, CopyId, Roster};
+use baton_model::{Copies, CopyId, Roster, Voters};
 use serde::{Deserialize, Serialize};
 
 /// The copies from which a quorum is drawn. While that set changes, a quorum of both sets is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u64; 2]", into = "[u64; 2]")]
 pub struct InSync {
     /// The set before the change.
     pub old: Copies,
     /// The set after it. It is the same unless a change is under way.
     pub new: Copies,
+    /// The [number](Voters::number) of the voters that each is drawn from. Only a revision says who those are.
+    pub numbers: [u32; 2],
+}
+
+/// Each number lies above its set. A line's first voters have zero, as every disk did before voters could change.
+impl From<InSync> for [u64; 2] {
+    fn from(InSync { old, new, numbers }: InSync) -> Self {
+        [(old, numbers[0]), (new, numbers[1])].map(|(set, number)| {
+            set.iter().fold(u64::from(number) << u8::BITS, |word, it| word | 1 << it.0)
+        })
+    }
+}
+
+impl From<[u64; 2]> for InSync {
+    fn from(words: [u64; 2]) -> Self {
+        let [old, new] =
+            words.map(|word| (0..8).filter(|seat| word >> seat & 1 == 1).map(CopyId).collect());
+        Self { old, new, numbers: words.map(|word| (word >> u8::BITS) as u32) }
+    }
 }
 
 /// What a voter's word is worth.
@@ -44,15 +64,28 @@ pub enum Trust {
 }
 
 impl InSync {
-    pub(crate) fn of(copies: Copies) -> Self {
-        Self { old: copies, new: copies }
+    /// Every voter.
+    pub(crate) fn of(voters: Voters) -> Self {
+        Self { old: voters.old, new: voters.new, numbers: [voters.old_number(), voters.number] }
     }
 
-    /// Whether a line of this size could draw a quorum from it.
+    /// What is left once its change has ended.
+    pub(crate) fn ended(self) -> Self {
+        Self { old: self.new, numbers: [self.numbers[1]; 2], ..self }
+    }
+
+    /// The voters that it is drawn from, if the roster names them. By an older or newer one, a seat may be another copy's.
+    pub(crate) fn voters(self, roster: Roster) -> Option<Voters> {
+        let [old, new] = self.numbers.map(|it| roster.voters.set(it));
+        Some(Voters { old: old?, new: new?, number: self.numbers[1] })
+    }
+
+    /// Whether a quorum could be drawn from it, for all that the roster shows.
     pub(crate) fn fits(self, roster: Roster) -> bool {
-        let all = roster.copy_ids().collect();
-        self.is_quorum(roster, all)
-            && [self.old, self.new].iter().all(|it| it.without(all).is_empty())
+        self.voters(roster).is_none_or(|it| {
+            self.is_quorum(roster, it.all())
+                && self.old.without(it.old).with(self.new.without(it.new)).is_empty()
+        })
     }
 
     /// Whether a copy counts toward the quorums of both sets.
@@ -60,14 +93,23 @@ impl InSync {
         self.old.contains(copy) && self.new.contains(copy)
     }
 
+    /// The voters that it leaves out.
+    pub fn left_out(self, roster: Roster) -> Copies {
+        self.voters(roster)
+            .map(|it| it.old.without(self.old).with(it.new.without(self.new)))
+            .unwrap_or_default()
+    }
+
     pub(crate) fn contains(self, copy: CopyId) -> bool {
         self.old.contains(copy) || self.new.contains(copy)
     }
 
-    /// A quorum is a majority of *all* copies, however few are in sync.
+    /// A quorum is a majority of *all* voters, however few are in sync.
     pub(crate) fn is_quorum(self, roster: Roster, copies: Copies) -> bool {
-        let within = |set: Copies| copies.len() - copies.without(set).len();
-        within(self.old).min(within(self.new)) >= roster.majority()
+        self.voters(roster).is_some_and(|it| {
+            copies.within(self.old).len() >= it.old.majority()
+                && copies.within(self.new).len() >= it.new.majority()
+        })
     }
 
     /// Whether these voters are sure to have every committed entry among them, and to block every earlier view.
@@ -79,19 +121,21 @@ impl InSync {
         let running = those(&|voter| voter.standing == Standing::Running);
         let restarted = those(&|voter| voter.standing == Standing::Restarted);
         let bad = those(&|voter| voter.standing == Standing::Bad);
-        let minority = usize::from(roster.copies) - roster.majority();
-        let images = match trust {
-            Trust::Strict => minority.saturating_sub(bad.len()),
-            Trust::Provisional => 0,
-            Trust::Reseed(_) => return synced.len() >= roster.majority(),
-        };
+        if let Trust::Reseed(_) = trust {
+            return roster.voters.is_majority(synced);
+        }
         // A quorum that acknowledged something must not be able to hide among those who cannot vouch.
-        let leaves_no_quorum = |set: Copies| {
-            let within = |copies: Copies| copies.len() - copies.without(set).len();
-            let vouching = within(running) + within(restarted).saturating_sub(images);
-            set.len() - vouching < roster.majority()
+        let leaves_no_quorum = |set: Copies, all: Copies| {
+            let unseen = (all.len() - all.majority()).saturating_sub(bad.within(all).len());
+            let images = if trust == Trust::Strict { unseen } else { 0 };
+            let vouching =
+                running.within(set).len() + restarted.within(set).len().saturating_sub(images);
+            set.len() - vouching < all.majority()
         };
-        self.is_quorum(roster, synced) && leaves_no_quorum(self.old) && leaves_no_quorum(self.new)
+        self.is_quorum(roster, synced)
+            && self.voters(roster).is_some_and(|it| {
+                leaves_no_quorum(self.old, it.old) && leaves_no_quorum(self.new, it.new)
+            })
     }
 }
 
@@ -101,7 +145,7 @@ mod tests {
 
     /// A letter for each copy: `R`unning, re`S`tarted, `B`ad, running with a `H`ung disk, or `-` for absent.
     fn elects(copies: &str, in_sync: usize, trust: Trust) -> bool {
-        let roster = Roster { copies: copies.len() as u8, gateways: 0 };
+        let roster = Roster::of(copies.len() as u8, 0);
         let voters = roster.copy_ids().zip(copies.chars()).filter_map(|(copy, letter)| {
             let standing = match letter {
                 'R' | 'H' => Standing::Running,
@@ -111,7 +155,7 @@ mod tests {
             };
             Some(Voter { copy, standing, is_synced: letter != 'H' })
         });
-        let set = InSync::of(roster.copy_ids().take(in_sync).collect());
+        let set = InSync::of(Voters::first(roster.copy_ids().take(in_sync).collect()));
         set.can_elect(roster, &voters.collect::<Vec<_>>(), trust)
     }
 

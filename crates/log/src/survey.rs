@@ -35,7 +35,7 @@ impl Surveys {
             self.open.remove(1);
         }
         self.begun += 1;
-        let answers = vec![None; node.roster().copies.into()];
+        let answers = vec![None; baton_model::Roster::MOST_COPIES];
         self.open.push_back(Survey { number: self.begun, begun: node.now(), answers });
         if self.open.len() == 1 { self.repeat = Repeat::default() } else { self.repeat.hasten() }
     }
@@ -68,8 +68,14 @@ impl Surveys {
     pub fn advance(&mut self, node: &mut Node) {
         // Any majority will do, so an answer that we have yet to reach holds nothing up.
         let is_done = |survey: &Survey| {
-            let covered = survey.answers.iter().flatten().filter(|news| covers(node, news));
-            covered.count() + usize::from(node.is_serving()) >= node.roster().majority()
+            let is_covered =
+                |copy: &CopyId| survey.answers[copy.index()].is_some_and(|it| covers(node, &it));
+            node.is_majority(
+                node.peers
+                    .others()
+                    .filter(is_covered)
+                    .chain(node.is_serving().then_some(node.me.copy)),
+            )
         };
         if let Some(done) = self.open.iter().rposition(is_done) {
             node.effects.push_back(Effect::Level(self.open[done].begun));

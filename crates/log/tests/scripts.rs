@@ -109,7 +109,7 @@ impl Runner for Line {
 
 impl Line {
     fn roster(&self) -> Roster {
-        Roster { copies: self.hosts.len() as u8, gateways: 0 }
+        Roster::of(self.hosts.len() as u8, 0)
     }
 
     fn replica(&mut self, copy: usize) -> &mut Replica {

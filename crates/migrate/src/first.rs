@@ -52,7 +52,7 @@ pub fn ceiling(line: &Line, newest: Epoch, found: &[(NodeId, Option<Epoch>)]) ->
     match highest {
         Epoch::NONE => Epoch::NONE,
         // Those copies may have elected any epoch of this generation by themselves.
-        _ if lost >= line.roster().majority() => {
+        _ if lost >= line.roster().copies.majority() => {
             Epoch::of_generation(highest.generation() + 1).past_tokens()
         }
         _ => highest.next_era().past_tokens(),

@@ -120,9 +120,9 @@ pub struct LoggedCeiling {
 }
 
 impl Roster {
-    /// Whether a copy of this line could have drawn `epoch`.
+    /// Whether a copy that this line has, or has had, could have drawn `epoch`.
     pub fn could_draw(self, epoch: Epoch) -> bool {
-        epoch.0 < 1 << 53 && epoch.owner().0 < self.copies
+        epoch.0 < 1 << 53 && epoch.owner().0 < self.seats.0
     }
 }
 

@@ -35,6 +35,8 @@ impl Line {
             predates_identities: _,
             // Each message names its own.
             revision: _,
+            // Only a revision changes it.
+            membership: _,
             // It follows from the catalog.
             journal: _,
             // These decide how soon a copy drives, but not what it commands. They are in the digests.
@@ -71,18 +73,16 @@ impl Line {
         batch_units.iter().fold(rest, |digest, unit| fingerprint(&(digest, unit)))
     }
 
-    /// A digest of the *frame*, which no revision changes: the name, the nodes, and the timing that safety rests on.
+    /// A digest of the *frame*, which no revision changes: the name, and the timing that safety rests on.
     pub fn frame(&self) -> u32 {
         let timing =
             Timing { hold: Duration::ZERO, max_settings_age: Duration::ZERO, ..self.timing };
-        let copies: Vec<_> = self.copies.iter().map(shared_by_copy).collect();
-        let gateways: Vec<_> = self.gateways.iter().map(|it| (&it.name, it.partner_of)).collect();
-        (fingerprint(&(&self.name, timing, copies, gateways)) >> u32::BITS) as u32
+        (fingerprint(&(&self.name, timing)) >> u32::BITS) as u32
     }
 
     /// Whether a running node of the one could change over to the other.
     pub fn has_the_frame_of(&self, other: &Self) -> bool {
-        self.frame() == other.frame() && self.members() == other.members()
+        self.frame() == other.frame()
     }
 
     /// Digests of what changes a node's behaviour and is left out of the fingerprint, so that nodes can

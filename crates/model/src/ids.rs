@@ -1,4 +1,4 @@
-//! Who and what is on a line. Ids are positions in the line's configuration.
+//! Who and what is on a line. Ids are positions in the line's configuration. A node's is its *seat*, which it keeps.
 
 use serde::{Deserialize, Serialize};
 
@@ -58,39 +58,3 @@ impl From<GatewayId> for NodeId {
 /// One life of a process. It is drawn at random, so it says nothing about which life came first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BootId(pub u64);
-
-/// How many nodes a line has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Roster {
-    /// The number of copies, 3 to 5.
-    pub copies: u8,
-    /// The number of gateways.
-    pub gateways: u8,
-}
-
-impl Roster {
-    /// The fewest copies that are more than half.
-    pub fn majority(self) -> usize {
-        usize::from(self.copies) / 2 + 1
-    }
-
-    /// The fewest copies that share a member with every majority.
-    pub fn witnesses(self) -> usize {
-        usize::from(self.copies) - self.majority() + 1
-    }
-
-    /// Every copy, in order.
-    pub fn copy_ids(self) -> impl Iterator<Item = CopyId> + Clone {
-        (0..self.copies).map(CopyId)
-    }
-
-    /// Every gateway, in order.
-    pub fn gateway_ids(self) -> impl Iterator<Item = GatewayId> + Clone {
-        (0..self.gateways).map(GatewayId)
-    }
-
-    /// Every node, copies first.
-    pub fn node_ids(self) -> impl Iterator<Item = NodeId> + Clone {
-        self.copy_ids().map(NodeId::Copy).chain(self.gateway_ids().map(NodeId::Gateway))
-    }
-}

@@ -26,6 +26,7 @@ mod pair_warnings;
 mod pairs;
 mod precision;
 mod revision;
+mod roster;
 mod sanity_limit;
 mod sets;
 mod setting;
@@ -47,23 +48,24 @@ pub use blocks::{
 };
 pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind};
-pub use config::{ConfigError, Entries, device_addresses, entries, example};
+pub use config::{ConfigError, Entries, device_addresses, entries, example, with_addresses};
 pub use domain::{Domain, Misfit, Steps};
 pub use epoch::{Epoch, LoggedCeiling};
 pub use fingerprint::{Digests, fingerprint_of_bytes};
 pub use force::{Force, ForceKey, ForceKind, ForcePhase, Forceable, Forces};
 pub use founding::{Founding, Member};
 pub use halts::Halts;
-pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
+pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId};
 pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, Unreached, stands_safe};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
 pub use revision::{
-    Applied, Declined, Deed, Refusal, Renumbering, Revision, RevisionId, Settlement, Signed,
-    Succession, Transition,
+    Admission, Applied, Declined, Deed, Fate, Membership, Refusal, Renumbering, Revision,
+    RevisionId, Settlement, Signed, Step, Succession, Transition,
 };
+pub use roster::{Roster, Voters};
 pub use sanity_limit::SanityLimit;
 pub use sets::{Copies, Gateways, Loops};
 pub use setting::{Issued, KeyId, LogPosition, Reply, Serial, Setting, Writer, Writes};

@@ -32,9 +32,11 @@ pub struct Line {
     pub catch_up_rate: Option<u32>,
     /// The most bytes a second of measured and computed values that each copy is sent.
     pub display_rate: u32,
-    /// Its copies, by [`CopyId`](crate::CopyId).
+    /// How its nodes have changed since it was made.
+    pub membership: crate::Membership,
+    /// Its copies, by [`CopyId`](crate::CopyId). Those that have left are here too, and not in [`Self::each_copy`].
     pub copies: Vec<CopyConfig>,
-    /// Its gateways, by [`GatewayId`].
+    /// Its gateways, by [`GatewayId`]. One that has left has nothing behind it, and is not in [`Self::each_gateway`].
     pub gateways: Vec<GatewayConfig>,
     /// Its actuators, by [`ActuatorId`]. Each gateway's lie together.
     pub actuators: Vec<Actuator>,
@@ -161,6 +163,12 @@ impl Actuator {
 }
 
 impl GatewayConfig {
+    /// One with nothing behind it.
+    pub(crate) fn bare(name: String, host: String, [lease, points, quiet]: [Sockets; 3]) -> Self {
+        let (partner_of, sensors, inputs, actuators, devices) = Default::default();
+        Self { name, host, partner_of, lease, points, quiet, sensors, inputs, actuators, devices }
+    }
+
     /// How many inputs fit in its scan, which takes 64 KiB at most, alarms aside. After an upset the
     /// scan also says of each actuator where it stands, and whether it was safe or is lost.
     pub fn most_inputs(&self) -> usize {
@@ -195,7 +203,7 @@ impl Line {
     pub fn display_traffic(&self) -> u32 {
         const OVERHEAD_PER_SENDER: u32 = 2_500;
         let overhead = OVERHEAD_PER_SENDER * (self.sections().count() as u32 + 1);
-        self.display_rate.saturating_add(overhead).saturating_mul(self.copies.len() as u32)
+        self.display_rate.saturating_add(overhead).saturating_mul(self.roster().copies.len() as u32)
     }
 
     /// The bytes a second for each gateway's sensors, and for what each gateway's cycles compute.
@@ -205,9 +213,19 @@ impl Line {
         (4 * fifth, fifth)
     }
 
-    /// How many nodes the line has.
+    /// Which nodes the line has.
     pub fn roster(&self) -> Roster {
-        Roster { copies: self.copies.len() as u8, gateways: self.gateways.len() as u8 }
+        self.membership.applied_to(Roster::of(self.copies.len() as u8, self.gateways.len() as u8))
+    }
+
+    /// Its present copies.
+    pub fn each_copy(&self) -> impl Iterator<Item = &CopyConfig> + Clone {
+        self.roster().copy_ids().map(|it| &self.copies[it.index()])
+    }
+
+    /// Its present gateways.
+    pub fn each_gateway(&self) -> impl Iterator<Item = &GatewayConfig> + Clone {
+        self.roster().gateway_ids().map(|it| &self.gateways[it.index()])
     }
 
     /// A node's name on the line.

@@ -26,11 +26,20 @@ pub struct Owner {
     members: Option<Members>,
 }
 
-/// The names of a line's nodes, in order.
+/// The names of a line's first nodes, in order. Only its revisions say who has come and gone since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Members {
+pub(crate) struct Members {
     copies: String,
     gateways: String,
+}
+
+impl Members {
+    pub fn founders_of(line: &Line) -> Self {
+        line.membership.founders.clone().unwrap_or_else(|| Self {
+            copies: Vec::from_iter(line.copies.iter().map(|it| &*it.name)).join(","),
+            gateways: Vec::from_iter(line.gateways.iter().map(|it| &*it.name)).join(","),
+        })
+    }
 }
 
 /// Why a node must not use a file.
@@ -75,10 +84,7 @@ const NO_IDENTITY: &str = "-";
 impl Owner {
     /// A node, as it signs what it writes now.
     pub fn of(line: &Line, node: impl Into<NodeId>) -> Self {
-        let members = Members {
-            copies: Vec::from_iter(line.copies.iter().map(|it| &*it.name)).join(","),
-            gateways: Vec::from_iter(line.gateways.iter().map(|it| &*it.name)).join(","),
-        };
+        let members = Members::founders_of(line);
         let named = Self::named(&line.name, line.name_of(node), line.identity);
         Self { members: Some(members), ..named }
     }
@@ -86,6 +92,11 @@ impl Owner {
     /// The owner of a file that does not list the line's nodes.
     pub fn named(line: &str, node: &str, identity: Option<Identity>) -> Self {
         Self { line: line.into(), node: node.into(), identity, members: None }
+    }
+
+    /// The names of the copies that its line was made with.
+    pub fn first_copies(&self) -> impl Iterator<Item = &str> {
+        self.members.iter().flat_map(|it| it.copies.split(','))
     }
 
     /// Reads the one word that [`Display`](fmt::Display) gives.

@@ -49,9 +49,9 @@ impl Line {
     }
 
     fn machines_with_too_many_copies(&self) -> impl Iterator<Item = String> {
-        let hosts = || self.copies.iter().map(|copy| &copy.host);
+        let hosts = || self.each_copy().map(|copy| &copy.host);
         BTreeSet::from_iter(hosts()).into_iter().filter_map(move |host| {
-            let (there, all) = (hosts().filter(|&it| it == host).count(), self.copies.len());
+            let (there, all) = (hosts().filter(|&it| it == host).count(), hosts().count());
             (2 * there >= all).then(|| {
                 format!(
                     "{host} is the `host` of {there} of the {all} copies, so losing it leaves no \

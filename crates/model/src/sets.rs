@@ -16,6 +16,16 @@ macro_rules! set_of {
                 self.0 |= 1 << id.0;
             }
 
+            /// So many, from the first on.
+            pub const fn first(count: u8) -> Self {
+                Self(((1_u128 << count) - 1) as u64)
+            }
+
+            /// Takes one out.
+            pub fn remove(&mut self, id: $id) {
+                self.0 &= !(1 << id.0);
+            }
+
             /// Whether `id` is a member.
             pub fn contains(self, id: $id) -> bool {
                 self.0.checked_shr(id.0.into()).is_some_and(|bits| bits & 1 == 1)
@@ -36,8 +46,18 @@ macro_rules! set_of {
                 Self(self.0 & !other.0)
             }
 
+            /// The members that `other` has too.
+            pub fn within(self, other: Self) -> Self {
+                Self(self.0 & other.0)
+            }
+
+            /// The members of either.
+            pub fn with(self, other: Self) -> Self {
+                Self(self.0 | other.0)
+            }
+
             /// The members, in order.
-            pub fn iter(self) -> impl Iterator<Item = $id> {
+            pub fn iter(self) -> impl Iterator<Item = $id> + Clone {
                 (0..(64 - self.0.leading_zeros()) as u8).map($id).filter(move |&id| self.contains(id))
             }
         }

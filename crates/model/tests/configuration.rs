@@ -194,7 +194,7 @@ fn saved_values_keep_their_meaning_when_only_sensors_change() {
 
 #[test]
 fn the_example_has_as_many_copies_as_asked() {
-    assert_eq!([3, 4, 5].map(|copies| example(copies).roster().copies), [3, 4, 5]);
+    assert_eq!([3, 4, 5].map(|copies| example(copies).roster().copies.len()), [3, 4, 5]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What lasts from one revision to the next, and what cannot change in one.
 
+use std::collections::BTreeSet;
+
 use baton_model::{Line, Renumbering, Revision};
 
 const UNITS: &str = "
@@ -37,6 +39,17 @@ fn line(text: &str) -> Line {
 
 fn first(text: &str) -> Revision {
     Revision::first(text, &line(text))
+}
+
+/// Every revision on the way to a file, from this one on.
+fn way(from: &Revision, text: &str) -> Vec<Revision> {
+    let (line, mut way) = (line(text), vec![from.clone()]);
+    for step in from.steps_to(text, &line, true).unwrap() {
+        way.push(
+            way.last().unwrap().after(&step, (text, &line), 0, |_| Default::default()).unwrap(),
+        );
+    }
+    way
 }
 
 #[test]
@@ -77,9 +90,9 @@ fn a_renumbering_keeps_each_tag_and_kind_in_both_directions() {
 #[test]
 fn a_node_keeps_its_number_wherever_the_file_lists_it() {
     let text = file(&[4, 3, 2, 1], &[2, 1]);
-    let next = first(&file(&[1, 2, 3], &[1])).next(&text, &line(&text)).unwrap();
+    let next = way(&first(&file(&[1, 2, 3], &[1])), &text).pop().unwrap();
     let names = Vec::from_iter(next.line().unwrap().members().into_iter().map(|it| it.name));
-    assert_eq!((next.number(), &*names.join(" ")), (2, "c1 c2 c3 c4 g1 g2"));
+    assert_eq!((next.number(), &*names.join(" ")), (5, "c1 c2 c3 c4 g1 g2"));
 }
 
 #[test]
@@ -88,7 +101,7 @@ fn seats_never_run_out_and_neighbouring_revisions_never_differ_over_one() {
     let mut last = first(&file(&copies(0), &[1]));
     for turn in 1..3_000 {
         let text = file(&copies(turn), &[1]);
-        let next = last.next(&text, &line(&text)).unwrap();
+        let next = way(&last, &text).pop().unwrap();
         for old in copies(turn - 1) {
             for new in copies(turn) {
                 assert_eq!(
@@ -121,22 +134,49 @@ fn a_change_that_a_running_line_cannot_make_is_refused_with_the_way_to_make_it()
         (text.replace("'l'", "'other'"), "this file is for other, and the line is l"),
         (with(&[1, 4, 5], 2), "a majority: 1 of 3"),
         (with(&[1, 2, 4, 5], 2), "a majority: 2 of 4"),
-        (text.replace("127.99.0.2", "127.99.9.2"), "c1 would have another address"),
+        (text.replace("127.99.0.", "127.99.9."), "a majority: 0 of 3"),
         (
             text.replace("name = 'g3'", "partner_of = 'g2', name = 'g3'")
                 .replace(".4', simulate = true", ".4'"),
-            "g3 would have another",
+            "g3",
         ),
         (text.replace("['g1']", "['g3']"), "T-A would move from g1 to g3"),
         (with(&[1, 2, 3], 3), "rack2 would move from g2 to g3"),
         (text.clone() + "[timing]\ncycle_ms = 50", "only `hold_ms`"),
     ] {
-        let message = first(&text).next(&edited, &line(&edited)).unwrap_err().to_string();
+        let message = first(&text).steps_to(&edited, &line(&edited), true).unwrap_err().to_string();
         assert!(message.contains(words), "{message}");
     }
-    for edited in
-        [with(&[1, 2, 4], 2), with(&[1, 2, 3, 4, 5], 2), text.clone() + "[timing]\nhold_ms = 4000"]
-    {
-        first(&text).next(&edited, &line(&edited)).unwrap();
+    for edited in [
+        text.replace("127.99.0.2", "127.99.9.2"),
+        with(&[1, 2, 4], 2),
+        with(&[1, 2, 3, 4, 5], 2),
+        text.clone() + "[timing]\nhold_ms = 4000",
+    ] {
+        way(&first(&text), &edited);
+    }
+}
+
+#[test]
+fn a_change_that_is_left_at_any_step_can_be_finished_or_turned_toward_another_file() {
+    let three = file(&[1, 2, 3], &[1, 2]);
+    let moved = three.replace("127.99.0.4", "127.99.9.4").replace("127.103.0.2", "127.103.9.2");
+    let files = [three, moved, file(&[1, 2, 3, 4, 5], &[1]), file(&[1, 2, 6], &[1, 2, 3])];
+    for (from, to) in files[1..].iter().flat_map(|it| [(&files[0], it), (it, &files[0])]) {
+        for (left, end) in way(&first(from), to).iter().flat_map(|it| [(it, from), (it, to)]) {
+            let lines = Vec::from_iter(way(left, end).iter().map(|it| it.line().unwrap()));
+            for [old, new] in lines.array_windows() {
+                assert!(old.roster().voters.may_become(new.roster().voters, true));
+            }
+            let last = lines.last().unwrap();
+            let places = |line: &Line| {
+                BTreeSet::from_iter(line.members().iter().map(|it| format!("{it:?}")))
+            };
+            assert_eq!(places(last), places(&line(end)));
+            assert_eq!(
+                [last.roster().voters.old, last.roster().voters.new],
+                [last.roster().copies; 2]
+            );
+        }
     }
 }

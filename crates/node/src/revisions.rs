@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_files::disk::RevisionFile;
 use baton_line::{Courier, CourierEffect, Message};
-use baton_model::{Declined, LocalTime, Signed, Succession, Transition};
+use baton_model::{Declined, Fate, Line, LocalTime, Signed, Succession, Transition};
 use baton_os::threads::{self, Waker};
 
 use crate::node::Node;
@@ -40,12 +40,12 @@ pub struct Reviser<T> {
 }
 
 impl<T: Send + 'static> Reviser<T> {
-    /// `waker` is woken when an offer has been checked.
+    /// `waker` is woken when an offer has been checked. `prepare` also gives as much of the new line as the node keeps.
     pub fn start(
         node: &Node,
         data: &Path,
         waker: &Waker,
-        mut prepare: impl FnMut(Transition) -> T + Send + 'static,
+        mut prepare: impl FnMut(Transition) -> (T, Arc<Line>) + Send + 'static,
     ) -> io::Result<Self> {
         let ((offers, offered), (mut outbox, checked)) = (channel::<Offer>(), queue::to(waker));
         let (line, keys, keep) = (node.line.clone(), node.keys.clone(), keeper(data)?);
@@ -73,9 +73,21 @@ impl<T: Send + 'static> Reviser<T> {
             }
             None
         };
+        let (us, fate, key_watch) = (node.id, node.fate.clone(), node.key_watch.clone());
         threads::spawn("revisions", move || {
             for offer in offered {
-                let prepared = check(&offer).inspect(|_| keep(&offer.signed)).map(&mut prepare);
+                let prepared =
+                    check(&offer).inspect(|_| keep(&offer.signed)).and_then(|transition| {
+                        let ours = transition.old.fate_in(&transition.new, us);
+                        if *fate.borrow() != Fate::Stays {
+                            return None;
+                        }
+                        fate.send_replace(ours);
+                        let (prepared, line) = matches!(ours, Fate::Stays | Fate::Dismissed)
+                            .then(|| prepare(transition))?;
+                        key_watch.follow(line);
+                        Some(prepared)
+                    });
                 outbox.send(Checked(offer, prepared.map(Box::new)));
                 outbox.flush();
             }

@@ -84,7 +84,7 @@ pub(crate) enum Part {
 impl Part {
     /// Whether it means something only under its sender's revision.
     pub fn has_ids(&self) -> bool {
-        matches!(self, Self::Receipt { .. } | Self::Page { .. })
+        matches!(self, Self::Receipt { .. } | Self::Page { .. } | Self::Newest { .. })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{BootId, Line, LocalTime, NodeId, RevisionId};
+use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, RevisionId, Roster};
 use baton_wire::Spacer;
 use serde::Serialize;
 
@@ -47,28 +47,21 @@ struct Mailbox {
 pub(crate) struct Outbox {
     boot: BootId,
     revision: RevisionId,
-    copies: usize,
+    /// For every seat that a copy can have, and then the gateways'.
     mailboxes: Vec<Mailbox>,
     spacer: Spacer<(NodeId, Vec<Kind>), (NodeId, Message)>,
 }
 
 impl Outbox {
     pub fn new(line: &Line, boot: BootId) -> Self {
-        let roster = line.roster();
-        let mailbox = |node| Mailbox {
-            node,
-            boot: None,
-            parts: VecDeque::new(),
-            is_urgent: false,
-            unread: 0,
-        };
-        Self {
+        let mut outbox = Self {
             boot,
             revision: line.revision,
-            copies: roster.copies.into(),
-            mailboxes: roster.node_ids().map(mailbox).collect(),
+            mailboxes: Vec::new(),
             spacer: Spacer::default(),
-        }
+        };
+        outbox.revise(line);
+        outbox
     }
 
     /// Notes which life of a node has spoken, and says whether it is not the one that spoke last.
@@ -83,8 +76,19 @@ impl Outbox {
         is_new
     }
 
-    pub fn revise(&mut self, revision: RevisionId) {
-        self.revision = revision;
+    pub fn revise(&mut self, line: &Line) {
+        self.revision = line.revision;
+        let copies = (0..Roster::MOST_COPIES as u8).map(|it| CopyId(it).into());
+        let nodes = copies
+            .chain(line.roster().gateway_seats().map(NodeId::from))
+            .skip(self.mailboxes.len());
+        self.mailboxes.extend(nodes.map(|node| Mailbox {
+            node,
+            boot: None,
+            parts: VecDeque::new(),
+            is_urgent: false,
+            unread: 0,
+        }));
         self.mailboxes.iter_mut().for_each(|it| it.parts.retain(|part| !part.has_ids()));
     }
 
@@ -166,14 +170,13 @@ impl Outbox {
     fn index(&self, node: NodeId) -> usize {
         match node {
             NodeId::Copy(copy) => copy.index(),
-            NodeId::Gateway(gateway) => self.copies + gateway.index(),
+            NodeId::Gateway(gateway) => Roster::MOST_COPIES + gateway.index(),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_model::CopyId;
 
     use super::*;
     use crate::stream::Mark;

@@ -88,6 +88,12 @@ impl Positions {
         }
     }
 
+    pub fn grow_to(&mut self, copies: usize) {
+        self.known.each.resize(copies, Position::default());
+        self.saved.resize(copies, Default::default());
+        self.outranked.resize(copies, Position::default());
+    }
+
     pub fn known(&self) -> &KnownPositions {
         &self.known
     }

@@ -91,9 +91,9 @@ impl Publisher {
             era: incarnation_above(0, boot, place),
             table: Table::new(line.gateways[gateway.index()].sensors.clone()),
             newest: Mark::default(),
-            carousels: vec![carousel; roster.copies.into()],
-            heard: vec![LocalTime::default(); roster.copies.into()],
-            positions: Positions::new(roster.copies.into()),
+            carousels: vec![carousel; Roster::MOST_COPIES],
+            heard: vec![LocalTime::default(); Roster::MOST_COPIES],
+            positions: Positions::new(roster.copy_seats()),
             outbox: Outbox::new(&line, boot),
             now: LocalTime::default(),
         }
@@ -150,9 +150,10 @@ impl Publisher {
         self.table.renumber_at_origin(sensors, |it| transition.streamed(it));
         self.carousels
             .iter_mut()
-            .for_each(|it| it.pace(line.display_shares().0, line.timing.cycle));
-        self.revision = line.revision;
-        self.outbox.revise(line.revision);
+            .for_each(|it| it.revise(self.stream, line.display_shares().0, line.timing.cycle));
+        (self.roster, self.revision) = (line.roster(), line.revision);
+        self.positions.grow_to(self.roster.copy_seats());
+        self.outbox.revise(line);
     }
 
     /// A node has been heard in some other way than by a message.

@@ -39,12 +39,16 @@ fn named(line: &Line) -> impl Iterator<Item = (Purpose, String)> {
     let name = |id| line.catalog.point(id).name;
     let points = line.catalog.range_of(PointKind::Written).map(PointId);
     let points = points.map(move |id| (Purpose::Point(id), name(id).to_owned()));
-    let gateways = || line.gateways.iter().map(|it| &*it.name);
-    let eras = gateways().map(incarnation).chain(gateways().map(epoch));
+    let eras = |first: u8, name: fn(&str) -> String| {
+        line.roster()
+            .gateway_ids()
+            .map(move |it| (Purpose::Era(first + it.0), name(line.name_of(it))))
+    };
+    let eras = eras(0, incarnation).chain(eras(line.gateways.len() as u8, epoch));
     let actuators = line.actuators.iter().zip(0..).filter(|(it, _)| it.actions);
     let actuators =
         actuators.map(|(it, id)| (Purpose::Actuator(ActuatorId(id)), actuator(&it.name)));
-    points.chain((0..).map(Purpose::Era).zip(eras)).chain(actuators)
+    points.chain(eras).chain(actuators)
 }
 
 /// The line's registers, as far as the log has declared them.

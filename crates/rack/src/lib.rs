@@ -23,7 +23,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use baton_files::layout::LineDir;
-use baton_model::Line;
+
 use baton_os::{memory, threads};
 
 use self::log::Log;
@@ -45,7 +45,7 @@ pub fn run(dir: &Path) -> Result<()> {
 fn start(dir: &Path) -> Result<Arc<Mutex<Simulated>>> {
     let name = dir.file_name().unwrap_or_default().to_string_lossy();
     let line_dir = LineDir::new(dir.parent().unwrap_or(dir));
-    let line = Line::load(line_dir.config())?;
+    let line = baton_files::load::line_unverified(&line_dir)?;
     let mut devices = (line.sections())
         .flat_map(|section| line.behind(section).devices.iter().map(move |it| (section, it)));
     let found = devices.find(|(_, device)| device.is_simulated && device.name == name);
@@ -56,7 +56,12 @@ fn start(dir: &Path) -> Result<Arc<Mutex<Simulated>>> {
     let bind = |at| TcpListener::bind(at).with_context(|| format!("cannot listen at {at}"));
     let listeners = device.sockets().all().map(bind).collect::<Result<Vec<_>>>()?;
     let log = Log::start(line_dir.node(&name).log(), &line, section, device);
-    let rack = Simulated::new(&line, section, device, log.context("cannot write the log")?);
+    let rack = Simulated::new(
+        &line,
+        section,
+        device,
+        log.context("cannot write the log")?.following(line_dir),
+    );
     let rack = Arc::new(Mutex::new(rack));
     for listener in listeners {
         let rack = rack.clone();

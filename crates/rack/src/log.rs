@@ -7,11 +7,14 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use baton_files::log_files;
+use baton_files::layout::LineDir;
+use baton_files::{load, log_files};
 use baton_model::modbus::{Channel, Device};
 use baton_model::{GatewayId, Line};
 use baton_os::clock::host_time;
 use serde::Serialize;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Log {
     dir: PathBuf,
@@ -20,6 +23,9 @@ pub struct Log {
     file: (File, Duration),
     /// The gateways that are meant to write, by each of their addresses.
     senders: BTreeMap<IpAddr, String>,
+    /// Where to look for a sender that is none of those, since gateways come and move.
+    line_dir: Option<LineDir>,
+    looked_at: Duration,
     /// How many reads have been answered since the last write.
     pub reads: u64,
 }
@@ -69,16 +75,13 @@ impl Log {
         section: GatewayId,
         device: &Device,
     ) -> io::Result<Self> {
-        let gateways = [section].into_iter().chain(line.partner(section));
-        let gateways = gateways.map(|id| &line.gateways[id.index()]);
-        let senders =
-            gateways.clone().flat_map(|it| it.lease.all().map(|at| (at.ip(), it.name.clone())));
+        let (gateways, senders) = writers(line, section);
         let actuators = device.outputs.iter().map(|&(at, _)| &line.actuators_of(section)[at]);
         let dosing = actuators.clone().filter(|actuator| actuator.actions);
         let heading = Heading {
             line: line.name.clone(),
             device: device.name.clone(),
-            gateways: gateways.map(|gateway| gateway.name.clone()).collect(),
+            gateways,
             actuators: actuators.map(|actuator| actuator.name.clone()).collect(),
             steps: device.outputs.iter().map(|(_, channel)| step(channel)).collect(),
             rests: dosing
@@ -86,11 +89,39 @@ impl Log {
                 .collect(),
         };
         let file = begin_file(&dir, &heading)?;
-        Ok(Self { dir, heading, file, senders: senders.collect(), reads: 0 })
+        Ok(Self {
+            dir,
+            heading,
+            file,
+            senders,
+            line_dir: None,
+            looked_at: Duration::ZERO,
+            reads: 0,
+        })
+    }
+
+    pub fn following(self, line_dir: LineDir) -> Self {
+        Self { line_dir: Some(line_dir), ..self }
+    }
+
+    fn look_for(&mut self, sender: IpAddr) -> Option<()> {
+        if self.senders.contains_key(&sender) || host_time() - self.looked_at < LOOK_EVERY {
+            return None;
+        }
+        self.looked_at = host_time();
+        let line = load::line_unverified(self.line_dir.as_ref()?).ok()?;
+        let is_sender =
+            |it: &GatewayId| line.gateways[it.index()].lease.all().any(|at| at.ip() == sender);
+        let section = line.section_of(line.roster().gateway_ids().find(is_sender)?);
+        line.behind(section).devices.iter().find(|it| it.name == self.heading.device)?;
+        let (gateways, senders) = writers(&line, section);
+        self.heading.gateways = gateways;
+        self.senders.extend(senders);
+        Some(())
     }
 
     pub fn write(&mut self, from: IpAddr, written: Written) -> io::Result<()> {
-        if host_time() - self.file.1 >= log_files::ROTATE_AFTER {
+        if self.look_for(from).is_some() || host_time() - self.file.1 >= log_files::ROTATE_AFTER {
             self.file = begin_file(&self.dir, &self.heading)?;
         }
         let (gateway, reads) = (self.senders.get(&from), std::mem::take(&mut self.reads));
@@ -100,6 +131,14 @@ impl Log {
     pub fn watchdog(&mut self) -> io::Result<()> {
         append(&self.file.0, &Entry::Watchdog)
     }
+}
+
+fn writers(line: &Line, section: GatewayId) -> (Vec<String>, BTreeMap<IpAddr, String>) {
+    let gateways = [section].into_iter().chain(line.partner(section));
+    let gateways = gateways.map(|id| &line.gateways[id.index()]);
+    let senders =
+        gateways.clone().flat_map(|it| it.lease.all().map(|at| (at.ip(), it.name.clone())));
+    (gateways.map(|it| it.name.clone()).collect(), senders.collect())
 }
 
 fn step(Channel { format, raw: [low, high], .. }: &Channel) -> f32 {

@@ -39,6 +39,9 @@ pub struct TooLarge(pub usize);
 pub struct Endpoint {
     /// A link is 3 kB, and a map keeps room for eleven.
     links: BTreeMap<NodeId, Box<Link>>,
+    /// Those of nodes that have left. A link that began afresh would repeat its challenges, and so its session keys.
+    former: BTreeMap<NodeId, Box<Link>>,
+    us: Local,
     outbox: VecDeque<Datagram>,
 }
 
@@ -48,17 +51,20 @@ impl Endpoint {
     /// `boot` must be freshly drawn: it is what keeps this process's keys from an earlier one's.
     pub fn new(keys: &Keyring, plane: Plane, likeness: impl Into<Likeness>, boot: BootId) -> Self {
         let us = Local { node: keys.owner(), boot, plane, likeness: likeness.into() };
-        let links = keys.peers().map(|peer| (peer, Link::new(us, peer, keys.shared_with(peer))));
-        Self {
-            links: links.map(|(peer, link)| (peer, link.into())).collect(),
-            outbox: VecDeque::new(),
-        }
+        let mut endpoint =
+            Self { links: BTreeMap::new(), former: BTreeMap::new(), us, outbox: VecDeque::new() };
+        endpoint.handle_keys(keys);
+        endpoint
     }
 
     /// Takes new keys for the same line. Sessions move to the newest edition that both ends have,
-    /// and lose no message on the way. Those of an edition that is gone end at once.
+    /// and lose no message on the way. Those of an edition or a node that is gone end at once.
     pub fn handle_keys(&mut self, keys: &Keyring) {
-        self.links.iter_mut().for_each(|(&peer, link)| link.handle_keys(keys.shared_with(peer)));
+        self.former.append(&mut self.links);
+        for peer in keys.peers() {
+            let link = self.former.remove(&peer).unwrap_or_else(|| Link::new(self.us, peer).into());
+            self.links.entry(peer).or_insert(link).handle_keys(keys);
+        }
     }
 
     /// The node now runs an applied revision, and no longer its file. Its sessions go on.
@@ -66,7 +72,7 @@ impl Endpoint {
         self.links.values_mut().for_each(|link| link.us.likeness.fingerprint = None);
     }
 
-    /// Seals a message for another node of the line.
+    /// Seals a message for another node. It is lost if that has left the line.
     pub fn send(
         &mut self,
         now: LocalTime,
@@ -78,8 +84,9 @@ impl Endpoint {
         if encoded.len() > MAX_MESSAGE {
             return Err(TooLarge(encoded.len()));
         }
-        let link = self.links.get_mut(&to).expect("messages go to other nodes of the line");
-        link.send(now, &encoded, &mut self.outbox);
+        if let Some(link) = self.links.get_mut(&to) {
+            link.send(now, &encoded, &mut self.outbox);
+        }
         Ok(())
     }
 

@@ -1,8 +1,9 @@
 //! All the keys of one node.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use baton_model::NodeId;
+use baton_model::{Line, NodeId};
 use ring::hmac;
 
 use crate::{Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature};
@@ -16,12 +17,41 @@ pub struct Keyring {
     former_arbiters: Vec<PublicKey>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Edition {
     number: u32,
-    secret: NodeKey,
+    secret: Arc<NodeKey>,
     nodes: BTreeMap<NodeId, NodePublic>,
     arbiter: PublicKey,
+    /// What the file has, which may be for earlier nodes than the line's, or later ones.
+    listed: PublicKeys,
+    realm: u64,
+}
+
+impl Edition {
+    fn new(us: &str, secrets: &mut Vec<NodeKey>, listed: &PublicKeys) -> Result<Self, KeyError> {
+        let public = listed.nodes.get(us).ok_or(KeyError::NoPublicKey(us.into()))?;
+        let ours = secrets.iter().position(|secret| secret.public() == *public);
+        let secret = secrets.remove(ours.ok_or(KeyError::SomeoneElses(us.into()))?).into();
+        Ok(Self {
+            number: listed.edition,
+            secret,
+            nodes: BTreeMap::new(),
+            arbiter: listed.arbiter,
+            listed: listed.clone(),
+            realm: public.realm(),
+        })
+    }
+
+    fn for_nodes_of(&self, line: &Line) -> Self {
+        let key_of = |node| {
+            let (name, admission) = (line.name_of(node), line.membership.admissions.get(&node));
+            let is_listed = self.listed.joined.get(name) == admission.map(|it| &it.revision);
+            let admitted = admission.filter(|it| it.edition == self.number).map(|it| it.key.into());
+            Some((node, self.listed.nodes.get(name).copied().filter(|_| is_listed).or(admitted)?))
+        };
+        Self { nodes: line.roster().node_ids().filter_map(key_of).collect(), ..self.clone() }
+    }
 }
 
 /// What two nodes share, in each edition that one of them has. The first is the one that it uses.
@@ -42,14 +72,7 @@ impl Keyring {
                 None => Err(KeyError::NoPublicKey(name.to_owned())),
             };
             let nodes: BTreeMap<_, _> = names.iter().map(find).collect::<Result<_, _>>()?;
-            let ours = secrets.iter().position(|secret| secret.public() == nodes[&us]);
-            let secret = secrets.remove(ours.ok_or(KeyError::SomeoneElses(names[&us].to_owned()))?);
-            Ok::<_, KeyError>(Edition {
-                number: public.edition,
-                secret,
-                nodes,
-                arbiter: public.arbiter,
-            })
+            Ok::<_, KeyError>(Edition { nodes, ..Edition::new(names[&us], &mut secrets, public)? })
         };
         Ok(Self {
             us,
@@ -57,6 +80,17 @@ impl Keyring {
             used: edition(public)?,
             also: public.also.as_deref().map(edition).transpose()?,
         })
+    }
+
+    /// The same for the nodes of this revision, which has the keys of any that have joined since the file was written.
+    #[must_use]
+    pub fn for_nodes_of(&self, line: &Line) -> Self {
+        Self {
+            us: self.us,
+            used: self.used.for_nodes_of(line),
+            also: self.also.as_ref().map(|it| it.for_nodes_of(line)),
+            former_arbiters: self.former_arbiters.clone(),
+        }
     }
 
     /// Whose keys these are.
@@ -71,7 +105,7 @@ impl Keyring {
 
     /// The [realm](NodePublic::realm) of each key of our own that is trusted, after its edition.
     pub fn realms(&self) -> impl Iterator<Item = (u32, u64)> {
-        self.trusted().map(|edition| (edition.number, edition.nodes[&self.us].realm()))
+        self.trusted().map(|edition| (edition.number, edition.realm))
     }
 
     /// Signs `message` as this node.
@@ -101,7 +135,14 @@ impl Keyring {
     }
 
     pub(crate) fn shared_with(&self, peer: NodeId) -> SharedSecrets {
-        self.trusted().map(|e| (e.number, e.secret.shared_with(&e.nodes[&peer]))).collect()
+        self.trusted()
+            .filter_map(|e| Some((e.number, e.secret.shared_with(e.nodes.get(&peer)?))))
+            .collect()
+    }
+
+    /// A peer's key in each edition.
+    pub(crate) fn keys_of(&self, peer: NodeId) -> Vec<(u32, NodePublic)> {
+        self.trusted().filter_map(|it| Some((it.number, *it.nodes.get(&peer)?))).collect()
     }
 
     fn trusted(&self) -> impl Iterator<Item = &Edition> {

@@ -150,6 +150,19 @@ pub struct NodePublic {
     exchange: [u8; 32],
 }
 
+/// As a revision carries it.
+impl From<NodePublic> for [[u8; 32]; 2] {
+    fn from(key: NodePublic) -> Self {
+        [key.signing.0, key.exchange]
+    }
+}
+
+impl From<[[u8; 32]; 2]> for NodePublic {
+    fn from([signing, exchange]: [[u8; 32]; 2]) -> Self {
+        Self { signing: PublicKey(signing), exchange }
+    }
+}
+
 impl NodePublic {
     /// A number that stands for this key, and that nobody could know before it was made.
     pub fn realm(&self) -> u64 {
@@ -175,6 +188,9 @@ pub struct PublicKeys {
     pub nodes: BTreeMap<String, NodePublic>,
     /// The line that they belong to, in every edition. Earlier releases did not record it.
     pub founding: Option<Founding>,
+    /// For each node that came later, the revision in which it joined. Its key is not that of any other of its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub joined: BTreeMap<String, u64>,
     /// During a rotation, the next edition or the last. Nodes trust it, and sign nothing with it.
     pub also: Option<Box<PublicKeys>>,
 }
@@ -198,6 +214,7 @@ impl PublicKeys {
             identity: None,
             nodes,
             founding: None,
+            joined: BTreeMap::new(),
             also: None,
         }
     }
@@ -208,6 +225,12 @@ impl PublicKeys {
             self.also.as_deref().filter(|also| also.edition < self.edition).unwrap_or(self);
         let of_keys = Identity(oldest.nodes.values().fold(0, |all, key| all ^ key.realm()));
         self.founding.as_ref().map(|it| it.identity).or(self.identity).unwrap_or(of_keys)
+    }
+
+    /// Whether the arbiter signed `message`, with any key that it has had.
+    pub fn verify_any_arbiter(&self, message: &[u8], signature: &Signature) -> bool {
+        self.former_arbiters.iter().chain([&self.arbiter]).any(|it| it.verify(message, signature))
+            || self.also.as_ref().is_some_and(|it| it.verify_any_arbiter(message, signature))
     }
 
     /// The editions that these are.

@@ -55,6 +55,7 @@ pub(crate) struct Link {
     pub us: Local,
     peer: NodeId,
     shared: SharedSecrets,
+    theirs: Vec<(u32, crate::NodePublic)>,
     /// For the peer's greetings, in each edition. Kept, so that a forged one costs one check each.
     greeting_keys: Vec<hmac::Key>,
     challenge: Challenge,
@@ -72,8 +73,10 @@ pub(crate) struct Link {
 type Outbox = VecDeque<Datagram>;
 
 impl Link {
-    pub fn new(us: Local, peer: NodeId, shared: SharedSecrets) -> Self {
-        let mut link = Self {
+    /// It has yet to be given its keys.
+    pub fn new(us: Local, peer: NodeId) -> Self {
+        Self {
+            theirs: Vec::new(),
             us,
             peer,
             shared: Vec::new(),
@@ -85,13 +88,16 @@ impl Link {
             last_hello: None,
             answered: Vec::new(),
             silence: Silence::default(),
-        };
-        link.handle_keys(shared);
-        link
+        }
     }
 
-    pub fn handle_keys(&mut self, shared: SharedSecrets) {
-        let is_gone = |(terms, _): &mut (Terms, _)| shared.iter().all(|(e, _)| *e != terms.edition);
+    pub fn handle_keys(&mut self, keys: &crate::Keyring) {
+        let (shared, mut kept) = (
+            keys.shared_with(self.peer),
+            std::mem::replace(&mut self.theirs, keys.keys_of(self.peer)),
+        );
+        kept.retain(|it| self.theirs.contains(it));
+        let is_gone = |(terms, _): &mut (Terms, _)| kept.iter().all(|(e, _)| *e != terms.edition);
         self.replaced.take_if(is_gone);
         if self.session.take_if(is_gone).is_some() {
             self.state = LinkState::Greeting;

@@ -287,7 +287,7 @@ impl Judge {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
         let roster = self.line.roster();
-        let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
+        let most = if is_copy(&node) { roster.copies.len() - roster.copies.majority() } else { 1 };
         others.count() < most && (is_copy(&node) || self.unheard_generation.is_none())
     }
 

@@ -106,7 +106,7 @@ pub struct Plant {
 impl Plant {
     /// One whose copies have all just been started, on new disks and a healthy network.
     pub fn new(setup: Setup, seed: u64) -> Self {
-        let roster = Roster { copies: setup.copies, gateways: 0 };
+        let roster = Roster::of(setup.copies, 0);
         let options = Options { roster, removes_after: setup.removes_after };
         let first = State::first(
             roster,

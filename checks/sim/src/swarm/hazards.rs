@@ -227,7 +227,7 @@ impl Hazards {
         }
         world.run_for(ms(3_000));
         let (roster, stay_dead) = (world.line.roster(), self.dice.one_in(2));
-        let count = self.dice.pick(&[1, usize::from(roster.copies) - roster.majority()]);
+        let count = self.dice.pick(&[1, roster.copies.len() - roster.copies.majority()]);
         let lost = self.dice.some(&Vec::from_iter(roster.copy_ids()), count);
         for node in lost.iter().map(|&copy| copy.into()) {
             let mute = Links { from: vec![node], to: roster.node_ids().collect(), only: None };

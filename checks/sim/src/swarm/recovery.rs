@@ -22,7 +22,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
     let roster = world.line.roster();
     let (copies, gateways): (Vec<_>, Vec<_>) =
         (roster.copy_ids().collect(), roster.gateway_ids().collect());
-    let majority = dice.some(&copies, roster.majority());
+    let majority = dice.some(&copies, roster.copies.majority());
     let living: Vec<_> = gateways.iter().copied().filter(|&g| Some(g) != dead).collect();
 
     let storm_ended = world.now();

@@ -3,6 +3,7 @@
 //! Nothing here remembers how far it has come. The revision is one entry of the line's log, and the nodes do the
 //! rest by themselves, so a command that was cut short is simply run again.
 
+mod nodes;
 mod progress;
 mod stopped;
 
@@ -18,9 +19,11 @@ use baton_files::{load, provision};
 use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed};
 pub use baton_wire::ArbiterKey;
 
+pub use self::nodes::NodeChange;
 pub use self::progress::{await_health, await_nodes};
 pub use self::stopped::propose_while_stopped;
 use crate::client::{CopyClient, LineClient, State};
+use crate::credentials::Credentials;
 use crate::files;
 use crate::init::LineFile;
 use crate::manifest::Manifest;
@@ -43,6 +46,9 @@ pub struct Running {
     serving: Vec<String>,
     copy: CopyClient,
     do_files_differ: bool,
+    is_driven: bool,
+    /// The nodes that those have just heard.
+    heard: std::collections::BTreeSet<String>,
 }
 
 /// A revision that has yet to be signed, and what it would do.
@@ -81,6 +87,13 @@ impl Running {
             signed,
             identity,
             present: Present(dormant),
+            heard: statuses
+                .iter()
+                .flat_map(|it| it.peers.iter().chain(&it.gateways))
+                .filter(|it| nodes::is_heard(it))
+                .map(|it| it.name.clone())
+                .collect(),
+            is_driven: statuses.iter().any(|it| !it.driven.is_empty()),
             serving: statuses.into_iter().map(|it| it.copy).collect(),
             copy,
             do_files_differ,
@@ -89,7 +102,11 @@ impl Running {
 
     /// Whether there is nothing to apply.
     pub fn is(&self, file: &LineFile) -> bool {
-        self.revision.has_files(&file.text, &file.line) && !self.do_files_differ
+        let is_finished =
+            || self.revision.steps_to(&file.text, &file.line, true).is_ok_and(|it| it.is_empty());
+        self.revision.has_files(&file.text, &file.line)
+            && !self.do_files_differ
+            && (!self.revision.lists_its_nodes() || is_finished())
     }
 
     /// The files that it ran before its last revision.
@@ -111,7 +128,10 @@ impl Running {
     ) -> Result<Proposal> {
         let revision = self.revision.clone();
         let old = tokio::task::spawn_blocking(move || revision.line()).await??;
-        check_fits(dir, &old, &file.line)?;
+        check_devices(dir, &file.line)?;
+        if file.line.members().iter().any(|it| !old.members().contains(it)) {
+            Credentials::open(dir, None)?.check_newcomers(&file.line)?;
+        }
         for names in used_points(&old, &file.line).chunks(POINTS_PER_READ) {
             self.present.0.extend(Present::of(&old, self.copy.read(names).await?.points).0);
         }
@@ -132,6 +152,20 @@ impl Running {
             }
         }
         Ok(Proposal::in_place_of(dirs, plan, deed))
+    }
+
+    /// Makes the plant's files and lists say which nodes the line now has. Returns those that it has listed.
+    pub fn write_nodes(&self, dir: &Path) -> Result<Vec<String>> {
+        if !self.revision.lists_its_nodes() {
+            return Ok(Vec::new());
+        }
+        let file = LineFile {
+            text: self.revision.text().into(),
+            line: self.revision.line()?,
+            saved: Vec::new(),
+        };
+        self.write_files(dir, &Manifest::load(dir)?, &file)?;
+        Credentials::open(dir, None)?.follow_nodes(&file.line.name)
     }
 
     /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
@@ -173,14 +207,7 @@ impl Proposal {
 
     /// Signs it, and has it saved in the line's log.
     pub async fn apply(&self, line: &LineClient, key: &ArbiterKey) -> Result<()> {
-        let signed = self.deed.signed(|text| key.sign(text));
-        ensure!(
-            signed.0.len() <= Signed::LARGEST,
-            "with the files that it replaces, the revision packs to {} kB, and {} is the most; stop the line and add `--stopped`",
-            signed.0.len() >> 10,
-            Signed::LARGEST >> 10
-        );
-        progress::save(line, &SignedRevision::from(&signed)).await
+        save(line, &self.deed, key).await
     }
 
     /// Makes the plant's own files say what the line now runs, for `baton check` and for the next edit.
@@ -217,22 +244,24 @@ pub fn lock(dir: &Path, line: &str) -> Result<File> {
     Ok(lock)
 }
 
+async fn save(line: &LineClient, deed: &Deed, key: &ArbiterKey) -> Result<()> {
+    let signed = deed.signed(|text| key.sign(text));
+    ensure!(
+        signed.0.len() <= Signed::LARGEST,
+        "with the files that it replaces, the revision packs to {} kB, and {} is the most; stop the line and add `--stopped`",
+        signed.0.len() >> 10,
+        Signed::LARGEST >> 10
+    );
+    progress::save(line, &SignedRevision::from(&signed)).await
+}
+
 fn applied_now(revision: &Revision, author: String, plan: &Plan) -> Applied {
     let unix_ms =
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
     Applied { number: revision.number(), author, unix_ms, summary: plan.summary() }
 }
 
-fn check_fits(dir: &Path, old: &Line, new: &Line) -> Result<()> {
-    let [was, now] = [old, new].map(Line::members);
-    let changed = was.iter().chain(&now).filter(|it| !(was.contains(it) && now.contains(it)));
-    let changed = std::collections::BTreeSet::from_iter(changed.map(|it| &*it.name));
-    ensure!(
-        changed.is_empty(),
-        "a revision cannot add, remove or move nodes ({}); put them back, or `baton backup BACKUP`, stop the line, \
-         and make a new plant with `baton init NEW --from FILE --backup BACKUP`",
-        Vec::from_iter(changed).join(", ")
-    );
+fn check_devices(dir: &Path, new: &Line) -> Result<()> {
     let line_dir = PlantDir::new(dir).line(&new.name);
     new.roster().gateway_ids().try_for_each(|it| load::check_devices(&line_dir, new, it))
 }

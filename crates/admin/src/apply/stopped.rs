@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use baton_files::disk::RevisionFile;
 use baton_model::{Deed, Line};
 
-use super::{Proposal, applied_now, check_fits, dirs_of};
+use super::{Proposal, applied_now, check_devices, dirs_of};
 use crate::client::LineClient;
 use crate::init::LineFile;
 use crate::manifest::Manifest;
@@ -34,7 +34,7 @@ pub async fn propose_while_stopped(
         "this directory has no revision of it; if it never had one, edit its own line.toml and start it",
     )?;
     let (old, replaces) = (last.revision.line()?, last.revision.clone());
-    check_fits(dir, &old, &file.line)?;
+    check_devices(dir, &file.line)?;
     let next = replaces.next_while_stopped(&file.text, &file.line)?;
     // The trial changes over between two cycles, so it needs one timing.
     let old = Line { timing: file.line.timing, ..old };

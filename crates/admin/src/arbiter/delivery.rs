@@ -68,7 +68,7 @@ fn check_disk(status: &Status) -> Result<()> {
 /// Hands a token to its survivor, and returns that copy's status once it is really driving.
 pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
     let epoch = token.terms.epoch;
-    let copy = line.copies().get(epoch.owner().index());
+    let copy = line.owner_of(epoch);
     let copy = copy.context("the token is for no copy of this line")?;
     let is_driving = |status: &Status| {
         let covered = status.driven.len() >= token.terms.stamps.len();

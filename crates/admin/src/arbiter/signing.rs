@@ -76,9 +76,16 @@ impl Arbiter {
         let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
 
         ensure!(
-            petition.stamps.iter().all(|(heard, _)| heard.index() < line.gateways.len()),
+            petition.stamps.iter().all(|(heard, _)| heard.index() < line.gateways.len())
+                && (petition.voters == 0 || line.membership.has_changed()),
             "{survivor} hears a gateway that this arbiter does not know, and a token must cover them \
-             all: give the arbiter the line's present line.toml"
+             all: give the arbiter the line's present line.toml, and any `revision` beside it"
+        );
+
+        ensure!(
+            petition.voters >= line.roster().voters.number,
+            "{survivor} or one of its gateways has not heard that the line's copies have changed. Give its host the \
+             line's present directory, restart it, and ask again"
         );
 
         let isolated: Vec<_> = isolated.iter().map(|g| gateway(&line, g)).collect::<Result<_>>()?;
@@ -147,7 +154,7 @@ impl Arbiter {
     }
 
     fn line_of(&self, petition: &Petition) -> Result<Line> {
-        let line = Line::load(self.plant.line(&petition.line).config())?;
+        let line = baton_files::load::line_unverified(&self.plant.line(&petition.line))?;
         ensure!(line.name == petition.line, "the request is for another plant's line");
         Ok(line)
     }
@@ -172,7 +179,7 @@ impl Proposal {
 
 fn gateway(line: &Line, name: &str) -> Result<GatewayId> {
     let Some(NodeId::Gateway(gateway)) = line.node_named(name) else {
-        let names: Vec<_> = line.gateways.iter().map(|gateway| gateway.name.as_str()).collect();
+        let names: Vec<_> = line.each_gateway().map(|gateway| gateway.name.as_str()).collect();
         bail!("{} has no gateway {name}: its gateways are {}", line.name, names.join(", "));
     };
     Ok(gateway)
@@ -217,7 +224,16 @@ mod tests {
         let asked = Stamp::new(BootId(1), LocalTime::default());
         let stamps = heard.iter().map(|&gateway| (GatewayId(gateway), asked)).collect();
         let (line, survivor) = ("line-01".into(), CopyId(1));
-        Petition { line, survivor, asked, newest, stamps, fence: Epoch::NONE, is_any_driven: false }
+        Petition {
+            line,
+            survivor,
+            asked,
+            newest,
+            stamps,
+            fence: Epoch::NONE,
+            is_any_driven: false,
+            voters: 0,
+        }
     }
 
     fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {

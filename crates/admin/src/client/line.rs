@@ -19,6 +19,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 pub struct LineClient {
     name: String,
     copies: Vec<CopyClient>,
+    seats: Vec<u8>,
     current: AtomicUsize,
     has_met_survivor: AtomicBool,
 }
@@ -30,6 +31,11 @@ impl LineClient {
         Self {
             name: line.into(),
             copies: copies.collect(),
+            seats: manifest
+                .copies(line)
+                .zip(0..)
+                .map(|(it, place)| it.seat.unwrap_or(place))
+                .collect(),
             current: AtomicUsize::new(0),
             has_met_survivor: AtomicBool::new(false),
         }
@@ -50,6 +56,11 @@ impl LineClient {
     /// Its copies, in order.
     pub fn copies(&self) -> &[CopyClient] {
         &self.copies
+    }
+
+    /// The copy that owns an epoch.
+    pub fn owner_of(&self, epoch: baton_model::Epoch) -> Option<&CopyClient> {
+        Some(&self.copies[self.seats.iter().position(|&it| it == epoch.owner().0)?])
     }
 
     /// The copy of this name.

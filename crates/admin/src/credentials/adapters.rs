@@ -10,7 +10,7 @@ use baton_api::{AdapterCredentials, AdapterKind, CREDENTIALS_FILE};
 use baton_files::layout::LineDir;
 use baton_files::provision;
 use baton_files::tokens::ApiTokens;
-use baton_model::Line;
+
 use rayon::prelude::*;
 use tokio::time::sleep;
 
@@ -92,12 +92,13 @@ impl Credentials {
 
     /// All the processes that a line should have.
     pub(super) fn provide_for(&self, name: &str, binary: &Path) -> Result<Vec<Process>> {
-        let (line, before) = (Line::load(self.line_dir(name).config())?, self.tokens(name)?);
+        let (line, before) = (baton_files::load::line(&self.line_dir(name))?, self.tokens(name)?);
         let own = self.manifest.processes.iter().filter(|it| it.line == name && !it.is_adapter());
         let mut processes: Vec<_> = own.cloned().collect();
         let mut tokens = before.clone();
-        for (copy, config) in processes.iter_mut().zip(&line.copies) {
-            copy.opcua = config.opcua.map(|opcua| opcua.url());
+        for copy in &mut processes {
+            copy.opcua =
+                line.each_copy().find(|it| it.name == copy.id).and_then(|it| Some(it.opcua?.url()));
         }
         for copy in self.manifest.copies(name) {
             let [opcua, sparkplug] = [AdapterKind::Opcua, AdapterKind::Sparkplug].map(|kind| {
@@ -121,6 +122,7 @@ impl Credentials {
         let mut adapter = Process {
             kind,
             id,
+            seat: None,
             http: None,
             opcua: None,
             authority: None,

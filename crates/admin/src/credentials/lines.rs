@@ -83,7 +83,7 @@ impl Credentials {
 
     /// The authority vouches only for the addresses in its own certificate. It keeps its key, so
     /// clients that have the last certificate go on trusting the other lines.
-    fn certify_newcomers(&self, new: &mut [Process]) -> Result<()> {
+    pub(super) fn certify_newcomers(&self, new: &mut [Process]) -> Result<()> {
         let (plant, old) = (PlantDir::new(&self.dir), &self.manifest.processes);
         let has_tls = old.iter().any(|it| it.authority.is_some());
         if has_tls {

@@ -7,6 +7,7 @@ mod adapters;
 mod certificates;
 mod console_link;
 mod lines;
+mod nodes;
 mod reissue;
 mod removal;
 mod revocation;

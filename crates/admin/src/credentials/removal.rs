@@ -68,15 +68,20 @@ impl Credentials {
         entries.filter(is_its).map(|it| it.path()).collect()
     }
 
+    /// The console's link is to the plant's first copy, which was this one.
+    pub(super) fn write_lists_after(&mut self, first: Option<&Process>) -> Result<()> {
+        if self.manifest.processes.first() != first {
+            // If the next copy's key is kept elsewhere, `baton console` says so.
+            drop(self.manifest.renew_console_link(&self.dir));
+        }
+        init::write_lists(&self.dir, &self.manifest)
+    }
+
     /// Takes some of a line's processes off the lists, and waits until no unlisted one runs on this machine.
     async fn unlist(&mut self, line: &str, goes: impl Fn(&Process) -> bool) -> Result<()> {
         let first = self.manifest.processes.first().cloned();
         self.manifest.processes.retain(|it| it.line != line || !goes(it));
-        if self.manifest.processes.first() != first.as_ref() {
-            // If the next copy's key is kept elsewhere, `baton console` says so.
-            drop(self.manifest.renew_console_link(&self.dir));
-        }
-        init::write_lists(&self.dir, &self.manifest)?;
+        self.write_lists_after(first.as_ref())?;
         let deadline = Instant::now() + STOPPING;
         let dir = self.line_dir(line);
         let all = fs::read_dir(dir.path()).into_iter().flatten().flatten();

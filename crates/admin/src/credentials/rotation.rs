@@ -155,8 +155,13 @@ impl Credentials {
         let (arbiter, founding) = (arbiter.unwrap_or(old.arbiter), old.founding.clone());
         let replaced = (arbiter != old.arbiter).then_some(old.arbiter);
         let former_arbiters = old.former_arbiters.iter().copied().chain(replaced).collect();
-        let new =
-            PublicKeys { edition, founding, former_arbiters, ..PublicKeys::first(arbiter, nodes) };
+        let new = PublicKeys {
+            edition,
+            founding,
+            former_arbiters,
+            joined: old.joined.clone(),
+            ..PublicKeys::first(arbiter, nodes)
+        };
         self.publish_keys(line, &PublicKeys { also: Some(new.into()), ..old })
     }
 
@@ -192,7 +197,7 @@ impl Credentials {
     }
 
     /// A line that has its identity from its keys must go on having it when those are gone.
-    fn publish_keys(&self, line: &str, keys: &PublicKeys) -> Result<()> {
+    pub(super) fn publish_keys(&self, line: &str, keys: &PublicKeys) -> Result<()> {
         let identity = keys.founding.is_none().then_some(self.public_keys(line)?.line_identity());
         self.publish(line, LineDir::public_keys, &PublicKeys { identity, ..keys.clone() }.to_text())
     }

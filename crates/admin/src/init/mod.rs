@@ -20,8 +20,8 @@ use rayon::prelude::*;
 pub use baton_model::{Restart, Takeover};
 pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;
+pub(crate) use shares::{copy_line_files, folders_of_hosts, move_to_share, rename, write_lists};
 pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
-pub(crate) use shares::{folders_of_hosts, move_to_share, rename, write_lists};
 
 use crate::credentials::Credentials;
 use crate::manifest::{Manifest, Process};
@@ -95,11 +95,10 @@ pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> 
             earlier.iter().all(|it| it.name != name),
             "two lines are called {name}: rename one"
         );
-        let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
-        let of_copies =
-            of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.sockets())));
-        let of_gateways = line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]);
-        let racks = line.gateways.iter().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
+        let of_copies = line.each_copy().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
+        let of_copies = of_copies.chain(line.each_copy().filter_map(|c| Some(c.opcua?.sockets())));
+        let of_gateways = line.each_gateway().flat_map(|g| [g.lease, g.points, g.quiet]);
+        let racks = line.each_gateway().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
         let of_gateways = of_gateways.chain(racks.map(|rack| rack.sockets()));
         for socket in of_copies.chain(of_gateways).flat_map(Sockets::all) {
             if let Some(other) = sockets.insert(socket, name) {

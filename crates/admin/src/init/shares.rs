@@ -10,6 +10,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use baton_files::disk::RevisionFile;
 use baton_files::layout::{LineDir, PlantDir};
 use baton_model::Line;
 
@@ -96,8 +97,11 @@ fn move_node(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
     copy_line_files(&from, &to)
 }
 
-fn copy_line_files(from: &LineDir, to: &LineDir) -> Result<()> {
+pub(crate) fn copy_line_files(from: &LineDir, to: &LineDir) -> Result<()> {
     fs::create_dir_all(to.path())?;
+    if let Some(revision) = RevisionFile::new(from.path()).load() {
+        RevisionFile::new(to.path()).save(&revision)?;
+    }
     fs::copy(from.config(), to.config())?;
     files::write_sources(to, &Line::load(from.config())?)?;
     fs::copy(from.public_keys(), to.public_keys())?;

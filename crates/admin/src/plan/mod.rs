@@ -11,7 +11,7 @@ mod text;
 mod values;
 
 use baton_control::Reset;
-use baton_model::{Line, Refusal, Renumbering, Revision};
+use baton_model::{Line, Refusal, Renumbering, Revision, Step};
 use serde::Serialize;
 
 pub use self::addresses::Leaving;
@@ -41,28 +41,33 @@ pub struct Plan {
     pub moves: Vec<Move>,
     /// What it cannot foresee, or what needs a second look.
     pub doubts: Vec<Doubt>,
+    /// If it changes the nodes, what each of its revisions does.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub steps: Vec<String>,
 }
 
 impl Plan {
-    /// The revision that would follow `running`, and its plan. `serving` has the names of the copies that are.
+    /// The revision that `running` would become, and its plan. `serving` has the names of the copies that are.
     pub fn of_revision(
         running: &Revision,
         file: &LineFile,
         present: &Present,
         serving: &[&str],
     ) -> Result<(Revision, Self), Refusal> {
-        let next = running.next(&file.text, &file.line)?;
-        let (old, new) = (running.line()?, next.line()?);
-        // A newcomer is waited for, so it counts.
-        let is_up = |name: &str| serving.contains(&name) || old.node_named(name).is_none();
-        for line in [&old, &new] {
-            let serving = line.copies.iter().filter(|it| is_up(&it.name)).count();
-            if serving < line.roster().majority() {
-                return Err(Refusal::TooFewServing { serving, of: line.copies.len() });
-            }
+        let steps = running.steps_to(&file.text, &file.line, true)?;
+        let (old, mut next, mut said) = (running.line()?, running.clone(), Vec::new());
+        let mut new = old.clone();
+        for step in if steps.is_empty() { vec![Step::Text(Vec::new())] } else { steps } {
+            check_serving(&old, &new, serving)?;
+            next = next.after(&step, (&file.text, &file.line), 0, |_| Default::default())?;
+            let last = std::mem::replace(&mut new, next.line()?);
+            said.push(step.to_string() + &pauses(&last, &new));
         }
+        check_serving(&old, &new, serving)?;
+        let steps =
+            if said.len() == 1 && old.membership == new.membership { Vec::new() } else { said };
         let plan = Self::between((running.text(), &old), (next.text(), &new), present);
-        Ok((next, plan))
+        Ok((next, Self { steps, ..plan }))
     }
 
     /// For any two files of a line, each as its text and what that means.
@@ -84,6 +89,7 @@ impl Plan {
             resets: Reset::all_between(old, new, &ids),
             leaving: addresses::leaving(old, new),
             moves: outputs::moves((old, &twin), (new, &revised)),
+            steps: Vec::new(),
             doubts: outputs::doubts(old, new, present, &values),
             values,
         }
@@ -96,4 +102,41 @@ impl Plan {
             Fate::Takes(_) | Fate::Overrides(_) => None,
         })
     }
+}
+
+fn check_serving(old: &Line, line: &Line, serving: &[&str]) -> Result<(), Refusal> {
+    // A newcomer is waited for, so it counts.
+    let is_up =
+        |&it: &_| serving.contains(&line.name_of(it)) || !old.roster().voters.all().contains(it);
+    let voters = line.roster().voters.new;
+    let serving = voters.iter().filter(is_up).count();
+    if serving >= voters.majority() {
+        Ok(())
+    } else {
+        Err(Refusal::TooFewServing { serving, of: voters.len() })
+    }
+}
+
+/// Names the gateways whose outputs a step leaves without commands for a while.
+fn pauses(old: &Line, new: &Line) -> String {
+    let pauses = |&it: &baton_model::GatewayId| {
+        !new.actuators_of(it).is_empty()
+            && old.roster().has(it)
+            && match old.fate_in(new, it.into()) {
+                baton_model::Fate::Restarts => true,
+                baton_model::Fate::Dismissed => {
+                    new.partner(it).is_none_or(|it| new.membership.dismissed.contains(&it.into()))
+                }
+                _ => false,
+            }
+    };
+    new.sections()
+        .filter(pauses)
+        .map(|it| {
+            format!(
+                "; the outputs of {} get no commands until it has started again",
+                new.name_of(it)
+            )
+        })
+        .collect()
 }

@@ -16,6 +16,7 @@ impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let parts = [
             ("Changes", self.changes.iter().map(change).collect()),
+            ("Steps, each a revision", self.steps.clone()),
             ("Memory that is reset", together(self.resets.iter().map(reset))),
             ("Values", together(self.values.iter().map(value))),
             ("Addresses that leave the map", self.leaving.iter().map(leaving).collect()),
@@ -26,7 +27,7 @@ impl fmt::Display for Plan {
             write!(out, "{heading}:\n  {}\n\n", rows.join("\n  "))?;
         }
         out.write_str(match (&*self.changes, &*self.moves) {
-            ([], []) => "Nothing changes.",
+            ([], []) if self.steps.is_empty() => "Nothing changes.",
             (_, []) => "On the present readings, no output is seen to move.",
             _ => "The moves are those of the first cycles, on the present readings.",
         })

@@ -1,5 +1,6 @@
 //! `baton apply`.
 
+mod nodes;
 mod rollout;
 mod stopped;
 
@@ -54,6 +55,14 @@ pub struct Manner {
     format: Format,
 }
 
+/// How several lines are changed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    FirstAlone,
+    /// So that a new machine gets one share, with all its nodes.
+    AllAtOnce,
+}
+
 /// One line's part.
 struct Job {
     line: LineClient,
@@ -78,13 +87,9 @@ pub fn run(Args { dir, files, stopped, manner }: Args) -> Result<ExitCode> {
         return block_on(stopped::change(&dir, &manifest, files, &manner));
     }
     let files = BTreeMap::from_iter(names.iter().zip(files));
-    block_on(change(
-        &dir,
-        &manifest,
-        &names,
-        &manner,
-        |name, _| Ok(files[&name.to_owned()].clone()),
-    ))
+    block_on(change(&dir, &manifest, &names, (&manner, Pace::FirstAlone), |name, _| {
+        Ok(files[&name.to_owned()].clone())
+    }))
 }
 
 /// Gives each of these lines the file that `file_for` chooses.
@@ -92,7 +97,7 @@ pub async fn change(
     dir: &Path,
     manifest: &Manifest,
     names: &[String],
-    manner: &Manner,
+    (manner, pace): (&Manner, Pace),
     file_for: impl Fn(&str, &Running) -> Result<LineFile>,
 ) -> Result<ExitCode> {
     let author = manner.author()?;
@@ -123,7 +128,7 @@ pub async fn change(
         }
         print::confirm(manner.yes || is_done, "Apply this?", "nothing was changed")?;
         let _locks = locks.map_or_else(lock, Ok)?;
-        Rollout { dir, manifest, key, format: manner.format }.run(&jobs).await?;
+        Rollout { dir, manifest, key, format: manner.format }.run(&jobs, pace).await?;
     }
     manner.report(&jobs)
 }
@@ -160,6 +165,14 @@ impl Job {
     /// That of the revision which has its file.
     fn number(&self) -> u64 {
         if let Work::Apply(proposal) = &self.work { proposal.number() } else { self.running }
+    }
+
+    /// With its proposal, if that changes the line's nodes.
+    fn of_nodes(&self) -> Option<(&Self, &Proposal)> {
+        match &self.work {
+            Work::Apply(it) if !it.plan.steps.is_empty() => Some((self, it)),
+            _ => None,
+        }
     }
 
     fn report(&self) -> serde_json::Value {

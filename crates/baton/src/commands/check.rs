@@ -127,7 +127,7 @@ fn check_line(plant: &Path, manifest: &Manifest, name: &str) -> Result<Line> {
 /// missing is a mistake only if it `is_needed`.
 fn check_directory(dir: &LineDir, is_needed: impl Fn(&str) -> bool) -> Result<Line> {
     let line = load::line(dir)?;
-    for node in line.roster().node_ids() {
+    for node in line.roster().node_ids().filter(|it| !line.membership.dismissed.contains(it)) {
         let name = line.name_of(node);
         let own = dir.node(name);
         if own.path().exists() || is_needed(name) {
@@ -176,8 +176,8 @@ impl Summary {
         let budgets = Vec::from_iter(line.programs.iter().map(|it| it.budget).chain(phases));
         Self {
             line: line.name.clone(),
-            copies: line.copies.len(),
-            gateways: line.gateways.len(),
+            copies: line.roster().copies.len(),
+            gateways: line.roster().gateways.len(),
             loops: line.loops.len(),
             actuators: line.actuators.len(),
             points: line.catalog.len(),

@@ -29,6 +29,7 @@ mod load;
 mod monitor;
 mod records;
 mod renew;
+mod replace;
 mod restore;
 mod revisions;
 mod rollback;
@@ -61,6 +62,8 @@ pub enum Command {
     Revisions(revisions::Args),
     /// Apply again what a line ran before its last revision
     Rollback(rollback::Args),
+    /// Move a machine's copies and gateways to another machine, on all its lines, while they run
+    Replace(replace::Args),
     /// Add lines to a plant, or remove one, while the others run
     Line(line::Args),
     /// Run a line's programs and blocks against its simulated process, on virtual time
@@ -142,6 +145,7 @@ impl Command {
             Self::Apply(args) => apply::run(args),
             Self::Revisions(args) => revisions::run(args),
             Self::Rollback(args) => rollback::run(args),
+            Self::Replace(args) => replace::run(args),
             Self::Line(args) => line::run(args),
             Self::Try(args) => trial::run(args),
             Self::Status(args) => status::run(args),

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use super::apply::{Manner, change};
+use super::apply::{Manner, Pace, change};
 use crate::block_on;
 use crate::target::{Target, find_line, plant_dir};
 
@@ -19,5 +19,7 @@ pub struct Args {
 pub fn run(Args { target, manner }: Args) -> Result<ExitCode> {
     let (dir, manifest) = (plant_dir(target.plant.as_deref()), target.manifest()?);
     let line = [find_line(&manifest, target.line.as_deref())?.to_owned()];
-    block_on(change(dir, &manifest, &line, &manner, |_, running| running.previous()))
+    block_on(change(dir, &manifest, &line, (&manner, Pace::FirstAlone), |_, running| {
+        running.previous()
+    }))
 }

@@ -32,6 +32,7 @@ mod hosts;
 mod late_writes;
 mod linearizability;
 mod linking;
+mod members;
 mod modbus;
 mod monitoring;
 mod networks;

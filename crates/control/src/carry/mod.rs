@@ -66,7 +66,10 @@ impl Carry {
     /// which takes milliseconds: keep it off a drive thread. It compares the sensors' channels too, so
     /// call it before [`Line::keep_only_the_inputs_of`].
     pub fn between(old: &Line, new: &Line, ids: &Renumbering, gateway: GatewayId) -> Option<Self> {
-        let (old, new) = (Side::of(old, gateway), Side::of(new, ids.gateway(gateway)?));
+        Some(Self::of_sides(Side::of(old, gateway), Side::of(new, ids.gateway(gateway)?), ids))
+    }
+
+    fn of_sides(old: Side, new: Side, ids: &Renumbering) -> Self {
         let (start, mut words) = outputs(&old, &new, ids);
         for (name, places) in &new.names.words {
             let pairs = old.names.words.get(name).into_iter().flatten().zip(places);
@@ -76,7 +79,7 @@ impl Carry {
             |point| Some(new.section.settings[new.section.index_of(ids.point(point)?)? as usize].1);
         let settings =
             old.section.settings.iter().filter_map(|&(point, from)| Some((from, slot(point)?)));
-        Some(Self {
+        Self {
             start,
             words,
             settings: settings.collect(),
@@ -86,13 +89,16 @@ impl Carry {
             queued: queued(&old.section.other_alarms, &new.section.other_alarms, ids),
             resets: resets(&old, &new),
             queues: (old.section.other_alarms, new.section.other_alarms),
-        })
+        }
     }
 
     /// The same, for a running node.
     pub fn of(transition: &Transition, gateway: GatewayId) -> Self {
-        Self::between(&transition.old, &transition.new, &transition.ids, gateway)
-            .expect("a transition keeps every node")
+        Self::of_sides(
+            Side::of(&transition.old, gateway),
+            Side::of(&transition.new, gateway),
+            &transition.ids,
+        )
     }
 
     /// The new revision's state before any step.

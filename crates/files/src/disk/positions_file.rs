@@ -25,6 +25,7 @@ pub struct PositionsFile {
     path: PathBuf,
     owner: Owner,
     copies: Vec<String>,
+    seats: usize,
     file: KeptFile,
 }
 
@@ -33,9 +34,11 @@ impl PositionsFile {
     pub fn start(data: &Path, line: &Line, us: GatewayId) -> io::Result<Self> {
         let path = data.join(NAME);
         let file = KeptFile::start_in(Place::of(data), NAME, path.clone())?;
-        let copies = line.copies.iter().map(|copy| copy.name.clone()).collect();
         let owner = Owner::of(line, us);
-        Ok(Self { path, owner, copies, file })
+        // A later copy goes by its seat, since it may have the name of an earlier one.
+        let name = |seat| owner.first_copies().nth(seat).map_or(format!("#{seat}"), String::from);
+        let copies = (0..baton_model::Roster::MOST_COPIES).map(name).collect();
+        Ok(Self { path, owner, copies, seats: line.copies.len(), file })
     }
 
     /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
@@ -50,7 +53,7 @@ impl PositionsFile {
             |copy| position(copy, WITNESSED).or(position(copy, HEARSAY)).unwrap_or_default();
         let witnessed = self.copies().filter(|(_, name)| position(name, WITNESSED).is_some());
         KnownPositions {
-            each: self.copies.iter().map(either).collect(),
+            each: self.copies[..self.seats].iter().map(either).collect(),
             witnessed: witnessed.map(|(copy, _)| copy).collect(),
             landmarks: Landmarks {
                 reseed: number_after(RESEED, &text),

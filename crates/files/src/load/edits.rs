@@ -14,8 +14,8 @@ use serde::Deserialize;
 use crate::disk::read_text;
 use crate::layout::LineDir;
 
-const OTHERWISE: &str = "or `baton backup BACKUP`, stop the line, and make a new plant from this file \
-                         with `baton init NEW --from FILE --backup BACKUP`";
+const OTHERWISE: &str =
+    "then start the line, and give it an edited copy of this file with `baton apply`";
 
 pub fn check(dir: &LineDir, line: &Line, keys: &PublicKeys) -> Result<()> {
     let refusal = |problem| anyhow!("{}: {problem}; {OTHERWISE}", dir.config().display());

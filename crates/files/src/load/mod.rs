@@ -6,16 +6,17 @@ mod edits;
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use baton_model::{GatewayId, Line, NodeId, device_addresses};
+use baton_model::{GatewayId, Line, NodeId, Signed, device_addresses};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 
 pub use self::edits::check_applied;
-use crate::disk::{read_secret, read_text};
+use crate::disk::{RevisionFile, read_secret, read_text};
 use crate::layout::LineDir;
 use crate::tls;
 use crate::tokens::ApiTokens;
 
-/// The line in `dir`, provided that its file still fits what `baton init` made of it.
+/// The line in `dir`, provided that its file still fits what `baton init` made of it. Once its nodes have changed,
+/// only the revision beside that file says what it is.
 pub fn line(dir: &LineDir) -> Result<Line> {
     with_identity(dir, Line::load(dir.config())?)
 }
@@ -23,9 +24,22 @@ pub fn line(dir: &LineDir) -> Result<Line> {
 /// The same for a line whose file has been read.
 pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
     let keys = public_keys(dir)?;
-    edits::check(dir, &line, &keys)?;
+
     let (identity, predates_identities) = (Some(keys.line_identity()), keys.founding.is_none());
-    Ok(Line { identity, predates_identities, ..line })
+    let line = Line { identity, predates_identities, ..line };
+    let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_arbiter(text, by));
+    let deed = RevisionFile::new(dir.path()).load().filter(is_signed).and_then(|it| it.deed());
+    match deed.filter(|it| it.revision.lists_its_nodes()) {
+        Some(deed) => Ok(deed.line_at_a_start(&line)?),
+        None => edits::check(dir, &line, &keys).map(|()| line),
+    }
+}
+
+/// The line in `dir` with the nodes that it has now, for a program that is no node and needs no keys.
+pub fn line_unverified(dir: &LineDir) -> Result<Line> {
+    let deed = RevisionFile::new(dir.path()).load().and_then(|it| it.deed());
+    let revision = deed.map(|it| it.revision).filter(|it| it.lists_its_nodes());
+    Ok(revision.map_or_else(|| Line::load(dir.config()), |it| it.line())?)
 }
 
 /// Checks all else that a node reads of its plant's directory when it starts.
@@ -78,10 +92,18 @@ pub fn keys(dir: &LineDir, line: &Line, us: NodeId) -> Result<Keyring> {
         public.display()
     );
     let secrets = read_secret(&secret, NodeKey::from_text)?;
-    let nodes = line.roster().node_ids().map(|node| (node, line.name_of(node)));
-    Keyring::new(us, secrets, nodes, &public_keys).with_context(|| {
-        format!("take {} and {} from the same `baton init`", secret.display(), public.display())
-    })
+    let name = line.name_of(us);
+    ensure!(
+        public_keys.joined.get(name).copied() == line.membership.joined(us),
+        "{} has the key of another {name} than this one; copy the host's share again",
+        public.display()
+    );
+    let nodes = line.roster().node_ids().filter(|&it| it == us || !line.membership.has_changed());
+    Keyring::new(us, secrets, nodes.map(|it| (it, line.name_of(it))), &public_keys)
+        .map(|it| it.for_nodes_of(line))
+        .with_context(|| {
+            format!("take {} and {} from the same `baton init`", secret.display(), public.display())
+        })
 }
 
 fn public_keys(dir: &LineDir) -> Result<PublicKeys> {

@@ -1,5 +1,6 @@
 //! One attempt to take the line: pre-vote, claim, and then the fence and the first lease at once.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp, Takeover};
@@ -9,6 +10,7 @@ use super::links::Links;
 use super::stagger::Stagger;
 use super::stand_in::make_up_for_a_survivor;
 use super::term::Term;
+use crate::certificate::Signers;
 use crate::figures;
 use crate::grants::Release;
 use crate::message::PreVote;
@@ -29,7 +31,7 @@ pub(super) struct Campaign {
     /// Whether our points are out of touch with a majority.
     pub is_out_of_touch: bool,
     /// The gateways for which each backer said that it has a grant standing.
-    bound: Vec<Option<Gateways>>,
+    bound: BTreeMap<CopyId, Gateways>,
     /// The backers that have not caught up.
     stand_ins: Copies,
     /// What we had heard of the gateways when we claimed. It dates our fence.
@@ -67,7 +69,7 @@ impl Campaign {
         out: &Outbox,
     ) -> Self {
         let phase = Phase::PreVoting { backers: Copies::default(), newest };
-        let bound = vec![None; out.roster.copies.into()];
+        let bound = BTreeMap::new();
         Self {
             me,
             attempt: out.stamp(now),
@@ -138,7 +140,7 @@ impl Campaign {
         {
             backers.insert(from);
             *newest = promised.max(*newest);
-            self.bound[from.index()] = Some(bound);
+            self.bound.insert(from, bound);
             match stands_in {
                 true => self.stand_ins.insert(from),
                 false => self.stand_ins = self.stand_ins.without([from].into_iter().collect()),
@@ -157,7 +159,7 @@ impl Campaign {
     /// Whether a majority has signed a lease, so that it only waits for older grants to end.
     pub fn has_its_votes(&self, out: &Outbox) -> bool {
         let Phase::Elected { term, .. } = &self.phase else { return false };
-        term.requests().any(|it| it.certificate.signature_count() >= out.roster.majority())
+        term.requests().any(|it| it.certificate.has_enough(Signers::MostOf(out.roster.voters)))
     }
 
     /// A voter has taken this epoch as promised, with no rival behind it. If we gave up, our backers would
@@ -310,7 +312,7 @@ impl Campaign {
                     && unproven.without(unanswered).is_empty();
                 let next = detector.newest_fence().max(*newest).next_for(self.me);
                 let epoch = next.max(detector.floor(now).past_tokens().owned_by(self.me));
-                let is_backed = backers.len() >= out.roster.majority()
+                let is_backed = out.roster.voters.is_majority(*backers)
                     && make_up_for_a_survivor(
                         backers.without(self.stand_ins),
                         detector,
@@ -319,7 +321,7 @@ impl Campaign {
                 (self.suspicion.is_proven && is_heard && is_backed)
                     .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
             }
-            Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
+            Phase::Claiming(claim) if claim.has_enough(Signers::MostOf(out.roster.voters)) => {
                 out.tell(Event::Elected(claim.body, self.suspicion.cause));
                 let mut term = Box::new(Term::of_majority(now, self.began, claim.body, out));
                 term.claimed_after = self.claimed_after.clone();
@@ -356,13 +358,15 @@ impl Campaign {
         let Phase::Elected { term, .. } = &self.phase else { return false };
         let deaf = detector.reach(now.local).without(detector.listening(self.began));
         let fenceable = detector.reach(now.local).without(deaf);
-        let is_freed = |bound: &Gateways| bound.without(fenceable).is_empty();
-        let (majority, soon) = (out.roster.majority(), now.patient + detector.lead(now.local));
-        let would_release = self.bound.iter().flatten().copied().filter(is_freed).count()
-            >= majority
+        let freed =
+            |(node, bound): (NodeId, Gateways)| bound.without(fenceable).is_empty().then_some(node);
+        let (majority, soon) =
+            (Signers::MostOf(out.roster.voters), now.patient + detector.lead(now.local));
+        let backers = self.bound.iter().map(|(&copy, &bound)| (copy.into(), bound));
+        let would_release = majority.are_enough(backers.filter_map(freed))
             || term
                 .requests()
-                .any(|request| request.bound(soon, detector).filter(is_freed).count() >= majority);
+                .any(|it| majority.are_enough(it.bound(soon, detector).filter_map(freed)));
         would_release && self.release(detector, out) == Release::Fence
             || detector.served(now.local, |_| true).is_empty()
     }
@@ -381,6 +385,7 @@ impl Campaign {
                     unserved,
                     overdue,
                     out_of_touch: self.is_out_of_touch,
+                    voters: out.roster.voters.number,
                 };
                 // Stand-ins that are not enough may have caught up since.
                 let caught_up = backers.without(self.stand_ins);
@@ -392,7 +397,14 @@ impl Campaign {
             }
             Phase::Claiming(claim) => {
                 for copy in copies.filter(|&copy| !claim.has(copy.into())) {
-                    out.send(copy, Message::Claim(claim.body, out.majority_round_trip(now)));
+                    out.send(
+                        copy,
+                        Message::Claim(
+                            claim.body,
+                            out.majority_round_trip(now),
+                            out.roster.voters.number,
+                        ),
+                    );
                 }
             }
             Phase::Elected { .. } => {}

@@ -111,7 +111,7 @@ impl Detector {
             timing: line.timing,
             takeover: line.takeover,
             gateways: vec![None; line.gateways.len()],
-            partners: line.roster().gateway_ids().map(|id| line.partner(id)).collect(),
+            partners: line.roster().gateway_seats().map(|id| line.partner(id)).collect(),
             earlier_lives: vec![None; line.gateways.len()],
             departures: Departures::default(),
             newest_fence: Epoch::NONE,
@@ -121,6 +121,18 @@ impl Detector {
             queued: Duration::ZERO,
             round_trip: Duration::ZERO,
             is_narrow: false,
+        }
+    }
+
+    /// A gateway that has left counts as an earlier life, whose last lease may have yet to run out.
+    pub fn revise(&mut self, line: &Line) {
+        self.partners = Self::new(line, self.me).partners;
+        self.gateways.resize(self.partners.len(), None);
+        self.earlier_lives.resize(self.partners.len(), None);
+        for seat in
+            line.roster().gateway_seats().filter(|&it| !line.roster().has(it)).map(GatewayId::index)
+        {
+            self.earlier_lives[seat] = self.gateways[seat].take().or(self.earlier_lives[seat]);
         }
     }
 

@@ -39,6 +39,10 @@ impl Floors {
         self.answers.clear();
     }
 
+    pub fn forget_answers(&mut self) {
+        self.answers.clear();
+    }
+
     pub fn hear_report(&mut self, now: LocalTime, report: &Report) {
         let Quote { gateway, fence, .. } = report.quote;
         self.hear_of(fence);
@@ -144,7 +148,15 @@ impl Elector {
         let past =
             self.role.voter().map_or(Past::Unknown, |_| floors.past_of(now, gateway, too_short));
         let token = floors.newest_token;
-        let body = Recollection { gateway, life, copy: self.me, promised, token, past };
+        let body = Recollection {
+            gateway,
+            life,
+            copy: self.me,
+            promised,
+            token,
+            past,
+            voters: self.out.roster.voters.number,
+        };
         let answer = FloorAnswer { body, signature: self.out.sign(&body) };
         floors.answers.insert(gateway, answer);
         answer

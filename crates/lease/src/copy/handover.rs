@@ -89,11 +89,12 @@ impl Elector {
     /// Invites the successor until the line has moved, or until it is clear that it will not.
     pub(super) fn step_handover(&mut self, now: LocalTime) {
         let timing = self.out.timing;
-        let is_offer = !self.is_leaving && self.is_out_of_touch(now);
+        let stands_aside = self.stands_aside();
+        let is_offer = !stands_aside && self.is_out_of_touch(now);
         let present = self.present(now);
         let Some(member) = self.role.member_mut() else { return };
         member.handover.take_if(|handover| handover.is_offer && !is_offer);
-        if let Some(term) = member.office.term().filter(|_| self.is_leaving || is_offer) {
+        if let Some(term) = member.office.term().filter(|_| stands_aside || is_offer) {
             member
                 .handover
                 .get_or_insert(Handover { is_offer, ..Handover::new(now, term.epoch, None) });

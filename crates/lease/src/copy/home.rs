@@ -45,6 +45,10 @@ impl Home {
         Self { homes, ordered_from: None, fit: None, offered_at: None, relapses: 0 }
     }
 
+    pub fn revise(&mut self, homes: Copies) {
+        self.homes = homes;
+    }
+
     pub fn hear_start(&mut self, copy: CopyId) {
         self.ordered_from.take_if(|_| self.homes.contains(copy));
     }
@@ -88,7 +92,7 @@ impl Elector {
             case.reach.without(self.detector.reach(now)).is_empty() && !faulty.any(is_needed);
         let serves = self.is_caught_up && self.role.voter().is_some() && self.is_in_touch(now);
         drop(faulty);
-        if reaches_all && serves && !self.is_leaving && !self.is_drained {
+        if reaches_all && serves && !self.stands_aside() && !self.is_drained {
             self.out.send(holder, Message::AtHome);
         }
     }

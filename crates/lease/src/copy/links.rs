@@ -111,6 +111,7 @@ mod tests {
             complaint: None,
             response_timeout: Duration::ZERO,
             pair: None,
+            voters: 0,
         };
         detector.hear(now, report);
         let mut links = Links::new(at(since_ms).local);

@@ -12,6 +12,7 @@ mod handover;
 mod heartbeats;
 mod home;
 mod links;
+mod members;
 mod office;
 mod pacing;
 mod quoted;
@@ -149,7 +150,10 @@ impl Elector {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
-        if !message.fits(self.out.roster)
+        // No word for the past: the old voters alone get nothing from a copy that knows of the new.
+        let is_outdated = message.asks_by().is_some_and(|it| it < self.out.roster.voters.number);
+        if is_outdated
+            || !message.fits(self.out.roster)
             || !self.sanity_limit.admits(now.local, message.highest_epoch())
         {
             return;
@@ -173,6 +177,9 @@ impl Elector {
                 if let Some(term) = elected.chain(survival).find(|term| term.epoch == epoch)
                     && term.may_count(from, asked, tenure, &self.detector)
                 {
+                    if tenure.is_some_and(|it| it.voters >= self.out.roster.voters.number) {
+                        term.note_informed(from, asked);
+                    }
                     term.handle_vote(now, from, asked, signature, &remainders, &self.detector);
                 }
             }
@@ -189,7 +196,9 @@ impl Elector {
                 if report.quote.gateway == gateway =>
             {
                 self.handle_report(now, gateway, report);
-                if let Some(starting) = self.role.starting_mut() {
+                if let Some(starting) = self.role.starting_mut()
+                    && report.voters <= self.out.roster.voters.number
+                {
                     starting.witnesses.hear_word(now.local, asked, &report);
                 }
             }
@@ -409,7 +418,10 @@ impl Elector {
 
     fn handle_recall(&mut self, now: Now, from: CopyId, asker: BootId) {
         self.home.hear_start(from);
-        self.out.send(from, Message::Memory { asker, memory: self.memory() });
+        self.out.send(
+            from,
+            Message::Memory { asker, memory: self.memory(), voters: self.out.roster.voters.number },
+        );
         if let Some(recall) = self.role.recall() {
             recall.hear_question(now, from, &mut self.out);
         }
@@ -470,10 +482,12 @@ impl Elector {
         let is_in_touch = self.is_in_touch(now.local);
         match message {
             Message::PreVote(pre_vote) if self.passes_over(now.local, from, pre_vote) => {}
-            Message::Memory { asker, memory, .. } if asker == self.out.boot => {
+            Message::Memory { asker, memory, voters }
+                if asker == self.out.boot && voters <= self.out.roster.voters.number =>
+            {
                 self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from, memory));
             }
-            Message::Claim(epoch, _) | Message::Withdraw(epoch) if epoch.owner() != from => {}
+            Message::Claim(epoch, ..) | Message::Withdraw(epoch) if epoch.owner() != from => {}
             Message::PreVote(_)
             | Message::Claim(..)
             | Message::Withdraw(_)
@@ -505,7 +519,7 @@ impl Elector {
     fn answer_early(&mut self, now: LocalTime, from: CopyId, message: Message) {
         match message {
             Message::PreVote(PreVote { attempt, .. }) => self.back_early(now, from, attempt),
-            Message::Claim(epoch, _) => {
+            Message::Claim(epoch, ..) => {
                 let out = &mut self.out;
                 // If it has to rise, it is saved by the time of our vote.
                 self.ceiling.covers(epoch, out);
@@ -539,7 +553,7 @@ impl Elector {
     fn answer_as_voter(&mut self, now: Now, from: CopyId, message: Message) {
         let Some(Member { voter, .. }) = self.role.member_mut() else { return };
         let (stands_in, ceiling, out) = (!self.is_caught_up, &mut self.ceiling, &mut self.out);
-        if let Message::Claim(epoch, _) | Message::Renew { lease: Lease { epoch, .. }, .. } =
+        if let Message::Claim(epoch, ..) | Message::Renew { lease: Lease { epoch, .. }, .. } =
             message
             && epoch >= ceiling.saved()
         {
@@ -549,7 +563,7 @@ impl Elector {
             Message::PreVote(pre_vote) => {
                 voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);
             }
-            Message::Claim(epoch, round_trip) => {
+            Message::Claim(epoch, round_trip, _) => {
                 voter.handle_claim(now, epoch, round_trip, &self.detector, ceiling, out)
             }
             Message::Withdraw(epoch) => voter.handle_withdrawal(epoch),

@@ -17,12 +17,20 @@ pub(super) struct Request {
     pub tenures: Tenures,
     /// For each vote, what its voter had granted to older epochs. The vote counts once none of that
     /// stands. It says nothing of another request: the voter may restart, and grant anew, between.
-    inherited: Vec<Grants>,
+    inherited: Vec<(NodeId, Grants)>,
+    /// The voters that knew of the newest set when they signed.
+    pub informed: baton_model::Copies,
 }
 
 impl Request {
     pub fn new(at: LocalTime, lease: Lease, tenures: Tenures) -> Self {
-        Self { certificate: Certificate::unsigned(lease), at, tenures, inherited: Vec::new() }
+        Self {
+            certificate: Certificate::unsigned(lease),
+            at,
+            tenures,
+            inherited: Vec::new(),
+            informed: Default::default(),
+        }
     }
 
     pub fn add_vote(
@@ -38,19 +46,19 @@ impl Request {
             let until = |one: &Remainder| {
                 detector.closes_by(now, one.gateway, one.stamp).min(now + one.left)
             };
-            self.inherited.push(Grants::inherited(remainders, until));
+            self.inherited.push((from, Grants::inherited(remainders, until)));
         }
     }
 
-    /// How long until so many votes count, if there are that many and no more fences go up.
+    /// How long until enough votes count, if there are enough and no more fences go up.
     pub fn wait(
         &self,
         now: Now,
-        votes: usize,
+        signers: crate::certificate::Signers,
         release: Release,
         detector: &Detector,
     ) -> Option<Duration> {
-        if self.inherited.len() < votes {
+        if !self.certificate.has_enough(signers) {
             return None;
         }
         let quotes = detector.quotes(now.local);
@@ -62,16 +70,26 @@ impl Request {
                 .max()
                 .unwrap_or_default()
         };
-        let mut waits: Vec<_> = self.inherited.iter().map(wait).collect();
-        waits.sort_unstable();
-        waits.get(votes - 1).copied()
+        let waits =
+            Vec::from_iter(self.inherited.iter().map(|(node, grants)| (*node, wait(grants))));
+        let is_enough = |long: &Duration| {
+            signers.are_enough(waits.iter().filter(|it| it.1 <= *long).map(|it| it.0))
+        };
+        waits.iter().map(|it| it.1).filter(is_enough).min()
     }
 
     /// For each vote, the gateways that would still hold it back at that time, but for a fence.
-    pub fn bound(&self, at: PatientTime, detector: &Detector) -> impl Iterator<Item = Gateways> {
-        self.inherited.iter().map(move |grants| {
+    pub fn bound(
+        &self,
+        at: PatientTime,
+        detector: &Detector,
+    ) -> impl Iterator<Item = (NodeId, Gateways)> {
+        self.inherited.iter().map(move |(node, grants)| {
             let standing = grants.standing(at, &[], Release::Fence);
-            standing.filter(|it| self.is_held_by(it, detector)).map(|it| it.gateway).collect()
+            (
+                *node,
+                standing.filter(|it| self.is_held_by(it, detector)).map(|it| it.gateway).collect(),
+            )
         })
     }
 

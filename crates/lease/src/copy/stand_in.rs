@@ -58,7 +58,7 @@ impl Elector {
     /// Whether the survivor may still drive on this token, for all that we hear from the gateways.
     pub(super) fn may_drive_on(&self, now: LocalTime, token: Epoch) -> bool {
         self.detector.newest_fence() < token
-            || self.detector.abandoned(now).len() < self.out.roster.gateways.into()
+            || !self.out.roster.gateways.without(self.detector.abandoned(now)).is_empty()
     }
 
     pub(super) fn may_vote(&self, now: LocalTime) -> bool {
@@ -76,6 +76,6 @@ pub(super) fn make_up_for_a_survivor(
     let last = [detector.newest_fence(), detector.newest_obeyed()];
     last.into_iter().find(|epoch| epoch.is_token()).is_none_or(|token| {
         backers.insert(token.owner());
-        backers.len() >= roster.witnesses()
+        roster.voters.are_witnesses(backers)
     })
 }

@@ -85,7 +85,7 @@ impl Elector {
         let (roster, third) = (self.out.roster, self.out.timing.lease / 3);
         let is_heard = |&copy: &_| self.out.links.link(copy).heard_at() > Some(now.local - third);
         self.role.starting().is_some_and(|it| it.recall.silence_left(now) < third * 2)
-            && roster.copy_ids().filter(is_heard).count() < roster.witnesses()
+            && !roster.voters.are_witnesses(roster.copy_ids().filter(is_heard).collect())
             && self.gateways_word(false).is_none()
     }
 
@@ -147,8 +147,8 @@ impl Elector {
         let is_vote_wanted = self.role.starting().is_some_and(|it| it.is_vote_wanted);
         let by_gateways = self.gateways_word(recall.is_silent(now)).filter(|_| is_vote_wanted);
         // One of these was in every majority that we were in.
-        let live = recall.answers().filter_map(Memory::epoch).count();
-        let by_voters = (live >= self.out.roster.witnesses()).then(|| recall.newest());
+        let live = recall.sources(|it| it != Memory::Starting);
+        let by_voters = self.out.roster.voters.are_witnesses(live).then(|| recall.newest());
         match (by_gateways.or(by_voters), self.role.voter()) {
             (Some(epoch), _) => Some((epoch, true)),
             (None, Some(_)) => (!self.is_provisional).then(|| (recall.newest(), true)),
@@ -159,10 +159,11 @@ impl Elector {
     /// The ceiling is the last resort, since nobody can then have our vote until the log has raised it.
     fn by_ceiling(&self, now: Now, recall: &Recall) -> Option<Epoch> {
         let roster = self.out.roster;
-        let starting = 1 + recall.answers().filter(|&it| it == Memory::Starting).count();
-        let may_hear_enough = usize::from(roster.copies) - starting >= roster.witnesses()
+        let us = [self.me].into_iter().collect();
+        let starting = recall.sources(|it| it == Memory::Starting).with(us);
+        let may_hear_enough = roster.voters.are_witnesses(roster.copies.without(starting))
             && recall.asked_for(now) < self.patience(now, recall);
-        let hears_a_majority = 1 + recall.answers().count() >= roster.majority();
+        let hears_a_majority = roster.voters.is_majority(recall.sources(|_| true).with(us));
         let is_due = self.is_caught_up && hears_a_majority && !may_hear_enough;
         self.ceiling.bound().filter(|_| is_due).map(|ceiling| ceiling.max(recall.newest()))
     }

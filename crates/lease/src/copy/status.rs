@@ -26,6 +26,8 @@ pub struct Status {
     pub lease_left: Option<Duration>,
     /// The copies that vote for the holder, and whose votes this one could ask for.
     pub present: Copies,
+    /// The number of the new voters, once they can do without the old.
+    pub changed_voters: Option<u32>,
     /// The nodes that do not answer on links which a takeover would need.
     pub blocked: Vec<NodeId>,
     /// Those whose links carry only short datagrams.
@@ -81,7 +83,7 @@ impl Elector {
 
     /// What each gateway last said.
     pub fn gateway_views(&self, now: Now) -> impl Iterator<Item = Option<GatewayView>> {
-        self.out.roster.gateway_ids().map(move |gateway| self.gateway_view(now, gateway))
+        self.out.roster.gateway_seats().map(move |gateway| self.gateway_view(now, gateway))
     }
 
     /// How the line looks from here.
@@ -89,7 +91,11 @@ impl Elector {
         let held = self.held_epoch(now);
         let leased_until = self.terms().filter_map(|term| term.leased_until(&self.out)).max();
         let blocked = Vec::from_iter(self.out.links.blocked(now.local));
-        let present = self.present(now.local).iter().filter(|&it| !blocked.contains(&it.into()));
+        let present = self
+            .present(now.local)
+            .within(self.out.roster.copies)
+            .iter()
+            .filter(|&it| !blocked.contains(&it.into()));
         Status {
             readiness: self.readiness(now),
             epoch: held.unwrap_or(self.detector.newest_fence()),
@@ -98,6 +104,7 @@ impl Elector {
             token_refusal: self.token_refusal,
             lease_left: leased_until.map(|until| until - now.local),
             present: present.collect(),
+            changed_voters: self.has_changed_voters(now).then_some(self.out.roster.voters.number),
             blocked,
             narrow: self.out.links.narrow().collect(),
             gateways: self.gateway_views(now).collect(),
@@ -119,7 +126,7 @@ impl Elector {
     }
 
     fn readiness(&self, now: Now) -> Readiness {
-        let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
+        let others = self.out.roster.voters.all().iter().filter(|&copy| copy != self.me);
         let unheard = |recall: &Recall| others.filter(|&copy| !recall.is_live(copy)).collect();
         match &self.role {
             Role::Starting(it) if it.recall.is_silent(now) => {

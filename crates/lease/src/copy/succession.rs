@@ -113,9 +113,9 @@ impl Elector {
         let rival =
             (self.me, if is_resting { Gateways::default() } else { self.detector.reach(now) });
         let is_taken = voter.knows_takeover_under_way(now, rival, &self.detector, &self.out);
-        let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.is_leaving);
+        let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.stands_aside());
         // Its time to make do with fewer gateways still counts from their complaints.
-        let resumption = self.resumption(now).filter(|_| !is_taken && !self.is_leaving);
+        let resumption = self.resumption(now).filter(|_| !is_taken && !self.stands_aside());
         let reason = resumption.or(suspicion).map(|it| (it, self.wait_for_turn(now, it)));
         let is_out_of_touch = !self.is_in_touch(now);
 
@@ -186,8 +186,7 @@ impl Elector {
             && epoch == self.detector.newest_fence()
             && self.role.term().is_none()
             && !self.is_resting(now);
-        let are_back =
-            reach.len() == self.out.roster.gateways.into() && self.detector.have_all_restarted(now);
+        let are_back = reach == self.out.roster.gateways && self.detector.have_all_restarted(now);
         (was_last && are_back).then(|| Suspicion::proven(epoch, reach, Cause::Vacant))
     }
 
@@ -218,7 +217,7 @@ impl Elector {
         let renewal = self.role.voter().and_then(|voter| voter.last_renewal(now, &self.out));
         let is_deaf = renewal.is_some_and(|Renewal { epoch, case, .. }| {
             epoch == self.detector.newest_obeyed()
-                && case.present.len() < self.out.roster.majority()
+                && !self.out.roster.voters.is_majority(case.present)
         });
         let unserved = if is_deaf { self.detector.reach(now) } else { suspicion.unserved };
         Suspicion { unserved, ..suspicion }
@@ -245,10 +244,10 @@ impl Elector {
         let is_heard =
             |copy| self.out.links.link(copy).heard_at() > Some(now - self.out.timing.lease);
         let is_there = |copy| {
-            if present.len() < self.out.roster.majority() {
-                is_heard(copy)
-            } else {
+            if self.out.roster.voters.is_majority(present) {
                 present.contains(copy)
+            } else {
+                is_heard(copy)
             }
         };
         let ahead = (ring_from(last.owner(), self.out.roster).skip(usize::from(!holder_is_next)))
@@ -277,7 +276,11 @@ impl Elector {
     }
 }
 
-/// Every copy once, beginning with `first`.
+/// `first`, and then each other copy that may stand.
 pub(super) fn ring_from(first: CopyId, roster: Roster) -> impl Iterator<Item = CopyId> + Clone {
-    (0..roster.copies).map(move |step| CopyId((first.0 + step) % roster.copies))
+    let voters = roster.voters.new.iter();
+    [first]
+        .into_iter()
+        .chain(voters.clone().filter(move |&it| it > first))
+        .chain(voters.filter(move |&it| it < first))
 }

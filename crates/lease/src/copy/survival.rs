@@ -33,6 +33,10 @@ impl Elector {
             stamps: reports.clone().map(|it| (it.quote.gateway, it.quote.stamp)).collect(),
             fence: self.detector.newest_fence(),
             is_any_driven: reports.clone().any(|report| report.has_obeyed()),
+            voters: reports
+                .clone()
+                .map(|it| it.voters)
+                .fold(self.out.roster.voters.number, u32::min),
         }
     }
 
@@ -46,6 +50,9 @@ impl Elector {
         }
         if terms.epoch.owner() != self.me {
             return Err(TokenError::WrongSurvivor);
+        }
+        if !self.out.roster.voters.all().contains(self.me) {
+            return Err(TokenError::NoVoter);
         }
         // A majority that came after the request may have left the token's era without hearing of it.
         let obeyed = self.detector.newest_obeyed();

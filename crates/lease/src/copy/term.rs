@@ -9,7 +9,7 @@ use super::detector::Detector;
 use super::quoting::Quoting;
 use super::request::Request;
 use super::stagger::Stagger;
-use crate::certificate::Voters;
+use crate::certificate::Signers;
 use crate::figures;
 use crate::grants::{Release, Remainder};
 use crate::message::Case;
@@ -22,7 +22,9 @@ const MOST_REQUESTS: usize = 10;
 #[derive(Debug)]
 pub(super) struct Term {
     pub epoch: Epoch,
-    voters: Voters,
+    voters: Signers,
+    /// While the voters change, since when the old ones alone can have got no lease.
+    joint_since: Option<baton_model::PatientTime>,
     pub release: Release,
     token: Option<Token>,
     /// The majority's promises, once they may be shown to the gateways.
@@ -40,6 +42,8 @@ pub(super) struct Term {
     renewal_is_due: bool,
     /// The copies whose votes for the newest request cannot count.
     lost_votes: Copies,
+    /// Whether a lease has passed since [`Self::joint_since`].
+    pub has_changed_voters: bool,
     next_retry: LocalTime,
     quoting: Quoting,
     /// When each copy last voted.
@@ -51,7 +55,8 @@ impl Term {
         Self {
             epoch,
             release: Release::Fence,
-            voters: Voters::majority_of(out.roster),
+            voters: Signers::MostOf(out.roster.voters),
+            joint_since: None,
             token: None,
             claim: None,
             claimed_after: Vec::new(),
@@ -63,9 +68,10 @@ impl Term {
             next_renewal: now,
             renewal_is_due: false,
             lost_votes: Copies::default(),
+            has_changed_voters: false,
             next_retry: now,
             quoting: Quoting::new(now, pre_voted, out),
-            votes_at: vec![None; out.roster.copies.into()],
+            votes_at: vec![None; baton_model::Roster::MOST_COPIES],
         }
     }
 
@@ -150,6 +156,39 @@ impl Term {
         counts
     }
 
+    /// From now on a majority is one of these. A vote that has come binds its voter as much as before.
+    pub fn count_by(&mut self, voters: baton_model::Voters) {
+        (self.voters, self.joint_since, self.has_changed_voters) =
+            (Signers::MostOf(voters), None, false);
+        self.requests
+            .iter_mut()
+            .chain(&mut self.granted)
+            .for_each(|it| it.informed = Copies::default());
+    }
+
+    /// This copy knew of the newest voters when it signed that request.
+    pub fn note_informed(&mut self, from: NodeId, asked: Stamp) {
+        let NodeId::Copy(from) = from else { return };
+        let request = self.requests.iter_mut().find(|it| it.certificate.body.asked == asked);
+        request.into_iter().for_each(|it| it.informed.insert(from));
+    }
+
+    /// Most of the old voters refuse their own set once they know of the new, and a gateway that knows tells any of them that
+    /// restarts. One lease later, the new voters have signed for all that may still be obeyed.
+    fn watch_change_of_voters(&mut self, now: Now, detector: &Detector, out: &Outbox) {
+        let voters = out.roster.voters;
+        let knows = |it: &Report| {
+            it.voters == voters.number && it.quote.fence == self.epoch && detector.shows_service(it)
+        };
+        if voters.are_joint()
+            && self.granted.as_ref().is_some_and(|it| voters.is_majority(it.informed))
+            && detector.audible(now.local).any(|it| knows(&it.report))
+        {
+            self.has_changed_voters =
+                now.patient - *self.joint_since.get_or_insert(now.patient) >= out.timing.lease;
+        }
+    }
+
     /// A voter says beforehand what its next vote would show.
     pub fn handle_new_tenure(&mut self, from: CopyId) {
         if self.requests.back().is_some_and(|it| !it.certificate.has(from.into())) {
@@ -173,7 +212,7 @@ impl Term {
         {
             self.votes_at[copy.index()] = Some(now.local);
         }
-        if let Some(request) = request.filter(|_| self.voters.nodes.contains(&from)) {
+        if let Some(request) = request.filter(|_| self.voters.nodes().any(|it| it == from)) {
             request.add_vote(now.patient, from, signature, remainders, detector);
             self.take_up(now, detector);
         }
@@ -183,7 +222,7 @@ impl Term {
     /// wait for that, which is zero if one was taken up.
     fn take_up(&mut self, now: Now, detector: &Detector) -> Option<Duration> {
         let waits = self.requests.iter().enumerate().rev().filter_map(|(position, request)| {
-            Some((position, request.wait(now, self.voters.needed, self.release, detector)?))
+            Some((position, request.wait(now, self.voters, self.release, detector)?))
         });
         let (position, wait) = waits.min_by_key(|&(_, wait)| wait)?;
         if wait.is_zero() {
@@ -204,6 +243,7 @@ impl Term {
         if let Some(wait) = self.take_up(now, detector) {
             out.wake_at(now.local + wait);
         }
+        self.watch_change_of_voters(now, detector, out);
         self.fence(now.local, detector, out);
         self.renew(now.local, detector, rng, out);
     }
@@ -259,7 +299,7 @@ impl Term {
 
     /// For how long our latest requests have lacked their votes, if the last does.
     fn unanswered_for(&self, now: LocalTime) -> Option<Duration> {
-        let lacks_votes = |it: &&Request| it.certificate.signature_count() < self.voters.needed;
+        let lacks_votes = |it: &&Request| !it.certificate.has_enough(self.voters);
         self.requests.iter().rev().take_while(lacks_votes).last().map(|oldest| now - oldest.at)
     }
 
@@ -274,8 +314,9 @@ impl Term {
     ) -> bool {
         let Some(newest) = self.newest_request() else { return true };
         // If we hear too few to win it, a new request would only bind the voters that we do not hear.
-        let lacking = self.voters.needed.saturating_sub(newest.certificate.signature_count());
-        if (1..=self.lost_votes.len()).contains(&lacking) {
+        let is_lost = |it| matches!(it, NodeId::Copy(copy) if self.lost_votes.contains(copy));
+        let heard = self.voters.nodes().filter(|&it| newest.certificate.has(it) || is_lost(it));
+        if !newest.certificate.has_enough(self.voters) && self.voters.are_enough(heard) {
             return true;
         }
         let (lease, age) = (&newest.certificate.body, now - newest.at);
@@ -335,7 +376,7 @@ impl Term {
             return Some(newest);
         }
         let leases = self.requests.iter().chain(&self.granted).map(|it| &it.certificate);
-        let signed = leases.filter(|lease| lease.signature_count() >= self.voters.needed);
+        let signed = leases.filter(|lease| lease.has_enough(self.voters));
         let quotes = signed.flat_map(|lease| &lease.body.quotes).chain(&self.claimed_after);
         quotes
             .map(|it| it.stamp)
@@ -387,8 +428,15 @@ impl Term {
             serving: detector.served(now, |epoch| epoch == self.epoch),
             present: self.present(now, out),
             round_trip: out.majority_round_trip(now),
+            voters: out.roster.voters.number,
+            has_changed_voters: self.has_changed_voters,
         };
-        for &voter in self.voters.nodes.iter().filter(|&&voter| !certificate.has(voter)) {
+        // A newcomer signs too, which shows that it could vote.
+        let is_asked = |node| match self.voters {
+            Signers::AllOf(_) => self.voters.nodes().any(|it| it == node),
+            _ => matches!(node, NodeId::Copy(_)),
+        };
+        for voter in out.roster.node_ids().filter(|&it| is_asked(it) && !certificate.has(it)) {
             let lease = certificate.body.clone();
             match &self.token {
                 Some(token) => {

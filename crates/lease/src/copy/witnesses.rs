@@ -45,7 +45,9 @@ enum Word {
 impl Witnesses {
     pub fn new(now: LocalTime, out: &Outbox) -> Self {
         let probes_unheard_until = now + out.timing.cycle * figures::DOWN_CYCLES;
-        let words = vec![Word::Unheard; out.roster.gateways.into()];
+        let word =
+            |seat| if out.roster.has(seat) { Word::Unheard } else { Word::Given(Epoch::NONE) };
+        let words = out.roster.gateway_seats().map(word).collect();
         Self {
             began: out.stamp(now),
             next_probe: now,
@@ -92,7 +94,7 @@ impl Witnesses {
         let (word, stamp) = (&mut self.words[report.quote.gateway.index()], report.quote.stamp);
         let Word::Echoed { stamp: echoed, ref mut fence, .. } = *word else { return };
         *fence = (*fence).max(bound);
-        if stamp.boot() != echoed.boot() {
+        if stamp.boot() != echoed.boot() || report.voters > out.roster.voters.number {
             *word = Word::Unheard;
         } else if let Some(bound) = bound
             && stamp.since(echoed) >= Some(out.timing.usable_lease())

@@ -4,7 +4,7 @@ use baton_model::{CopyId, Epoch, LocalTime, Now, Stamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Gate, LastCommand, Window};
-use crate::certificate::Voters;
+use crate::certificate::Signers;
 use crate::{Certificate, Lease};
 
 /// What a command carries to show that it may be obeyed.
@@ -160,14 +160,14 @@ impl Gate {
             until = until.min(held.until);
             held.token.terms.voters()
         } else {
-            Voters::majority_of(self.out.roster)
+            Signers::MostOfEither(self.out.roster.voters)
         };
         if now.local >= until {
             return Err(Rejection::LeaseExpired);
         }
 
         if self.verified.as_ref() != Some(certificate) {
-            if !certificate.is_signed_by(&voters, &*self.out.notary) {
+            if !certificate.is_signed_by(voters, &*self.out.notary) {
                 return Err(Rejection::BadCertificate);
             }
             self.verified = Some(certificate.clone());

@@ -20,7 +20,7 @@ use self::handback::Handback;
 use self::pulse::Pulse;
 use self::spare::Tended;
 use self::start::Inquiry;
-use crate::certificate::Voters;
+use crate::certificate::Signers;
 use crate::figures;
 use crate::grants::Grants;
 use crate::outbox::Outbox;
@@ -121,6 +121,17 @@ impl Gate {
             unanswered: None,
             owes_news: false,
         }
+    }
+
+    /// Takes the nodes of a later revision, which the rest of the gateway need not run yet.
+    pub fn handle_roster(&mut self, roster: baton_model::Roster) {
+        self.out.roster = roster;
+        self.inquiry.iter_mut().for_each(|it| it.revise(roster));
+    }
+
+    /// The newest that it has been given.
+    pub fn roster(&self) -> baton_model::Roster {
+        self.out.roster
     }
 
     /// Takes a message from a node of this line.
@@ -296,6 +307,7 @@ impl Gate {
             knows_its_actions: false,
             is_controlled: false,
             pair: None,
+            voters: self.out.roster.voters.number,
             idle: since_command.into_iter().chain(self.since_heartbeat(now)).min(),
             reminded: self
                 .last_command
@@ -324,12 +336,12 @@ impl Gate {
 
     /// The fence of a claimant that we could not obey would only end a token.
     fn handle_fence(&mut self, now: LocalTime, claim: &Certificate<Epoch>, date: Option<Stamp>) {
-        let majority = Voters::majority_of(self.out.roster);
+        let majority = Signers::MostOfEither(self.out.roster.voters);
         let is_news =
             self.floor().is_some_and(|floor| claim.body >= floor) && claim.body > self.fence;
         let may_enter = claim.body < self.fence.next_era()
             || date.is_some_and(|date| self.is_current(now, claim.body, date));
-        if is_news && may_enter && claim.is_signed_by(&majority, &*self.out.notary) {
+        if is_news && may_enter && claim.is_signed_by(majority, &*self.out.notary) {
             self.raise_fence(claim.body);
         }
     }

@@ -45,15 +45,23 @@ impl Inquiry {
         now.patient < self.silent_until
     }
 
+    /// A floor stands once it is taken. Until then, other voters must be asked afresh.
+    pub fn revise(&mut self, roster: Roster) {
+        if self.answered_at.is_none() {
+            self.answers.retain(|_, _| roster.voters == self.roster.voters);
+            self.roster = roster;
+        }
+    }
+
     pub fn add_logged(&mut self, epoch: Epoch) {
         self.found = self.found.max(Some(epoch));
     }
 
     /// Any majority will do, so the lowest is taken. A lone claim or ceiling then costs no era.
     fn promised(&self) -> Option<Epoch> {
-        let mut promised: Vec<_> = self.answers.values().map(|answer| answer.promised).collect();
-        promised.sort_unstable();
-        promised.get(self.roster.majority() - 1).copied()
+        self.roster
+            .voters
+            .lowest_of_a_majority(self.answers.values().map(|it| (it.copy, it.promised)))
     }
 
     /// A token that has opened a generation is in no era that the majority knows, so one that anybody names counts too.
@@ -64,29 +72,39 @@ impl Inquiry {
         Some(if newest == Epoch::NONE { newest } else { newest.next_era() })
     }
 
-    fn count(&self, test: impl Fn(Past) -> bool) -> usize {
-        self.answers.values().filter(|answer| test(answer.past)).count()
+    fn those(&self, test: impl Fn(Past) -> bool) -> Copies {
+        self.answers.values().filter(|it| test(it.past)).map(|it| it.copy).collect()
+    }
+
+    /// Whether every copy that may have been a survivor has said so. That cannot be, once some may have left.
+    fn do_all_say(&self, test: impl Fn(Past) -> bool) -> bool {
+        self.roster.copies.len() == self.roster.copy_seats()
+            && self.roster.voters.all().without(self.those(test)).is_empty()
     }
 
     /// From which epoch on some node would know of any token that an earlier life obeyed. No disk counts, since it
     /// may be an image. The holder's word for a quick restart
     /// rests on its clock, which may have stood still, so the rest of a majority must say the same by theirs.
     fn witnessed_from(&self) -> Option<Epoch> {
-        let was_quick = self.count(|past| past == Past::JustDriven) > 0
-            && self.count(|past| past >= Past::JustSeenDriven) >= self.roster.majority();
-        let have_all_run =
-            self.count(|past| past >= Past::HeardAtWork) == self.roster.copies.into();
+        let was_quick = !self.those(|past| past == Past::JustDriven).is_empty()
+            && self.roster.voters.is_majority(self.those(|past| past >= Past::JustSeenDriven));
+        let have_all_run = self
+            .roster
+            .voters
+            .all()
+            .without(self.those(|past| past >= Past::HeardAtWork))
+            .is_empty();
         let by_copies = (was_quick || have_all_run).then_some(Epoch::NONE);
         by_copies.or(self.siblings.values().flatten().min().copied())
     }
 
     /// When a link comes back, a witness may be just behind the majority. It saves the holder's state.
     fn may_hear_a_witness(&self) -> bool {
-        self.witnessed_from().is_none() && self.count(|past| past >= Past::HeardAtWork) > 0
+        self.witnessed_from().is_none() && !self.those(|past| past >= Past::HeardAtWork).is_empty()
     }
 
     fn lacks(&self) -> Copies {
-        self.roster.copy_ids().filter(|copy| !self.answers.contains_key(copy)).collect()
+        self.roster.voters.all().iter().filter(|copy| !self.answers.contains_key(copy)).collect()
     }
 }
 
@@ -115,7 +133,7 @@ impl Gate {
     /// Whether a majority has said that no earlier life can have been driven. Ask before the first command.
     pub fn is_first_life(&self) -> bool {
         let is_new =
-            |it: &Inquiry| it.count(|past| past == Past::NeverLeased) >= it.roster.majority();
+            |it: &Inquiry| it.roster.voters.is_majority(it.those(|past| past == Past::NeverLeased));
         self.newest_token == Epoch::NONE && self.inquiry.as_ref().is_some_and(is_new)
     }
 
@@ -160,8 +178,9 @@ impl Gate {
     pub(super) fn handle_answer(&mut self, now: LocalTime, answer: &FloorAnswer) {
         let Some(inquiry) = &mut self.inquiry else { return };
         let Recollection { gateway, life, copy, token, .. } = answer.body;
-        let is_wanted =
-            (gateway, life) == (self.me, self.out.boot) && inquiry.lacks().contains(copy);
+        let is_wanted = (gateway, life) == (self.me, self.out.boot)
+            && inquiry.lacks().contains(copy)
+            && answer.body.voters <= inquiry.roster.voters.number;
         if !is_wanted || !answer.is_genuine(&*self.out.notary) {
             return;
         }
@@ -169,8 +188,7 @@ impl Gate {
         inquiry.answered_at = inquiry.answered_at.or(inquiry.promised().map(|_| now));
         self.newest_token = self.newest_token.max(token);
         // Only a copy can be a survivor. One that votes has been running for longer than any lease of its last life.
-        let have_all_voted =
-            inquiry.count(|past| past != Past::Unknown) == self.out.roster.copies.into();
+        let have_all_voted = inquiry.do_all_say(|past| past != Past::Unknown);
         if have_all_voted && self.newest_token == Epoch::NONE {
             self.handback = None;
         }

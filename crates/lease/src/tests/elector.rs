@@ -70,7 +70,7 @@ impl Copy {
 
     fn promises(&mut self, epoch: Epoch) -> bool {
         matches!(
-            self.hear(epoch.owner(), Message::Claim(epoch, ms(0))),
+            self.hear(epoch.owner(), Message::Claim(epoch, ms(0), 0)),
             Some(Message::Promise { .. })
         )
     }
@@ -85,12 +85,12 @@ fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_ha
     assert!(!Copy::starting(Epoch::NONE).promises(epoch(6, C)));
     let mut copy = Copy::voting(Epoch::NONE);
     assert_eq!(
-        copy.hear(C, Message::Claim(epoch(4, C), ms(0))),
+        copy.hear(C, Message::Claim(epoch(4, C), ms(0), 0)),
         Some(Message::ClaimAbove(epoch(5, B)))
     );
     assert!(copy.promises(epoch(5, B)));
     assert_eq!(
-        copy.hear(C, Message::Claim(epoch(4, C), ms(0))),
+        copy.hear(C, Message::Claim(epoch(4, C), ms(0), 0)),
         Some(Message::Outranked(epoch(5, B)))
     );
     assert!(copy.promises(epoch(6, C)) && !copy.promises(epoch(5, B)));
@@ -119,7 +119,7 @@ fn a_voters_tenure_ends_each_time_that_a_new_life_asks_it_for_the_epoch() {
     let mut copy = Copy::voting(Epoch::NONE);
     let mut tenure_after = |asker| {
         copy.hear(B, Message::Recall { asker });
-        match copy.hear(C, Message::Claim(epoch(6, C), ms(0))) {
+        match copy.hear(C, Message::Claim(epoch(6, C), ms(0), 0)) {
             Some(Message::Promise { tenure, .. }) => tenure,
             other => panic!("it answers {other:?}"),
         }
@@ -212,6 +212,7 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
     let (attempt, suspect, none) =
         (Stamp::new(THEIRS, at(0).local), epoch(6, B), Gateways::default());
     let pre_vote = PreVote {
+        voters: 0,
         attempt,
         suspect,
         reach: none,
@@ -239,7 +240,10 @@ fn but_it_does_not_forget_what_it_has_signed() {
     let (lease, release) =
         (lease(epoch(8, C), quote(THEIRS, 0, epoch(5, B))), crate::grants::Release::Fence);
     let (reach, serving, present, round_trip) = Default::default();
-    let (sent, case) = (lease.asked, Case { release, reach, serving, present, round_trip });
+    let (sent, case) = (
+        lease.asked,
+        Case { release, reach, serving, present, round_trip, voters: 0, has_changed_voters: false },
+    );
     let vote = copy.hear(C, Message::Renew { lease, sent, case });
     assert!(matches!(vote, Some(Message::Vote { .. })));
     copy.elector.handle_caught_up(copy.now, false, false);
@@ -313,5 +317,5 @@ fn a_copy_takes_its_ceiling_as_promised_if_only_a_token_has_driven_a_witness() {
     copy.now = at(2_600);
     copy.elector.handle_timeout(copy.now);
     let (question, memory) = (Message::Recall { asker: THEIRS }, Memory::Live(ceiling));
-    assert_eq!(copy.hear(C, question), Some(Message::Memory { asker: THEIRS, memory }));
+    assert_eq!(copy.hear(C, question), Some(Message::Memory { asker: THEIRS, memory, voters: 0 }));
 }

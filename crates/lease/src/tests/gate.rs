@@ -11,6 +11,7 @@ fn starting(saved_fence: Option<Epoch>) -> Gate {
 
 fn recollection(copy: CopyId, promised: Epoch) -> Recollection {
     Recollection {
+        voters: 0,
         gateway: G1,
         life: OURS,
         copy,

@@ -75,5 +75,5 @@ fn signed<T: Statement>(body: T, voters: &[CopyId]) -> Certificate<T> {
 }
 
 fn answer(memory: Memory) -> Message {
-    Message::Memory { asker: OURS, memory }
+    Message::Memory { asker: OURS, memory, voters: 0 }
 }

@@ -50,6 +50,6 @@ impl Currency {
         sources.insert(survivor);
         self.refreshed >= epoch
             || self.is_confirmed(now, epoch)
-            || sources.len() >= roster.witnesses()
+            || roster.voters.are_witnesses(sources)
     }
 }

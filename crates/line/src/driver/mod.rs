@@ -135,7 +135,7 @@ impl Driver {
     ) -> Self {
         let halts = Halts::new(&line).into();
         let tasks: Vec<_> =
-            line.roster().gateway_ids().map(|id| Task::new(&line, &halts, id)).collect();
+            line.roster().gateway_seats().map(|id| Task::new(&line, &halts, id)).collect();
 
         Self {
             me,
@@ -203,6 +203,7 @@ impl Driver {
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         match (from, message) {
+            _ if !self.line.roster().has(from) => {}
             (_, Message::Lease(message)) => {
                 if let NodeId::Copy(copy) = from {
                     self.awaiting.hear(now.local, copy, &message);
@@ -295,7 +296,7 @@ impl Driver {
                 self.note_writes(&writes);
             }
             Notice::Books(books) => self.books = books,
-            Notice::Revised(writes) => self.revise(now.local, &writes),
+            Notice::Revised(writes) => self.revise(now, &writes),
             Notice::Rejoined => {
                 for task in &mut self.tasks {
                     task.settings.rejoin();
@@ -740,7 +741,7 @@ impl Driver {
         while let Some(effect) = self.elector.poll_effect() {
             let effect = match effect {
                 lease::Effect::Send(to, message) => {
-                    if let lease::Message::Claim(epoch, _)
+                    if let lease::Message::Claim(epoch, ..)
                     | lease::Message::Fence(Certificate { body: epoch, .. }, _) = message
                     {
                         self.claim.announce(epoch, self.now);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_control::{Carry, Journal, Section, Settings};
-use baton_model::{CopyId, Epoch, GatewayId, Halts, LocalTime, Transition, Writes};
+use baton_model::{CopyId, Epoch, GatewayId, Halts, Now, Transition, Writes};
 use baton_points::Request;
 
 use super::chains::Chains;
@@ -29,7 +29,7 @@ pub struct DriverRevision {
 impl DriverRevision {
     /// This takes milliseconds: keep it off the drive thread.
     pub fn prepare(mut transition: Transition, me: CopyId) -> Self {
-        let gateways = transition.new.roster().gateway_ids();
+        let gateways = transition.new.roster().gateway_seats();
         let carries = Vec::from_iter(gateways.map(|it| (it, Carry::of(&transition, it))));
         transition.keep_only_the_inputs_of(me.into());
         let transition = Arc::new(transition);
@@ -63,10 +63,13 @@ impl Driver {
     }
 
     /// `writes` are all the new revision's settings.
-    pub(super) fn revise(&mut self, now: LocalTime, writes: &Writes) {
+    pub(super) fn revise(&mut self, clocks @ Now { local: now, .. }: Now, writes: &Writes) {
         let next = self.prepared.pop_front().expect("a revision comes before its notice");
         assert_eq!(next.transition.old.revision, self.line.revision, "transitions come in order");
-        for (gateway, mut successor) in self.line.roster().gateway_ids().zip(next.successors) {
+        self.change_nodes(clocks, &next.transition);
+        for (gateway, mut successor) in
+            next.transition.new.roster().gateway_seats().zip(next.successors)
+        {
             self.change_over(gateway);
             successor.settings.update(&successor.section, &next.transition.new.catalog, writes);
             successor.unsettled = self.chains.chained_motors(gateway);
@@ -85,6 +88,23 @@ impl Driver {
             self.journal.iter_mut().for_each(Journal::resume);
         }
         self.request(Request::Revised);
+    }
+
+    fn change_nodes(&mut self, now: Now, transition @ Transition { old, new, .. }: &Transition) {
+        self.elector.handle_revision(now, transition);
+        let (seats, halts) = (new.roster().gateway_seats(), self.tasks[0].halts.clone());
+        self.tasks.extend(
+            seats.clone().skip(self.tasks.len()).map(|it| super::task::Task::new(old, &halts, it)),
+        );
+        self.is_asked.resize(seats.len(), false);
+        self.pairs.resize_with(seats.len(), || None);
+        // A gateway that gains or loses a partner begins a new life.
+        for (section, pair) in seats
+            .zip(super::pair::Pair::all_of(new))
+            .filter(|it| old.partner(it.0) != new.partner(it.0))
+        {
+            (self.pairs[section.index()], self.tasks[section.index()].writer) = (pair, section);
+        }
     }
 
     /// Takes a section to the newest revision without waiting for its writer's scan.

@@ -27,13 +27,13 @@ impl MapDoubt {
         if logged.max(courier.newest_known()) > line.revision.number {
             return None;
         }
-        let (heard, roster, timing) = (courier.peers_heard(), line.roster(), line.timing);
+        let (heard, roster, timing) = (courier.copies_heard(), line.roster(), line.timing);
         let wait = match self.last_cycle {
-            _ if heard == roster.copy_ids().count() => Duration::ZERO,
+            _ if roster.voters.all().without(heard).is_empty() => Duration::ZERO,
             // A dose may be running, and the watchdogs may not have tripped yet.
             Some((_, age)) if age < timing.hold * 2 => timing.cycle,
             // A blank machine has only its file, of any age. The devices' watchdogs see to the outputs.
-            None if !self.has_disk && heard < roster.majority() => return None,
+            None if !self.has_disk && !roster.voters.is_majority(heard) => return None,
             // The rest of its silence is for reading the devices.
             _ => timing.lease / 2,
         };

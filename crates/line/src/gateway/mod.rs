@@ -232,7 +232,7 @@ impl Gateway {
         self.tell_copies(now, Audience::Everyone);
         self.ask_for_ids(now.local);
         if let Some(history) = self.history_keeper.due(now.local, self.line.revision) {
-            for copy in self.line.roster().copy_ids() {
+            for copy in self.gate.roster().copy_ids() {
                 self.send(copy, Message::HolderHistory(history.clone()));
             }
         }
@@ -563,7 +563,7 @@ impl Gateway {
         if self.verdicts.are_complete(now) || !report.ready {
             return;
         }
-        let begin = || Refilling::new(self.line.roster(), now + self.line.timing.action_deadline);
+        let begin = || Refilling::new(self.gate.roster(), now + self.line.timing.action_deadline);
         let refilling = self.refilling.get_or_insert_with(begin);
         for (copy, want) in refilling.poll(now, report.quote.stamp.boot()) {
             self.send(copy, Message::Refill(want));
@@ -586,7 +586,7 @@ impl Gateway {
     }
 
     fn tell_outcome(&mut self, id: &ActionId, outcome: Outcome) {
-        for copy in self.line.roster().copy_ids() {
+        for copy in self.gate.roster().copy_ids() {
             self.send(copy, Message::Outcome(id.clone(), outcome));
         }
     }
@@ -610,7 +610,7 @@ impl Gateway {
         self.actuators.take_unconfirmed(now).iter().for_each(|ended| self.log_end(ended));
         let stamp = self.gate.report(now).quote.stamp;
         if self.actuators.ask_the_time(now, stamp) {
-            self.line.roster().copy_ids().for_each(|it| self.send(it, Message::WantTime(stamp)));
+            self.gate.roster().copy_ids().for_each(|it| self.send(it, Message::WantTime(stamp)));
         }
     }
 
@@ -647,7 +647,7 @@ impl Gateway {
         }
         let report = self.report(now.local);
         let wants_answer = self.gate.awaits_command() || report.complaint.is_some();
-        let copies = self.line.roster().copy_ids();
+        let copies = self.gate.roster().copy_ids();
         let holder =
             copies.clone().find(|&copy| wants_answer && copy == report.quote.fence.owner());
         let answerer = holder.filter(|&holder| self.send_scan(now.local, holder.into()));

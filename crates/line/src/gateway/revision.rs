@@ -62,6 +62,9 @@ impl GatewayRevision {
 impl Gateway {
     /// Keeps a revision until [its moment](Self::change_over).
     pub fn handle_revision(&mut self, revision: GatewayRevision) {
+        let roster = revision.transition.new.roster();
+        self.refilling.take_if(|_| roster.voters != self.gate.roster().voters);
+        self.gate.handle_roster(roster);
         self.upcoming.prepared.push_back(revision);
     }
 

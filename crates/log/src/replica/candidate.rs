@@ -64,7 +64,7 @@ impl Candidate {
         Self {
             view,
             trust,
-            lives: node.roster().copy_ids().map(life).collect(),
+            lives: (0..baton_model::Roster::MOST_COPIES as u8).map(CopyId).map(life).collect(),
             undisturbed_until: node.back(view),
 
             ballots: Vec::new(),
@@ -160,7 +160,7 @@ impl Candidate {
 
     /// A running voter never acknowledged what it lacks, and never will. So no quorum can have had what enough of them lack.
     fn end_of_possible_commits(&self, node: &Node, best: Promise) -> Option<Mark> {
-        let set = Some(best.in_sync.new).filter(|&it| it == best.in_sync.old)?;
+        let set = Some(best.in_sync.new).filter(|_| best.in_sync == best.in_sync.ended())?;
         let theirs = self.ballots.iter().map(|it| (it.voter.copy, it.promise));
         let can_deny = |(copy, it): &(CopyId, Promise)| {
             set.contains(*copy)
@@ -171,7 +171,8 @@ impl Candidate {
             theirs.chain([(node.me.copy, node.promise())]).filter(can_deny).map(|it| it.1.tip),
         );
         tips.sort_by_key(|it| it.index());
-        tips.get(set.len().checked_sub(node.roster().majority())?).copied()
+        tips.get(set.len().checked_sub(best.in_sync.voters(node.roster())?.new.majority())?)
+            .copied()
     }
 
     fn ask(&mut self, node: &mut Node) {
@@ -194,7 +195,7 @@ mod tests {
     use crate::{Options, Replica, State, Store};
 
     fn first_of_five() -> Replica {
-        let (roster, owner) = (Roster { copies: 5, gateways: 0 }, Owner::named("line", "a", None));
+        let (roster, owner) = (Roster::of(5, 0), Owner::named("line", "a", None));
         let mut disk = MemoryDisk::default();
         Store::init(&mut disk, &owner, State::first(roster, [])).unwrap();
         let (_, recovered) = Store::open(disk, owner, roster).unwrap();

@@ -169,7 +169,7 @@ impl Follower {
         // The best log saves a fetch, so its copy has the first try.
         let has_waited =
             self.canvass.as_ref().is_some_and(|it| node.now() - it.begun > TERM_OF_GRACE / 2);
-        if rank >= node.rank() || has_waited || node.is_drained {
+        if rank >= node.rank() || has_waited || node.is_drained || !node.may_lead() {
             support(node, from.copy, question);
         }
     }
@@ -257,7 +257,7 @@ impl Follower {
                 return None;
             }
         }
-        if !node.timer.has_come(self.quiet_until) {
+        if !node.may_lead() || !node.timer.has_come(self.quiet_until) {
             return None;
         }
         self.canvass.get_or_insert_with(|| Canvass::new(node)).advance(node)

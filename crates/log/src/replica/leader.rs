@@ -32,6 +32,8 @@ pub(super) struct Leader {
     sequencer: Sequencer,
     /// Whether an entry has been appended to try the copies that a removal would leave.
     has_tried_the_rest: bool,
+    /// While the voters change, an index that is not before the entry which began that.
+    change_committed_by: Option<u64>,
     /// The last commit, and since when later entries have waited.
     waiting: Option<(u64, LocalTime)>,
     /// Until then every follower gets entries at once, because a commit was late.
@@ -44,8 +46,8 @@ pub(super) struct Leader {
 pub(super) enum End {
     /// No quorum hears it.
     Alone,
-    /// Only short datagrams reach it.
-    Deaf,
+    /// Only short datagrams reach it, or it is leaving the line.
+    Unfit,
     /// These lives need another, above the views that they have promised.
     Renewal(Vec<(Life, View)>),
 }
@@ -69,6 +71,7 @@ impl Leader {
                 .collect(),
             sequencer: Sequencer::default(),
             has_tried_the_rest: false,
+            change_committed_by: None,
             waiting: None,
             spreads_until: node.now(),
             petitions: Vec::new(),
@@ -99,6 +102,20 @@ impl Leader {
 
     fn follower(&mut self, copy: CopyId) -> Option<&mut Progress> {
         self.followers.iter_mut().find(|it| it.copy == copy)
+    }
+
+    /// The line has other copies. No election knew of the newcomers, so they will ask for one.
+    pub fn revise(&mut self, node: &Node, gone: Copies) {
+        self.followers.retain(|it| !gone.contains(it.copy));
+        for copy in node.peers.others() {
+            if self.follower(copy).is_none() {
+                self.followers.push(Progress::new(
+                    node,
+                    copy,
+                    Invitation { start: self.start, boot: None },
+                ));
+            }
+        }
     }
 
     /// A copy seems to know less than we have told it.
@@ -238,8 +255,10 @@ impl Leader {
             return Some(End::Alone);
         }
         let patience = CYCLE * 3 + node.peers.least_timeout() * 8;
-        if node.large.missed_for(self.since) > patience && !node.peers.pace.has_queue() {
-            return Some(End::Deaf);
+        if node.large.missed_for(self.since) > patience && !node.peers.pace.has_queue()
+            || !node.may_lead()
+        {
+            return Some(End::Unfit);
         }
         while let Some(arrival) = self.sequencer.next_in_turn(node) {
             self.append_request(node, arrival);
@@ -297,31 +316,48 @@ impl Leader {
         eager
     }
 
-    /// The next step toward a set with every copy that has caught up, and none that has long been silent.
+    /// The next step toward a set with every one of the newest voters that has caught up, and none that has long been silent.
     /// Each step waits until the one before is committed.
     fn next_in_sync(&mut self, node: &Node) -> Option<InSync> {
-        let InSync { old, new } = node.in_sync();
+        let in_sync @ InSync { old, numbers, .. } = node.in_sync();
         if node.open != self.view || node.history.open_change().is_some() {
             return None;
         }
-        if old != new {
-            return Some(InSync::of(new));
+        if in_sync != in_sync.ended() {
+            return (numbers[0] == numbers[1] || self.is_change_saved(node))
+                .then(|| in_sync.ended());
         }
+        self.change_committed_by = None;
+        let (voters, next) = (in_sync.voters(node.roster())?, node.roster().voters);
         let is_gone = |copy| {
             let heard_at = node.peers.heard_at(copy).unwrap_or_default();
             node.options.removes_after.is_some_and(|span| node.now() - heard_at >= span)
         };
-        let belongs = |it: &&Progress| match old.contains(it.copy) {
+        let belongs = |it: &&Progress| match old.contains(it.copy)
+            || !voters.new.contains(it.copy) && it.synced().is_some()
+        {
             true => !is_gone(it.copy),
             false => !is_gone(it.copy) && it.is_level(node),
         };
         let members = self.followers.iter().filter(belongs).map(|it| it.copy);
-        let new: Copies = members.chain([node.me.copy]).collect();
-        let is_change = new != old && new.len() >= node.roster().majority();
+        let new = members.chain([node.me.copy]).collect::<Copies>().within(next.new);
+        let change = InSync { old, new, numbers: [voters.number, next.number] };
+        let is_change = change != in_sync && new.len() >= next.new.majority();
         // A change counts even if it never commits. So first see that the rest can commit: one of their disks may be full.
         let must_try = is_change && !old.without(new).is_empty() && !self.has_tried_the_rest;
         self.has_tried_the_rest = must_try;
-        is_change.then_some(if must_try { InSync::of(old) } else { InSync { old, new } })
+        is_change.then_some(if must_try { in_sync } else { change })
+    }
+
+    /// Whether most voters of both sets know that a change between them has begun. A survey of the old ones could otherwise miss
+    /// what the new ones save.
+    fn is_change_saved(&mut self, node: &Node) -> bool {
+        let index = *self.change_committed_by.get_or_insert(node.history.committed().index());
+        let knows = |&copy: &CopyId| {
+            let news = node.peers.news(copy);
+            news.open.branch() == node.branch() && news.committed.index() >= index
+        };
+        node.is_majority(node.peers.others().filter(knows).chain([node.me.copy]))
     }
 
     /// Ends the view for good, and drops what it appended and did not commit.

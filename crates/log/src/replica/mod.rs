@@ -146,6 +146,17 @@ impl Replica {
         self.requests.abandon(ticket);
     }
 
+    /// Takes the nodes of a later revision. Those that have `gone` may have left their seats to others. A leader
+    /// changes the log's voters to the roster's by itself.
+    pub fn handle_roster(&mut self, now: Now, roster: baton_model::Roster, gone: Copies) {
+        self.handle_timeout(now);
+        self.node.options.roster = roster;
+        self.node.peers.revise(roster, gone);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.revise(&self.node, gone);
+        }
+    }
+
     /// Takes a message from another copy.
     pub fn handle_message(&mut self, now: Now, from: CopyId, message: Message) {
         self.handle_timeout(now);
@@ -416,7 +427,7 @@ impl Replica {
         self.node.is_drained = is_drained;
         let peers = &self.node.peers;
         let heirs = peers.others().filter(|&copy| !peers.is_suspect(now.local, copy));
-        let has_heir = heirs.count() >= self.node.roster().majority();
+        let has_heir = self.node.roster().voters.is_majority(heirs.collect());
         if is_drained && has_heir && matches!(self.role, Role::Leader(_)) {
             self.resign();
         }
@@ -644,7 +655,7 @@ impl Replica {
             },
             Role::Leader(leader) => match leader.advance(node) {
                 Some(End::Alone) => self.follow(Duration::ZERO),
-                Some(End::Deaf) => self.resign(),
+                Some(End::Unfit) => self.resign(),
                 // Its followers trust it, so it needs no pre-vote.
                 Some(End::Renewal(petitions)) => {
                     self.follow(Duration::ZERO);

@@ -334,7 +334,9 @@ impl Progress {
     fn waiting(&self, node: &Node) -> Copies {
         let committed = node.history.committed().index();
         let news = node.history.after(self.told).take_while(|it| it.mark.index() <= committed);
-        let is_counting = |&copy: &CopyId| copy == node.me.copy || node.roster().majority() > 2;
+        let voters = node.roster().voters;
+        let needs_more = |copy| !voters.is_majority([node.me.copy, copy].into_iter().collect());
+        let is_counting = |&copy: &CopyId| copy == node.me.copy || needs_more(copy);
         news.filter_map(|it| Some(it.entry.id()?.copy)).filter(is_counting).collect()
     }
 }

@@ -164,7 +164,7 @@ impl State {
             mark: Mark::default(),
             time: 0,
             branches: VecDeque::new(),
-            in_sync: InSync::of(roster.copy_ids().collect()),
+            in_sync: InSync::of(roster.voters),
             ceiling: Epoch::NONE,
             names: BTreeMap::new(),
             cells: Vec::new(),
@@ -175,7 +175,7 @@ impl State {
             gap: Gap::default(),
             writers: Writers::default(),
             annex: Annex::default(),
-            sessions: vec![Session::default(); roster.copies.into()],
+            sessions: vec![Session::default(); roster.copy_seats()],
         };
         registers.into_iter().for_each(|(name, cell)| _ = state.declare(&name, cell));
         state.mark.checksum = checksum_after(0, &state);
@@ -282,9 +282,9 @@ impl State {
             + self.annex.books.weight()
     }
 
-    /// Whether it can be a state of a line of this size.
+    /// Whether it can be a state of this line.
     pub(crate) fn fits(&self, roster: Roster) -> bool {
-        self.sessions.len() == usize::from(roster.copies)
+        self.sessions.len() <= Roster::MOST_COPIES
             && self.in_sync.fits(roster)
             && self.names.values().all(|&it| self.cell(it).is_some())
     }
@@ -340,6 +340,8 @@ impl State {
     }
 
     fn remember(&mut self, id: RequestId, oldest_open: u64, verdict: Verdict) {
+        let seats = (id.copy.index() + 1).clamp(self.sessions.len(), Roster::MOST_COPIES);
+        self.sessions.resize(seats, Session::default());
         let Some(session) = self.sessions.get_mut(id.copy.index()) else { return };
         // A copy's next life serves only in a later view, which takes nothing from its last.
         if session.life != id.life {

@@ -20,7 +20,7 @@ struct Log {
 impl Log {
     fn new() -> Self {
         let registers = ["x", "y"].map(|name| (name.into(), Cell::default()));
-        let first = State::first(Roster { copies: 3, gateways: 0 }, registers);
+        let first = State::first(Roster::of(3, 0), registers);
         Self { history: History::new(first.into()), time: Duration::ZERO, view: View(8) }
     }
 

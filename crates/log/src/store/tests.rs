@@ -7,7 +7,7 @@ use crate::disk::{FileDisk, MemoryDisk};
 use crate::entry::{Content, RequestId};
 use crate::{Cell, Operation, Register};
 
-pub(super) const ROSTER: Roster = Roster { copies: 3, gateways: 0 };
+pub(super) const ROSTER: Roster = Roster::of(3, 0);
 
 pub(super) fn owner() -> Owner {
     Owner::named("line", "a", None)

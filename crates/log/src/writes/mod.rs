@@ -347,9 +347,7 @@ impl Open {
                 is_ours(copy) && node.peers.news(copy).committed.index() >= verdict.position.index
             };
             let unaware = node.peers.others().filter(|&copy| !knows(copy));
-            if usize::from(node.roster().copies) - unaware.clone().count()
-                >= node.roster().majority()
-            {
+            if node.is_majority(node.peers.others().filter(|&it| knows(it)).chain([node.me.copy])) {
                 return Some(Ok(*verdict));
             }
             let timeout = unaware.clone().map(|copy| node.peers.timeout(copy)).min()?;

@@ -15,6 +15,7 @@ mod error;
 mod families;
 mod file;
 mod loops;
+mod moving;
 mod mqtt;
 mod names;
 mod nodes;
@@ -36,7 +37,9 @@ pub use devices::device_addresses;
 pub use entries::{Entries, entries};
 pub use error::ConfigError;
 use error::{Checked, Mistake};
+pub use moving::with_addresses;
 
+use crate::revision::Nodes;
 use crate::{Line, RevisionId, Simulation, Sources, read_text};
 
 impl Line {
@@ -48,7 +51,7 @@ impl Line {
     /// The same, for a file that has been read.
     pub fn parse_at(path: &Path, text: &str) -> Result<Self, ConfigError> {
         let read = |name: &str| read_text(&path.with_file_name(name));
-        parse(&path.display().to_string(), text, |_| None, &read)
+        parse(&path.display().to_string(), text, (|_| None, None), &read)
     }
 
     /// Checks the text of a line's file that has no programs. Errors speak of it as `file_name`.
@@ -58,18 +61,18 @@ impl Line {
 
     /// The same, for one whose programs are among `sources`.
     pub fn parse_with(file_name: &str, text: &str, sources: &Sources) -> Result<Self, ConfigError> {
-        parse_seated(file_name, text, sources, |_| None)
+        parse_seated(file_name, text, sources, (|_| None, None))
     }
 }
 
-/// Numbers the nodes in the order of their seats.
+/// Numbers the nodes in the order of their seats, or puts others in their place.
 pub(crate) fn parse_seated(
     file_name: &str,
     text: &str,
     sources: &Sources,
-    seat: impl Fn(&str) -> Option<u8>,
+    seating: (impl Fn(&str) -> Option<u8>, Option<&Nodes>),
 ) -> Result<Line, ConfigError> {
-    parse(file_name, text, seat, &|name| {
+    parse(file_name, text, seating, &|name| {
         let missing =
             || ConfigError::Unreadable { file: name.into(), error: ErrorKind::NotFound.into() };
         sources.get(name).cloned().ok_or_else(missing)
@@ -79,7 +82,7 @@ pub(crate) fn parse_seated(
 fn parse(
     file_name: &str,
     text: &str,
-    seat: impl Fn(&str) -> Option<u8>,
+    (seat, seated): (impl Fn(&str) -> Option<u8>, Option<&Nodes>),
     read: programs::Reader<'_>,
 ) -> Result<Line, ConfigError> {
     let file = toml::from_str(text).map_err(|error| slips::explain(text, error));
@@ -87,12 +90,12 @@ fn parse(
         for nodes in [&mut file.copy, &mut file.gateway] {
             nodes.sort_by_key(|node| seat(node.name.get_ref()));
         }
-        resolve(&file, read)
+        resolve(&file, seated, read)
     });
     line.map_err(|mistake| mistake.locate(file_name, text))
 }
 
-fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {
+fn resolve(file: &file::File, seated: Option<&Nodes>, read: programs::Reader<'_>) -> Checked<Line> {
     let (copies, gateways) = nodes::resolve(file)?;
     let mut line = Line {
         name: names::plain(&file.name)?.to_owned(),
@@ -104,6 +107,7 @@ fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {
         restart: file.restart,
         catch_up_rate: file.catch_up_rate.map(u32::from),
         display_rate: file.display_rate.map_or(Line::USUAL_DISPLAY_RATE, u32::from),
+        membership: Default::default(),
         copies,
         gateways,
         actuators: Vec::new(),
@@ -120,6 +124,7 @@ fn resolve(file: &file::File, read: programs::Reader<'_>) -> Checked<Line> {
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
     };
     pairs::resolve(file, &mut line)?;
+    seated.into_iter().for_each(|it| it.seat_in(&mut line));
     let units = scope::units(file, &line)?;
     let programs = programs::Programs::compile(file, &line.sources)?;
     declare::declare(&units, &programs, &mut line)?;

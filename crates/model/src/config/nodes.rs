@@ -148,18 +148,13 @@ impl Taken {
             "a gateway has no API",
             "remove `http_port` and `opcua_port`"
         );
-        Ok(GatewayConfig {
-            name: self.name(node)?,
-            host: pairs::host(file, node)?,
-            partner_of: None,
-            lease: self.socket(node, node.lease_port, LEASE_PORT)?,
-            points: self.socket(node, node.points_port, POINTS_PORT)?,
-            quiet: self.socket(node, node.quiet_port, QUIET_PORT)?,
-            sensors: 0..0,
-            inputs: Vec::new(),
-            actuators: 0..0,
-            devices: Vec::new(),
-        })
+        let (name, host) = (self.name(node)?, pairs::host(file, node)?);
+        let ports = [
+            self.socket(node, node.lease_port, LEASE_PORT)?,
+            self.socket(node, node.points_port, POINTS_PORT)?,
+            self.socket(node, node.quiet_port, QUIET_PORT)?,
+        ];
+        Ok(GatewayConfig::bare(name, host, ports))
     }
 
     fn name(&mut self, node: &Node) -> Checked<String> {

@@ -37,7 +37,12 @@ pub fn check(
 /// Two gateways that each simulated a process would share nothing.
 pub fn check_that_pairs_have_devices(file: &file::File, line: &Line) -> Checked<()> {
     for [first, second] in line.pairs() {
-        let (name, partner) = (line.name_of(first), &file.gateway[second.index()].name);
+        let mut written = file.gateway.iter().map(|it| &it.name);
+        // A pair that is on its way in or out is in no text, and has no devices.
+        let Some(partner) = written.find(|it| it.get_ref() == line.name_of(second)) else {
+            continue;
+        };
+        let name = line.name_of(first);
         require!(
             !line.behind(first).devices.is_empty(),
             partner,

@@ -35,7 +35,8 @@ pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
 pub fn check_intended(file: &file::File, line: &Line) -> Checked<()> {
     let responses = &line.simulation.responses;
     let is_all_simulated = file.modbus.is_empty() && !responses.is_empty();
-    for (node, gateway) in file.gateway.iter().zip(&line.gateways) {
+    for node in &file.gateway {
+        let gateway = &line.gateways[super::scope::any_gateway(line, &node.name)?.index()];
         let has_responses = responses.iter().any(|r| gateway.sensors.contains(&r.sensor.0));
         let is_unused = gateway.sensors.is_empty() && gateway.actuators.is_empty();
         let is_intended = node.simulate || has_responses || is_all_simulated;

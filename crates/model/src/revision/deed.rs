@@ -88,6 +88,11 @@ impl Deed {
         }
     }
 
+    /// Makes it replace all the files that another deed does.
+    pub fn supersede_all_that(&mut self, other: &Self) {
+        self.files.extend(&other.files);
+    }
+
     /// Whether the files of this digest are no newer than it. Any others have been edited by hand since.
     pub fn supersedes(&self, files: u32) -> bool {
         self.files.contains(&files)
@@ -113,7 +118,8 @@ impl Deed {
 
     /// Packs it, and has that signed.
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
-        let plain = postcard::to_stdvec(self).expect("a deed is plain data");
+        let plain =
+            postcard::to_stdvec(&(self, &self.revision.nodes)).expect("a deed is plain data");
         let text = [PURPOSE, &compress_to_vec(&plain, DEFLATE_LEVEL)].concat();
         Signed([&sign(&text), &*text].concat())
     }
@@ -131,6 +137,11 @@ impl Signed {
     /// What it says, whoever has signed it.
     pub fn deed(&self) -> Option<Deed> {
         let packed = self.0.split_first_chunk::<64>()?.1.strip_prefix(PURPOSE)?;
-        postcard::from_bytes(&decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?).ok()
+        let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
+        let (mut deed, nodes) = postcard::take_from_bytes::<Deed>(&plain).ok()?;
+        if !nodes.is_empty() {
+            deed.revision.nodes = postcard::from_bytes(nodes).ok()?;
+        }
+        Some(deed)
     }
 }

@@ -4,19 +4,24 @@
 //! revision, and means nothing without that revision's number. A [`Renumbering`] leads from one's to another's.
 
 mod deed;
+mod nodes;
 mod refusal;
 mod renumbering;
 mod seats;
 mod spelling;
+mod steps;
 mod succession;
 mod transition;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::deed::{Applied, Deed, Settlement, Signed};
+pub(crate) use self::nodes::Nodes;
+pub use self::nodes::{Admission, Fate, Membership};
 pub use self::refusal::Refusal;
 pub use self::renumbering::Renumbering;
 use self::seats::Seats;
+pub use self::steps::Step;
 pub use self::succession::{Declined, Succession};
 pub use self::transition::Transition;
 use crate::fingerprint::fingerprint;
@@ -49,24 +54,38 @@ pub struct Revision {
     sources: Sources,
     copies: Seats,
     gateways: Seats,
+    /// Once they have changed. Earlier deeds have no room for them here, so a deed carries them at its end.
+    #[serde(skip)]
+    nodes: Option<Nodes>,
 }
 
 impl Revision {
     /// Revision 1, which numbers everything as its file does. `line` is what `text` was read as.
     pub fn first(text: &str, line: &Line) -> Self {
-        Self::seated(1, text, line, [&Seats::of_copies(), &Seats::of_gateways()])
+        Self {
+            number: 1,
+            text: text.into(),
+            sources: line.sources.clone(),
+            copies: Seats::of_copies().given_to(line.copies.iter().map(|it| &it.name)),
+            gateways: Seats::of_gateways().given_to(line.gateways.iter().map(|it| &it.name)),
+            nodes: None,
+        }
     }
 
     /// The revision that follows this one, unless a running line cannot change to it in one step.
     pub fn next(&self, text: &str, line: &Line) -> Result<Self, Refusal> {
-        refusal::check(&self.line()?, line)?;
-        Ok(Self::seated(self.number + 1, text, line, [&self.copies, &self.gateways]))
+        self.next_from(&self.line()?, text, line)
     }
 
     /// The same for a line that is stopped, whose timing can change too.
     pub fn next_while_stopped(&self, text: &str, line: &Line) -> Result<Self, Refusal> {
-        refusal::check(&Line { timing: line.timing, ..self.line()? }, line)?;
-        Ok(Self::seated(self.number + 1, text, line, [&self.copies, &self.gateways]))
+        self.next_from(&Line { timing: line.timing, ..self.line()? }, text, line)
+    }
+
+    fn next_from(&self, old: &Line, text: &str, line: &Line) -> Result<Self, Refusal> {
+        refusal::check(old, line)?;
+        refusal::check_same_nodes(old, line)?;
+        self.after(&Step::Text(Vec::new()), (text, line), 0, |_| unreachable!("nobody joins"))
     }
 
     /// The same, numbered above an earlier one that the nodes have declined.
@@ -90,6 +109,11 @@ impl Revision {
         self.number
     }
 
+    /// Whether the line has had other nodes than its first, so that its text no longer says where they sit.
+    pub fn lists_its_nodes(&self) -> bool {
+        self.nodes.is_some()
+    }
+
     /// The line's file.
     pub fn text(&self) -> &str {
         &self.text
@@ -97,22 +121,21 @@ impl Revision {
 
     /// The line, with its nodes in the order of their seats, wherever the file lists them.
     pub fn line(&self) -> Result<Line, ConfigError> {
+        self.parse(self.nodes.as_ref())
+    }
+
+    /// The line with just the nodes that its text lists.
+    pub fn line_as_written(&self) -> Result<Line, ConfigError> {
+        self.parse(None)
+    }
+
+    fn parse(&self, nodes: Option<&Nodes>) -> Result<Line, ConfigError> {
         let name = format!("revision {}", self.number);
-        config::parse_seated(&name, &self.text, &self.sources, |node| self.seat_of(node))
+        config::parse_seated(&name, &self.text, &self.sources, (|node| self.seat_of(node), nodes))
     }
 
     /// The number by which epochs, votes and keys know a node for as long as it is a member.
     pub fn seat_of(&self, node: &str) -> Option<u8> {
         self.copies.of(node).or_else(|| self.gateways.of(node))
-    }
-
-    fn seated(number: u64, text: &str, line: &Line, [copies, gateways]: [&Seats; 2]) -> Self {
-        Self {
-            number,
-            text: text.into(),
-            sources: line.sources.clone(),
-            copies: copies.given_to(line.copies.iter().map(|it| &it.name)),
-            gateways: gateways.given_to(line.gateways.iter().map(|it| &it.name)),
-        }
     }
 }

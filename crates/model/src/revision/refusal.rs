@@ -1,6 +1,9 @@
 //! The changes that a running line cannot make in one revision.
 
-use crate::{ConfigError, Line, Member, NodeId, Timing};
+use std::collections::BTreeSet;
+
+use super::nodes::Place;
+use crate::{ConfigError, Line, Timing};
 
 /// Why a file cannot be a line's next revision.
 #[derive(Debug, thiserror::Error)]
@@ -13,18 +16,22 @@ pub enum Refusal {
     )]
     AnotherLine { ours: String, theirs: String },
     #[error(
-        "too few copies would stay for a majority: {staying} of {of}; change fewer copies in each revision"
+        "too few copies would stay for a majority: {staying} of {of}; nothing was changed: add, remove or move fewer copies at a time"
     )]
     NoMajority { staying: usize, of: usize },
     #[error(
-        "only {serving} of {of} copies would be serving, which is no majority; bring the others back first"
+        "only {serving} of {of} copies would be serving, which is no majority; nothing was changed: bring the others back first"
     )]
     TooFewServing { serving: usize, of: usize },
     #[error(
-        "{0} would have another address, port or partner; add a node of another name in one revision, \
-         and remove {0} in the next"
+        "the file's {new} would take the name or a port of the line's {old}, which is another kind of node, or has \
+         another part; remove {old} first, or give {new} a name and an address of its own"
     )]
-    MovedNode(String),
+    Clash { old: String, new: String },
+    #[error(
+        "nodes are added, removed and moved only while the line runs ({0}); put them back, or start the line and apply the file then"
+    )]
+    Nodes(String),
     #[error(
         "{what} would move from {from} to {to}, and both could then write it; remove it in one \
          revision, and add it in the next"
@@ -46,27 +53,19 @@ pub fn check(old: &Line, new: &Line) -> Result<(), Refusal> {
     if old.timing != (Timing { hold, max_settings_age, ..new.timing }) {
         return Err(Refusal::Timing);
     }
-    check_nodes(old, new)?;
+
     check_outputs(old, new)
 }
 
-fn check_nodes(old: &Line, new: &Line) -> Result<(), Refusal> {
-    let members = old.members();
-    let has_moved = |it: &Member| members.iter().any(|was| was.name == it.name && was != it);
-    if let Some(moved) = new.members().into_iter().find(has_moved) {
-        return Err(Refusal::MovedNode(moved.name));
-    }
-    for gateway in new.roster().gateway_ids() {
-        let name = new.name_of(gateway);
-        if let Some(NodeId::Gateway(was)) = old.node_named(name)
-            && old.name_of(old.section_of(was)) != new.name_of(new.section_of(gateway))
-        {
-            return Err(Refusal::MovedNode(name.into()));
-        }
-    }
-    let staying = old.copies.iter().filter(|it| new.node_named(&it.name).is_some()).count();
-    let of = old.copies.len().max(new.copies.len());
-    if 2 * staying > of { Ok(()) } else { Err(Refusal::NoMajority { staying, of }) }
+pub fn check_same_nodes(old: &Line, new: &Line) -> Result<(), Refusal> {
+    let [was, now] = [old, new]
+        .map(|line| Vec::from_iter(line.roster().node_ids().map(|it| Place::of(line, it))));
+    let is_in = |all: &[Place], one: &Place| {
+        all.iter().any(|it| it.is(one) && it.partner_of == one.partner_of)
+    };
+    let changed = was.iter().chain(&now).filter(|it| !(is_in(&was, it) && is_in(&now, it)));
+    let changed = Vec::from_iter(BTreeSet::from_iter(changed.map(|it| &*it.name)));
+    if changed.is_empty() { Ok(()) } else { Err(Refusal::Nodes(changed.join(", "))) }
 }
 
 /// Gateways change over one by one, and the old one may be last.

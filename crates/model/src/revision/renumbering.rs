@@ -25,7 +25,7 @@ impl Renumbering {
         Self {
             points: from.catalog.runs_in(&to.catalog),
             actuators: Places::by_name(&from.actuators, &to.actuators, |it| &it.name),
-            gateways: Places::by_name(&from.gateways, &to.gateways, |it| &it.name),
+            gateways: Places::of_gateways(from, to),
             loops: Places::by_name(&from.loops, &to.loops, |it| &it.name),
             alarms: Places::by_name(&from.alarms, &to.alarms, |it| &it.name),
         }
@@ -84,6 +84,17 @@ impl Renumbering {
 }
 
 impl Places {
+    fn of_gateways(from: &Line, to: &Line) -> Self {
+        let place = |seat| {
+            let mut all = to.roster().gateway_ids();
+            Some(
+                all.find(|&it| from.roster().has(seat) && to.name_of(it) == from.name_of(seat))?
+                    .index(),
+            )
+        };
+        Self(from.roster().gateway_seats().map(place).collect())
+    }
+
     fn by_name<T>(from: &[T], to: &[T], name: impl Fn(&T) -> &String) -> Self {
         let places: HashMap<_, _> = to.iter().map(&name).zip(0..).collect();
         Self(from.iter().map(|it| places.get(name(it)).copied()).collect())

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-/// An epoch has three bits for its owner. Two neighbouring revisions have this many copies at most.
-const OF_COPIES: u8 = 7;
+const OF_COPIES: u8 = crate::Roster::MOST_COPIES as u8;
 /// A set of gateways has a bit for each.
 const OF_GATEWAYS: u8 = 64;
 
@@ -29,14 +28,20 @@ impl Seats {
         self.taken.get(node).copied()
     }
 
-    /// Newcomers sit down before anyone leaves, so two neighbouring revisions never differ over a seat.
-    pub fn given_to<'a>(&self, members: impl Iterator<Item = &'a String>) -> Self {
-        let Self { taken: mut leaving, mut free } = self.clone();
-        let taken = BTreeMap::from_iter(members.map(|name| {
-            let seat = leaving.remove(name).or_else(|| free.pop_front());
-            (name.clone(), seat.expect("the nodes of two neighbouring revisions fit together"))
-        }));
-        free.extend(leaving.into_values());
-        Self { taken, free }
+    /// The seat of a node, which gets one if it has none.
+    pub fn give(&mut self, node: &str) -> u8 {
+        let free =
+            || self.free.pop_front().expect("the nodes of two neighbouring files fit together");
+        *self.taken.entry(node.into()).or_insert_with(free)
+    }
+
+    pub fn given_to<'a>(mut self, nodes: impl Iterator<Item = &'a String>) -> Self {
+        nodes.for_each(|it| _ = self.give(it));
+        self
+    }
+
+    /// Frees those of all other nodes.
+    pub fn keep_for(&mut self, stays: impl Fn(&str) -> bool) {
+        self.free.extend(self.taken.extract_if(.., |name, _| !stays(name)).map(|it| it.1));
     }
 }

@@ -19,7 +19,7 @@ pub enum Declined {
     Outdated,
     #[error("it is for another plant")]
     Foreign,
-    #[error("it has another name, other nodes or another timing than this node")]
+    #[error("it has another name or another timing than this node")]
     Frame,
     #[error(transparent)]
     Invalid(#[from] ConfigError),

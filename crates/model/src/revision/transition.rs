@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crate::modbus::Channel;
 use crate::{ActuatorId, GatewayId, Line, NodeId, PointId, Renumbering};
 
-/// Two revisions of a line that have the same nodes, and how their ids correspond.
+/// Two revisions of a line, and how their ids correspond.
 pub struct Transition {
     /// The earlier.
     pub old: Arc<Line>,
@@ -24,8 +24,19 @@ pub struct Transition {
 
 impl Transition {
     /// This looks every name up, which takes milliseconds: keep it off a drive thread.
-    pub fn between(old: Line, new: Line) -> Self {
-        assert!(old.has_the_frame_of(&new), "a change of nodes or of timing has no transition");
+    pub fn between(mut old: Line, new: Line) -> Self {
+        assert!(old.has_the_frame_of(&new), "a change of timing has no transition");
+        // A new gateway's section goes on from an empty one.
+        for (it, seat) in
+            new.gateways.iter().zip(new.roster().gateway_seats()).skip(old.gateways.len())
+        {
+            old.gateways.push(crate::GatewayConfig::bare(
+                it.name.clone(),
+                it.host.clone(),
+                [it.lease, it.points, it.quiet],
+            ));
+            old.membership.former.1.insert(seat);
+        }
         let (ids, back) = (Renumbering::between(&old, &new), Renumbering::between(&new, &old));
         let keepers = BTreeMap::from_iter(old.keepers());
         let has_moved = |&(point, keeper): &(_, _)| {

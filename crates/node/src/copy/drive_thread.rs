@@ -143,7 +143,8 @@ impl DriveThread {
                 ToDrive::Revision(both) => {
                     let (Offer { signed, .. }, revision) = *both;
                     self.courier.handle_taken(revision.transition.new.revision.number, signed);
-                    self.transport.handle_revised();
+                    self.courier.handle_roster(revision.transition.new.roster());
+                    self.transport.handle_revised(revision.transition.new.clone());
                     self.driver.handle_revision(revision);
                 }
                 ToDrive::Order(order) => replies.push(order(self.driver.elector_mut(), now)),

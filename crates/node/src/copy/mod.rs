@@ -34,7 +34,7 @@ pub use self::service::{Refusal, Service, Terms};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{Port, TrafficMetrics, Transport};
+use crate::transport::{TrafficMetrics, Transport};
 
 /// Starts a copy's other threads, and gives what the calling thread is to run.
 pub fn start(
@@ -88,8 +88,8 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         .with_context(|| format!("cannot use {}", path.display()))?;
     let log = PointLog::start(store, waker.clone())?;
     let now = clock.now();
-    let ports = transport.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)]);
-    let links = LinkTable::with_heartbeats(now.local, ports);
+
+    let links = LinkTable::with_heartbeats(now.local, transport.ports());
     Ok(PointThread {
         line: node.line.clone(),
         me,

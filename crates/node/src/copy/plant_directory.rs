@@ -26,7 +26,7 @@ impl DirectoryFile {
             .iter()
             .map(|copy| (copy.name.clone(), format!("{scheme}://{}", copy.http.first())));
         let root = |socket| format!("{scheme}://{socket}");
-        let second_roots = node.line.copies.iter().filter_map(|copy| {
+        let second_roots = node.line.each_copy().filter_map(|copy| {
             Some((root(copy.http.first()), root(copy.http.on(Network::Second)?)))
         });
         let lines = [(node.line.name.clone(), copies.collect())].into();

@@ -17,7 +17,9 @@ pub type Prepared = ([Running; 2], DriverRevision);
 
 pub fn start(node: &Node, me: CopyId, data: &Path, waker: &Waker) -> io::Result<Reviser<Prepared>> {
     Reviser::start(node, data, waker, move |it| {
-        (Running::of(&it.new), DriverRevision::prepare(it, me))
+        let (running, revision) = (Running::of(&it.new), DriverRevision::prepare(it, me));
+        let line = revision.transition.new.clone();
+        ((running, revision), line)
     })
 }
 
@@ -30,7 +32,12 @@ impl PointThread {
                 let transition = revision.transition.clone();
                 (self.line, self.applied) = (transition.new.clone(), Some(offer.signed.clone()));
                 self.to_drive.send(ToDrive::Revision((offer, revision).into()));
-                self.transport.handle_revised();
+                self.transport.handle_revised(self.line.clone());
+                let is_same =
+                    |node| transition.old.fate_in(&self.line, node) != baton_model::Fate::Forgotten;
+                self.links
+                    .change_peers(now.local, self.transport.ports(), |(node, _)| is_same(node));
+                self.metrics.gateways.revise(self.line.clone(), is_same);
                 self.files.revise(running);
                 self.history.renumber(&transition.ids);
                 self.adapters.revise(&self.line);

@@ -69,7 +69,8 @@ impl PointThread {
                     News::Scan(scan) => self.publisher.handle_scan(clock.now(), &scan),
                     News::Revised(transition) => {
                         self.publisher.handle_revision(&transition);
-                        self.transport.handle_revised();
+                        self.transport.handle_revised(transition.new.clone());
+                        self.roster = transition.new.roster();
                     }
                 }
             }

@@ -20,6 +20,10 @@ impl Siblings {
         Self { boot: BootId(random::number()), links: LinkTable::with_heartbeats(now, later) }
     }
 
+    pub fn revise(&mut self, roster: Roster, me: GatewayId, now: LocalTime) {
+        self.links.change_peers(now, roster.gateway_ids().filter(|&it| it > me), |_| true);
+    }
+
     pub fn hear(&mut self, now: LocalTime, from: NodeId, message: &Message) {
         if let (NodeId::Gateway(sibling), &Message::Lease(Pong(heartbeat))) = (from, message) {
             self.links.note_heartbeat(now, self.boot, sibling, heartbeat);

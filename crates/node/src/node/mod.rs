@@ -14,9 +14,10 @@ use baton_files::layout::{LineDir, NodeDir};
 use baton_files::load;
 use baton_lease::Notary;
 use baton_line::Courier;
-use baton_model::{Line, NodeId, Revision, Signed, read_text};
+use baton_model::{Fate, Line, NodeId, Revision, Signed, read_text};
 use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
+use tokio::sync::watch;
 
 use self::housekeeping::Housekeeping;
 pub use self::housekeeping::Live;
@@ -35,6 +36,9 @@ pub struct Node {
     pub applied: Option<Arc<Signed>>,
     /// Its own keys, and the others' public ones.
     pub keys: Live<Keyring>,
+    pub(crate) key_watch: keys::KeyWatch,
+    /// What the revisions that it has taken up mean for this process.
+    pub fate: watch::Sender<Fate>,
     /// The files that the line's nodes share.
     pub line_dir: LineDir,
     /// Its own files.
@@ -58,26 +62,34 @@ impl Node {
         })?;
         let (path, text) = (line_dir.config(), read_text(&line_dir.config())?);
         let line = load::with_identity(&line_dir, Line::parse_at(&path, &text)?)?;
-        let Some(id) = line.node_named(&name) else {
-            let names: Vec<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
+        let Some(id) = line.member_named(&name) else {
+            let names = line.roster().node_ids().map(|node| line.name_of(node));
+            let names = Vec::from_iter(names.filter(|it| line.member_named(it).is_some()));
             bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
         };
         load::check_node(&line_dir, &line, id)?;
         let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
         let file = Arc::new(Revision::first(&text, &line));
         let (data, keys) = (data_path(&dir, options), load::keys(&line_dir, &line, id)?);
+        let joined = options.joined.or(line.membership.joined(id));
         let (mut line, applied) = revision::at_start((&file, line), &line_dir, &data, &keys);
+        anyhow::ensure!(
+            line.member_named(&name) == Some(id) && line.membership.joined(id) == joined,
+            "this {name} is no node of {} in revision {}; start only what processes.json now lists",
+            line.name,
+            line.revision.number
+        );
         line.keep_only_the_inputs_of(id);
         let line = Arc::new(line);
-        let (files, theirs) =
-            (vec![line_dir.public_keys(), dir.key()], (line_dir.clone(), line.clone()));
-        let keys = housekeeping.watch(files, move || load::keys(&theirs.0, &theirs.1, id))?;
+        let key_watch = keys::KeyWatch::start(&housekeeping, &line_dir, line.clone(), id)?;
         Ok(Self {
             id,
             line,
             file,
             applied,
-            keys,
+            keys: key_watch.live.clone(),
+            key_watch,
+            fate: watch::Sender::new(Fate::Stays),
             line_dir,
             dir,
             housekeeping,

@@ -9,6 +9,9 @@ const EXPEDITED_FORWARDING: u8 = 46;
 pub struct NodeOptions {
     /// The node's directory, such as PLANT/lines/line-01/a. PLANT/lines/line-01.a means the same
     pub dir: PathBuf,
+    /// The revision in which it joined a running line. It refuses to start as any other node of its name
+    #[arg(long, value_name = "REVISION")]
+    pub joined: Option<u64>,
     /// Where its state is kept [default: DIR/data]
     #[arg(long, value_name = "PATH")]
     pub data: Option<PathBuf>,

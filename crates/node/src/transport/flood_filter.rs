@@ -35,15 +35,20 @@ impl FloodFilter {
         nodes: impl Iterator<Item = SocketAddr>,
     ) -> io::Result<Self> {
         let sockets = sockets.into_iter().map(UdpSocket::try_clone).collect::<Result<_, _>>()?;
-        let drop_the_rest = instruction(KEEP_BYTES, 0, 0);
-        let filter = nodes.flat_map(keep_if_from).chain([drop_the_rest]).collect();
+
         Ok(Self {
             sockets,
-            filter,
+            filter: keep_only(nodes),
             rubbish: 0,
             counted_until: LocalTime::default(),
             raised_until: None,
         })
+    }
+
+    /// The line has other nodes, so a flood must show itself again.
+    pub fn let_in(&mut self, nodes: impl Iterator<Item = SocketAddr>) {
+        (self.filter, self.rubbish) = (keep_only(nodes), 0);
+        self.raised_until = self.raised_until.and(Some(LocalTime::default()));
     }
 
     pub fn handle_rubbish(&mut self, now: LocalTime) {
@@ -63,6 +68,11 @@ impl FloodFilter {
             self.sockets.iter().for_each(|socket| drop(SockRef::from(socket).detach_filter()));
         }
     }
+}
+
+fn keep_only(nodes: impl Iterator<Item = SocketAddr>) -> Vec<SockFilter> {
+    let drop_the_rest = instruction(KEEP_BYTES, 0, 0);
+    nodes.flat_map(keep_if_from).chain([drop_the_rest]).collect()
 }
 
 /// Classic BPF that keeps a datagram from `node`, and otherwise goes on to whatever follows it.

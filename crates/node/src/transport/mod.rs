@@ -95,9 +95,31 @@ impl Transport {
         })
     }
 
-    /// See [`Endpoint::handle_revised`].
-    pub fn handle_revised(&mut self) {
+    /// From now on the node runs this applied revision, and talks to its nodes.
+    pub fn handle_revised(&mut self, line: Arc<Line>) {
         self.endpoint.handle_revised();
+        if line.membership != self.line.membership {
+            let nodes = line.roster().node_ids();
+            self.outlets
+                .add(&self.sockets, nodes.clone().filter(|&it| it != self.keys_in_use.owner()));
+            self.flood_filter.let_in(nodes.flat_map(|it| address(&line, self.plane, it).all()));
+            self.heard
+                .retain(|&node, _| self.line.fate_in(&line, node) != baton_model::Fate::Forgotten);
+        }
+        self.line = line;
+        self.take_up_keys();
+    }
+
+    fn take_up_keys(&mut self) {
+        if !Arc::ptr_eq(&self.keys.load(), &self.keys_in_use) {
+            self.keys_in_use = self.keys.load_full();
+            self.endpoint.handle_keys(&self.keys_in_use);
+        }
+    }
+
+    /// Both ports of each other node, on the point plane.
+    pub fn ports(&self) -> impl Iterator<Item = (NodeId, Port)> {
+        self.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)])
     }
 
     /// Sends `message`, or loses it.
@@ -150,10 +172,7 @@ impl Transport {
 
     /// The messages that have arrived. It also keeps the sessions up, so call it at every wake-up.
     pub fn drain<M: DeserializeOwned>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
-        if !Arc::ptr_eq(&self.keys.load(), &self.keys_in_use) {
-            self.keys_in_use = self.keys.load_full();
-            self.endpoint.handle_keys(&self.keys_in_use);
-        }
+        self.take_up_keys();
         let mut messages = Vec::new();
         self.is_drained = true;
         // The quiet socket goes first, since what lies in it is the older.
@@ -211,7 +230,8 @@ impl Transport {
         if opened.is_err() || is_greeting(bytes) {
             self.flood_filter.handle_rubbish(now);
         }
-        let (from, message) = opened.ok()??;
+        // Our keys may be a revision ahead of this thread.
+        let (from, message) = opened.ok()?.filter(|it| self.line.roster().has(it.0))?;
         self.heard.insert(from, now);
         Some((from, message))
     }
@@ -223,7 +243,9 @@ impl Transport {
 
     fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> Sockets) {
         while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
-            self.outlets.route(to, address(&self.line, to)).transmit(&bytes, &self.traffic);
+            if self.line.roster().has(to) {
+                self.outlets.route(to, address(&self.line, to)).transmit(&bytes, &self.traffic);
+            }
         }
     }
 
@@ -237,7 +259,11 @@ impl Transport {
 
     /// Where a network that both ends are on has fallen silent.
     pub fn silences(&self, now: LocalTime) -> Silences {
-        let is_on_both = |node| self.sockets.len() == 2 && self.line.is_on(node, Network::Second);
+        let is_on_both = |node| {
+            self.sockets.len() == 2
+                && self.line.roster().has(node)
+                && self.line.is_on(node, Network::Second)
+        };
         self.endpoint.silences(now).filter(|&(node, _)| is_on_both(node)).collect()
     }
 
@@ -247,7 +273,10 @@ impl Transport {
 
     /// Each other node, the state of our link, and when its last message came.
     pub fn links(&self) -> impl Iterator<Item = (NodeId, LinkState, Option<LocalTime>)> {
-        self.endpoint.links().map(|(node, state)| (node, state, self.heard.get(&node).copied()))
+        self.endpoint
+            .links()
+            .filter(|it| self.line.roster().has(it.0))
+            .map(|(node, state)| (node, state, self.heard.get(&node).copied()))
     }
 }
 

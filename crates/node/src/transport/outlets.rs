@@ -36,6 +36,19 @@ impl Outlets {
         Ok(outlets)
     }
 
+    /// Opens the way to any of these that it lacks. If the system has no room for that, they share another's.
+    pub fn add(&mut self, receivers: &[UdpSocket], peers: impl Iterator<Item = NodeId>) {
+        self.peers = peers.collect();
+        for (network, receiver) in receivers.iter().enumerate() {
+            let more = self.senders[network]
+                .as_ref()
+                .and_then(|it| senders::extend(receiver, it, self.peers.iter().copied()).ok());
+            if let Some(more) = more.inspect(|it| drop(self.mark(it))) {
+                self.senders[network] = Some(more);
+            }
+        }
+    }
+
     /// Takes up a network whose address has appeared.
     pub fn handle_timeout(&mut self, now: LocalTime, receivers: &[UdpSocket]) {
         let Some(lacking) = self.senders.iter().position(Option::is_none) else { return };
@@ -49,7 +62,10 @@ impl Outlets {
 
     /// The way to one of a peer's ports.
     pub fn route(&self, peer: NodeId, to: Sockets) -> Route {
-        let on = |network: usize| Some(self.senders.get(network)?.as_ref()?[&peer].clone());
+        let on = |network: usize| {
+            let senders = self.senders.get(network)?.as_ref()?;
+            senders.get(&peer).or(senders.values().next()).cloned()
+        };
         Route { from: [on(0), on(1)], to }
     }
 

@@ -17,12 +17,26 @@ pub type Senders = BTreeMap<NodeId, Arc<UdpSocket>>;
 
 /// They send from the address and port of `receiver`, by which firewalls and flood filters know a node.
 pub fn open(receiver: &UdpSocket, peers: impl Iterator<Item = NodeId>) -> io::Result<Senders> {
+    extend(receiver, &Senders::new(), peers)
+}
+
+/// The same, beside some that are open already.
+pub fn extend(
+    receiver: &UdpSocket,
+    open: &Senders,
+    peers: impl Iterator<Item = NodeId>,
+) -> io::Result<Senders> {
     let address = receiver.local_addr()?;
-    SockRef::from(receiver).set_reuse_address(true)?;
-    let senders = peers.map(|peer| Ok((peer, Arc::new(open_one(address)?))));
+    for socket in open.values().map(Arc::as_ref).chain([receiver]) {
+        SockRef::from(socket).set_reuse_address(true)?;
+    }
+    let senders = peers
+        .filter(|it| !open.contains_key(it))
+        .map(|peer| Ok((peer, Arc::new(open_one(address)?))));
+    let senders = senders.chain(open.clone().into_iter().map(Ok));
     let senders = senders.collect::<io::Result<Senders>>();
     // From now on the port is this process's alone again.
-    for socket in senders.iter().flat_map(Senders::values).map(Arc::as_ref).chain([receiver]) {
+    for socket in senders.as_ref().unwrap_or(open).values().map(Arc::as_ref).chain([receiver]) {
         SockRef::from(socket).set_reuse_address(false)?;
     }
     senders

@@ -212,7 +212,7 @@ fn submit(
     if cx.is_surviving() {
         return Err(Error::ActionAtSurvivor);
     }
-    if cx.peers.is_cut_off(cx.now.local) {
+    if cx.peers.is_cut_off(cx.now.local, cx.roster(), cx.me) {
         return Err(Error::ActionWhileCutOff);
     }
     cx.link.check_for_queue()?;

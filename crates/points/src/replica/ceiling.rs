@@ -19,7 +19,9 @@ impl Ceiling {
         let logged = LoggedCeiling {
             epoch: log.ceiling,
             branch: log.open.branch(),
-            is_current: log.is_serving,
+            // Whoever takes it as promised must know of any voters that an earlier life did.
+            is_current: log.is_serving
+                && (self.logged.is_current || !super::revisions::is_pending(cx)),
         };
         if std::mem::replace(&mut self.logged, logged) != logged {
             cx.chores.retain(|it| !matches!(it, &Operation::RaiseCeiling(to) if to <= log.ceiling));

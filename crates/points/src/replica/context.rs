@@ -58,7 +58,7 @@ impl Context {
             registers: Registers::new(&line, log.state()),
             log,
             revisions: Revisions::new(&line),
-            peers: Peers::new(roster, now.local),
+            peers: Peers::new(now.local),
             link: Link::new(&line, boot),
             chores: Chores::default(),
             effects: Effects::default(),
@@ -75,6 +75,12 @@ impl Context {
     pub fn others(&self) -> impl Iterator<Item = CopyId> + Clone + use<> {
         let me = self.me;
         self.roster().copy_ids().filter(move |&copy| copy != me)
+    }
+
+    /// Those of the others whose votes count. No start waits for one that is on its way in or out.
+    pub fn other_voters(&self) -> impl Iterator<Item = CopyId> + Clone + use<> {
+        let voters = self.roster().voters.all();
+        self.others().filter(move |&it| voters.contains(it))
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -61,7 +61,7 @@ impl OwnDisk {
             found: recovered.loss().is_none().then(|| recovered.position()),
             first_view: None,
             own_words: OwnWords::default(),
-            remembered: vec![Position::default(); roster.copies.into()],
+            remembered: vec![Position::default(); roster.copy_seats()],
         }
     }
 
@@ -123,6 +123,10 @@ impl OwnDisk {
 
 /// Positions.
 impl OwnDisk {
+    pub fn revise(&mut self, roster: Roster) {
+        self.remembered.resize(roster.copy_seats(), Position::default());
+    }
+
     pub fn remembered(&self) -> &[Position] {
         &self.remembered
     }

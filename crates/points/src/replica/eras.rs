@@ -20,6 +20,14 @@ impl Eras {
         Self { each: vec![(0, 0); streams], limit: SanityLimit::new(Epoch::NONE, cx.now.local) }
     }
 
+    /// Makes room for new gateways' streams, at the end of each half.
+    pub fn grow_to(&mut self, streams: usize) {
+        let mut computed = self.each.split_off(self.each.len() / 2);
+        self.each.resize(streams / 2, (0, 0));
+        self.each.append(&mut computed);
+        self.each.resize(streams, (0, 0));
+    }
+
     pub fn era_of(&self, stream: usize) -> u64 {
         self.each[stream].0
     }

@@ -92,7 +92,8 @@ impl Freshness {
         let hears_us = |&peer: &_| {
             cx.log.links().link(peer).answered_at().is_some_and(|at| now - at < OUT_OF_REACH)
         };
-        let is_heard = cx.others().filter(hears_us).count() + 1 >= cx.roster().majority();
+        let is_heard =
+            cx.roster().voters.is_majority(cx.others().filter(hears_us).chain([cx.me]).collect());
         self.levelled_at
             .is_some_and(|at| now - at < if is_heard { LONGEST_LAG } else { OUT_OF_REACH })
     }

@@ -3,7 +3,7 @@
 //! Whatever does not fit in a datagram goes by [`ReliableTransport`].
 
 use baton_log::Subject;
-use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, RevisionId};
+use baton_model::{BootId, CopyId, Line, LocalTime, NodeId};
 use baton_wire::{LinkTable, Outlook, Pacer, Packet, ReliableTransport};
 
 use super::peers::OUT_OF_REACH;
@@ -37,8 +37,8 @@ impl Link {
         is_new
     }
 
-    pub fn revise(&mut self, revision: RevisionId) {
-        self.outbox.revise(revision);
+    pub fn revise(&mut self, line: &Line) {
+        self.outbox.revise(line);
     }
 
     pub fn has_met(&self, copy: CopyId) -> bool {

@@ -312,10 +312,11 @@ impl Replica {
 
     /// Whether the majority that it hears is none without its provisional copies, whose disks may be old.
     pub fn rests_on_provisional(&self, now: Now) -> bool {
-        let standings =
-            self.cx.peers.in_reach(now.local).map(|it| it.1.standing).chain([self.cx.standing]);
-        standings.clone().any(|it| it == Standing::Provisional)
-            && standings.filter(|&it| it == Standing::Serving).count() < self.cx.roster().majority()
+        let peers = self.cx.peers.in_reach(now.local).map(|it| (it.0, it.1.standing));
+        let standings = peers.chain([(self.cx.me, self.cx.standing)]);
+        let serving = standings.clone().filter(|it| it.1 == Standing::Serving).map(|it| it.0);
+        standings.clone().any(|it| it.1 == Standing::Provisional)
+            && !self.cx.roster().voters.is_majority(serving.collect())
     }
 
     /// The save after which readers get all that this copy now knows to be saved, if they lack any of it.
@@ -346,7 +347,7 @@ impl Replica {
             },
             fetched: opening.fetched_points(cx, &self.eras, &self.streams),
             points: cx.line.catalog.len(),
-            cut_off: cx.peers.is_cut_off(now.local),
+            cut_off: cx.peers.is_cut_off(now.local, cx.roster(), cx.me),
             age: now.local - self.freshness.level_at(cx),
             is_stale: self.is_stale(now.local),
             peers: cx.peers.in_reach(cx.now.local).map(|it| (it.0, it.1.public_standing)).collect(),
@@ -355,11 +356,7 @@ impl Replica {
             disk_error: self.disk.error().map(str::to_owned),
             is_disk_stalled: self.disk.is_stalled(now.local),
             leader: log.leader,
-            out_of_sync: cx
-                .roster()
-                .copy_ids()
-                .filter(|&it| !log.in_sync.counts_fully(it))
-                .collect(),
+            out_of_sync: log.in_sync.left_out(cx.roster()),
             view: log.joined,
             position: log.committed.index,
             pending: (log.tip.index - log.committed.index) as usize,

@@ -113,11 +113,8 @@ if cx.is_caught_up() && (cx.is_surviving() || self.has_sensors(cx, eras, streams
     }
 
     fn limit(&self, cx: &Context) -> Duration {
-        let open = cx
-            .peers
-            .in_reach(cx.now.local)
-            .filter(|it| it.1.public_standing > Standing::CatchingUp);
-        if open.count() >= cx.roster().majority() { LIMIT } else { LIMIT_WHEN_NEEDED }
+        let open = cx.peers.those(cx.now.local, |it| it.public_standing > Standing::CatchingUp);
+        if cx.roster().voters.is_majority(open) { LIMIT } else { LIMIT_WHEN_NEEDED }
     }
 
     /// The share of each stream that may be fetched by now. Written points come first, and then all

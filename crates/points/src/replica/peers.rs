@@ -13,7 +13,7 @@ pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
 pub(super) struct Peers {
     /// By [`CopyId`]. Our own place stays unheard.
     peers: Vec<Peer>,
-    majority: usize,
+
     started: LocalTime,
     arrived_at: LocalTime,
 }
@@ -29,9 +29,9 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn new(roster: Roster, now: LocalTime) -> Self {
-        let peers = vec![Default::default(); roster.copies.into()];
-        Self { peers, majority: roster.majority(), started: now, arrived_at: now }
+    pub fn new(now: LocalTime) -> Self {
+        let peers = vec![Default::default(); Roster::MOST_COPIES];
+        Self { peers, started: now, arrived_at: now }
     }
 
     pub fn meet(&mut self, now: LocalTime, copy: CopyId) {
@@ -73,7 +73,13 @@ impl Peers {
         heard.map(|(copy, it)| (copy, it.condition))
     }
 
-    pub fn is_cut_off(&self, now: LocalTime) -> bool {
-        self.in_reach(now).count() + 1 < self.majority && now - self.started >= OUT_OF_REACH
+    /// Those in reach whose condition passes the test.
+    pub fn those(&self, now: LocalTime, test: impl Fn(Condition) -> bool) -> baton_model::Copies {
+        self.in_reach(now).filter(|it| test(it.1)).map(|it| it.0).collect()
+    }
+
+    pub fn is_cut_off(&self, now: LocalTime, roster: Roster, me: CopyId) -> bool {
+        !roster.voters.is_majority(self.in_reach(now).map(|it| it.0).chain([me]).collect())
+            && now - self.started >= OUT_OF_REACH
     }
 }

@@ -25,8 +25,9 @@ impl Refills {
         {
             return;
         }
-        for (gateway, reader) in cx.roster().gateway_ids().zip(&mut self.readers) {
-            if has_gap(cx, gateway)
+        for (gateway, reader) in cx.roster().gateway_seats().zip(&mut self.readers) {
+            if cx.roster().has(gateway)
+                && has_gap(cx, gateway)
                 && let Some(want) = reader.poll(cx.now.local, cx.boot)
             {
                 cx.effects.notify(Notice::Refill(gateway, want));
@@ -56,7 +57,9 @@ impl Refills {
     /// all of those are past their deadlines.
     fn follow_gap(&mut self, cx: &Context) {
         let reseed = cx.log.state().gap().filter(|_| cx.standing == Standing::Serving);
-        if std::mem::replace(&mut self.reseed, reseed) != reseed {
+        if std::mem::replace(&mut self.reseed, reseed) != reseed
+            || self.readers.len() < cx.line.gateways.len()
+        {
             let timing = &cx.line.timing;
             let begin_at = cx.now.local + timing.on_another_clock(timing.action_deadline);
             self.readers = vec![RefillReader::new(begin_at); cx.line.gateways.len()];

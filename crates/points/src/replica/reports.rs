@@ -24,7 +24,7 @@ const UNHEARD_LASTS: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug)]
 pub(super) struct Reports {
     /// For each gateway that has told this life what positions it remembers, whether it vouches for us.
-    answers: Vec<Option<bool>>,
+    answers: BTreeMap<GatewayId, Option<bool>>,
     /// When each last said that it does not hear us.
     unheard: BTreeMap<GatewayId, LocalTime>,
     at: LocalTime,
@@ -39,7 +39,7 @@ pub(super) struct Reports {
 impl Reports {
     pub fn new(roster: Roster, now: LocalTime) -> Self {
         Self {
-            answers: vec![None; roster.gateways.into()],
+            answers: roster.gateway_ids().map(|it| (it, None)).collect(),
             unheard: BTreeMap::new(),
             at: now,
             position: Position::default(),
@@ -47,6 +47,11 @@ impl Reports {
             limit: SanityLimit::new(Epoch::NONE, now),
             landmarks: Landmarks::default(),
         }
+    }
+
+    pub fn revise(&mut self, roster: Roster) {
+        self.answers =
+            roster.gateway_ids().map(|it| (it, self.answers.get(&it).copied().flatten())).collect();
     }
 
     /// A gateway has said what positions it remembers.
@@ -57,7 +62,7 @@ impl Reports {
         vouches: bool,
         landmarks: Landmarks,
     ) {
-        self.answers[from.index()] = Some(vouches);
+        self.answers.insert(from, Some(vouches));
         self.landmarks.hear(now, &mut self.limit, landmarks);
     }
 
@@ -93,7 +98,7 @@ impl Reports {
         {
             (self.at, self.position) = (cx.now.local, position);
             for gateway in cx.roster().gateway_ids() {
-                if self.answers[gateway.index()].is_some() {
+                if self.answers[&gateway].is_some() {
                     cx.link.post(gateway, self.report_for(cx, sources, gateway));
                 } else {
                     self.report_to(cx, sources, gateway);
@@ -110,7 +115,7 @@ impl Reports {
         Part::Report {
             remembered: disk.remembered().into(),
             era: eras.era_of(cx.line.section_of(gateway).index()),
-            wants_answer: self.answers[gateway.index()].is_none(),
+            wants_answer: self.answers.get(&gateway) == Some(&None),
             is_caught_up: cx.is_caught_up(),
             landmarks: self.landmarks,
         }
@@ -126,16 +131,16 @@ impl Reports {
     }
 
     pub fn gateways_have_answered(&self) -> bool {
-        2 * self.answers.iter().flatten().count() >= self.answers.len()
+        2 * self.answers.values().flatten().count() >= self.answers.len()
     }
 
     pub fn has_any_answer(&self) -> bool {
-        self.answers.iter().any(Option::is_some)
+        self.answers.values().any(Option::is_some)
     }
 
     /// Whether some gateway has forgotten nothing that we told it.
     pub fn any_vouches(&self) -> bool {
-        self.answers.contains(&Some(true))
+        self.answers.values().any(|&it| it == Some(true))
     }
 
     pub fn gateways_vouch(&self) -> bool {
@@ -152,7 +157,9 @@ impl Reports {
     }
 
     fn gateways_where(&self, test: impl Fn(Option<bool>) -> bool) -> Vec<GatewayId> {
-        let answers = (0..).map(GatewayId).zip(&self.answers);
-        answers.filter_map(|(gateway, &answer)| test(answer).then_some(gateway)).collect()
+        self.answers
+            .iter()
+            .filter_map(|(&gateway, &answer)| test(answer).then_some(gateway))
+            .collect()
     }
 }

@@ -47,12 +47,12 @@ fn would_know_of_every_reseed(cx: &Context, reports: &Reports) -> bool {
     reports.any_vouches()
         || cx.log.status().loss.is_none()
         || peers().any(|it| !it.1.has_lost_data)
-        || peers().count() == cx.others().count()
+        || cx.other_voters().all(|voter| peers().any(|it| it.0 == voter))
 }
 
 /// A reseed gives up what the absent hold, so it waits for one that has only just fallen silent.
 fn rest_are_away(cx: &Context) -> bool {
-    cx.others().all(|peer| {
+    cx.other_voters().all(|peer| {
         cx.peers.in_reach(cx.now.local).any(|it| it.0 == peer)
             || cx.peers.silence(cx.now.local, peer) >= cx.line.timing.lease
     })

@@ -82,8 +82,9 @@ impl Replica {
         let ids = &transition.ids;
         self.cx.line = transition.new.clone();
         self.cx.halts = baton_model::Halts::new(&transition.new).into();
-        self.cx.link.revise(transition.new.revision);
-        self.streams.revise(&transition);
+        self.cx.link.revise(&transition.new);
+        self.streams.revise(&transition, now.local);
+        self.change_nodes(&transition);
         self.renumber();
         self.shown.revise(&self.cx, &transition);
         self.writes.dated.renumber(ids);
@@ -94,6 +95,24 @@ impl Replica {
         self.actions.renumber(&mut self.cx, ids);
         self.cx.revisions.unheard.push_back(transition);
         self.settle(self.cx.line.revision.number);
+    }
+
+    fn change_nodes(&mut self, Transition { old, new, .. }: &Transition) {
+        let (now, roster) = (self.cx.now, new.roster());
+        let gone = old
+            .roster()
+            .copy_ids()
+            .filter(|&it| old.fate_in(new, it.into()) == baton_model::Fate::Forgotten);
+        gone.clone().for_each(|it| self.cx.peers.meet(now.local, it));
+        self.cx.log.handle_roster(now, roster, gone.collect());
+        self.eras.grow_to(self.streams.len());
+        self.disk.revise(roster);
+        self.reports.revise(roster);
+    }
+
+    /// Whether the log has committed the entry that leaves it to the voters of this number.
+    pub fn has_changed_voters(&self, number: u32) -> bool {
+        self.cx.log.state().in_sync().numbers == [number; 2]
     }
 
     /// The revision of an [`Effect::Revision`] has been taken up, or is not going to be.

@@ -82,7 +82,8 @@ impl Start {
             return;
         }
         let lease = cx.line.timing.lease;
-        let is_bare = self.present(cx).len() < cx.others().count() && disks_look_sound(cx, reports);
+        let is_bare =
+            self.present(cx).len() < cx.other_voters().count() && disks_look_sound(cx, reports);
         // The absent get the time for which we are silent anyway, less what the election will take.
         let round_trip = cx.log.links().present_round_trip(cx.started).unwrap_or_default();
         // Without every gateway we cannot stand in, so a line that was running has 2 s for a view and a new ceiling.
@@ -126,7 +127,7 @@ impl Start {
                     .late_since()
                     .is_some_and(|since| now - since >= patience)
         };
-        cx.others()
+        cx.other_voters()
             .filter(|&it| !self.is_stuck && !cx.peers.has_had(now, it, patience) && !is_deaf(it))
             .collect()
     }
@@ -151,7 +152,7 @@ impl Start {
     }
 
     fn basis(&self, cx: &Context, view: View) -> Option<Basis> {
-        let all = cx.others().count();
+        let all = cx.other_voters().count();
         if has_witnesses(cx) && !(self.was_stuck && view.is_provisional()) {
             Some(Basis::Witnesses)
         } else if !view.is_provisional() && view.reseed() > self.reseed {
@@ -198,7 +199,7 @@ impl Start {
 }
 
 fn count_peers(cx: &Context, test: impl Fn(Condition) -> bool) -> usize {
-    cx.peers.in_reach(cx.now.local).filter(|it| test(it.1)).count()
+    cx.peers.those(cx.now.local, test).within(cx.roster().voters.all()).len()
 }
 
 /// Whether the Serving copies in reach meet every majority.
@@ -207,12 +208,13 @@ fn has_witnesses(cx: &Context) -> bool {
 }
 
 fn has_witnesses_among(cx: &Context, copies: Copies) -> bool {
-    let in_reach = cx.peers.in_reach(cx.now.local).filter(|it| copies.contains(it.0));
-    in_reach.filter(|it| it.1.standing == Standing::Serving).count() >= cx.roster().witnesses()
+    cx.roster().voters.are_witnesses(
+        cx.peers.those(cx.now.local, |it| it.standing == Standing::Serving).within(copies),
+    )
 }
 
 fn absent(cx: &Context) -> impl Iterator<Item = CopyId> {
-    cx.others().filter(|&copy| !cx.peers.in_reach(cx.now.local).any(|it| it.0 == copy))
+    cx.other_voters().filter(|&copy| !cx.peers.in_reach(cx.now.local).any(|it| it.0 == copy))
 }
 
 /// Ours and those of the peers in reach, if they are known to have lost data.
@@ -225,7 +227,10 @@ fn lost_disks(cx: &Context) -> Vec<CopyId> {
 }
 
 fn most_are_sound(cx: &Context) -> bool {
-    count_peers(cx, |_| true) + 1 - lost_disks(cx).len() >= cx.roster().majority()
+    let (present, lost) = (cx.peers.those(cx.now.local, |_| true), lost_disks(cx));
+    cx.roster()
+        .voters
+        .is_majority(present.iter().chain([cx.me]).filter(|it| !lost.contains(it)).collect())
 }
 
 /// Whether most disks look sound, ours among them.

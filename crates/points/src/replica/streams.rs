@@ -50,6 +50,15 @@ struct Stream {
 }
 
 impl Stream {
+    fn new(index: usize, (ids, rate): (Range<u32>, u32), now: LocalTime) -> Self {
+        Self {
+            shown: Mirror::new(ids, now),
+            ours: None,
+            has_news: false,
+            carousels: vec![Carousel::new(index, rate, TICK); baton_model::Roster::MOST_COPIES],
+        }
+    }
+
     /// What a peer is sent: what we show if it cannot hear the origin, and otherwise our own.
     fn source(&mut self, peer: CopyId, relayed: Option<bool>) -> Option<(&mut Carousel, &Table)> {
         let carousel = &mut self.carousels[peer.index()];
@@ -63,14 +72,10 @@ impl Stream {
 
 impl Streams {
     pub fn new(line: &Line, now: LocalTime) -> Self {
-        let streams = extents(line).enumerate().map(|(index, (ids, rate))| Stream {
-            shown: Mirror::new(ids, now),
-            ours: None,
-            has_news: false,
-            carousels: vec![Carousel::new(index, rate, TICK); line.copies.len()],
-        });
+        let streams =
+            extents(line).enumerate().map(|(index, extent)| Stream::new(index, extent, now));
         let gateways = line.gateways.len();
-        let partners = line.roster().gateway_ids().map(|id| line.partner(id)).collect();
+        let partners = partners(line);
         Self {
             streams: streams.collect(),
             gateways,
@@ -80,12 +85,20 @@ impl Streams {
         }
     }
 
-    pub fn revise(&mut self, transition: &Transition) {
+    pub fn revise(&mut self, transition: &Transition, now: LocalTime) {
+        let seats = transition.new.gateways.len();
+        let added = extents(&transition.old).enumerate().filter(|it| it.0 % seats >= self.gateways);
+        added.for_each(|(index, extent)| {
+            self.streams.insert(index, Stream::new(index, extent, now))
+        });
+        (self.gateways, self.partners) = (seats, partners(&transition.new));
         let id = |point| transition.streamed(point);
-        for (stream, (ids, rate)) in self.streams.iter_mut().zip(extents(&transition.new)) {
+        for (index, (stream, (ids, rate))) in
+            self.streams.iter_mut().zip(extents(&transition.new)).enumerate()
+        {
             stream.ours.iter_mut().for_each(|(table, _)| table.renumber_at_origin(ids.clone(), id));
             stream.shown.renumber(ids, id);
-            stream.carousels.iter_mut().for_each(|it| it.pace(rate, TICK));
+            stream.carousels.iter_mut().for_each(|it| it.revise(index, rate, TICK));
         }
     }
 
@@ -155,7 +168,7 @@ impl Streams {
         if mark.era == eras.era_of(index) {
             self.streams[index].shown.hear_era(cx.now.local, mark.era);
         } else if let NodeId::Gateway(gateway) = self.origin_of(index, mark.era) {
-            return (mark.tick > 0).then_some(gateway);
+            return (mark.tick > 0 && cx.roster().has(gateway)).then_some(gateway);
         }
         None
     }
@@ -274,6 +287,10 @@ impl Streams {
             parts.into_iter().for_each(|part| cx.link.post(peer, part));
         }
     }
+}
+
+fn partners(line: &Line) -> Vec<Option<GatewayId>> {
+    line.roster().gateway_seats().map(|id| line.partner(id)).collect()
 }
 
 /// Each stream's ids, and its bytes a second.

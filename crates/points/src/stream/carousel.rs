@@ -52,7 +52,8 @@ impl Carousel {
     }
 
     /// Goes on at another `rate`.
-    pub fn pace(&mut self, rate: u32, period: Duration) {
+    pub fn revise(&mut self, stream: usize, rate: u32, period: Duration) {
+        self.stream = stream;
         let Self { bytes_per_receipt, bytes_per_turn, .. } = Self::new(self.stream, rate, period);
         (self.bytes_per_receipt, self.bytes_per_turn) = (bytes_per_receipt, bytes_per_turn);
     }

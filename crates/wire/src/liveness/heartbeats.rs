@@ -121,6 +121,19 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
         Self { links, ..Self::default() }
     }
 
+    /// Keeps up the links to these peers from now on. What is known of one stands if it `is_same` as before.
+    pub fn change_peers(
+        &mut self,
+        now: LocalTime,
+        peers: impl IntoIterator<Item = Peer>,
+        is_same: impl Fn(Peer) -> bool,
+    ) {
+        let known = std::mem::replace(&mut self.links, Self::with_heartbeats(now, peers).links);
+        for (peer, link) in known.into_iter().filter(|it| is_same(it.0)) {
+            self.links.entry(peer).and_modify(|it| *it = link);
+        }
+    }
+
     /// The heartbeats to send now, in this order, from this life of ours.
     pub fn poll_heartbeats(&mut self, now: LocalTime, boot: BootId) -> Vec<(Peer, Heartbeat)> {
         let (sent, mut heartbeats) = (Stamp::new(boot, now), Vec::new());

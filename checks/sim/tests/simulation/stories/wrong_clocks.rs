@@ -30,7 +30,7 @@ fn no_gateway_obeys_an_epoch_that_a_majority_has_forgotten() {
     let seen = claim.clone();
     story.world.forge(move |plane, bytes| {
         if plane == Plane::Lease
-            && let Ok(Message::Lease(baton_lease::Message::Claim(epoch, _))) =
+            && let Ok(Message::Lease(baton_lease::Message::Claim(epoch, ..))) =
                 postcard::from_bytes(bytes)
         {
             seen.set(epoch);

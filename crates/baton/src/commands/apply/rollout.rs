@@ -24,7 +24,13 @@ pub struct Rollout<'a> {
 }
 
 impl Rollout<'_> {
-    pub(super) async fn run(&self, jobs: &[Job]) -> Result<()> {
+    pub(super) async fn run(&self, jobs: &[Job], pace: super::Pace) -> Result<()> {
+        if pace == super::Pace::AllAtOnce {
+            for job in jobs.iter().filter(|it| it.of_nodes().is_none()) {
+                self.change(job).await?;
+            }
+            return self.change_nodes(&Vec::from_iter(jobs.iter().filter_map(Job::of_nodes))).await;
+        }
         let (first, rest) = match jobs {
             [] => return Ok(()),
             [only] => return self.change(only).await,
@@ -63,7 +69,7 @@ impl Rollout<'_> {
         sleep(watch).await;
         let name = job.line.name();
         ensure!(
-            await_health(self.manifest, name).await,
+            await_health(&Manifest::load(self.dir)?, name).await,
             "{name} runs revision {} and is not healthy: see `baton status`, and then apply again or `baton rollback`",
             job.number()
         );
@@ -71,6 +77,9 @@ impl Rollout<'_> {
     }
 
     async fn change(&self, job @ Job { line, file, .. }: &Job) -> Result<()> {
+        if let Some(job) = job.of_nodes() {
+            return self.change_nodes(&[job]).await;
+        }
         let (name, number) = (line.name(), job.number());
         let written = match &job.work {
             Work::Apply(proposal) => {
@@ -81,7 +90,9 @@ impl Rollout<'_> {
                 print::remark(format!("{name}: revision {number} is saved"));
                 proposal.write_files(self.dir, self.manifest, file, &self.key)
             }
-            Work::Finish(running) => running.write_files(self.dir, self.manifest, file),
+            Work::Finish(running) => running
+                .write_files(self.dir, self.manifest, file)
+                .and_then(|()| running.write_nodes(self.dir).map(drop)),
         };
         if let Err(error) = written {
             print::warning(format!("the plant's own file of {name} is out of date: {error:#}"));
@@ -94,6 +105,10 @@ impl Rollout<'_> {
         }
         // A gateway says that it has changed over with the scan, and before its command.
         sleep(file.line.timing.cycle).await;
+        self.tell_of(name, number)
+    }
+
+    pub(super) fn tell_of(&self, name: &str, number: u64) -> Result<()> {
         if !self.format.json {
             print::line(format!("{name} runs revision {number}."))?;
         }

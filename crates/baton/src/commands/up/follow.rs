@@ -57,15 +57,19 @@ impl Follower {
         output: &Output,
     ) -> Result<bool> {
         let next = Manifest::load(dir)?.located(dir, &self.binary)?;
-        let [old, new] = [supervisor.manifest(), &next]
-            .map(|it| BTreeSet::from_iter(it.processes.iter().map(|it| it.process_id())));
-        for node in next.nodes().filter(|it| !old.contains(&it.process_id()) && !it.data.exists()) {
+        let [old, new] = [supervisor.manifest(), &next].map(|it| {
+            BTreeSet::from_iter(it.processes.iter().map(|it| (it.process_id(), it.joined)))
+        });
+        for node in next
+            .nodes()
+            .filter(|it| !old.contains(&(it.process_id(), it.joined)) && !it.data.exists())
+        {
             output.say(format!("{} is new, and waits for its first disk.", node.process_id()));
         }
-        self.newcomers.extend(new.difference(&old).cloned());
+        self.newcomers.extend(new.difference(&old).map(|it| it.0.clone()));
         supervisor.change_to(next, GRACE);
         old.difference(&new)
-            .for_each(|id| output.say(format!("Stopped {id}, which is no longer listed.")));
+            .for_each(|(id, _)| output.say(format!("Stopped {id}, which is no longer listed.")));
         Ok(!old.is_subset(&new))
     }
 }

@@ -5,7 +5,7 @@ use std::fs;
 use super::{Running, SMALL, Site, copy_tree};
 
 pub struct Remote {
-    _hosts: [Running; 3],
+    pub hosts: [Running; 3],
     pub site: Site,
 }
 
@@ -18,9 +18,9 @@ impl Remote {
         copy_tree(&site.path("plant/hosts"), &site.path("far"));
         let start =
             |host| site.spawn(&format!("up far/{host} --first-start plant/first-start/{host}"));
-        let _hosts = hosts.map(start);
+        let hosts = hosts.map(start);
         site.wait_for_health("healthy");
-        Self { _hosts, site }
+        Self { hosts, site }
     }
 
     /// The flag that has a command copy the shares of these hosts, and of no others.

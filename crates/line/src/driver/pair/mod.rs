@@ -131,7 +131,7 @@ impl Pair {
     /// By section.
     pub fn all_of(line: &Line) -> Vec<Option<Self>> {
         let pair_of = |section| line.pairs().find(|&[first, _]| first == section).map(Self::new);
-        line.roster().gateway_ids().map(pair_of).collect()
+        line.roster().gateway_seats().map(pair_of).collect()
     }
 
     fn new(both: [GatewayId; 2]) -> Self {

@@ -293,7 +293,7 @@ impl Gateway {
 
     pub(super) fn tell_all_copies(&mut self, now: Now) {
         if !self.gate.is_silent(now) {
-            self.line.roster().copy_ids().for_each(|copy| self.send_beacon(now.local, copy.into()));
+            self.gate.roster().copy_ids().for_each(|copy| self.send_beacon(now.local, copy.into()));
         }
     }
 

@@ -111,7 +111,9 @@ impl Scene<'_> {
             self.serving.iter().partition(|&copy| line.host_of(copy) == host);
         let is_needed = match self.thread.view.lease.epoch.is_token() {
             true => holder.is_some(),
-            false => !there.is_empty() && left.len() < line.roster().majority(),
+            false => {
+                !there.is_empty() && !line.roster().voters.is_majority(left.into_iter().collect())
+            }
         };
         if is_needed {
             return Some((MachineLoss::StopsLine, "no majority of copies serves elsewhere".into()));

@@ -125,7 +125,7 @@ impl PointThread {
 
     /// The last word from a gateway.
     pub fn gateway(&self, gateway: GatewayId, now: Now) -> Option<GatewayView> {
-        let view = self.view.lease.gateways[gateway.index()]?;
+        let view = (*self.view.lease.gateways.get(gateway.index())?)?;
         Some(GatewayView { age: view.age + (now.local - self.viewed_at), ..view })
     }
 

@@ -97,7 +97,7 @@ fn standing(Overview { status, copies, .. }: &Overview) -> Option<SystemAlarm> {
 }
 
 fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<SystemAlarm> {
-    let trouble = line.copies.iter().filter_map(|copy| match copies.get(&copy.name) {
+    let trouble = line.each_copy().filter_map(|copy| match copies.get(&copy.name) {
         None => Some(format!("{} is silent", copy.name)),
         Some(State::CatchingUp) => Some(format!("{} is catching up", copy.name)),
         Some(_) => None,

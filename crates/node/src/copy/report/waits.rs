@@ -87,8 +87,8 @@ pub fn for_copies_out_of_sync(
     points: &points::Status,
 ) -> Option<Wait> {
     let (roster, out) = (line.roster(), Some(points.out_of_sync).filter(|it| !it.is_empty())?);
-    let rest = names(line, roster.copy_ids().filter(|&copy| !out.contains(copy)));
-    let (out, needed) = (names(line, out.iter()), roster.majority());
+    let rest = names(line, roster.voters.all().without(out).iter());
+    let (out, needed) = (names(line, out.iter()), roster.voters.new.majority());
     let remedy = match lacking_for_a_quorum(line, status, points) {
         Some(silent) => format!(
             "start or reconnect {silent}, with an empty disk if need be. Meanwhile a stop is \
@@ -111,11 +111,11 @@ pub fn lacking_for_a_quorum(
     status: &Status,
     points: &points::Status,
 ) -> Option<String> {
-    let in_sync = line.roster().copy_ids().filter(|&copy| !points.out_of_sync.contains(copy));
+    let in_sync = line.roster().voters.all().without(points.out_of_sync).iter();
     let (silent, heard): (Vec<_>, Vec<_>) = in_sync.partition(|&copy| {
         status.peers.iter().any(|peer| peer.name == line.name_of(copy) && peer.link != Link::Up)
     });
-    (heard.len() < line.roster().majority() && points.leader.is_none())
+    (!line.roster().voters.is_majority(heard.into_iter().collect()) && points.leader.is_none())
         .then(|| names(line, silent.into_iter()))
 }
 
@@ -571,6 +571,7 @@ mod tests {
             token_used: None,
             token_refusal: None,
             lease_left: None,
+            changed_voters: None,
             present: Default::default(),
             blocked: Vec::new(),
             narrow: Vec::new(),

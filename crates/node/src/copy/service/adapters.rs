@@ -30,9 +30,9 @@ impl Service {
         let settings = AdapterSettings {
             line: line.name.clone(),
             copy: copy.name.clone(),
-            copies: line.copies.iter().map(|copy| copy.name.clone()).collect(),
+            copies: line.each_copy().map(|copy| copy.name.clone()).collect(),
             opcua: copy.opcua,
-            opcua_of_copies: line.copies.iter().filter_map(|copy| copy.opcua).collect(),
+            opcua_of_copies: line.each_copy().filter_map(|copy| copy.opcua).collect(),
             mqtt: line.mqtt.clone(),
         };
         let (copy_state, clock_us) = (thread.copy_state(now), Some(clock.as_micros() as u64));

@@ -43,10 +43,13 @@ impl Service {
             });
             let copies: BTreeMap<_, _> =
                 peers.chain([(status.copy.clone(), status.state)]).collect();
-            let voters = copies.values().filter(|&&state| state != State::CatchingUp).count();
+            let votes = |&it: &_| {
+                copies.get(line.name_of(it)).is_some_and(|&state| state != State::CatchingUp)
+            };
+            let voters = line.roster().copy_ids().filter(votes).collect();
             let is_catching_up = status.state == State::CatchingUp;
             let mut overview = Overview {
-                spare: voters as i64 - line.roster().majority() as i64,
+                spare: line.roster().voters.spare(voters),
                 fetched: is_catching_up
                     .then(|| (points.fetched as f64 / points.points as f64).min(1.0)),
                 latest: tenures(thread, now).into_iter().next(),

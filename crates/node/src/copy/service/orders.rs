@@ -30,7 +30,7 @@ impl Service {
     ) -> Result<Status, Refusal> {
         let line = self.line();
         let Some(NodeId::Copy(to)) = line.node_named(name) else {
-            let copies: Vec<_> = line.copies.iter().map(|copy| &*copy.name).collect();
+            let copies: Vec<_> = line.each_copy().map(|copy| &*copy.name).collect();
             let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
             return Err(Refusal::Invalid(words));
         };

@@ -201,7 +201,7 @@ impl Service {
         let line = self.line();
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
         let heard = |gateway| thread.writer(gateway, now).map(|it| (it.report.quote.stamp, it.age));
-        let heard: Vec<_> = line.roster().gateway_ids().map(heard).collect();
+        let heard: Vec<_> = line.roster().gateway_seats().map(heard).collect();
         let is_silent = |it: &Option<(Stamp, Duration)>| it.is_none_or(|(_, age)| age >= deadline);
         // Control would take these back. Anything else in the batch may be a stop, and must be saved.
         let is_late = |&(point, value): &_| {

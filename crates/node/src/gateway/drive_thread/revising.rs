@@ -50,7 +50,9 @@ impl Revising {
                 remap: mapper.revise(&transition),
                 running: Running::of(&transition.new)[1],
             };
-            (GatewayRevision::prepare(transition, me), extras)
+            let revision = GatewayRevision::prepare(transition, me);
+            let line = revision.transition().new.clone();
+            ((revision, extras), line)
         })?;
         Ok(Self {
             courier: node.courier(),
@@ -74,6 +76,10 @@ impl DriveThread {
         for Checked(offer, prepared) in reviser.checked.drain() {
             let Some((revision, more)) = prepared.map(|it| *it) else { continue };
             courier.handle_taken(revision.transition().new.revision.number, offer.signed);
+            let line = &revision.transition().new;
+            courier.handle_roster(line.roster());
+            self.siblings.revise(line.roster(), self.me, now.local);
+            self.transport.handle_revised(line.clone());
             waiting.push_back(revision);
             extras.push_back(more);
         }
@@ -105,7 +111,7 @@ impl DriveThread {
             if self.revising.doubt.is_some() {
                 life.gateway.handle_false_start(self.clock.now(), self.io.outputs());
             }
-            self.transport.handle_revised();
+
             self.meter.revise(running);
             self.scans.send(News::Revised(transition));
             tracing::info!(revision = running.revision, "changed over");

@@ -20,13 +20,18 @@ type Labels<'a> = [(&'a str, &'a str)];
 
 #[derive(Clone)]
 pub struct Gateways {
-    line: Arc<Line>,
+    line: crate::node::Live<Line>,
     heard: Arc<Mutex<BTreeMap<NodeId, Telemetry>>>,
 }
 
 impl Gateways {
     pub fn new(line: Arc<Line>) -> Self {
-        Self { line, heard: Arc::default() }
+        Self { line: Arc::new(line.into()), heard: Arc::default() }
+    }
+
+    pub fn revise(&self, line: Arc<Line>, is_same: impl Fn(NodeId) -> bool) {
+        self.line.store(line);
+        self.heard().retain(|&node, _| is_same(node));
     }
 
     pub fn hear(&self, from: NodeId, telemetry: Telemetry) {
@@ -50,7 +55,7 @@ impl Gateways {
         let mut family = encoder.encode_descriptor(name, help, None, kind)?;
         let heard = self.heard();
         heard.iter().try_for_each(|(&node, telemetry)| {
-            encode(&mut family, self.line.name_of(node), telemetry)
+            encode(&mut family, self.line.load().name_of(node), telemetry)
         })
     }
 }

@@ -243,7 +243,7 @@ impl Metrics {
         self.unsaved.set(points.unsaved as i64);
         self.disk_failing.set(points.disk_error.is_some().into());
         self.sensor_lag.clear();
-        for gateway in &thread.line.gateways {
+        for gateway in thread.line.each_gateway() {
             let ends = [gateway.sensors.clone().next(), gateway.sensors.clone().next_back()];
             let ends: Vec<_> = ends.into_iter().flatten().map(PointId).collect();
             let readings = thread.replica.read(now, &ends).unwrap_or_default();

@@ -1,0 +1,214 @@
+//! Takes a running line through the revisions that change its nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use baton_api::Neighbour;
+use baton_model::{Deed, NodeId, Step};
+use tokio::time::sleep;
+
+use super::{ArbiterKey, Proposal, Running, await_nodes};
+use crate::client::{LineClient, State};
+use crate::credentials::Credentials;
+use crate::init::LineFile;
+use crate::manifest::Manifest;
+
+const LOOK_EVERY: Duration = Duration::from_millis(150);
+/// For one step. It outlasts a restart, a takeover, and the lease for which both sets of voters must drive.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// For a gateway that has lost its devices to leave their outputs safe, before it is stopped.
+const RETREATING: Duration = Duration::from_secs(1);
+
+/// One line on its way to a file with other nodes.
+pub struct NodeChange<'a> {
+    dir: &'a Path,
+    file: &'a LineFile,
+    /// What was shown, and agreed to.
+    agreed: &'a Proposal,
+    key: &'a ArbiterKey,
+    line: LineClient,
+    /// The nodes that this command has listed, or given a new life.
+    starting: BTreeSet<String>,
+    /// The next revision, once it has been sent. It may have been saved though no copy has said so.
+    sent: Option<Deed>,
+    /// The number of the revision that the line was last seen to run.
+    pub number: u64,
+}
+
+/// How far one look at a line has taken it.
+enum Progress {
+    Saved(Step),
+    /// It waits for these nodes to be started, or for none if it is done.
+    Awaits(Vec<String>),
+}
+
+impl<'a> NodeChange<'a> {
+    /// Begins nothing yet.
+    pub fn new(
+        dir: &'a Path,
+        manifest: &Manifest,
+        file: &'a LineFile,
+        agreed: &'a Proposal,
+        key: &'a ArbiterKey,
+    ) -> Self {
+        let (line, number) =
+            (LineClient::new(manifest, &file.line.name), agreed.deed.replaces.number());
+        Self { dir, file, agreed, key, line, starting: BTreeSet::new(), sent: None, number }
+    }
+
+    /// Takes every step that it can, and `tell`s of each. Returns the nodes that must be started before it can go on, or none if it is done.
+    pub async fn advance(&mut self, tell: impl Fn(&Step)) -> Result<Vec<String>> {
+        let mut since = Instant::now();
+        loop {
+            let progress = match Running::of(&self.line).await {
+                Ok(running) => {
+                    self.catch_up_with(&running)?;
+                    self.take_step(running).await
+                }
+                Err(_) => Err(anyhow::anyhow!("no majority of its copies is serving")),
+            };
+            match progress {
+                Ok(Progress::Awaits(nodes)) => return Ok(nodes),
+                Ok(Progress::Saved(step)) => (_, since) = (tell(&step), Instant::now()),
+                Err(_) if since.elapsed() < PATIENCE => sleep(LOOK_EVERY).await,
+                Err(error) => return Err(error).with_context(|| format!("the change of the nodes of {} is not finished; see `baton status`, and run this again", self.line.name())),
+            }
+        }
+    }
+
+    /// Waits until these nodes are at work, and returns any that are still not at the `deadline`.
+    pub async fn await_start(&self, nodes: &[String], deadline: Instant) -> Vec<String> {
+        loop {
+            let absent = self.absent(nodes.iter().cloned().collect()).await;
+            if absent.is_empty() || Instant::now() >= deadline {
+                return absent;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn catch_up_with(&mut self, running: &Running) -> Result<()> {
+        let is_ours = self.sent.take_if(|it| it.revision == running.revision).is_some();
+        ensure!(
+            is_ours || running.revision.number() == self.number,
+            "another revision of {} was applied meanwhile; look at `baton revisions`, and apply again",
+            self.line.name()
+        );
+        self.number = running.revision.number();
+        self.starting.extend(running.write_nodes(self.dir)?);
+        self.line = LineClient::new(&Manifest::load(self.dir)?, self.line.name());
+        Ok(())
+    }
+
+    async fn take_step(&mut self, running: Running) -> Result<Progress> {
+        let step = running
+            .revision
+            .steps_to(&self.file.text, &self.file.line, running.is_driven)?
+            .into_iter()
+            .next();
+        let absent = self.absent(self.needed_for(step.as_ref(), &running)?).await;
+        if !absent.is_empty() {
+            return Ok(Progress::Awaits(absent));
+        }
+        self.line.choose_copy().await;
+        await_nodes(&self.line, self.number, |_| ()).await?;
+        let Some(step) = step else { return Ok(Progress::Awaits(Vec::new())) };
+        if matches!(step, Step::Dismiss(_))
+            && running.revision.has_files(&self.file.text, &self.file.line)
+        {
+            sleep(RETREATING).await;
+        }
+        let line = running.revision.line()?;
+        let mut dismissed = line.membership.dismissed.iter().map(|&it| line.name_of(it));
+        if let Some(name) = dismissed.find(|&it| running.heard.contains(it)) {
+            anyhow::bail!("{name} has been told to stop, and runs on");
+        }
+        let deed = self.sent.take().map_or_else(|| self.deed_for(running, &step), Ok)?;
+        let next = deed.revision.line()?;
+        let restarts = line
+            .roster()
+            .node_ids()
+            .filter(|&it| line.fate_in(&next, it) == baton_model::Fate::Restarts);
+        self.starting.extend(restarts.map(|it| line.name_of(it).to_owned()));
+        super::save(&self.line, self.sent.insert(deed), self.key).await?;
+        Ok(Progress::Saved(step))
+    }
+
+    /// A copy gets its vote, and a gateway its devices, only once it runs.
+    fn needed_for(&self, step: Option<&Step>, running: &Running) -> Result<BTreeSet<String>> {
+        Ok(match step {
+            Some(Step::Joint(names)) => {
+                let line = running.revision.line()?;
+                let votes = |name| matches!(line.node_named(name), Some(NodeId::Copy(it)) if line.roster().voters.new.contains(it));
+                names.iter().filter(|it| !votes(it)).cloned().collect()
+            }
+            Some(Step::Text(partners)) => {
+                let written = running.revision.line_as_written()?;
+                let names = self.file.line.each_gateway().map(|it| &it.name);
+                names
+                    .filter(|it| written.node_named(it).is_none() && !partners.contains(it))
+                    .cloned()
+                    .collect()
+            }
+            Some(_) => BTreeSet::new(),
+            None => self.starting.clone(),
+        })
+    }
+
+    async fn absent(&self, mut nodes: BTreeSet<String>) -> Vec<String> {
+        let statuses = if nodes.is_empty() { Vec::new() } else { self.line.statuses().await };
+        for status in statuses.into_iter().flatten().filter(|it| it.state == State::Serving) {
+            let heard = status.gateways.iter().filter(|it| is_heard(it)).map(|it| &it.name);
+            heard
+                .filter(|it| status.driven.contains(it))
+                .chain([&status.copy])
+                .for_each(|it| _ = nodes.remove(it));
+        }
+        nodes.into_iter().collect()
+    }
+
+    fn deed_for(&self, running: Running, step: &Step) -> Result<Deed> {
+        let (credentials, name) = (Credentials::open(self.dir, None)?, self.line.name());
+        let key = |node| Ok((node, credentials.key_for_newcomer(name, node)?));
+        let keys = step
+            .newcomers()
+            .iter()
+            .map(String::as_str)
+            .map(key)
+            .collect::<Result<BTreeMap<_, _>>>()?;
+        let file = (&*self.file.text, &self.file.line);
+        let next = running
+            .revision
+            .after(step, file, running.logged, |it| (keys[it].0, keys[it].1.into()))?;
+
+        let agreed = &self.agreed.deed;
+        let (had_the_text, has_the_text) =
+            (running.revision.has_files(file.0, file.1), next.has_files(file.0, file.1));
+        let author = agreed.history.last().context("a deed names its author")?.author.clone();
+        let mut applied = super::applied_now(&next, author, &self.agreed.plan);
+        if had_the_text || !has_the_text {
+            applied.summary = step.to_string();
+        }
+        // A rollback is to the text before this one, however many steps have followed.
+        let earlier =
+            running.newest.as_ref().filter(|_| had_the_text).map(|it| it.replaces.clone());
+        let mut deed = Deed::new(
+            running.identity,
+            running.newest,
+            [earlier.unwrap_or(running.revision), next],
+            applied,
+        );
+        deed.supersede_all_that(agreed);
+        if has_the_text && !had_the_text {
+            deed.settled.clone_from(&agreed.settled);
+        }
+        Ok(deed)
+    }
+}
+
+/// A link counts as up for a whole lease, but every running node speaks three times a second.
+pub(super) fn is_heard(node: &Neighbour) -> bool {
+    node.silent_ms.is_some_and(|it| it < 400)
+}

@@ -1,0 +1,64 @@
+//! Lines whose nodes change. Each goes as far as it can, and then all wait for their newcomers together.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use baton_admin::apply::{NodeChange, Proposal};
+use baton_admin::init::{is_split, share_dir};
+use baton_admin::manifest::{Manifest, ProcessId};
+use futures_util::future::try_join_all;
+
+use super::rollout::Rollout;
+use super::{Job, keep_drafts};
+use crate::print;
+
+/// Time to copy a share to its host, and start it.
+const PATIENCE: Duration = Duration::from_mins(10);
+
+impl Rollout<'_> {
+    pub(super) async fn change_nodes(&self, jobs: &[(&Job, &Proposal)]) -> Result<()> {
+        let mut changes = Vec::new();
+        for &(Job { line, file, .. }, proposal) in jobs {
+            keep_drafts(line.name(), proposal)?;
+            changes.push((
+                line.name(),
+                NodeChange::new(self.dir, self.manifest, file, proposal, &self.key),
+                Vec::new(),
+            ));
+        }
+        while !changes.is_empty() {
+            let deadline = Instant::now() + PATIENCE;
+            let each = changes.iter_mut().map(|(name, change, awaited)| async move {
+                let absent = change.await_start(awaited, deadline).await.join(", ");
+                ensure!(absent.is_empty(), "{name} runs on, and still waits for {absent}: start them and run this again, or give up with `baton rollback`");
+                *awaited = change.advance(|step| print::remark(format!("{name}: {step}"))).await?;
+                Ok(())
+            });
+            try_join_all(each).await?;
+            for (name, change, _) in changes.extract_if(.., |it| it.2.is_empty()) {
+                self.tell_of(name, change.number)?;
+            }
+            let awaited = changes
+                .iter()
+                .flat_map(|(line, _, nodes)| nodes.iter().map(|it| ProcessId::new(line, it)));
+            self.ask_for(&Vec::from_iter(awaited))?;
+        }
+        Ok(())
+    }
+
+    fn ask_for(&self, awaited: &[ProcessId]) -> Result<()> {
+        let manifest = Manifest::load(self.dir)?;
+        let hosts = awaited.iter().filter_map(|it| Some(manifest.process(it)?.address));
+        for host in BTreeSet::from_iter(hosts.filter(|_| is_split(self.dir))) {
+            print::remark(format!("Copy {} to {host}.", share_dir(self.dir, host).display()));
+        }
+        if !awaited.is_empty() {
+            let names = Vec::from_iter(awaited.iter().map(ProcessId::to_string)).join(", ");
+            print::remark(format!(
+                "Waiting for these to be started, as processes.json now says: {names}"
+            ));
+        }
+        Ok(())
+    }
+}
