@@ -9,8 +9,11 @@
 | A returning majority lost a cycle | Its first lease quoted the token's fence, so the gateways refused its command. The next lease came 2 ms later, and the command waited for the next scan | The command goes again with that lease |
 | A gateway was dark for over 0.9 s after a long spell, in 24 runs of 400 | Its lease had run out. While the holder renewed that, a rival took the line | Such a command begins the complaints afresh, once. 5 of 400 |
 | A state took 0.9 s to arrive, and a long probe 0.6 | Each of several losses in a row cost a round trip to find out | After one loss, pieces go again in place of polls, and two probes are kept on their way. The p99 for a lost gateway on the saturated network went from 1,748 ms to 1,722, which may be chance |
+| A copy took over a second to fetch a batch | It kept to a source that it reached only by a detour, though nothing had come from that one | Only a source that has begun to answer comes before a direct one |
+| Displays converged late after congestion | With no commands, the gateways held them back for 2 s of the 3 | They do for 1.2 s, unless the network is narrow |
 
-Two stories were wrong. One waited for a copy to win an election that it always tied, since both copies canvassed in step. In the other, a meter's noise alone could move its valve by more than a bump.
+Three stories were wrong. One waited for a copy to win an election that it always tied, since both copies canvassed in step. In another, a meter's noise alone could move its valve by more than a bump.
+The third had a copy forge its own write, which comes to nothing if that copy leads.
 
 **Test.** Those stories, `no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway` and `a_void_vote_brings_a_new_request_only_if_that_could_be_won`.
 

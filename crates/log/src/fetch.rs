@@ -110,7 +110,16 @@ impl Fetcher {
             let is_heard = !node.peers.is_lost(&node.timer, copy);
             let is_direct = !node.peers.is_suspect(node.now(), copy);
             let index = node.peers.news(copy).committed.index();
-            (is_heard, !is_stalled, present.is_some(), is_direct, needed == Some(copy), index)
+            let has_begun = present.is_some_and(|it| it.has_begun);
+            (
+                is_heard,
+                !is_stalled,
+                has_begun,
+                is_direct,
+                present.is_some(),
+                needed == Some(copy),
+                index,
+            )
         });
         self.stuck.take_if(|&mut (mark, _)| mark != ours || source.is_none());
         let patience = node.peers.timeout(source?) * 2 + CYCLE;

@@ -64,14 +64,17 @@ impl Sensors {
             changed.insert(self.temperature, (self.scans % 100) as f32);
         }
         for &point in &self.more_flows {
-            // Bumps are judged at this meter's valve, and more noise would pass for one.
-            let noise = self.noise.min(crate::swarm::NOISE_PERCENT) * (self.rng.f32() * 2.0 - 1.0);
+            let noise = self.noise * (self.rng.f32() * 2.0 - 1.0);
             changed.insert(point, self.steady[&self.flow] + noise);
         }
         for (&point, &value) in &self.steady {
             let reading = match point == self.flow {
                 true if flow_is_lost => f32::NAN,
-                true => value + self.noise * (self.rng.f32() * 2.0 - 1.0),
+                // Bumps are judged at this meter's valve, and more noise would pass for one.
+                true => {
+                    value
+                        + self.noise.min(crate::swarm::NOISE_PERCENT) * (self.rng.f32() * 2.0 - 1.0)
+                }
                 false => value,
             };
             if self.told.insert(point, reading).map(f32::to_bits) != Some(reading.to_bits()) {

@@ -12,6 +12,8 @@ use super::round_trip::RoundTrip;
 
 /// A longer outage is no takeover, and operators then need their displays most.
 const LONGEST_TAKEOVER: Duration = Duration::from_secs(2);
+/// On a network that is not narrow, 99 takeovers of 100 are over in this time, however congested it is.
+const USUAL_TAKEOVER: Duration = Duration::from_millis(1_200);
 
 #[derive(Debug, Default)]
 pub(super) struct Leeway {
@@ -23,7 +25,8 @@ impl Leeway {
     /// Call this at each scan.
     pub fn look(&mut self, now: LocalTime, round_trip: &RoundTrip, timing: &Timing) {
         let unanswered = round_trip.unanswered();
-        let Some(unanswered) = unanswered.filter(|&waited| waited < LONGEST_TAKEOVER) else {
+        let longest = if round_trip.is_measured_narrow { LONGEST_TAKEOVER } else { USUAL_TAKEOVER };
+        let Some(unanswered) = unanswered.filter(|&waited| waited < longest) else {
             return *self = Self::default();
         };
         let (shortest, longest) = round_trip.last_two();

@@ -61,7 +61,9 @@ fn a_saved_value_that_is_no_number_or_far_out_of_range_stops_no_holder() {
         let points = story.world.writable_points();
         let version = |story: &mut Story| story.read(A, points[0]).unwrap().version;
         let unwritten = version(&mut story);
-        let honest = story.world.write(copy(B), &points).value().to_le_bytes();
+        // A leader would have the honest value itself, and so never commit the lie.
+        let liar = if story.status(A).leader == Some(copy(B)) { C } else { B };
+        let honest = story.world.write(copy(liar), &points).value().to_le_bytes();
         story.world.forge(move |plane, bytes| {
             let find = |bytes: &[u8]| bytes.windows(honest.len()).position(|value| value == honest);
             while let Some(at) = find(bytes).filter(|_| plane == Plane::Points) {
