@@ -14,6 +14,6 @@ The new gateways call themselves new, so control does not make its cautious star
 **Lock-outs.** A backup has only the trips that stand, so no restore can release one. `init` takes them all. `restore` takes only lock-outs, since another cause would be a lie.
 Without `--with-modes` it locks out only a motor that is stopped: restoring last night's recipe must not stop a cooling pump that has been mended since.
 
-**Not carried:** alarms' states, the ids of actions, and clients' tokens. Nothing fences the old plant from the new, so [the runbook](../../docs/runbooks/change-the-nodes.md) has it stopped first. Changing the nodes of a running line would remove all this.
+**Not carried:** alarms' states, the ids of actions, and clients' tokens. Nothing fences the old plant from the new, so [the runbook](../../docs/runbooks/start-from-a-backup.md) has it stopped first. Changing the nodes of a running line would remove all this.
 
 **Test.** `a_line_that_grows_by_the_runbook_moves_nothing_and_keeps_its_lock_outs`, `a_restore_brings_lock_outs_back_and_stops_a_motor_only_when_asked`.

@@ -33,6 +33,6 @@ The simulator found one bug. A renumbered block counted as holding no tick, so i
 
 ## Left open
 
-- A revision must have the *frame* of the node's file: its name, nodes and timing (`Line::has_the_frame_of`). A change of members has to lift that, and `check_fits` in the command.
+- A revision must have the *frame* of the node's file: its name, nodes and timing. [Nodes have since left the frame](changing-the-members.md).
 - A gateway with no disk writes safe values by its file's map until it has fetched the revision. Waiting would leave a dose open if no copy answered.
 - A state that a holder has bequeathed is not carried across a revision.

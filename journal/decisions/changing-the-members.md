@@ -10,7 +10,7 @@ Each step is [a revision](applying-a-revision.md), so it is signed, saved in the
 | Step | Who is on the line | A quorum | May follow once |
 |---|---|---|---|
 | Join | the old nodes and the newcomers, which follow the log and sign leases but do not count | most of the old voters | at once |
-| Joint | the same | most of the old voters *and* most of the new | the newcomers serve. This is for the output's sake |
+| Joint | the same | most of the old voters *and* most of the new | the newcomers serve, and so do most of each set. There is no way back, so the copy checks the latter |
 | Final | those that leave are told to stop, and are then forgotten | most of the new voters | rules 3 and 8 are met. The copy that takes the revision checks those, so no tool can hurry them |
 
 Each set of voters has a *number*. A node *knows* the number of the newest set in its revision, so the joint and the final step have the same one. A node may forget its revisions at any restart.
@@ -37,7 +37,7 @@ Bad disks must be a minority of each set, and that includes a set that has gone:
 
 A copy with a new address leaves, and then joins under a new key and another seat, since its old self may still be making grants. A line of three has two voters meanwhile.
 
-A gateway keeps its seat, because its section does, and gets a new key. To the lease that is a new life: it takes a floor, and the next epoch waits out the grants for the last one. The old one is first told to stop. If it cannot be told, it must be switched off, or it writes its safe state beside the new one.
+A gateway keeps its seat, because its section does, and gets a new key. To the lease that is a new life: it takes a floor, and the next epoch waits out the grants for the last one. The old one is first told to stop. If it cannot be told, it would write its safe state beside the new one, so a person must say that it is `--isolated`.
 
 ## The model
 
@@ -52,6 +52,20 @@ It leaves out rule 10, a second change, claims that no lease follows, tenures, r
 | Both together, with two gateways, three elections and four restarts | 4,000 random paths for each of five changes. Only 3% get to the final step |
 
 Each of fourteen rules breaks a guarantee when it is left out, in 4 to 19 steps. A wrong guess: a fifteenth, that four voters need a quorum of three, breaks nothing, since an election then waits for more of them.
+
+## What a second reader found
+
+All six lay outside the model, and five were about gateways.
+
+| Hole | Now |
+|---|---|
+| If `b` died after the plan was made, moving `c` made `a` and `b` the voters, and the line was dark for good | The copy refuses such a joint revision |
+| A last gateway that died in the joint step could not be replaced, since the final step needs one | Gateways may change within that step |
+| A replaced gateway that was away wrote beside its successor; so did one that missed getting a partner | `--isolated`. **Still open:** the copies could tell it when it returns, but have dropped its key |
+| An arbiter with old files signed a token without a new gateway | A petition names every gateway that the survivor knows of |
+| A copy that restarted on an old revision took two gateways' word for that of all three | A word names the gateways that its sender knows of. **Still open:** if the two have missed the third as well |
+
+The simulator's `Members` hazard changes only copies. Changes of gateways are tested with real processes alone.
 
 ## Options that were not built
 

@@ -52,7 +52,7 @@ Only motors' orders are covered: a hand station, a loop's mode or an interlock's
 
 The 118 were not run without their triggers. These three count as not passed:
 
-- One expects `baton apply` to add two copies, which it refuses. A variant that follows [the runbook](../../docs/runbooks/change-the-nodes.md) kept the valve shut and the lock-out in force, but stops the line.
+- One expects `baton apply` to add two copies, which it refuses. A variant that follows [the runbook](../../docs/runbooks/start-from-a-backup.md) kept the valve shut and the lock-out in force, but stops the line.
 - One waits for a 200 to a start that was held up until after a lock-out. That now gets 409. In a variant that takes any answer, the pump stayed off.
 - One takes a backup at a survivor, which is refused on purpose, as at [the check before](the-last-check-of-0-2.md).
 

@@ -42,7 +42,7 @@ impl Message {
             Self::PreVoteReply { promised, bound, .. } => {
                 roster.could_draw(*promised) && has_all(bound)
             }
-            Self::Echo(_, report) | Self::Word(_, report) => {
+            Self::Echo(_, report) | Self::Word(_, report, _) => {
                 report.fits(roster, report.quote.gateway)
             }
             Self::HiddenFence(quote) => quote.fits(roster),
@@ -98,7 +98,7 @@ impl Message {
             Self::Floor(answer) => answer.body.promised.max(answer.body.token),
             Self::Offer(token) => token.terms.epoch,
             Self::PreVote(pre_vote) => pre_vote.suspect,
-            Self::Echo(_, report) | Self::Word(_, report) => report.highest_epoch(),
+            Self::Echo(_, report) | Self::Word(_, report, _) => report.highest_epoch(),
             Self::HiddenFence(quote) => quote.fence,
             Self::Fence(certificate, _) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {

@@ -101,7 +101,8 @@ pub enum Message {
     /// A starting copy asks a gateway for its word on the newest epoch, at this time on the copy's clock.
     Witness(Stamp),
     /// It will obey no epoch above this report's fence on a stamp that it has issued so far.
-    Word(Stamp, Report),
+    /// It names the gateways that it knows of.
+    Word(Stamp, Report, Gateways),
 
     /// A paired line's home tells the holder that it could do as well.
     AtHome,

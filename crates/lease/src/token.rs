@@ -41,6 +41,8 @@ pub struct Petition {
     pub fence: Epoch,
     /// Whether any gateway that it hears has been driven since it started. If not, the fence rests on their disks.
     pub is_any_driven: bool,
+    /// Every gateway that it knows of, heard or not.
+    pub gateways: baton_model::Gateways,
     /// The lowest [number of voters](baton_model::Voters::number) that it or one of those gateways knows.
     #[serde(default)]
     pub voters: u32,

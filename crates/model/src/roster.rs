@@ -56,12 +56,15 @@ impl Voters {
     }
 
     /// Whether a revision may give a line the `next` in their place. Joint ones last until the lease and the log `have_changed`.
-    pub fn may_become(self, next: Self, have_changed: bool) -> bool {
+    /// There is no way back from them, so those that are `serving` must be enough.
+    pub fn may_become(self, next: Self, have_changed: bool, serving: Copies) -> bool {
         next == self
             || match self.are_joint() {
                 true => have_changed && next == Self { old: self.new, ..self },
                 false => {
-                    next.are_joint() && (next.old, next.old_number()) == (self.new, self.number)
+                    next.are_joint()
+                        && next.is_majority(serving)
+                        && (next.old, next.old_number()) == (self.new, self.number)
                 }
             }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_model::{Line, Renumbering, Revision};
+use baton_model::{Line, Renumbering, Revision, Step};
 
 const UNITS: &str = "
 [[unit]]
@@ -166,7 +166,11 @@ fn a_change_that_is_left_at_any_step_can_be_finished_or_turned_toward_another_fi
         for (left, end) in way(&first(from), to).iter().flat_map(|it| [(it, from), (it, to)]) {
             let lines = Vec::from_iter(way(left, end).iter().map(|it| it.line().unwrap()));
             for [old, new] in lines.array_windows() {
-                assert!(old.roster().voters.may_become(new.roster().voters, true));
+                assert!(old.roster().voters.may_become(
+                    new.roster().voters,
+                    true,
+                    new.roster().copies
+                ));
             }
             let last = lines.last().unwrap();
             let places = |line: &Line| {
@@ -179,4 +183,16 @@ fn a_change_that_is_left_at_any_step_can_be_finished_or_turned_toward_another_fi
             );
         }
     }
+}
+
+#[test]
+fn a_last_gateway_that_dies_while_the_voters_are_joint_can_be_replaced() {
+    let five = file(&[1, 2, 3, 4, 5], &[1]);
+    let joint = &way(&first(&file(&[1, 2, 3], &[1])), &five)[2];
+    let moved = five.replace("127.103.0.2", "127.103.9.2");
+    let steps = joint.steps_to(&moved, &line(&moved), false).unwrap();
+    assert_eq!(
+        steps[..3],
+        [Step::Dismiss(vec!["g1".into()]), Step::Join(vec!["g1".into()]), Step::Final]
+    );
 }

@@ -52,6 +52,15 @@ pub struct Status {
     pub actions: usize,
 }
 
+impl Status {
+    /// The copies that could help to save a write, if this is the status of `me`.
+    pub fn serving(&self, me: CopyId) -> Copies {
+        let all = self.peers.iter().copied().chain([(me, self.standing)]);
+        Copies::from_iter(all.filter(|it| it.1 == Standing::Serving).map(|it| it.0))
+            .without(self.out_of_sync)
+    }
+}
+
 /// Why a copy is not yet Serving.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Waiting {

@@ -58,6 +58,8 @@ pub struct Proposal {
     deed: Deed,
     /// Edits of the plant's own files that were never applied.
     drafts: Vec<(LineDir, LineFile)>,
+    /// The gateways that would not hear that they are to stop or to restart.
+    untold: std::collections::BTreeSet<String>,
 }
 
 impl Running {
@@ -130,7 +132,7 @@ impl Running {
         let old = tokio::task::spawn_blocking(move || revision.line()).await??;
         check_devices(dir, &file.line)?;
         if file.line.members().iter().any(|it| !old.members().contains(it)) {
-            Credentials::open(dir, None)?.check_newcomers(&file.line)?;
+            Credentials::open_in_turn(dir)?.check_newcomers(&file.line)?;
         }
         for names in used_points(&old, &file.line).chunks(POINTS_PER_READ) {
             self.present.0.extend(Present::of(&old, self.copy.read(names).await?.points).0);
@@ -143,7 +145,7 @@ impl Running {
     fn proposal(self, file: &LineFile, author: String, dirs: Vec<LineDir>) -> Result<Proposal> {
         let serving = Vec::from_iter(self.serving.iter().map(String::as_str));
         let (next, plan) = Plan::of_revision(&self.revision, file, &self.present, &serving)?;
-        let next = next.above(self.logged);
+        let (next, untold) = (next.above(self.logged), self.untold(file)?);
         let applied = applied_now(&next, author, &plan);
         let mut deed = Deed::new(self.identity, self.newest, [self.revision, next], applied);
         for value in &plan.values {
@@ -151,7 +153,7 @@ impl Running {
                 deed.settled.push(Settlement { point: value.point.clone(), from: value.now, to });
             }
         }
-        Ok(Proposal::in_place_of(dirs, plan, deed))
+        Ok(Proposal { untold, ..Proposal::in_place_of(dirs, plan, deed) })
     }
 
     /// Makes the plant's files and lists say which nodes the line now has. Returns those that it has listed.
@@ -165,7 +167,7 @@ impl Running {
             saved: Vec::new(),
         };
         self.write_files(dir, &Manifest::load(dir)?, &file)?;
-        Credentials::open(dir, None)?.follow_nodes(&file.line.name)
+        Credentials::open_in_turn(dir)?.follow_nodes(&file.line.name)
     }
 
     /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
@@ -188,7 +190,7 @@ impl Proposal {
             stale.push(revision);
         }
         stale.into_iter().for_each(|it| deed.supersede(it));
-        Self { plan, deed, drafts }
+        Self { plan, deed, drafts, untold: Default::default() }
     }
 
     /// The number that it would have.

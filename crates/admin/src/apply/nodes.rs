@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use baton_api::Neighbour;
-use baton_model::{Deed, NodeId, Step};
+use baton_model::{Deed, Fate, Line, NodeId, Step};
 use tokio::time::sleep;
 
 use super::{ArbiterKey, Proposal, Running, await_nodes};
@@ -33,6 +33,8 @@ pub struct NodeChange<'a> {
     starting: BTreeSet<String>,
     /// The next revision, once it has been sent. It may have been saved though no copy has said so.
     sent: Option<Deed>,
+    /// Whether a person has said that any gateway which cannot be told is cut off from its devices.
+    pub are_isolated: bool,
     /// The number of the revision that the line was last seen to run.
     pub number: u64,
 }
@@ -55,7 +57,17 @@ impl<'a> NodeChange<'a> {
     ) -> Self {
         let (line, number) =
             (LineClient::new(manifest, &file.line.name), agreed.deed.replaces.number());
-        Self { dir, file, agreed, key, line, starting: BTreeSet::new(), sent: None, number }
+        Self {
+            dir,
+            file,
+            agreed,
+            key,
+            line,
+            starting: BTreeSet::new(),
+            sent: None,
+            are_isolated: false,
+            number,
+        }
     }
 
     /// Takes every step that it can, and `tell`s of each. Returns the nodes that must be started before it can go on, or none if it is done.
@@ -125,14 +137,17 @@ impl<'a> NodeChange<'a> {
         if let Some(name) = dismissed.find(|&it| running.heard.contains(it)) {
             anyhow::bail!("{name} has been told to stop, and runs on");
         }
+        let heard = running.heard.clone();
         let deed = self.sent.take().map_or_else(|| self.deed_for(running, &step), Ok)?;
         let next = deed.revision.line()?;
-        let restarts = line
-            .roster()
-            .node_ids()
-            .filter(|&it| line.fate_in(&next, it) == baton_model::Fate::Restarts);
+        let deed = self.sent.insert(deed);
+        if !self.are_isolated {
+            check_told(&line.name, &unheard(&line, &next, &heard))?;
+        }
+        let restarts =
+            line.roster().node_ids().filter(|&it| line.fate_in(&next, it) == Fate::Restarts);
         self.starting.extend(restarts.map(|it| line.name_of(it).to_owned()));
-        super::save(&self.line, self.sent.insert(deed), self.key).await?;
+        super::save(&self.line, deed, self.key).await?;
         Ok(Progress::Saved(step))
     }
 
@@ -170,7 +185,7 @@ impl<'a> NodeChange<'a> {
     }
 
     fn deed_for(&self, running: Running, step: &Step) -> Result<Deed> {
-        let (credentials, name) = (Credentials::open(self.dir, None)?, self.line.name());
+        let (credentials, name) = (Credentials::open_in_turn(self.dir)?, self.line.name());
         let key = |node| Ok((node, credentials.key_for_newcomer(name, node)?));
         let keys = step
             .newcomers()
@@ -206,6 +221,49 @@ impl<'a> NodeChange<'a> {
         }
         Ok(deed)
     }
+}
+
+impl Running {
+    /// The gateways that would not hear that a file makes them stop or restart.
+    pub(super) fn untold(&self, file: &LineFile) -> Result<BTreeSet<String>> {
+        let steps = self.revision.steps_to(&file.text, &file.line, self.is_driven)?;
+        let (mut untold, mut revision) = (BTreeSet::new(), self.revision.clone());
+        if steps.iter().all(|it| *it == Step::Text(Vec::new())) {
+            return Ok(untold);
+        }
+        let (mut heard, mut line) = (self.heard.clone(), revision.line()?);
+        for step in &steps {
+            revision = revision.after(step, (&file.text, &file.line), 0, |_| Default::default())?;
+            let before = std::mem::replace(&mut line, revision.line()?);
+            untold.extend(unheard(&before, &line, &heard));
+
+            heard.extend(step.newcomers().iter().cloned());
+        }
+        Ok(untold)
+    }
+}
+
+impl Proposal {
+    /// Checks that every gateway which is to stop or to restart would hear of that.
+    pub fn check_gateways_are_heard(&self, line: &str) -> Result<()> {
+        check_told(line, &self.untold)
+    }
+}
+
+fn unheard(line: &Line, next: &Line, heard: &BTreeSet<String>) -> BTreeSet<String> {
+    let told = line.roster().gateway_ids().map(NodeId::from).filter(|it| {
+        !line.membership.dismissed.contains(it) && line.fate_in(next, *it) != Fate::Stays
+    });
+    told.map(|it| line.name_of(it).to_owned()).filter(|it| !heard.contains(it)).collect()
+}
+
+fn check_told(line: &str, unheard: &BTreeSet<String>) -> Result<()> {
+    let names = Vec::from_iter(unheard.iter().cloned()).join(", ");
+    ensure!(
+        unheard.is_empty(),
+        "{line} does not hear {names}, which would never learn of this, and could write beside another gateway. Cut it off from its devices for good, and say so with --isolated"
+    );
+    Ok(())
 }
 
 /// A link counts as up for a whole lease, but every running node speaks three times a second.

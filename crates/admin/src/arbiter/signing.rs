@@ -77,8 +77,9 @@ impl Arbiter {
 
         ensure!(
             petition.stamps.iter().all(|(heard, _)| heard.index() < line.gateways.len())
-                && (petition.voters == 0 || line.membership.has_changed()),
-            "{survivor} hears a gateway that this arbiter does not know, and a token must cover them \
+                && petition.gateways.without(line.roster().gateways).is_empty()
+                && petition.voters <= line.roster().voters.number,
+            "{survivor} has copies or a gateway that this arbiter does not know, and a token must cover them \
              all: give the arbiter the line's present line.toml, and any `revision` beside it"
         );
 
@@ -232,6 +233,7 @@ mod tests {
             stamps,
             fence: Epoch::NONE,
             is_any_driven: false,
+            gateways: Default::default(),
             voters: 0,
         }
     }
@@ -239,6 +241,15 @@ mod tests {
     fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {
         let arbiter = Arbiter::open(dir.path())?;
         arbiter.sign(&arbiter.consider(petition, isolated)?, Duration::from_secs(60), false)
+    }
+
+    #[test]
+    fn an_arbiter_that_has_missed_a_change_of_nodes_signs_nothing() {
+        let known = petition(&[0, 1, 2, 3], FENCE);
+        let more = Petition { gateways: baton_model::Gateways::first(5), ..known.clone() };
+        for later in [more, Petition { voters: 1, ..known }] {
+            assert!(grant(&plant(), later, &[]).unwrap_err().to_string().contains("does not know"));
+        }
     }
 
     const FENCE: Epoch = Epoch(8_201);

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::disk::read_text;
@@ -16,6 +17,19 @@ use crate::manifest::{Kind, Process};
 use crate::{files, init};
 
 impl Credentials {
+    /// Opens them between the steps of other lines' changes, which are short.
+    pub(crate) fn open_in_turn(dir: &Path) -> Result<Self> {
+        let deadline = Instant::now() + Duration::from_secs(10);
+        loop {
+            match Self::open(dir, None) {
+                Err(error) if error.is::<fs::TryLockError>() && Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(10))
+                }
+                opened => return opened,
+            }
+        }
+    }
+
     /// Checks that a line could be given the nodes of this file.
     pub fn check_newcomers(&self, line: &Line) -> Result<()> {
         ensure!(

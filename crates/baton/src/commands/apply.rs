@@ -48,6 +48,12 @@ pub struct Manner {
     /// Show the plan, and change nothing
     #[arg(long)]
     dry_run: bool,
+    /// End as soon as new nodes must be started. Start them, and run the command again
+    #[arg(long)]
+    no_wait: bool,
+    /// Every gateway that is to leave, move or change partners, and is not heard, has been cut off from its devices
+    #[arg(long)]
+    isolated: bool,
     /// Who `baton revisions` is to name [default: $USER]
     #[arg(long, value_name = "NAME")]
     author: Option<String>,
@@ -122,13 +128,25 @@ pub async fn change(
         print::line(plans(&jobs))?;
     }
     if let Some(key) = key {
+        for (job, proposal) in jobs.iter().filter_map(Job::of_nodes).filter(|_| !manner.isolated) {
+            proposal.check_gateways_are_heard(job.line.name())?;
+        }
         let is_done = jobs.iter().all(|it| matches!(it.work, Work::Finish(_)));
         if manner.format.json && !manner.yes {
             print::remark(plans(&jobs));
         }
         print::confirm(manner.yes || is_done, "Apply this?", "nothing was changed")?;
         let _locks = locks.map_or_else(lock, Ok)?;
-        Rollout { dir, manifest, key, format: manner.format }.run(&jobs, pace).await?;
+        Rollout {
+            dir,
+            manifest,
+            key,
+            format: manner.format,
+            waits: !manner.no_wait,
+            are_isolated: manner.isolated,
+        }
+        .run(&jobs, pace)
+        .await?;
     }
     manner.report(&jobs)
 }

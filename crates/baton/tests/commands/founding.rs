@@ -6,7 +6,7 @@ use baton_audit::LogEvent;
 
 use crate::harness::{Plant, Site, eventually};
 
-const RUNBOOK: &str = include_str!("../../../../docs/runbooks/change-the-nodes.md");
+const RUNBOOK: &str = include_str!("../../../../docs/runbooks/start-from-a-backup.md");
 
 /// The simulated process starts with every actuator off but the fan.
 fn write_file(site: &Site, name: &str, copies: &str) {

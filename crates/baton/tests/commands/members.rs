@@ -281,7 +281,7 @@ fn one_command_replaces_a_dead_machine_on_all_its_lines() {
     drop(dead);
     site.wait_for_health("degraded");
     let (old, new) = (site.address(2), site.address(4));
-    let command = site.spawn(&format!("replace plant {old} {new} --yes"));
+    let command = site.spawn(&format!("replace plant {old} {new} --yes --isolated"));
     command.wait_for("Waiting for these to be started");
     copy_tree(&site.path(&format!("plant/hosts/{new}")), &site.path(&format!("far/{new}")));
     let _new = site.spawn(&format!("up far/{new}"));
@@ -295,4 +295,17 @@ fn one_command_replaces_a_dead_machine_on_all_its_lines() {
     assert!(site.ok(&format!("get --line line-02 {RECIPE}")).contains('7'));
     assert!(site.manifest().nodes().all(|it| it.address.to_string() != old));
     assert!(site.ok(&format!("replace plant {old} {new} --yes")).contains("Nothing changes"));
+}
+
+#[test]
+fn no_change_begins_that_rests_on_a_dead_copy_or_leaves_a_gateway_untold() {
+    let plant = Plant::start("");
+    plant.kill(&["b", "g2"]);
+    plant.site.wait_for_health("degraded");
+    std::thread::sleep(Duration::from_secs(1));
+    for (node, complaint) in [("c", "only 1 of 2"), ("g2", "--isolated")] {
+        fs::write(plant.site.path("new.toml"), plant.moved(&plant.text(), node, 20)).unwrap();
+        plant.site.fails(APPLY, complaint);
+        assert!(!plant.site.path("plant/lines/line-01/revision").exists());
+    }
 }

@@ -22,9 +22,10 @@ impl Elector {
         self.out.links.change_peers(now.local, others, is_same);
         self.detector.revise(new);
         self.aging.resize(new.gateways.len(), Default::default());
-        if let Some(starting) =
-            self.role.starting_mut().filter(|_| old.roster().gateways != roster.gateways)
-        {
+        if let Some(starting) = self.role.starting_mut().filter(|_| {
+            !(old.roster().gateways == roster.gateways
+                && roster.gateway_ids().all(|it| is_same(it.into())))
+        }) {
             starting.witnesses = Witnesses::new(now.local, &self.out);
         }
         if !had_pairs || before != roster.voters {
@@ -35,6 +36,21 @@ impl Elector {
             self.count_by_other_voters();
         }
         self.out.wake_at(now.local);
+    }
+
+    /// A gateway that knows of other voters or more gateways shows that we would ask too few.
+    pub(super) fn hear_word(
+        &mut self,
+        now: Now,
+        asked: baton_model::Stamp,
+        report: &crate::Report,
+        all: baton_model::Gateways,
+    ) {
+        let ours = self.out.roster;
+        let is_ahead = report.voters > ours.voters.number || !all.without(ours.gateways).is_empty();
+        if let Some(starting) = self.role.starting_mut().filter(|_| !is_ahead) {
+            starting.witnesses.hear_word(now.local, asked, report);
+        }
     }
 
     fn count_by_other_voters(&mut self) {

@@ -192,15 +192,11 @@ impl Elector {
                     campaign.links.hear_short_echo(now.local, gateway, asked, &mut self.out);
                 }
             }
-            (NodeId::Gateway(gateway), Message::Word(asked, report))
+            (NodeId::Gateway(gateway), Message::Word(asked, report, all))
                 if report.quote.gateway == gateway =>
             {
                 self.handle_report(now, gateway, report);
-                if let Some(starting) = self.role.starting_mut()
-                    && report.voters <= self.out.roster.voters.number
-                {
-                    starting.witnesses.hear_word(now.local, asked, &report);
-                }
+                self.hear_word(now, asked, &report, all);
             }
             (NodeId::Gateway(gateway), Message::LongEcho(asked, life, _))
                 if self.is_prompt(now.local, asked) =>

@@ -32,6 +32,7 @@ impl Elector {
             newest: self.newest_epoch().max(self.ceiling.saved()),
             stamps: reports.clone().map(|it| (it.quote.gateway, it.quote.stamp)).collect(),
             fence: self.detector.newest_fence(),
+            gateways: self.out.roster.gateways,
             is_any_driven: reports.clone().any(|report| report.has_obeyed()),
             voters: reports
                 .clone()

@@ -168,7 +168,7 @@ impl Gate {
             (NodeId::Copy(_), Message::Witness(asked)) => {
                 let report = self.report(now.local);
                 self.bars.add(report.quote.stamp, report.quote.fence, self.out.timing.lease);
-                self.out.send(from, Message::Word(asked, report));
+                self.out.send(from, Message::Word(asked, report, self.out.roster.gateways));
             }
             (NodeId::Copy(_), Message::LongProbe(asked, padding)) => {
                 self.out.send(from, Message::LongEcho(asked, self.out.boot, padding));

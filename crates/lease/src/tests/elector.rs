@@ -206,7 +206,10 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
             floor: Some(Epoch::NONE),
             ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)
         };
-        copy.hear(gateway, Message::Word(Stamp::new(OURS, at(0).local), report(0)));
+        copy.hear(
+            gateway,
+            Message::Word(Stamp::new(OURS, at(0).local), report(0), Default::default()),
+        );
         copy.elector.handle_report(copy.now, gateway, report(millis));
     }
     let (attempt, suspect, none) =
@@ -311,7 +314,10 @@ fn a_copy_takes_its_ceiling_as_promised_if_only_a_token_has_driven_a_witness() {
             start: crate::Start::Driven,
             ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)
         };
-        copy.hear(gateway, Message::Word(Stamp::new(OURS, at(0).local), report));
+        copy.hear(
+            gateway,
+            Message::Word(Stamp::new(OURS, at(0).local), report, Default::default()),
+        );
     }
     copy.hear(B, answer(Memory::Live(epoch(5, B))));
     copy.now = at(2_600);

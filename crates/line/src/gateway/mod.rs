@@ -742,7 +742,7 @@ impl Gateway {
         while let Some(effect) = self.gate.poll_effect() {
             let effect = match effect {
                 lease::Effect::Send(to, mut message) => {
-                    if let lease::Message::Echo(_, report) | lease::Message::Word(_, report) =
+                    if let lease::Message::Echo(_, report) | lease::Message::Word(_, report, _) =
                         &mut message
                     {
                         *report = self.with_actions(*report, now);

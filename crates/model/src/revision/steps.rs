@@ -149,7 +149,14 @@ impl Change {
 
     fn next_step(&self, has_the_text: bool, is_driven: bool) -> Option<Step> {
         if self.nodes.roster().voters.are_joint() {
-            return Some(Step::Final);
+            // That takes a driven gateway.
+            let is_due = |it: &&Place| !is_driven && !it.is_copy();
+            let leaving = self.members().filter(is_due).filter(|it| self.may_go(it));
+            let joining = self.missing().filter(is_due).filter(|it| !self.awaits_the_text(it));
+            return names(leaving)
+                .map(Step::Dismiss)
+                .or(names(joining).map(Step::Join))
+                .or(Some(Step::Final));
         }
         let joining = self.missing().filter(|it| {
             !self.awaits_the_text(it) && !self.voters().any(|old| old.clashes_with(it))

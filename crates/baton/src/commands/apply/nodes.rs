@@ -21,11 +21,9 @@ impl Rollout<'_> {
         let mut changes = Vec::new();
         for &(Job { line, file, .. }, proposal) in jobs {
             keep_drafts(line.name(), proposal)?;
-            changes.push((
-                line.name(),
-                NodeChange::new(self.dir, self.manifest, file, proposal, &self.key),
-                Vec::new(),
-            ));
+            let mut change = NodeChange::new(self.dir, self.manifest, file, proposal, &self.key);
+            change.are_isolated = self.are_isolated;
+            changes.push((line.name(), change, Vec::new()));
         }
         while !changes.is_empty() {
             let deadline = Instant::now() + PATIENCE;
@@ -43,6 +41,9 @@ impl Rollout<'_> {
                 .iter()
                 .flat_map(|(line, _, nodes)| nodes.iter().map(|it| ProcessId::new(line, it)));
             self.ask_for(&Vec::from_iter(awaited))?;
+            if !self.waits {
+                break;
+            }
         }
         Ok(())
     }
@@ -55,9 +56,14 @@ impl Rollout<'_> {
         }
         if !awaited.is_empty() {
             let names = Vec::from_iter(awaited.iter().map(ProcessId::to_string)).join(", ");
-            print::remark(format!(
-                "Waiting for these to be started, as processes.json now says: {names}"
-            ));
+            print::remark(match self.waits {
+                true => {
+                    format!("Waiting for these to be started, as processes.json now says: {names}")
+                }
+                false => {
+                    format!("The change is not finished. Start these, and run this again: {names}")
+                }
+            });
         }
         Ok(())
     }

@@ -21,6 +21,9 @@ pub struct Rollout<'a> {
     pub manifest: &'a Manifest,
     pub key: ArbiterKey,
     pub format: Format,
+    /// For new nodes to be started.
+    pub waits: bool,
+    pub are_isolated: bool,
 }
 
 impl Rollout<'_> {

@@ -54,6 +54,10 @@ impl Hosts {
     /// Puts a machine with nothing on it in a host's place.
     pub fn replace(&mut self, host: u8) {
         self.cut_power(host);
+        self.add(host);
+    }
+
+    pub fn add(&self, host: u8) {
         drop(fs::remove_dir_all(self.root(host)));
         for dir in ["tmp", "etc", "var/lib"] {
             fs::create_dir_all(self.root(host).join(dir)).unwrap();

@@ -31,6 +31,37 @@ fn a_replaced_copy_can_stand_in_for_the_next_to_fail() {
 }
 
 #[test]
+fn a_line_that_has_grown_to_five_copies_can_lose_two() {
+    let mut hosts = Hosts::deployed();
+    let mut file = fs::read_to_string(hosts.site.path("tank.toml")).unwrap();
+    for (name, host) in [("d", 5), ("e", 6)] {
+        file = file.replace(
+            "copy = [",
+            &format!("copy = [{{ name = '{name}', address = '{}' }},", hosts.site.address(host)),
+        );
+        hosts.add(host);
+    }
+    fs::write(hosts.site.path("larger.toml"), file).unwrap();
+    hosts.follow(runbook!("change-the-nodes"));
+    (1..=2).for_each(|host| hosts.cut_power(host));
+    hosts.site.ok("set T1-RCP1=1");
+    (1..=2).for_each(|host| hosts.boot(host));
+    assert_recovered(hosts);
+}
+
+#[test]
+fn a_dead_machine_is_replaced_at_another_address() {
+    let mut hosts = Hosts::deployed();
+    hosts.cut_power(2);
+    hosts.add(5);
+    hosts.follow(runbook!("replace-a-machine"));
+    hosts.cut_power(1);
+    hosts.site.ok("set T1-RCP1=1");
+    hosts.boot(1);
+    assert_recovered(hosts);
+}
+
+#[test]
 fn a_gateway_is_replaced() {
     let mut hosts = Hosts::deployed();
     hosts.replace(4);

@@ -142,7 +142,7 @@ impl Service {
         let line = line
             .expect("a panic ends the process")
             .map_err(|why| Refusal::Invalid(format!("this line cannot run the revision: {why}")))?;
-        self.look(|thread, _| check_voters(thread, &line))?;
+        self.look(|thread, now| check_voters(thread, &line, now))?;
         let service = self.latest();
         let answer = self.change(|thread, now| {
             if open_state(thread, now)? != State::Serving || thread.replica.status(now).cut_off {
@@ -167,14 +167,15 @@ impl Service {
 }
 
 /// The voters change only through a joint revision, and that lasts until both the lease and the log have changed.
-fn check_voters(thread: &PointThread, next: &Line) -> Result<(), Refusal> {
+fn check_voters(thread: &PointThread, next: &Line, now: baton_model::Now) -> Result<(), Refusal> {
     let (ours, theirs) = (thread.line.roster().voters, next.roster().voters);
     let have_changed = thread.view.lease.changed_voters == Some(ours.number)
         && thread.replica.has_changed_voters(ours.number);
+    let serving = thread.replica.status(now).serving(thread.me).within(thread.view.lease.present);
     // The log refuses one that is not later than ours.
-    let may_follow = ours.may_become(theirs, have_changed)
+    let may_follow = ours.may_become(theirs, have_changed, serving)
         || next.revision.number <= thread.line.revision.number;
-    may_follow.then_some(()).ok_or_else(|| Refusal::Conflict("the line is changing its copies, which takes a majority of the old and of the new, and a gateway that they drive".into()))
+    may_follow.then_some(()).ok_or_else(|| Refusal::Conflict("a change of copies takes a majority of the old and of the new, and a gateway that they drive".into()))
 }
 
 /// The newest that was ever applied, whether or not this copy runs it.
