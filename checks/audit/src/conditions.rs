@@ -227,8 +227,10 @@ impl<'a> Conditions<'a> {
         let bad = self.bad_disks(run);
         let are_too_many = |t: &Time| {
             let then = || bad.iter().filter(|disk| (disk.from..disk.until).contains(t));
-            let copies = run.copies.iter().filter(|&copy| then().any(|disk| disk.copy == copy));
-            copies.count() > run.copies.len() - run.majority() && then().any(|disk| disk.is_old)
+            let is_bad = |copy: &&Name| then().any(|disk| disk.copy == *copy);
+            run.voters_in(*t, *t)
+                .any(|set| set.iter().filter(is_bad).count() > set.len() - majority(set))
+                && then().any(|disk| disk.is_old)
         };
         bad.iter().map(|disk| disk.from).filter(are_too_many).min().unwrap_or(Time::NEVER)
     }
@@ -263,7 +265,23 @@ impl Run {
         Duration::from_millis(self.lease_ms)
     }
 
-    pub(crate) fn majority(&self) -> usize {
-        self.copies.len() / 2 + 1
+    /// Every set of voters that may have counted in this span.
+    pub(crate) fn voters_in(&self, from: Time, until: Time) -> impl Iterator<Item = &[Name]> {
+        let listed = self.voters.iter().filter(move |it| it.from <= until && from <= it.until);
+        listed.map(|it| &it.copies[..]).chain(self.voters.is_empty().then_some(&self.copies[..]))
     }
+
+    /// Whether these copies were surely a majority throughout this span.
+    pub(crate) fn is_majority(
+        &self,
+        (from, until): (Time, Time),
+        has: impl Fn(&Name) -> bool,
+    ) -> bool {
+        self.voters_in(from, until)
+            .all(|set| set.iter().filter(|it| has(it)).count() >= majority(set))
+    }
+}
+
+pub(crate) fn majority(voters: &[Name]) -> usize {
+    voters.len() / 2 + 1
 }

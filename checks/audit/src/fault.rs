@@ -13,7 +13,7 @@ pub struct Run {
     pub from: Time,
     /// When it ended, before the plant was stopped.
     pub until: Time,
-    /// Every copy of the line.
+    /// Every copy that the line had at some time. Each is down while it is no member.
     pub copies: Vec<Name>,
     /// Every gateway of the line.
     pub gateways: Vec<Name>,
@@ -28,6 +28,20 @@ pub struct Run {
     /// Whether the line's restart is strict, so that such a copy counts only while it can stand in.
     #[serde(default)]
     pub is_strict: bool,
+    /// Whose votes counted when. If it is empty, every copy's always did.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voters: Vec<Voters>,
+}
+
+/// A set of copies whose votes counted. While one gives way to the next, their times overlap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Voters {
+    /// Before this, no node counted by it.
+    pub from: Time,
+    /// By this time, the log had gone on without it.
+    pub until: Time,
+    /// Its members.
+    pub copies: Vec<Name>,
 }
 
 /// One fault, from its start to its end. For an instant's work, `until` is when it was done.

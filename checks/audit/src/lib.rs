@@ -23,7 +23,7 @@ mod time;
 
 pub use coverage::EarlyEnd;
 pub use device_log::{DeviceEvent, DeviceLog, DeviceRecord, DeviceWrite, Wiring};
-pub use fault::{Fault, FaultKind, Run};
+pub use fault::{Fault, FaultKind, Run, Voters};
 pub use files::{Clock, FileError, Options, audit_paths, audit_paths_with};
 pub use history::{
     Action, ActionAnswer, Call, Origin, Read, Reading, Record, State, Write, WriteAnswer, Written,

@@ -7,6 +7,7 @@ pub mod bench;
 pub mod clock;
 pub mod drill;
 pub mod faults;
+mod guests;
 pub mod load;
 mod log_tails;
 mod machine;

@@ -33,7 +33,7 @@ pub use path::{Path, Tally};
 pub use search::{Summary, search};
 pub use setup::{DOSING_VALVE, MOTOR, PUMP, SAWTOOTH, STATION, Setup, VALVE};
 pub use swarm::{Hazard, run};
-pub use world::{Detail, Moment, World};
+pub use world::{Aim, Detail, Moment, World};
 
 /// So many milliseconds.
 pub const fn ms(millis: u64) -> std::time::Duration {

@@ -30,6 +30,8 @@ pub(crate) struct Revising {
     first: Arc<Line>,
     /// The one that the thread's machine runs.
     pub line: Arc<Line>,
+    /// The one whose nodes it speaks to.
+    pub peers: Arc<Line>,
     /// Only a drive thread has one.
     courier: Option<Courier>,
 }
@@ -56,7 +58,8 @@ pub(crate) fn renamed(point: PointId, from: &Line, to: &Line) -> Option<PointId>
 impl Revising {
     pub fn new(me: NodeId, [first, line]: [&Arc<Line>; 2], drives: bool) -> Self {
         let courier = drives.then(|| Courier::new(line.roster(), me));
-        let mut revising = Self { me, first: first.clone(), line: line.clone(), courier };
+        let mut revising =
+            Self { me, first: first.clone(), line: line.clone(), peers: line.clone(), courier };
         if line.revision.is_applied() {
             revising.stock(line);
         }
@@ -75,6 +78,12 @@ impl Revising {
         machine: &mut Machine,
         outbox: &mut VecDeque<Output>,
     ) -> Option<Input> {
+        match &input {
+            Input::Revision(News::ForCopy(it)) => self.peers = it.transition.new.clone(),
+            Input::Revision(News::ForGateway(it)) => self.peers = it.transition().new.clone(),
+            Input::Revision(News::ForPublisher(it)) => self.peers = it.new.clone(),
+            _ => {}
+        }
         match (input, machine) {
             (Input::Lease(from, Message::Parcel(parcel)), _) => {
                 self.courier.as_mut()?.handle_parcel(from, parcel)
@@ -126,7 +135,8 @@ impl Revising {
         self.courier.as_ref().map_or(other, |it| it.deadline_or(other))
     }
 
-    fn stock(&mut self, Line { revision, .. }: &Line) {
+    fn stock(&mut self, line @ Line { revision, .. }: &Line) {
+        self.courier.iter_mut().for_each(|it| it.handle_roster(line.roster()));
         self.courier
             .iter_mut()
             .for_each(|it| it.handle_taken(revision.number, signed(revision.number)));

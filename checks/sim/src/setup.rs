@@ -3,7 +3,9 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use baton_model::{ActuatorId, GatewayId, Line, PointId, Restart, RevisionId, Takeover};
+use baton_model::{
+    ActuatorId, CopyConfig, GatewayId, Line, PointId, Restart, RevisionId, Takeover,
+};
 
 /// The top of every written point's span. Each write has a whole number below it to itself.
 pub(crate) const SPAN: f64 = 100_000.0;
@@ -110,6 +112,8 @@ pub struct Setup {
     pub amendments: &'static [(&'static str, &'static str)],
     /// Whether its nodes can take revisions.
     pub is_revised: bool,
+    /// If its copies come and go: how many it is made with. `copies` must then count every seat. It must take revisions.
+    pub first_copies: Option<u8>,
     /// The longest that a healthy disk takes to sync.
     pub sync_time: Duration,
     /// Whether every message is encoded and decoded on its way.
@@ -142,6 +146,7 @@ impl Default for Setup {
             has_kettle: false,
             amendments: &[],
             is_revised: false,
+            first_copies: None,
             sync_time: Duration::from_millis(2),
             encodes: true,
             scrutinises: false,
@@ -189,6 +194,20 @@ impl Setup {
     }
 
     fn line_with(&self, revised: &[(&str, &str)]) -> Line {
+        let copies = (0..self.first_copies.unwrap_or(self.copies)).map(|it| (it, 0));
+        let mut line = self.finish(self.file_with(&Vec::from_iter(copies), revised).1);
+        for name in ('a'..).map(String::from).take(self.copies.into()).skip(line.copies.len()) {
+            line.copies.push(CopyConfig { host: name.clone(), name, ..line.copies[0].clone() });
+        }
+        line
+    }
+
+    /// The file that has these copies, each with the third number of its address.
+    pub(crate) fn file(&self, copies: &[(u8, u8)], is_revised: bool) -> (String, Line) {
+        self.file_with(copies, if is_revised { REVISED } else { &[] })
+    }
+
+    fn file_with(&self, copies: &[(u8, u8)], revised: &[(&str, &str)]) -> (String, Line) {
         let Self { gateways, recipe_points, .. } = self;
         let displayed = match self.displayed_sensors {
             0 => String::new(),
@@ -224,12 +243,15 @@ impl Setup {
             loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{logic}{loops}]{blocks}{program}
             "#
         );
-        let copies = ('a'..).take(self.copies.into()).map(|name| ("copy", name.to_string()));
+        let copies = copies
+            .iter()
+            .map(|&(id, site)| ("copy", char::from(b'a' + id).to_string(), site, id + 1));
         let partners = names.iter().filter(|_| self.is_paired).map(|name| format!("{name}b"));
-        let nodes =
-            copies.chain(names.iter().cloned().chain(partners).map(|name| ("gateway", name)));
-        for ((kind, name), host) in nodes.zip(1..) {
-            writeln!(text, "[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'")
+        let gateways = names.iter().cloned().chain(partners).zip(self.copies + 1..);
+        for (kind, name, site, host) in
+            copies.chain(gateways.map(|(name, host)| ("gateway", name, 0, host)))
+        {
+            writeln!(text, "[[{kind}]]\nname = '{name}'\naddress = '127.0.{site}.{host}'")
                 .expect("a string takes any text");
         }
         for (old, new) in self.amendments.iter().chain(revised) {
@@ -245,8 +267,13 @@ impl Setup {
         }
         let sources =
             [("tank.st".into(), self.program.into()), ("phases.st".into(), kettle(PHASES))].into();
-        let mut line = Line::parse_with("simulated line", &text, &sources)
+        let line = Line::parse_with("simulated line", &text, &sources)
             .unwrap_or_else(|error| panic!("{error}"));
+        (text, line)
+    }
+
+    /// Adds what its file does not say.
+    pub(crate) fn finish(&self, mut line: Line) -> Line {
         if self.is_paired {
             pair_up(&mut line);
         }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::Verdicts;
+use crate::conditions::majority;
 use crate::output::Output;
 use crate::records::Command;
 use crate::spans::Spans;
@@ -54,13 +55,13 @@ fn tokens_of(copy: &Name, verdicts: &Verdicts<'_>) -> Spans {
 }
 
 /// For one copy, the times at which each voter had been out of its reach for a whole lease.
-struct Isolation {
+struct Isolation<'a> {
     voters: Vec<Spans>,
-    majority: usize,
+    run: &'a Run,
 }
 
-impl Isolation {
-    fn of(copy: &Name, run: &Run, faults: &[Fault]) -> Self {
+impl<'a> Isolation<'a> {
+    fn of(copy: &Name, run: &'a Run, faults: &[Fault]) -> Self {
         let blocked = |sender: &Name, receiver: &Name| -> Spans {
             // What reaches a stalled node waits in its socket, and may be acted on when it wakes.
             let waits = |f: &Fault| matches!(&f.what, FaultKind::Stalled(node) if node == receiver && node != sender);
@@ -71,13 +72,19 @@ impl Isolation {
             let (there, back) = (blocked(copy, voter), blocked(voter, copy));
             there.lasting(run.lease()).chain(back.lasting(run.lease())).collect()
         };
-        Self { voters: run.copies.iter().map(out_of_reach).collect(), majority: run.majority() }
+        Self { voters: run.copies.iter().map(out_of_reach).collect(), run }
     }
 
     /// Whether the copy can have had no lease, at both ends of an uncertain time.
     fn is_leaseless(&self, earliest: Time, latest: Time) -> bool {
-        let in_reach = |lost: &&Spans| !(lost.contains(earliest) && lost.contains(latest));
-        self.voters.iter().filter(in_reach).count() < self.majority
+        let in_reach = self
+            .run
+            .copies
+            .iter()
+            .zip(&self.voters)
+            .filter(|(_, lost)| !(lost.contains(earliest) && lost.contains(latest)));
+        let mut sets = self.run.voters_in(earliest - self.run.lease(), latest);
+        sets.all(|set| in_reach.clone().filter(|it| set.contains(it.0)).count() < majority(set))
     }
 
     /// The times at which it became leaseless.

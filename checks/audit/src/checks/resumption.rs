@@ -9,7 +9,7 @@ mod pairs;
 use std::time::Duration;
 
 use super::Verdicts;
-use crate::conditions::Conditions;
+use crate::conditions::{Conditions, majority};
 use crate::output::Output;
 use crate::{Fault, FaultKind, GatewayLog, LogRecord, Name, Promise, Records, Run, Time};
 
@@ -207,7 +207,7 @@ impl<'a> Chance<'a> {
                 spared.push(copy);
             }
         }
-        spared.len() >= self.run.majority()
+        self.is_majority(|it| spared.contains(&it))
     }
 
     fn has_obeyed(&self, gateway: &Name, from: Time, until: Time) -> bool {
@@ -299,16 +299,19 @@ impl<'a> Chance<'a> {
     /// node that runs, so that any majority can have them in it. Otherwise see the limit `a-restart-waits-for-a-copy-that-is-in-sync`.
     fn can_make_up_for(&self, survivor: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
-        let others = || copies.iter().filter(|&copy| copy != survivor && self.is_fit(copy));
         let is_at_hand = |copy: &&Name| {
-            self.is_caught_up(copy)
+            *copy != survivor
+                && self.is_fit(copy)
+                && self.is_caught_up(copy)
                 && self.has_working_disk(copy)
                 && copies
                     .iter()
                     .chain(gateways)
                     .all(|it| !self.is_fit(it) || self.are_linked(copy, it))
         };
-        others().filter(is_at_hand).count() + self.run.majority() >= copies.len()
+        self.run
+            .voters_in(self.from, self.until)
+            .all(|set| set.iter().filter(is_at_hand).count() + majority(set) >= set.len())
     }
 
     /// The cycles of a gateway's present life, from that time on, for which a majority had caught
@@ -320,9 +323,7 @@ impl<'a> Chance<'a> {
             let before = t - Duration::from_secs(1);
             let faults: Vec<_> =
                 self.conditions.faults.iter().filter(|fault| fault.overlaps(before, t)).collect();
-            let copies = self.run.copies.iter();
-            copies.filter(|copy| self.conditions.was_caught_up(copy, t, t)).count()
-                >= self.run.majority()
+            self.run.is_majority((t, t), |copy| self.conditions.was_caught_up(copy, t, t))
                 && !self.parts_points_of_copies(&faults)
         };
         cycles
@@ -359,21 +360,24 @@ impl<'a> Chance<'a> {
         // If all of them are restarting, it is a blackout, and they wait a little for the rest.
         able.iter().filter(|copy| self.is_caught_up(copy)).any(|first| {
             let others = able.iter().filter(|c| c != &first && self.are_linked(first, c));
-            self.has_clique(&others.copied().collect::<Vec<_>>(), self.run.majority() - 1)
+            self.has_clique(&[first], &others.copied().collect::<Vec<_>>())
         })
     }
 
     fn could_be_elected(&self, copy: &Name) -> bool {
-        let voters = self.run.copies.iter().filter(|voter| self.are_linked(copy, voter));
-        voters.count() >= self.run.majority()
+        self.is_majority(|voter| self.are_linked(copy, voter))
     }
 
-    /// Whether `size` of these copies are all linked with one another.
-    fn has_clique(&self, copies: &[&Name], size: usize) -> bool {
-        size == 0
+    fn is_majority(&self, has: impl Fn(&Name) -> bool) -> bool {
+        self.run.is_majority((self.from, self.until), has)
+    }
+
+    /// Whether some of these copies are all linked with one another, and make a majority with those `chosen`.
+    fn has_clique(&self, chosen: &[&Name], copies: &[&Name]) -> bool {
+        self.is_majority(|it| chosen.contains(&it))
             || copies.iter().enumerate().any(|(index, first)| {
                 let linked = copies[index + 1..].iter().filter(|c| self.are_linked(first, c));
-                self.has_clique(&linked.copied().collect::<Vec<_>>(), size - 1)
+                self.has_clique(&[chosen, &[first]].concat(), &linked.copied().collect::<Vec<_>>())
             })
     }
 }

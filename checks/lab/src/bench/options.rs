@@ -4,7 +4,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use baton_admin::init::PlantOptions;
+use baton_admin::init::{Copies, PlantOptions};
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 
@@ -127,6 +127,8 @@ pub enum Case {
     Drain,
     /// The line is given a revision that adds a unit, or takes it away
     Apply,
+    /// The line is made up to five copies, and taken back to its own
+    ChangeCopies,
     /// Each copy in turn gets SIGTERM, and is started again
     RollingRestart,
     /// The holder's disk hangs for 3 s
@@ -187,6 +189,10 @@ impl Case {
     pub(super) fn lacks(self, plant: &PlantOptions) -> Option<&'static str> {
         match self.group().unwrap_or(self) {
             Self::Writers | Self::Machines | Self::Drain if !plant.paired => Some("--paired"),
+
+            Self::ChangeCopies if matches!(plant.copies, Copies::Five | Copies::Mixed) => {
+                Some("--copies 3")
+            }
             Self::Networks if plant.networks < 2 => Some("--networks 2"),
             _ => None,
         }

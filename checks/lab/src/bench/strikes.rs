@@ -147,6 +147,9 @@ impl Stage<'_> {
                 strike.last = clock::now();
                 fail(OUTAGE)
             }
+            Case::ChangeCopies => {
+                self.rig.have_guests(&line, &self.load, |_| strike.last = clock::now())
+            }
             Case::RollingRestart => copies.iter().try_for_each(|copy| {
                 strike.last = clock::now();
                 self.inflict(&NodeFault::Terminate, &[copy], Duration::ZERO)?;

@@ -31,11 +31,13 @@ impl Episodes {
 
     /// The next episode. It begins and ends with a healthy line.
     pub fn draw(&mut self) -> Vec<Step> {
-        let mut steps = match self.rng.u8(..12) {
+        let mut steps = match self.rng.u8(..14) {
             0 => self.blackout(),
             1 => self.old_disk(),
             2 => self.flapping(),
             3 => self.survival(),
+            4 => [vec![Step::Revise, self.wait(300)], self.overlapping()].concat(),
+            5 => self.change_of_copies(),
             _ => self.overlapping(),
         };
         steps.extend([Step::Recover, self.wait(1500)]);
@@ -115,6 +117,25 @@ impl Episodes {
         steps.push(inject(self.fault(is_gateway), &next));
         victims.push(next);
         self.heal_in_any_order(steps, victims)
+    }
+
+    /// The same fault at each step.
+    fn change_of_copies(&mut self) -> Vec<Step> {
+        let victim = self.pick(&[&self.copies[..], &self.gateways[..1]].concat());
+        let cut = self.cut();
+        let fault = self.pick(&[
+            NodeFault::Kill,
+            NodeFault::PowerCut,
+            NodeFault::Stall,
+            NodeFault::DiskStall,
+            cut,
+        ]);
+        vec![Step::ChangeCopies(vec![
+            self.wait(200),
+            inject(fault, &victim),
+            self.wait(1500),
+            Step::Heal(Who(victim)),
+        ])]
     }
 
     fn flapping(&mut self) -> Vec<Step> {

@@ -25,7 +25,7 @@ macro_rules! named {
 pub const NAMED: &[(&str, &str)] = &named! {
     "stalled-holder" "congested-network" "catch-up" "deep-queue"
     "kill" "power-cut" "partition" "no-majority" "brief-stall" "frozen-holder"
-    "stuck-drive" "rolling-restart" "restarting-standby" "new-holder" "revisions"
+    "stuck-drive" "rolling-restart" "restarting-standby" "new-holder" "revisions" "change-copies"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "old-image" "provisional" "strict" "dead-machine" "arbiter" "two-tokens" "two-networks" "two-congested-networks" "reseed" "restarted-survivor"
@@ -86,6 +86,8 @@ pub enum Step {
     Drain(Who),
     /// Has the next revision saved, once every node that is heard runs the last.
     Revise,
+    /// Makes the line up to five copies and takes it back, and goes through these steps as each revision is saved.
+    ChangeCopies(Vec<Step>),
     /// Has the arbiter sign and deliver a token.
     Grant(Grant),
     /// Heals everything and waits until all copies serve and all gateways are driven. Roles are
@@ -204,9 +206,9 @@ impl Step {
     pub(super) fn needs_sandbox(&self) -> bool {
         match self {
             Self::Inject { fault, .. } => fault.needs_sandbox(),
-            Self::Repeat { steps, .. } | Self::Ramp { through: steps, .. } => {
-                steps.iter().any(Self::needs_sandbox)
-            }
+            Self::ChangeCopies(steps)
+            | Self::Repeat { steps, .. }
+            | Self::Ramp { through: steps, .. } => steps.iter().any(Self::needs_sandbox),
             _ => false,
         }
     }

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use baton_admin::client::{CopyClient, State};
 use baton_admin::init::PlantOptions;
 use baton_admin::manifest::{Manifest, Process, ProcessId};
-use baton_audit::{Fault, Record, Run, Time};
+use baton_audit::{Fault, FaultKind, Record, Run, Time, Voters};
 use baton_model::Restart;
 use fastrand::Rng;
 use futures_util::future::join_all;
@@ -51,7 +51,7 @@ pub struct Load {
     runtime: Runtime,
     lines: Vec<Arc<Clients>>,
     /// What each line's history will end with.
-    runs: Vec<Run>,
+    runs: Mutex<Vec<Run>>,
     most_in_flight: usize,
     pacer: Pacer,
     recorder: Recorder,
@@ -99,7 +99,8 @@ impl Load {
         {
             runtime.spawn(async move { line.copies[copy].watch(&line).await });
         }
-        let runs = names.iter().map(|line| begin_run(manifest, line, options)).collect();
+        let runs =
+            Mutex::new(names.iter().map(|line| begin_run(manifest, line, options)).collect());
         let mut rng = Rng::with_seed(seed);
         let pacer = Pacer::start(lines.clone(), workload, runtime.handle().clone(), rng.fork());
         Ok(Self { runtime, lines, runs, most_in_flight, pacer, recorder, rng: Mutex::new(rng) })
@@ -123,6 +124,22 @@ impl Load {
     /// Adds a fault to a line's history. Every fault must be there before [`Self::finish`].
     pub fn record_fault(&self, line: &str, fault: Fault) {
         self.line(line).history.record(Record::Fault(fault));
+    }
+
+    /// Adds to a line's history that it had these copies too, at most for this span.
+    pub(crate) fn record_guests(&self, line: &str, guests: &[&str], span: std::ops::Range<Time>) {
+        let at =
+            self.lines.iter().position(|it| it.line == line).expect("it is one of the plant's");
+        let run = &mut self.runs.lock().expect("recording does not panic")[at];
+        if run.voters.is_empty() {
+            run.voters.push(Voters {
+                from: Time(0),
+                until: Time::NEVER,
+                copies: run.copies.clone(),
+            });
+            run.copies.extend(guests.iter().map(|&it| it.into()));
+        }
+        run.voters.push(Voters { from: span.start, until: span.end, copies: run.copies.clone() });
     }
 
     /// When each copy was last asked its state, and what it said if it answered. A Serving copy is
@@ -178,10 +195,15 @@ impl Load {
         let Self { runtime, lines, runs, pacer, recorder, .. } = self;
         drop((pacer, runtime));
         let close = |(line, run): (Arc<Clients>, Run)| {
+            absences(&run).into_iter().for_each(|it| line.history.record(Record::Fault(it)));
             line.history.record(Record::Run(Run { until, ..run }));
             (line.line.clone(), std::mem::take(&mut *line.tally()))
         };
-        let tallies = lines.into_iter().zip(runs).map(close).collect();
+        let tallies = lines
+            .into_iter()
+            .zip(runs.into_inner().expect("recording does not panic"))
+            .map(close)
+            .collect();
         recorder.finish().context("cannot write the clients' history").map(|()| tallies)
     }
 
@@ -208,6 +230,24 @@ fn most_in_flight(lines: usize, most_files: usize) -> usize {
     (lines * IN_FLIGHT_PER_LINE).min(most_files / 2).max(LEAST_IN_FLIGHT)
 }
 
+/// A guest is down between its visits, and gives the line away in each if it has come to hold it.
+fn absences(run: &Run) -> Vec<Fault> {
+    let Some((own, visits)) = run.voters.split_first() else { return Vec::new() };
+    let edges = visits.iter().flat_map(|it| [it.from, it.until]);
+    let edges = Vec::from_iter([Time(0)].into_iter().chain(edges).chain([Time::NEVER]));
+    let spans =
+        edges.array_windows().zip([FaultKind::Down, FaultKind::Handover].into_iter().cycle());
+    let each = spans.flat_map(|(&[from, until], kind)| {
+        run.copies[own.copies.len()..].iter().map(move |it| Fault {
+            from,
+            until,
+            slack_ms: 0,
+            what: kind(it.clone()),
+        })
+    });
+    each.collect()
+}
+
 fn begin_run(manifest: &Manifest, line: &str, options: &PlantOptions) -> Run {
     let timing = options.timing();
     Run {
@@ -219,5 +259,6 @@ fn begin_run(manifest: &Manifest, line: &str, options: &PlantOptions) -> Run {
         action_deadline_ms: timing.action_deadline.as_millis() as u64,
         restarts_count: options.catch_up_rate.is_none_or(|rate| rate >= BRISK_CATCH_UP),
         is_strict: options.restart == Restart::Strict,
+        voters: Vec::new(),
     }
 }

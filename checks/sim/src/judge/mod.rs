@@ -89,6 +89,7 @@ pub(crate) struct Judge {
     given_up: Vec<(Time, CallId)>,
     /// Until when a token may reseed the line.
     reseeds_until: Time,
+    voters: Vec<baton_audit::Voters>,
 }
 
 impl Judge {
@@ -120,6 +121,7 @@ impl Judge {
             misled_since: Time::NEVER,
             given_up: Vec::new(),
             reseeds_until: Time(0),
+            voters: Vec::new(),
             line,
         }
     }
@@ -210,6 +212,15 @@ impl Judge {
         self.record_fault(t, t + self.line.timing.lease * 2, FaultKind::Stalled(self.name(node)));
     }
 
+    pub fn voters_proposed(&mut self, from: Time, voters: baton_model::Copies) {
+        let copies = voters.iter().map(|it| self.name(it)).collect();
+        self.voters.push(baton_audit::Voters { from, until: Time::NEVER, copies });
+    }
+
+    pub fn voters_retired(&mut self, t: Time, number: u32) {
+        self.voters[number as usize].until = t;
+    }
+
     pub fn handover_ordered(&mut self, t: Time, copy: CopyId) {
         self.record_fault(t, t, FaultKind::Handover(self.name(copy)));
     }
@@ -287,7 +298,12 @@ impl Judge {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
         let roster = self.line.roster();
-        let most = if is_copy(&node) { roster.copies.len() - roster.copies.majority() } else { 1 };
+        // Copies that come and go may be three at any time.
+        let most = if is_copy(&node) && self.voters.is_empty() {
+            roster.copies.len() - roster.copies.majority()
+        } else {
+            1
+        };
         others.count() < most && (is_copy(&node) || self.unheard_generation.is_none())
     }
 
@@ -312,6 +328,7 @@ impl Judge {
             action_deadline_ms: timing.action_deadline.as_millis() as u64,
             restarts_count: self.restarts_count(),
             is_strict: self.line.restart == Restart::Strict,
+            voters: std::mem::take(&mut self.voters),
         });
         let report = self.records.judge();
         let broken = report.verdicts.iter().flat_map(|(promise, verdict)| {

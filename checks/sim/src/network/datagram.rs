@@ -17,6 +17,8 @@ pub fn datagram_sizes(bytes: usize, has_spares: bool) -> impl ExactSizeIterator<
 }
 
 pub(crate) struct Datagram {
+    /// The revisions in which its sender takes itself and the receiver to have joined. They stand for their keys.
+    pub keys: [Option<u64>; 2],
     pub content: Content,
     pub wants_spares: bool,
 }
@@ -57,7 +59,7 @@ impl Session {
     }
 
     /// Returns the message that the datagram completes.
-    pub fn open(&mut self, Datagram { content, wants_spares }: Datagram) -> Option<Input> {
+    pub fn open(&mut self, Datagram { content, wants_spares, .. }: Datagram) -> Option<Input> {
         self.peer_declines_spares = !wants_spares;
         let (of, fragment) = match content {
             Content::Whole(message) => return Some(message),

@@ -87,6 +87,8 @@ pub enum Hazard {
     Pairs,
     /// Engineers apply revisions that change every id, at any copy and often two at once.
     Revisions,
+    /// An engineer adds, removes and moves copies, and often turns to another file half way.
+    Members,
     /// A minority of a strict line's copies have been away for so long that they are out of sync. Some return in the storm.
     DeadCopies,
     /// The line has logic, and engineers force its sensors, motors and valves, and bypass its interlocks.
@@ -115,6 +117,7 @@ impl Hazard {
         Self::Programs,
         Self::Pairs,
         Self::Revisions,
+        Self::Members,
         Self::Forces,
     ];
 
@@ -138,6 +141,7 @@ impl Hazard {
             | Self::Programs
             | Self::Pairs
             | Self::Revisions
+            | Self::Members
             | Self::Forces => 1,
         }
     }
@@ -198,6 +202,10 @@ impl Hazards {
             self.drawn.contains(&Hazard::Logic) || self.drawn.contains(&Hazard::Forces);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
         setup.is_revised = self.drawn.contains(&Hazard::Revisions);
+        if self.drawn.contains(&Hazard::Members) {
+            (setup.first_copies, setup.copies, setup.is_revised) =
+                (Some(setup.copies), baton_model::Roster::MOST_COPIES as u8, true);
+        }
         setup.is_paired = self.drawn.contains(&Hazard::Pairs);
         if setup.is_paired {
             setup.gateways = setup.gateways.min((MOST_NODES as u8 - setup.copies) / 2);
@@ -226,7 +234,7 @@ impl Hazards {
             return Vec::new();
         }
         world.run_for(ms(3_000));
-        let (roster, stay_dead) = (world.line.roster(), self.dice.one_in(2));
+        let (roster, stay_dead) = (world.roster(), self.dice.one_in(2));
         let count = self.dice.pick(&[1, roster.copies.len() - roster.copies.majority()]);
         let lost = self.dice.some(&Vec::from_iter(roster.copy_ids()), count);
         for node in lost.iter().map(|&copy| copy.into()) {
@@ -263,6 +271,7 @@ impl Hazards {
                         Hazard::Pairs => self.strike_a_pair(world),
                         Hazard::Forces => self.force(world),
                         Hazard::Revisions => self.apply(world),
+                        Hazard::Members => self.change_members(world),
                         Hazard::LateWrites => self.delay_write(world),
                         Hazard::Noise
                         | Hazard::RealState
@@ -379,6 +388,22 @@ impl Hazards {
         let span = ms(self.dice.pick(&[0, 1_000, 1_000, 3_000, 8_000]));
         world.force(copy, &format!("T{tank}-{tag}"), value, span);
         self.dice.up_to(ms(700))
+    }
+
+    fn change_members(&mut self, world: &mut World) -> Duration {
+        if world.steps_left() == 0 || self.dice.one_in(60) {
+            let count = self.dice.pick(&[3, 3, 4, 5]);
+            let mut copies = Vec::from_iter(
+                self.dice
+                    .some(&[0, 1, 2, 3, 4], count)
+                    .into_iter()
+                    .map(|it| (it, self.dice.one_in(8).into())),
+            );
+            copies.sort();
+            world.aim_at(&crate::Aim { copies, is_revised: self.dice.one_in(3) });
+        }
+        world.apply(self.dice.pick(&Vec::from_iter(world.roster().copy_ids())));
+        self.dice.up_to(ms(150))
     }
 
     fn apply(&mut self, world: &mut World) -> Duration {

@@ -19,7 +19,8 @@ const POLL: Duration = ms(100);
 type Progress = Result<(), String>;
 
 pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dice) -> Progress {
-    let roster = world.line.roster();
+    finishes_its_change(world)?;
+    let roster = world.roster();
     let (copies, gateways): (Vec<_>, Vec<_>) =
         (roster.copy_ids().collect(), roster.gateway_ids().collect());
     let majority = dice.some(&copies, roster.copies.majority());
@@ -41,9 +42,28 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
         .map_err(|what| format!("stuck with all healed: {what}"))
 }
 
+/// A change of copies may wait for a newcomer, so it is owed only once all is healed.
+fn finishes_its_change(world: &mut World) -> Progress {
+    let all = world.line.roster();
+    while let left @ 1.. = world.steps_left() {
+        heal(world, &Vec::from_iter(all.copy_ids()), &Vec::from_iter(all.gateway_ids()));
+        let voters = Vec::from_iter(world.roster().voters.new.iter());
+        serves(world, &voters)?;
+        eventually(world, |world| {
+            if world.steps_left() < left {
+                return Ok(());
+            }
+            voters.iter().for_each(|&it| world.apply(it));
+            Err(format!("stuck {left} steps from the end, with {:?}", world.roster()))
+        })?;
+    }
+    Ok(())
+}
+
 /// The others need no copy that has been out of sync all along, unless too many of their disks are bad.
 pub(super) fn require_without(world: &mut World, dead: &[CopyId]) -> Progress {
-    if dead.is_empty() || world.judge.is_beyond_assumptions() {
+    if dead.is_empty() || world.setup.first_copies.is_some() || world.judge.is_beyond_assumptions()
+    {
         return Ok(());
     }
     let roster = world.line.roster();
@@ -98,7 +118,7 @@ fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
     let may_settle = world.line.restart == Restart::Provisional && starting.all(is_vouched_for);
     let caught_up = copies.iter().filter(|&&copy| world.state_of(copy) != State::CatchingUp);
     let serving = copies.iter().filter(|&&copy| world.state_of(copy) == State::Serving);
-    let meet_every_majority = serving.count() + copies.len() > world.line.copies.len();
+    let meet_every_majority = serving.count() + copies.len() > world.roster().copies.len();
     meet_every_majority
         || copies.iter().all(|&copy| is_sound(copy.into()))
             && (caught_up.count() == copies.len() || may_settle)

@@ -291,7 +291,9 @@ impl World {
                 if event == baton_points::Event::Opened {
                     self.see_points_standing(at);
                 }
-                if let baton_points::Event::Misfit(from) = event {
+                if let baton_points::Event::Misfit(from) = event
+                    && self.roster().has(from)
+                {
                     self.judge.accuse(self.now, format!("{node:?} took {from:?} for a misfit"));
                 }
                 if let NodeId::Copy(copy) = node {

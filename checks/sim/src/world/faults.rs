@@ -114,6 +114,7 @@ impl World {
         if self.judge.disk_damaged(self.now, node, damage, is_known_old) {
             self.reach(Path::BeyondAssumptions, node);
         }
+        self.renew_share(at);
     }
 
     /// Puts a backup of a node's files back. Unlike an image of the whole disk, that can be seen.
@@ -154,7 +155,7 @@ impl World {
                 }
                 self.wake_host(at);
             }
-            if self.hosts[at].process.is_none() && !faults.is_kept_down {
+            if self.hosts[at].process.is_none() && !faults.is_kept_down && self.has_a_place(at) {
                 self.start(at);
             }
         }
@@ -178,7 +179,9 @@ impl World {
     /// Whether this is a copy whose disk is behind what every gateway has on its own.
     fn gateways_know_better(&self, node: NodeId) -> bool {
         let NodeId::Copy(copy) = node else { return false };
-        let position = self.hosts[self.position(node)].disk.position(&self.line, copy);
+        let host = &self.hosts[copy.index()];
+        let line = host.share.map_or(self.line.clone(), |it| self.line_of(it));
+        let position = host.disk.position(&line, copy);
         self.line.roster().gateway_ids().all(|gateway| {
             let known = &self.hosts[self.position(gateway)].disk.positions.each;
             known.get(copy.index()).is_some_and(|&known| known > position)

@@ -33,6 +33,8 @@ pub(super) struct Host {
     pub safe_at: Option<Time>,
     /// By the same: when the last command came, and for how long that life then waited for another.
     pub commanded: (Time, Duration),
+    /// The revision that was copied to it, which is the first unless it joined later. A spare machine has none.
+    pub share: Option<u64>,
     pub faults: HostFaults,
     pub process: Option<Process>,
     pub spins: [u32; 2],
@@ -87,6 +89,7 @@ impl Host {
             action_log: ActionLog::default(),
             safe_at: None,
             commanded: Default::default(),
+            share: Some(1),
             faults: HostFaults::default(),
             process: None,
             spins: [0; 2],

@@ -5,6 +5,7 @@ mod effects;
 mod faults;
 mod forces;
 mod host;
+mod members;
 mod pairs;
 mod people;
 mod plant;
@@ -22,6 +23,7 @@ use baton_model::{BootId, GatewayId, Line, NodeId};
 use fastrand::Rng;
 
 use self::host::Host;
+pub use self::members::Aim;
 pub use self::trace::Detail;
 use self::trace::{Trace, trace};
 use crate::agenda::Agenda;
@@ -48,6 +50,7 @@ pub struct World {
     rng: Rng,
     agenda: Agenda<Event>,
     hosts: Vec<Host>,
+    members: Option<members::Members>,
     networks: Vec<Network>,
     clogged: Vec<(Link, Datagram)>,
     /// Numbers the messages that go in fragments.
@@ -88,6 +91,8 @@ enum Event {
     Sync(usize, Plane, BootId),
     /// The devices behind a gateway look at their timers.
     Tick(GatewayId),
+    /// A life that has no place on the line any more ends.
+    Exit(usize, BootId),
 }
 
 impl World {
@@ -103,6 +108,7 @@ impl World {
                 .map(|node| Host::new(&setup, &line, &tanks, node, seed))
                 .collect(),
             lasting_queue: None,
+            members: None,
             now: Time(0),
             rng: Rng::with_seed(seed),
             agenda: Agenda::new(),
@@ -123,6 +129,7 @@ impl World {
             setup,
         };
         trace!(world, Story, None, "{:?}", world.setup);
+        world.found_members();
         world.apply_faults();
         world
     }
@@ -219,7 +226,8 @@ impl World {
                 }
             }
             Event::Tick(gateway) => self.tick_devices(gateway),
-            Event::Hand(..) | Event::Sync(..) => {}
+            Event::Exit(at, boot) if self.hosts[at].boot() == Some(boot) => self.stop(at),
+            Event::Hand(..) | Event::Sync(..) | Event::Exit(..) => {}
         }
     }
 

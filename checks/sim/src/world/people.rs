@@ -189,7 +189,12 @@ impl World {
     /// The terms that the arbiter would sign for a copy now, if the copy answers.
     pub fn petition(&mut self, copy: CopyId, duration: Duration, reseed: bool) -> Option<Terms> {
         let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
-        elector.petition(now).terms(self.tokens, duration, reseed)
+        let voters = self.members.as_ref().map_or(0, |it| it.roster().voters.number);
+        Some(elector.petition(now)).filter(|it| it.voters >= voters)?.terms(
+            self.tokens,
+            duration,
+            reseed,
+        )
     }
 
     /// Whether this token would be below an era that nobody who takes part knows of: one that a gateway's disk

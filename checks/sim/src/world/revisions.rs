@@ -20,8 +20,11 @@ impl World {
     /// Asks a copy to save the revision after the one that it runs.
     pub fn apply(&mut self, copy: CopyId) {
         let Some(running) = self.revision_at(copy.into()) else { return };
+        if self.members.is_some() && self.propose(copy, running).is_none() {
+            return;
+        }
         trace!(self, Story, Some(copy.into()), "is asked to apply revision {}", running + 1);
-        let news = News::Apply(self.setup.revision(running + 1).into());
+        let news = News::Apply(Arc::unwrap_or_clone(self.line_of(running + 1)).into());
         self.hand(copy.index(), Plane::Points, self.now, Input::Revision(news));
     }
 
@@ -36,10 +39,15 @@ impl World {
     }
 
     pub(super) fn line_on_disk(&self, at: usize) -> Arc<Line> {
-        self.hosts[at]
-            .disk
-            .revision
-            .map_or_else(|| self.line.clone(), |it| self.setup.revision(it).into())
+        self.line_of(self.hosts[at].disk.revision.or(self.hosts[at].share).expect("it is no spare"))
+    }
+
+    pub(super) fn line_of(&self, revision: u64) -> Arc<Line> {
+        match &self.members {
+            Some(members) => members.line(revision).clone(),
+            None if revision == 1 => self.line.clone(),
+            None => self.setup.revision(revision).into(),
+        }
     }
 
     pub(super) fn equip_for_revisions(&mut self, at: usize, line: &Arc<Line>) {
@@ -60,12 +68,16 @@ impl World {
     }
 
     pub(super) fn prepare_revision(&mut self, at: usize, signed: &Arc<Signed>) {
-        let (number, host) = (number_of(signed), &mut self.hosts[at]);
-        let Some(process) = host.process.as_mut().filter(|it| it.prepared.revision.number < number)
-        else {
+        let number = number_of(signed);
+        if self.revision_at(self.hosts[at].node).is_none_or(|it| it >= number) {
             return;
-        };
-        let new = self.setup.revision(number);
+        }
+        let new = Arc::unwrap_or_clone(self.line_of(number));
+        if !self.meet_fate(at, &new) {
+            return;
+        }
+        let host = &mut self.hosts[at];
+        let process = host.process.as_mut().expect("it runs");
         let old = std::mem::replace(&mut process.prepared, new.clone().into());
         if !(host.faults.disk_is_stalled || host.faults.disk_is_full) {
             host.disk.revision = Some(number);

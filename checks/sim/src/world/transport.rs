@@ -55,6 +55,7 @@ impl World {
         let (sender, link) =
             (self.hosts[from].node, Link { network: 0, plane, from, to: self.position(to) });
         assert_ne!(sender, to, "a machine sent a message to itself");
+        let Some(keys) = self.keys_at(from, link) else { return };
         let bytes = postcard::serialize_with_flavor(&message, Size::default());
         // A real node puts a byte before a message of the point plane, to tell it from its own.
         let bytes = bytes.expect("a message can be encoded") + usize::from(plane == Plane::Points);
@@ -66,7 +67,12 @@ impl World {
         self.networks[0].count_message(plane, sizes.len());
         if sizes.len() > 1 || self.networks.len() > 1 {
             let count = Fragment::count_for(bytes);
-            return self.send_fragments(link, wrap(sender, message), (count, wants_spares), sizes);
+            return self.send_fragments(
+                link,
+                wrap(sender, message),
+                (count, wants_spares, keys),
+                sizes,
+            );
         }
         let Some(left) = self.networks[0].departure(self.now, link, sizes.sum(), &mut self.rng)
         else {
@@ -76,7 +82,7 @@ impl World {
         for message in std::iter::repeat_n(message, copies) {
             let input = wrap(sender, message);
             let time = left + self.networks[0].delay(&mut self.rng);
-            self.carry(time, link, Datagram { content: Content::Whole(input), wants_spares });
+            self.carry(time, link, Datagram { content: Content::Whole(input), wants_spares, keys });
         }
     }
 
@@ -91,6 +97,9 @@ impl World {
     }
 
     pub(super) fn receive(&mut self, link: Link, datagram: Datagram) {
+        if self.keys_at(link.to, link) != Some(datagram.keys) {
+            return;
+        }
         let thread = self.hosts[link.to].thread(link.plane);
         if let Some(input) = thread.and_then(|thread| thread.sessions[link.from].open(datagram)) {
             self.deliver(link.to, link.plane, input);
@@ -112,7 +121,7 @@ impl World {
         &mut self,
         link: Link,
         input: Input,
-        (count, wants_spares): (u8, bool),
+        (count, wants_spares, keys): (u8, bool, [Option<u64>; 2]),
         sizes: impl ExactSizeIterator<Item = usize>,
     ) {
         self.fragmented += 1;
@@ -124,7 +133,7 @@ impl World {
                     let time = left + network.delay(&mut self.rng);
                     let content =
                         Content::Fragment(Rc::clone(&of), Fragment { message, index, count });
-                    self.carry(time, link, Datagram { content, wants_spares });
+                    self.carry(time, link, Datagram { content, wants_spares, keys });
                 }
             }
         }

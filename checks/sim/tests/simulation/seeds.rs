@@ -82,6 +82,12 @@ fn every_seed_that_ever_failed_passes() {
 }
 
 #[test]
+fn storms_in_which_copies_come_and_go_break_no_promise() {
+    run_all(0..100, &[Hazard::Members]);
+    run_all(100..130, &[Hazard::Members, Hazard::Pairs, Hazard::DeadCopies]);
+}
+
+#[test]
 fn a_seed_replays_exactly_however_closely_it_is_watched() {
     for seed in 0..4 {
         let [first, second] = [(); 2].map(|()| run(seed, Hazard::ALL, Detail::Messages));

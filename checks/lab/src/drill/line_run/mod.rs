@@ -102,6 +102,7 @@ impl<'a> LineRun<'a> {
             Step::Handover(to) => self.hand_over(to)?,
             Step::Drain(node) => self.drain(node)?,
             Step::Revise => self.revise()?,
+            Step::ChangeCopies(steps) => self.change_copies(steps)?,
             Step::Grant(grant) => self.grant(grant)?,
             Step::Recover => self.recover()?,
             Step::Takeover => self.await_takeover()?,
@@ -237,6 +238,22 @@ impl<'a> LineRun<'a> {
         self.last_fault = (began, clock::now());
         self.say(&format!("revision {number} is saved"));
         Ok(())
+    }
+
+    fn change_copies(&mut self, steps: &[Step]) -> Result<()> {
+        let (plant, mut followed) = (self.plant, Ok(()));
+        self.last_fault = (clock::now(), clock::now());
+        let changed = plant.rig.have_guests(self.line, &plant.load, |step| {
+            self.say(&step.to_string());
+            if followed.is_ok() {
+                // This thread is inside a runtime, and steps block on another.
+                followed = thread::scope(|it| it.spawn(|| self.follow(steps)).join())
+                    .expect("no step panics");
+            }
+        });
+        let found = changed.as_ref().map_or_else(|error| format!("{error:#}"), |()| "that".into());
+        plant.check(self.line, "five copies, and then its own".into(), changed.is_ok(), found);
+        followed.and(changed.map_err(|_| Stuck.into()))
     }
 
     fn grant(&mut self, Grant { survivor, lasting, reseed }: &Grant) -> Result<()> {

@@ -39,6 +39,7 @@ mod late_takeovers;
 mod ledger;
 mod lone_gateways;
 mod lost_disks;
+mod members;
 mod memory;
 mod observing;
 mod old_ids;
