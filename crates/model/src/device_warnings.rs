@@ -14,8 +14,8 @@ impl Line {
             for device in &self.gateways[gateway.index()].devices {
                 let beat = |at| Channel::new(Table::Holding, at, Format::U16, [0.0, 1.0]);
                 let heartbeat = device.heartbeat.map(beat);
-                let inputs =
-                    device.inputs.iter().map(|(id, it)| (self.catalog.point(*id).name, it));
+                let sensors = Vec::from_iter(device.inputs.iter());
+                let inputs = sensors.iter().map(|(id, it)| (self.catalog.point(*id).name, it));
                 let outputs = device.outputs.iter().map(|(at, it)| (&*actuators[*at].name, it));
                 let heartbeat = heartbeat.iter().map(|it| ("the heartbeat", it));
                 let mut all: Vec<_> = inputs.chain(outputs).chain(heartbeat).collect();

@@ -28,6 +28,7 @@ mod precision;
 mod revision;
 mod roster;
 mod sanity_limit;
+mod sensors;
 mod sets;
 mod setting;
 mod shared_devices;

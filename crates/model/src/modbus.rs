@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::sensors::{Run, Sensors};
 use crate::{Line, NodeId, PointId, Sockets};
 
 /// The most that the protocol lets one request write. It can read two more.
@@ -57,7 +58,7 @@ pub struct Device {
     /// Whether `baton device` plays it.
     pub is_simulated: bool,
     /// Its sensors, in the order of their tables and addresses.
-    pub inputs: Vec<(PointId, Channel)>,
+    pub inputs: Sensors,
     /// Those of them that control reads, at a node that has [forgotten](Line::keep_only_the_inputs_of) their channels.
     pub read_by_control: Vec<PointId>,
     /// Its actuators by their positions at the gateway, in the same order.
@@ -163,7 +164,8 @@ impl Line {
             let readers = [Some(section), self.partner(section)].map(|it| it.map(NodeId::Gateway));
             let crate::GatewayConfig { devices, inputs, .. } = &mut self.gateways[section.index()];
             for device in devices.iter_mut().filter(|_| !readers.contains(&Some(node))) {
-                let sensors = std::mem::take(&mut device.inputs).into_iter().map(|it| it.0);
+                let forgotten = std::mem::take(&mut device.inputs);
+                let sensors = forgotten.iter().map(|it| it.0);
                 device
                     .read_by_control
                     .extend(sensors.filter(|it| inputs.binary_search(it).is_ok()));
@@ -196,7 +198,7 @@ impl Device {
             reads_at_once: 1,
             has_one_connection: false,
             is_simulated: false,
-            inputs: Vec::new(),
+            inputs: Sensors::default(),
             read_by_control: Vec::new(),
             outputs: Vec::new(),
         }

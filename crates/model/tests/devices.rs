@@ -15,7 +15,7 @@ fn a_family_takes_consecutive_addresses() {
     let line = edited("format = \"i16\"", "format = \"i32\"").unwrap();
     let inputs = line.gateways[0].devices[0].inputs.iter();
     let inputs = inputs.filter(|(_, channel)| channel.table == Table::Input);
-    let found = inputs.map(|&(id, ref channel)| (line.catalog.point(id).name, channel.address));
+    let found = inputs.map(|(id, channel)| (line.catalog.point(id).name, channel.address));
     assert!(found.eq([("T1-TEMP", 0), ("T1-PT1", 2), ("T1-PT2", 4), ("T1-PT3", 6)]));
 }
 

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use baton_model::modbus::{self, Channel, TURN_REGISTERS, Table};
-use baton_model::{GatewayId, Io, Line, PointId, words};
+use baton_model::{GatewayId, Io, Line, words};
 use baton_plant::Simulator;
 
 use crate::log::{Log, Written};
@@ -17,8 +17,8 @@ use crate::{Registers, Request, Watchdog};
 pub struct Simulated {
     registers: Registers,
     process: Simulator,
-    /// The first of each run of neighbouring sensors that are kept alike, in the order of their ids.
-    inputs: Vec<(PointId, Channel)>,
+    /// In the order of their ids.
+    inputs: Vec<modbus::Run>,
     outputs: Vec<(usize, Channel)>,
     safe_state: Vec<(usize, f32)>,
     cycle: Duration,
@@ -40,10 +40,8 @@ struct Turns {
 impl Simulated {
     /// The process starts as a gateway's own would, and has the same noise.
     pub fn new(line: &Line, section: GatewayId, device: &modbus::Device, log: Log) -> Self {
-        let mut inputs = device.inputs.clone();
-        inputs.sort_by_key(|&(point, _)| point);
-        inputs.dedup_by(|(point, channel), run| *channel == channel_in(run, *point));
-        inputs.shrink_to_fit();
+        let mut inputs = device.inputs.runs().to_vec();
+        inputs.sort_by_key(|run| run.points.start);
         let turns = |register| Turns { register, named: BTreeMap::new(), highest: Vec::new() };
         let mut rack = Self {
             registers: Registers::default(),
@@ -80,9 +78,9 @@ impl Simulated {
         let mut changed = Vec::new();
         self.process.scan(&mut changed);
         for (point, value) in changed {
-            let run = &self.inputs[self.inputs.partition_point(|&(first, _)| first <= point) - 1];
-            let [low, high] = run.1.span.map(|end| end as f32);
-            store(&mut self.registers, &channel_in(run, point), value.clamp(low, high));
+            let run = &self.inputs[self.inputs.partition_point(|it| it.points.end <= point.0)];
+            let [low, high] = run.first.span.map(|end| end as f32);
+            store(&mut self.registers, &run.channel(point), value.clamp(low, high));
         }
     }
 
@@ -150,12 +148,6 @@ impl Turns {
         }
         self.named.get(&write.origin.from) == Some(&self.highest)
     }
-}
-
-/// Where a sensor would be if it belonged to this run.
-fn channel_in((first, channel): &(PointId, Channel), point: PointId) -> Channel {
-    let offset = ((point.0 - first.0) as u16).wrapping_mul(channel.format.width());
-    Channel { address: channel.address.wrapping_add(offset), ..channel.clone() }
 }
 
 fn store(registers: &mut Registers, channel: &Channel, value: f32) {

@@ -2,12 +2,8 @@
 
 use std::fmt;
 
-use baton_model::PointId;
-use baton_model::modbus::{Channel, Device, Table};
+use baton_model::modbus::{Channel, Device, Run, Sensors, Table};
 use baton_model::words::{BITS_IN_A_REGISTER, decode, encode};
-
-/// In registers.
-const WIDEST_VALUE: usize = 4;
 
 /// Channels that one request covers. It has no gaps, since a device may refuse an unused address.
 #[derive(Clone)]
@@ -16,10 +12,6 @@ pub struct Block<'a, T> {
     pub first: u16,
     pub count: u16,
     pub channels: &'a [(T, Channel)],
-}
-
-pub fn inputs(device: &Device) -> impl Iterator<Item = Block<'_, PointId>> {
-    reads(device, &device.inputs)
 }
 
 /// The requests that read a device's outputs back.
@@ -48,6 +40,35 @@ pub fn writes<'a, T>(
     }
 }
 
+/// The readings of sensors whose `words` begin at address `first`, with NaN for one that cannot be true.
+///
+/// Most do not change in a cycle, so it takes the words and the readings of the answer `before`, if there was one.
+pub fn readings(
+    sensors: &Sensors,
+    (first, words): (u16, &[u16]),
+    before: Option<(&[u16], &[f32])>,
+) -> Vec<f32> {
+    let mut readings = before.map_or_else(|| vec![0.0; sensors.count()], |it| it.1.to_vec());
+    let mut done = 0;
+    for Run { points, first: channel } in sensors.runs() {
+        let (offset, width) =
+            (usize::from(channel.address - first), usize::from(channel.format.width()));
+        let words = &words[offset..][..points.len() * width];
+        let mut take = |nth: usize| {
+            readings[done + nth] = decode(channel, &words[nth * width..]).unwrap_or(f32::NAN);
+        };
+        match before {
+            Some((old, _)) => {
+                let pairs = words.iter().zip(&old[offset..]).enumerate();
+                pairs.filter(|(_, (new, old))| new != old).for_each(|(at, _)| take(at / width));
+            }
+            None => (0..points.len()).for_each(take),
+        }
+        done += points.len();
+    }
+    readings
+}
+
 /// Splits channels that are in the order of their tables and addresses.
 fn blocks<T>(
     mut channels: &[(T, Channel)],
@@ -74,26 +95,6 @@ fn blocks<T>(
 }
 
 impl<T: Copy> Block<'_, T> {
-    /// Its sensors' readings, with NaN for one that cannot be true.
-    pub fn readings(&self, words: &[u16]) -> impl Iterator<Item = f32> {
-        self.values(words).map(|(_, value)| value.unwrap_or(f32::NAN))
-    }
-
-    /// The same, given the `readings` of the words `before`. Most sensors do not change in a cycle.
-    pub fn readings_after(&self, readings: &[f32], before: &[u16], words: &[u16]) -> Vec<f32> {
-        let mut readings = readings.to_vec();
-        for changed in (0..words.len()).filter(|&at| before[at] != words[at]) {
-            let offset = |at: usize| usize::from(self.channels[at].1.address - self.first);
-            let after =
-                self.channels.partition_point(|(_, it)| it.address - self.first <= changed as u16);
-            for at in (0..after).rev().take_while(|&at| changed - offset(at) < WIDEST_VALUE) {
-                readings[at] =
-                    decode(&self.channels[at].1, &words[offset(at)..]).unwrap_or(f32::NAN);
-            }
-        }
-        readings
-    }
-
     /// Where its outputs stand, if that is a position. One that is just beyond its range is at that end.
     pub fn positions(&self, words: &[u16]) -> impl Iterator<Item = (T, Option<f32>)> {
         self.values(words).map(|(key, value)| (key, value.map(|it| it.clamp(0.0, 100.0))))

@@ -15,6 +15,7 @@ use baton_os::threads::Timer;
 use tokio_modbus::{ExceptionCode, Request, Response};
 
 use super::channels::{self, Block};
+use super::mailbox::Inputs;
 use super::server::{Answer, Caller, Server, wait_until};
 use super::stream::Stream;
 
@@ -46,9 +47,10 @@ pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32
     let (server, mut readings) = (Server::new(&[device], Caller::default()), vec![]);
     server.wire.lock().await.attach(stream, None);
     let mut connection = Connection::new(Arc::new(device.clone()), server)?;
-    for blocks in channels::inputs(device).collect::<Vec<_>>().chunks(device.reads_at_once) {
-        for (block, words) in blocks.iter().zip(connection.read(blocks, || ()).await?) {
-            readings.extend(words.iter().flat_map(|words| block.readings(words)));
+    for together in Inputs::all_of(device, &[]).chunks(device.reads_at_once) {
+        let requests = Vec::from_iter(together.iter().map(Inputs::request));
+        for (inputs, words) in together.iter().zip(connection.read(&requests, || ()).await?) {
+            readings.extend(words.iter().flat_map(|words| inputs.decode(words)));
         }
     }
     for block in channels::writes(device, &device.outputs) {

@@ -16,6 +16,7 @@ use baton_model::words::rounded;
 use baton_model::{Actuator, Deadline, Move, ROUNDING, stands_safe};
 use baton_os::clock::{moment, since};
 
+use super::by_position::ByPosition;
 use super::evidence::{Evidence, Stuck};
 use super::mailbox::Output;
 
@@ -53,14 +54,13 @@ pub struct Knowledge {
     longest_pause: Duration,
     /// No watchdog is taken to be quicker than this.
     quickest_watchdog: Duration,
-    /// By position.
-    wiring: BTreeMap<usize, Wiring>,
+    wiring: ByPosition<Wiring>,
     certainty: Certainty,
     /// When the last request left that is known to have fed the watchdog.
     fed_at: Option<Deadline>,
     /// When the outputs were last known to stand as `outputs` has them.
     seen_at: Deadline,
-    pub outputs: BTreeMap<usize, Output>,
+    pub outputs: ByPosition<Output>,
     /// The values of failed writes, which may have been applied all the same.
     attempted: BTreeMap<usize, f32>,
     /// The outputs that have been read as running since they were last safe. Only these can be seen
@@ -99,7 +99,7 @@ impl Knowledge {
             certainty: Certainty::Doubt,
             fed_at: None,
             seen_at: moment(),
-            outputs: BTreeMap::new(),
+            outputs: ByPosition::default(),
             attempted: BTreeMap::new(),
             seen_running: BTreeSet::new(),
             has_left_rest: BTreeMap::new(),
@@ -131,25 +131,25 @@ impl Knowledge {
     }
 
     pub fn value(&self, position: usize) -> Option<f32> {
-        self.outputs.get(&position).map(|output| output.last_move.value)
+        self.outputs.get(position).map(|output| output.last_move.value)
     }
 
     pub fn safe(&self, position: usize) -> Option<f32> {
-        self.wiring[&position].safe
+        self.wiring[position].safe
     }
 
     pub fn modulates(&self, position: usize) -> bool {
-        self.wiring[&position].modulates
+        self.wiring[position].modulates
     }
 
     /// Whether an output was left so far from off, as its device has the two, that a stop would show.
     pub fn is_running(&self, position: usize) -> bool {
-        self.was_left_far_from(position, self.wiring[&position].off)
+        self.was_left_far_from(position, self.wiring[position].off)
     }
 
     /// Whether it is a switch that has been put off, and has yet to be read as off.
     pub fn is_stopping(&self, position: usize) -> bool {
-        self.outputs.get(&position).is_some_and(|output| output.is_stopping)
+        self.outputs.get(position).is_some_and(|output| output.is_stopping)
     }
 
     /// Whether its device acknowledges its stop, and keeps it running.
@@ -179,7 +179,7 @@ impl Knowledge {
 
     /// Whether this value would open a dose.
     pub fn is_a_dose(&self, position: usize, value: f32) -> bool {
-        let Wiring { channel, rest, is_dosed, .. } = &self.wiring[&position];
+        let Wiring { channel, rest, is_dosed, .. } = &self.wiring[position];
         *is_dosed && rounded(channel, value) != rounded(channel, *rest)
     }
 
@@ -200,7 +200,7 @@ impl Knowledge {
         self.date_move(position, found);
         let Some(found) = found else { return self.note_no_position(position) };
         self.astray.remove(&position);
-        let Some(output) = self.outputs.get(&position) else { return };
+        let Some(output) = self.outputs.get(position) else { return };
         let Move { value, latest, .. } = output.last_move;
         let modulates = self.modulates(position);
         let (is_running, is_started) = (self.is_running(position), self.is_started(position));
@@ -226,7 +226,7 @@ impl Knowledge {
 
     /// What was running may have been stopped by a reset. What was put off is not shown to be.
     fn note_no_position(&mut self, position: usize) {
-        let Some(output) = self.outputs.get(&position) else { return };
+        let Some(output) = self.outputs.get(position) else { return };
         if !self.is_running(position) && !self.is_dosing(position) {
             self.astray.insert(position);
             self.note_stop(position, self.is_stopping(position));
@@ -246,7 +246,7 @@ impl Knowledge {
         let (is_open, is_explained) =
             (self.is_dosing(position), self.explains(position, value, found));
         let Some(evidence) = self.evidence.get_mut(&position) else { return };
-        let Wiring { channel, rest, .. } = &self.wiring[&position];
+        let Wiring { channel, rest, .. } = &self.wiring[position];
         let [from, to] = [evidence.from, value].map(|it| rounded(channel, it));
         let leeway = DOSE_WITHIN.min((to - rest).abs() * DOSE_WITHIN_SHARE);
         let is_within = |margin| (found - to).abs() <= margin;
@@ -257,7 +257,7 @@ impl Knowledge {
         if is_open || !is_shown {
             evidence.note(is_shown);
         } else if self.evidence.remove(&position).is_some_and(|it| it.is_lacking()) {
-            self.outputs.entry(position).and_modify(|it| it.last_move.latest = moment());
+            self.outputs.modify(position, |it| it.last_move.latest = moment());
         }
     }
 
@@ -269,7 +269,7 @@ impl Knowledge {
     fn note_stop(&mut self, position: usize, runs_on: bool) {
         // A dose to the safe value is timed from its write, like any other.
         let is_stopping = runs_on && !self.is_dosing(position);
-        self.outputs.entry(position).and_modify(|it| it.is_stopping = is_stopping);
+        self.outputs.modify(position, |it| it.is_stopping = is_stopping);
         if runs_on {
             let (began, lasted) =
                 self.running_on.entry(position).or_insert_with(|| (moment(), Duration::ZERO));
@@ -301,12 +301,12 @@ impl Knowledge {
     pub fn note_written(&mut self, position: usize, value: f32, sent: Deadline, is_blind: bool) {
         self.attempted.remove(&position);
         self.stuck.note_given(position, self.rounded(position, value));
-        let before = self.outputs.get(&position).map(|output| output.last_move);
+        let before = self.outputs.get(position).map(|output| output.last_move);
         if before.is_some_and(|before| before.value == value) {
             return;
         }
         // What was only ever read at rest, or was rounded to it, is not known to have run at all.
-        let Wiring { rest, modulates, .. } = self.wiring[&position];
+        let Wiring { rest, modulates, .. } = self.wiring[position];
         let has_not_run = |before: &Move<_>| {
             self.has_left_rest.get(&position) == Some(&false)
                 || self.rounded(position, before.value) == self.rounded(position, rest)
@@ -317,9 +317,9 @@ impl Knowledge {
         let ends_a_dose = was_started && self.evidence.contains_key(&position);
         self.note_move(position, value, in_vain.map_or(earliest, |start| start.latest));
         let is_stopping = was_started && !self.is_started(position) && !modulates;
-        self.outputs.entry(position).and_modify(|it| it.is_stopping = is_stopping);
+        self.outputs.modify(position, |it| it.is_stopping = is_stopping);
         if let Some(before) = before.filter(|_| ends_a_dose || self.is_dosing(position)) {
-            let acknowledged_at = self.outputs[&position].last_move.latest;
+            let acknowledged_at = self.outputs[position].last_move.latest;
             self.evidence.insert(position, Evidence::new(before.value, acknowledged_at));
         }
     }
@@ -334,7 +334,7 @@ impl Knowledge {
 
     /// The next read-back is to tell the gateway that this output has moved without its orders.
     pub fn note_upset(&mut self, position: usize) {
-        self.outputs.entry(position).and_modify(|it| it.upset_at = self.read_backs + 1);
+        self.outputs.modify(position, |it| it.upset_at = self.read_backs + 1);
     }
 
     pub fn begin_read_back(&mut self) -> Deadline {
@@ -386,7 +386,7 @@ impl Knowledge {
     fn is_believed(&self, position: usize, found: f32) -> bool {
         let given = self.value(position).into_iter().chain(self.attempted.get(&position).copied());
         !self.stuck.does_not_follow(position)
-            || self.wiring[&position].is_dosed
+            || self.wiring[position].is_dosed
             || self.is_off(position, found)
             || given.into_iter().any(|value| self.explains(position, value, found))
     }
@@ -394,7 +394,7 @@ impl Knowledge {
     /// Where an output is taken to stand when its reading does not say: at its safe value, if a watchdog
     /// or a reset may have put it there. A valve that has none stays where it was put, and a motor stops.
     fn presumed(&self, position: usize, reading: Option<f32>, was_starved: bool) -> f32 {
-        let Wiring { safe, off, modulates, .. } = self.wiring[&position];
+        let Wiring { safe, off, modulates, .. } = self.wiring[position];
         let stays = match safe {
             Some(_) => reading.is_some() && !was_starved,
             None => reading.is_some() || modulates,
@@ -419,13 +419,13 @@ impl Knowledge {
     }
 
     fn note_stray(&mut self, position: usize, value: f32) {
-        self.outputs.entry(position).and_modify(|it| it.last_move.stray = Some((value, moment())));
+        self.outputs.modify(position, |it| it.last_move.stray = Some((value, moment())));
     }
 
     fn note_move(&mut self, position: usize, value: f32, earliest: Deadline) {
         // Nobody has seen where it stood before.
-        let upset_at = self.outputs.get(&position).map_or(self.read_backs + 1, |it| it.upset_at);
-        let stray = self.outputs.get(&position).and_then(|it| it.last_move.stray);
+        let upset_at = self.outputs.get(position).map_or(self.read_backs + 1, |it| it.upset_at);
+        let stray = self.outputs.get(position).and_then(|it| it.last_move.stray);
         // A dose is known to have lasted from its opening's `latest` to its end's `earliest`.
         let earliest =
             self.evidence.remove(&position).map_or(earliest, |it| it.counts_until(earliest));
@@ -441,15 +441,15 @@ impl Knowledge {
     }
 
     fn rounded(&self, position: usize, value: f32) -> f32 {
-        rounded(&self.wiring[&position].channel, value)
+        rounded(&self.wiring[position].channel, value)
     }
 
     fn is_started(&self, position: usize) -> bool {
-        self.is_dosing(position) || self.was_left_far_from(position, self.wiring[&position].rest)
+        self.is_dosing(position) || self.was_left_far_from(position, self.wiring[position].rest)
     }
 
     fn was_left_far_from(&self, position: usize, place: f32) -> bool {
-        let channel = &self.wiring[&position].channel;
+        let channel = &self.wiring[position].channel;
         let is_far = |value| (rounded(channel, value) - rounded(channel, place)).abs() > ROUNDING;
         self.value(position).is_some_and(is_far)
     }
@@ -465,7 +465,7 @@ impl Knowledge {
     /// Whether an output that was given `value` reads as at rest. The faintest doses are within the
     /// margin for that, so they go by which of the two is nearer.
     fn is_at_rest(&self, position: usize, value: f32, found: f32) -> bool {
-        let Wiring { channel, rest, .. } = &self.wiring[&position];
+        let Wiring { channel, rest, .. } = &self.wiring[position];
         let [given, rest] = [value, *rest].map(|it| rounded(channel, it));
         let is_faint_dose =
             stands_safe(given, rest) && (found - given).abs() < (found - rest).abs();
@@ -477,7 +477,7 @@ impl Knowledge {
     }
 
     fn is_off(&self, position: usize, found: f32) -> bool {
-        let Wiring { channel, off, .. } = &self.wiring[&position];
+        let Wiring { channel, off, .. } = &self.wiring[position];
         stands_safe(found, rounded(channel, *off))
     }
 }

@@ -10,12 +10,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use baton_model::modbus::{Device, Table};
+use baton_model::modbus::{Device, Sensors, Table};
 use baton_model::{Deadline, DeviceFault, Duty, Epoch, Move, PointId};
 use baton_os::clock::{moment, since};
 use baton_os::threads::Waker;
 use tokio::sync::Notify;
 
+use super::by_position::ByPosition;
 use super::channels::{self, Block};
 use super::revision::Heir;
 
@@ -99,8 +100,8 @@ impl Orders {
 pub struct Report {
     /// How often they have been read back.
     pub read_backs: u64,
-    /// By position, once they are known.
-    pub outputs: BTreeMap<usize, Output>,
+    /// Once they are known.
+    pub outputs: ByPosition<Output>,
     /// The positions of those that commands do not reach.
     pub lost: BTreeSet<usize>,
     pub fault: Option<DeviceFault>,
@@ -138,6 +139,7 @@ pub struct Inputs {
     count: u16,
     /// Which of the device's inputs it covers.
     pub channels: Range<usize>,
+    pub sensors: Sensors,
     /// Whether control uses any.
     pub is_used: bool,
     pub readings: ArcSwapOption<Readings>,
@@ -145,20 +147,29 @@ pub struct Inputs {
 
 impl Inputs {
     /// `used` are the sensors that control reads, in order.
-    fn all_of(device: &Device, used: &[PointId]) -> Vec<Self> {
+    pub fn all_of(device: &Device, used: &[PointId]) -> Vec<Self> {
         let mut end = 0;
         let of = |Block { table, first, count, channels }: Block<'_, PointId>| {
             let is_used = channels.iter().any(|(point, _)| used.binary_search(point).is_ok());
+            let sensors = channels.iter().cloned().collect();
             end += channels.len();
             let (channels, readings) = (end - channels.len()..end, ArcSwapOption::empty());
-            Self { table, first, count, channels, is_used, readings }
+            Self { table, first, count, channels, sensors, is_used, readings }
         };
-        channels::inputs(device).map(of).collect()
+        channels::reads(device, &Vec::from_iter(device.inputs.iter())).map(of).collect()
     }
 
-    pub fn block<'a>(&self, device: &'a Device) -> Block<'a, PointId> {
+    pub fn request(&self) -> Block<'static, ()> {
         let Self { table, first, count, .. } = *self;
-        Block { table, first, count, channels: &device.inputs[self.channels.clone()] }
+        Block { table, first, count, channels: &[] }
+    }
+
+    /// What the words of the next answer mean.
+    pub fn decode(&self, words: &[u16]) -> Vec<f32> {
+        let last = self.readings.load();
+        let before = last.as_deref().filter(|it| !it.words.is_empty());
+        let before = before.map(|it| (&*it.words, &*it.values));
+        channels::readings(&self.sensors, (self.first, words), before)
     }
 
     pub fn age(&self) -> Option<Duration> {
@@ -189,7 +200,7 @@ impl Mailbox {
     pub fn new(device: &Device, used: &[PointId], drive_waker: Waker) -> Self {
         let unheard = Report {
             read_backs: 0,
-            outputs: BTreeMap::new(),
+            outputs: ByPosition::default(),
             lost: device.outputs.iter().map(|&(position, _)| position).collect(),
             fault: Some(DeviceFault::Silent),
             is_reached: false,
@@ -228,7 +239,7 @@ impl Mailbox {
     }
 
     pub fn output(&self, position: usize) -> Option<Output> {
-        self.report.load().outputs.get(&position).copied()
+        self.report.load().outputs.get(position).copied()
     }
 
     pub fn wake_drive_thread(&self) {

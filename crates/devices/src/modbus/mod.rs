@@ -3,6 +3,7 @@
 //! The `modbus` thread has a [`Link`] for each device. The drive thread leaves it orders and picks
 //! up its reports through a [`Mailbox`], and never waits for it.
 
+mod by_position;
 mod channels;
 mod connection;
 mod evidence;
@@ -282,7 +283,7 @@ impl Io for Modbus {
             if duty != Some(Duty::Spare) {
                 self.findings.extend(found);
                 device.read(self.timing.max_input_age, changed);
-                for (&position, output) in &device.report.outputs {
+                for &(position, output) in device.report.outputs.iter() {
                     self.outputs[position] = output.last_move.value;
                 }
             }

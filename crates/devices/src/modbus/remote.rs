@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::modbus::Device;
+use baton_model::modbus::{Device, Sensors};
 use baton_model::{Deadline, DeviceFault, Finding, Found, PointId, Renumbering};
 use baton_os::clock::{deadline_in, moment, since};
 
@@ -39,7 +39,7 @@ impl Remote {
         mailbox.order(&orders);
         Self {
             report: mailbox.report(),
-            readings: vec![UNTOLD; config.inputs.len()],
+            readings: vec![UNTOLD; config.inputs.count()],
             untold_since: None,
             oldest_reading: None,
             late_scans: None,
@@ -86,7 +86,7 @@ impl Remote {
         let renumbered = |report: &Report| report.renumbered(&self.config, places);
         self.mailbox.file(renumbered(&old.mailbox.report()));
         self.report = renumbered(&old.report).into();
-        self.mailbox.inherit_readings(&self.config, (&old.mailbox, &old.config), back);
+        self.mailbox.inherit_readings(&old.mailbox, back);
         let retreats = places.keys(old.orders.retreats.clone());
         self.orders = Orders { command: None, retreats, ..old.orders.clone() };
         self.mailbox.order(&self.orders);
@@ -116,7 +116,7 @@ impl Remote {
             || !before.lost.is_subset(lost)
             || self.untold_since.is_some();
         let told = self.untold_since.unwrap_or(before.read_backs);
-        let found = |(&position, output): (_, &Output)| Found {
+        let found = |&(position, output): &(_, Output)| Found {
             position,
             value: output.last_move.value,
             has_moved: output.upset_at > told,
@@ -138,12 +138,10 @@ impl Remote {
             if answer.is_none() && is_catching_up && !block.is_used {
                 continue;
             }
-            let points = &self.config.inputs[block.channels.clone()];
-            for (n, last) in self.readings[block.channels.clone()].iter_mut().enumerate() {
-                let reading = answer.as_ref().map_or(f32::NAN, |answer| answer.values[n]);
-                if std::mem::replace(last, reading).to_bits() != reading.to_bits() {
-                    changed.push((points[n].0, reading));
-                }
+            let told = &mut self.readings[block.channels.clone()];
+            match answer {
+                Some(answer) => tell_changes(&block.sensors, told, &answer.values, changed),
+                None => tell_changes(&block.sensors, told, &vec![f32::NAN; told.len()], changed),
             }
         }
         self.oldest_reading = used.into_iter().max_by_key(|&asked_at| since(asked_at));
@@ -153,5 +151,24 @@ impl Remote {
             let before = self.late_scans.map_or(0, |(count, _)| count);
             self.late_scans = Some((before.saturating_add(1), moment()));
         }
+    }
+}
+
+fn tell_changes(
+    sensors: &Sensors,
+    told: &mut [f32],
+    readings: &[f32],
+    changed: &mut Vec<(PointId, f32)>,
+) {
+    let mut done = 0;
+    for run in sensors.runs() {
+        let pairs = told[done..].iter_mut().zip(&readings[done..]);
+        for (point, (last, &reading)) in run.points.clone().zip(pairs) {
+            if last.to_bits() != reading.to_bits() {
+                *last = reading;
+                changed.push((PointId(point), reading));
+            }
+        }
+        done += run.points.len();
     }
 }

@@ -382,7 +382,7 @@ fn a_scan_says_how_old_the_readings_are_that_control_uses() {
     let (mut io, listener) = amended(AMPLE, |line| {
         let gateway = &mut line.gateways[0];
         let rack = &mut gateway.devices[0];
-        rack.inputs = vec![(gateway.inputs[0], rack.outputs[0].1.clone())];
+        rack.inputs = [(gateway.inputs[0], rack.outputs[0].1.clone())].into_iter().collect();
         line.timing.max_input_age = AMPLE * 2;
     });
     serve(listener, [37; 11]);
@@ -398,7 +398,7 @@ fn neither_write_of_a_dose_waits_for_the_rest_of_a_poll() {
         let gateway = &mut line.gateways[0];
         let rack = &mut gateway.devices[0];
         let at = |address| (gateway.inputs[0], Channel { address, ..rack.outputs[0].1.clone() });
-        rack.inputs = vec![at(2), at(4), at(6)];
+        rack.inputs = [at(2), at(4), at(6)].into_iter().collect();
         // Each scan is due at once, so it is polled for at once.
         line.timing.cycle = Duration::ZERO;
         rack.outputs.remove(0);

@@ -12,7 +12,9 @@ use super::file::{self, File, Name};
 use super::names::{self, Pattern};
 use super::nodes::Addresses;
 use super::{channels, paired_devices, scope};
-use crate::modbus::{Channel, Device, GOOD_FOR, MOST_REGISTERS, Manners, TURN_REGISTERS, Table};
+use crate::modbus::{
+    Channel, Device, GOOD_FOR, MOST_REGISTERS, Manners, Sensors, TURN_REGISTERS, Table,
+};
 use crate::{GatewayId, Line, PointId, PointKind, Sockets, Timing};
 
 const PORT: u16 = 502;
@@ -80,8 +82,9 @@ fn sockets(addresses: Addresses, port: Option<NonZeroU16>) -> Sockets {
 #[derive(Default)]
 struct Taken {
     names: BTreeSet<String>,
-    sensors: BTreeSet<String>,
-    actuators: BTreeSet<String>,
+    sensors: BTreeSet<PointId>,
+    /// By gateway and position.
+    actuators: BTreeSet<(GatewayId, usize)>,
     /// A server that two gateways could write would be behind neither one's fence.
     servers: BTreeSet<(SocketAddr, u8)>,
 }
@@ -127,7 +130,7 @@ impl Taken {
         device: &file::Device,
         gateway: GatewayId,
         line: &Line,
-    ) -> Checked<Vec<(PointId, Channel)>> {
+    ) -> Checked<Sensors> {
         let mut inputs = Vec::new();
         for table in &device.inputs {
             for (nth, tag) in Pattern::parse(&table.tag)?.names().enumerate() {
@@ -139,7 +142,7 @@ impl Taken {
             }
         }
         inputs.sort_by_key(|(_, channel)| (channel.table, channel.address));
-        Ok(inputs)
+        Ok(inputs.into_iter().collect())
     }
 
     fn outputs(
@@ -165,7 +168,9 @@ impl Taken {
             require!(is_writable, at, "that table cannot be written", "use `holding` or `coil`");
             for (nth, tag) in Pattern::parse(at)?.names().enumerate() {
                 let found = line.actuators_of(gateway).iter().position(|ours| ours.name == tag);
-                let position = claim(&mut self.actuators, "actuator", found, tag, device, table)?;
+                let found = found.map(|position| (gateway, position));
+                let (_, position) =
+                    claim(&mut self.actuators, "actuator", found, tag, device, table)?;
                 let channel = channels::output(device, table, nth)?;
                 for address in channel.addresses() {
                     require!(
@@ -186,10 +191,11 @@ impl Taken {
     fn check_complete(&self, at: &Name, line: &Line) -> Checked<()> {
         let gateway = scope::gateway(line, at)?;
         let sensors = line.gateways[gateway.index()].sensors.clone();
-        let mut sensors = sensors.map(|id| line.catalog.point(PointId(id)).name);
-        let mut actuators = line.actuators_of(gateway).iter().map(|actuator| &*actuator.name);
-        let missing = (sensors.find(|&tag| !self.sensors.contains(tag)))
-            .or_else(|| actuators.find(|&tag| !self.actuators.contains(tag)));
+        let sensor = sensors.map(PointId).find(|id| !self.sensors.contains(id));
+        let mut actuators = line.actuators_of(gateway).iter().enumerate();
+        let actuator = actuators.find(|&(at, _)| !self.actuators.contains(&(gateway, at)));
+        let missing =
+            sensor.map(|id| line.catalog.point(id).name).or(actuator.map(|(_, it)| &*it.name));
         missing.map_or(Ok(()), |tag| {
             let problem = format!("{tag} is behind {at}, but on none of its devices");
             Err(Mistake::at(at, problem, "give it a channel, or move its unit to another gateway"))
@@ -197,18 +203,18 @@ impl Taken {
     }
 }
 
-fn claim<T>(
-    taken: &mut BTreeSet<String>,
+fn claim<T: Copy + Ord>(
+    taken: &mut BTreeSet<T>,
     what: &str,
     found: Option<T>,
     tag: String,
     device: &file::Device,
     table: &file::Channel,
 ) -> Checked<T> {
-    let problem = format!("there is no {what} `{tag}` behind {}", device.gateway);
+    let problem = || format!("there is no {what} `{tag}` behind {}", device.gateway);
     let remedy = "write the full tag, with its unit";
-    let found = found.ok_or_else(|| Mistake::at(&table.tag, problem, remedy))?;
-    require!(taken.insert(tag.clone()), &table.tag, "{tag} has two channels", "remove one");
+    let found = found.ok_or_else(|| Mistake::at(&table.tag, problem(), remedy))?;
+    require!(taken.insert(found), &table.tag, "{tag} has two channels", "remove one");
     Ok(found)
 }
 
@@ -284,7 +290,7 @@ fn check_poll(
     let (used, age) = (&line.gateways[gateway.index()].inputs, line.timing.max_input_age);
     let is_too_old = device.good_for(age) > age.mul_f32(GOOD_FOR);
     let mut too_old = device.inputs.iter().filter(|(id, _)| is_too_old && used.contains(id));
-    too_old.next().map_or(Ok(()), |&(id, _)| {
+    too_old.next().map_or(Ok(()), |(id, _)| {
         let needed = device.good_for(age).div_f32(GOOD_FOR).as_millis() + 1;
         let (tag, name) = (line.catalog.point(id).name, &table.name);
         let problem = format!("control or an alarm reads {tag}, and {name} is too slow for that");

@@ -8,10 +8,9 @@ use crate::{Line, PointId};
 
 impl Line {
     /// The server and the unit from which a sensor is read, and how, unless it is simulated.
-    pub fn channel_of(&self, sensor: PointId) -> Option<(SocketAddr, u8, &Channel)> {
+    pub fn channel_of(&self, sensor: PointId) -> Option<(SocketAddr, u8, Channel)> {
         self.gateways.iter().flat_map(|it| &it.devices).find_map(|device| {
-            let (_, channel) = device.inputs.iter().find(|it| it.0 == sensor)?;
-            Some((device.address, device.unit_id, channel))
+            Some((device.address, device.unit_id, device.inputs.channel(sensor)?))
         })
     }
 

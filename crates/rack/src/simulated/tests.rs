@@ -58,7 +58,7 @@ fn a_rack_shows_what_the_gateways_own_simulator_would_after_the_same_command() {
         rig.rack.step();
     }
     let latest: BTreeMap<_, _> = readings.into_iter().collect();
-    for (id, channel @ Channel { span: [low, high], .. }) in &device.inputs {
+    for (id, channel @ Channel { span: [low, high], .. }) in &Vec::from_iter(device.inputs.iter()) {
         let expected = (f64::from(latest[id]) - low) / (high - low) * channel.raw[1];
         let shown = f64::from(rig.rack.registers[channel.table][usize::from(channel.address)]);
         assert!((shown - expected).abs() <= 0.5, "{id:?}: {shown}, not {expected}");

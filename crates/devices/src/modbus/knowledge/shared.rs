@@ -34,7 +34,7 @@ impl Knowledge {
     /// done since. A loop's output comes and goes at its safe value, unless all the others are at theirs.
     pub fn would_restart(&self, position: usize, wanted: f32) -> bool {
         let may_have_tripped =
-            self.wiring.keys().all(|&at| self.safe(at).is_none() || !self.is_running(at));
+            self.wiring.iter().all(|&(at, _)| self.safe(at).is_none() || !self.is_running(at));
         let is_start = !self.is_running(position)
             && !self.is_off(position, self.rounded(position, wanted))
             || !self.is_dosing(position) && self.is_a_dose(position, wanted);

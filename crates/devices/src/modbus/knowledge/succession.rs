@@ -10,7 +10,7 @@ impl Knowledge {
             longest_pause: self.longest_pause,
             quickest_watchdog: self.quickest_watchdog,
             wiring: std::mem::take(&mut self.wiring),
-            outputs: places.keys(old.outputs),
+            outputs: places.keys(old.outputs.iter().copied()),
             attempted: places.keys(old.attempted),
             seen_running: places.of(old.seen_running),
             has_left_rest: places.keys(old.has_left_rest),

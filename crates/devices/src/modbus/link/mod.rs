@@ -349,7 +349,7 @@ impl Link {
     fn report(&self) {
         let (before, outputs) = (self.mailbox.report(), self.knowledge.outputs.clone());
         let told = |output: &Output| (output.last_move, output.is_stopping);
-        let has_moved = |at| before.outputs.get(at).map(told) != outputs.get(at).map(told);
+        let has_moved = |&at: &usize| before.outputs.get(at).map(told) != outputs.get(at).map(told);
         let concerns_a_dose = self.dosed.iter().any(has_moved);
         let (read_backs, lost, fault) = (self.knowledge.read_backs, self.lost(), self.fault());
         let paired::Memory { call, command_takes, cut_short, has_just_failed, .. } = self.pair;

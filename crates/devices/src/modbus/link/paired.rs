@@ -106,7 +106,7 @@ impl Link {
         self.knowledge.leave_to_another();
         self.refusals.forget_reads();
         let outputs = self.device.outputs.iter().map(|(_, channel)| channel);
-        let any = outputs.chain(self.device.inputs.iter().map(|(_, channel)| channel)).next();
+        let any = outputs.chain(self.device.inputs.runs().iter().map(|run| &run.first)).next();
         match any.filter(|_| !self.leaves_the_device_alone()) {
             Some(channel) => {
                 let (table, first, count) =

@@ -38,20 +38,15 @@ impl Link {
     }
 
     async fn read_inputs(&mut self, connection: &mut Connection, which: &[usize]) -> Result<()> {
-        let (device, mailbox, asked_at) = (self.device.clone(), self.mailbox.clone(), moment());
-        let blocks: Vec<_> = which.iter().map(|&at| mailbox.inputs[at].block(&device)).collect();
+        let (mailbox, asked_at) = (self.mailbox.clone(), moment());
+        let blocks: Vec<_> = which.iter().map(|&at| mailbox.inputs[at].request()).collect();
         let answers = self.read_together(connection, &blocks).await?;
         for ((&at, block), answer) in which.iter().zip(&blocks).zip(answers) {
             self.refusals.note_read(block, &answer);
-            let last = &mailbox.inputs[at].readings;
-            let readings = answer.ok().map(|words| {
-                let values = match last.load().as_deref().filter(|it| !it.words.is_empty()) {
-                    Some(before) => block.readings_after(&before.values, &before.words, &words),
-                    None => block.readings(&words).collect(),
-                };
-                Arc::new(Readings { words, values, asked_at })
-            });
-            last.store(readings);
+            let inputs = &mailbox.inputs[at];
+            let readings =
+                |words: Vec<_>| Readings { values: inputs.decode(&words), words, asked_at };
+            inputs.readings.store(answer.ok().map(readings).map(Arc::new));
         }
         Ok(())
     }

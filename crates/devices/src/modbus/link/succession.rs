@@ -16,7 +16,7 @@ impl Link {
         }
         // An address that was refused may be the very thing that has been put right.
         let has_the_same_map = self.device.heartbeat == device.heartbeat
-            && self.device.inputs.iter().map(|it| &it.1).eq(device.inputs.iter().map(|it| &it.1))
+            && self.device.inputs.iter().map(|it| it.1).eq(device.inputs.iter().map(|it| it.1))
             && self.device.outputs.iter().map(|it| &it.1).eq(device.outputs.iter().map(|it| &it.1));
         let pair = self.pair.renumbered(&places);
         let link = Self {

@@ -9,6 +9,7 @@ use baton_model::modbus::Device;
 use baton_os::clock::since;
 
 use super::{Mailbox, Output, Readings, Report};
+use crate::modbus::by_position::ByPosition;
 use crate::modbus::revision::{Heir, Places};
 
 impl Mailbox {
@@ -32,24 +33,18 @@ impl Mailbox {
     }
 
     /// A sensor that is read as before keeps its reading, since a slow device may not be polled before the next scan.
-    pub fn inherit_readings(
-        &self,
-        device: &Device,
-        (old, was): (&Self, &Device),
-        back: &Renumbering,
-    ) {
+    pub fn inherit_readings(&self, old: &Self, back: &Renumbering) {
         let mut known = BTreeMap::new();
         for block in &old.inputs {
             let Some(readings) = block.readings.load_full() else { continue };
-            let each = was.inputs[block.channels.clone()].iter().zip(&readings.values);
+            let each = block.sensors.iter().zip(&readings.values);
             known.extend(
-                each.map(|((point, channel), &it)| (*point, (channel, it, readings.asked_at))),
+                each.map(|((point, channel), &it)| (point, (channel, it, readings.asked_at))),
             );
         }
         for block in &self.inputs {
-            let each = device.inputs[block.channels.clone()].iter();
-            let each = each.map(|(point, channel)| {
-                known.get(&back.point(*point)?).filter(|it| it.0 == channel)
+            let each = block.sensors.iter().map(|(point, channel)| {
+                known.get(&back.point(point)?).filter(|it| it.0 == channel)
             });
             let each = Vec::from_iter(each);
             let asked_at = each.iter().flatten().map(|it| it.2).max_by_key(|&at| since(at));
@@ -64,8 +59,8 @@ impl Mailbox {
 impl Report {
     /// A new output is lost until it has been read back.
     pub fn renumbered(&self, device: &Device, places: &Places) -> Self {
-        let outputs: BTreeMap<usize, Output> = places.keys(self.outputs.clone());
-        let unknown = device.outputs.iter().map(|it| it.0).filter(|it| !outputs.contains_key(it));
+        let outputs: ByPosition<Output> = places.keys(self.outputs.iter().copied());
+        let unknown = device.outputs.iter().map(|it| it.0).filter(|&it| outputs.get(it).is_none());
         let lost = unknown.chain(places.of::<Vec<_>>(self.lost.clone())).collect();
         Self { outputs, lost, ..*self }
     }

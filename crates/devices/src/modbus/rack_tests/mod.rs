@@ -125,7 +125,7 @@ fn line_of(kinds: &[Kind], device: SocketAddr) -> Line {
     let gateway = &mut line.gateways[0];
     gateway.actuators = 0..kinds.len() as u16;
     gateway.devices.push(Device {
-        inputs: vec![(gateway.inputs[0], channel(SENSOR, 100.0))],
+        inputs: [(gateway.inputs[0], channel(SENSOR, 100.0))].into_iter().collect(),
         outputs: (0..).zip(kinds).map(|(at, kind)| (at.into(), channel(at, top(kind)))).collect(),
         ..Device::new("rack", device, AMPLE)
     });
