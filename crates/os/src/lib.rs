@@ -1,6 +1,7 @@
 //! What the operating system gives a node: clocks, threads, random numbers, ports, output and a supervisor.
 
 pub mod clock;
+pub mod datagrams;
 pub mod memory;
 pub mod output;
 pub mod ports;

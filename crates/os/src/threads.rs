@@ -118,15 +118,12 @@ impl Waker {
 }
 
 /// Lets a task wait for a waker.
-pub struct Wakeups {
-    waker: Waker,
-    woken: AsyncFd<OwnedFd>,
-}
+pub struct Wakeups(AsyncFd<OwnedFd>);
 
 impl Wakeups {
     /// It must be made inside a Tokio runtime.
     pub fn new(waker: Waker) -> io::Result<Self> {
-        Ok(Self { woken: watch(waker.0.as_fd())?, waker })
+        watch(waker.0.as_fd()).map(Self)
     }
 
     /// Returns once it has been woken.
@@ -134,8 +131,9 @@ impl Wakeups {
         poll_fn(|context| self.poll_woken(context)).await;
     }
 
+    /// Every write to an eventfd is news, so it need never be read.
     fn poll_woken(&self, context: &mut Context<'_>) -> Poll<()> {
-        poll_news(&self.woken, context).map(|()| self.waker.reset())
+        poll_news(&self.0, context)
     }
 }
 

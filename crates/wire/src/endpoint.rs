@@ -1,6 +1,7 @@
 //! One node's end of one plane.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 
 use baton_model::{BootId, LocalTime, Network, NodeId};
 use serde::Serialize;
@@ -8,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::link::{Link, Local};
 use crate::session::claimed_sender;
-use crate::{Dropped, Keyring, Likeness, LinkState, MAX_DATAGRAM, MAX_MESSAGE};
+use crate::{Dropped, Keyring, Likeness, LinkState, MAX_DATAGRAM, MAX_MESSAGE, is_greeting};
 
 /// The two planes have keys of their own, so that a datagram of one is nothing to the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -43,6 +44,10 @@ pub struct Endpoint {
     former: BTreeMap<NodeId, Box<Link>>,
     us: Local,
     outbox: VecDeque<Datagram>,
+    /// Whether no link needs a greeting. Only another greeting, or new keys, can end that.
+    is_settled: bool,
+    /// Room in which to encode a message.
+    encoded: Vec<u8>,
 }
 
 impl Endpoint {
@@ -51,8 +56,8 @@ impl Endpoint {
     /// `boot` must be freshly drawn: it is what keeps this process's keys from an earlier one's.
     pub fn new(keys: &Keyring, plane: Plane, likeness: impl Into<Likeness>, boot: BootId) -> Self {
         let us = Local { node: keys.owner(), boot, plane, likeness: likeness.into() };
-        let mut endpoint =
-            Self { links: BTreeMap::new(), former: BTreeMap::new(), us, outbox: VecDeque::new() };
+        let (links, former, outbox, encoded) = Default::default();
+        let mut endpoint = Self { links, former, us, outbox, is_settled: false, encoded };
         endpoint.handle_keys(keys);
         endpoint
     }
@@ -60,6 +65,7 @@ impl Endpoint {
     /// Takes new keys for the same line. Sessions move to the newest edition that both ends have,
     /// and lose no message on the way. Those of an edition or a node that is gone end at once.
     pub fn handle_keys(&mut self, keys: &Keyring) {
+        self.is_settled = false;
         self.former.append(&mut self.links);
         for peer in keys.peers() {
             let link = self.former.remove(&peer).unwrap_or_else(|| Link::new(self.us, peer).into());
@@ -79,7 +85,7 @@ impl Endpoint {
         to: NodeId,
         message: &impl Serialize,
     ) -> Result<(), TooLarge> {
-        let encoded = postcard::to_extend(message, Vec::with_capacity(MAX_DATAGRAM))
+        let mut encoded = postcard::to_extend(message, mem::take(&mut self.encoded))
             .expect("messages are plain data");
         if encoded.len() > MAX_MESSAGE {
             return Err(TooLarge(encoded.len()));
@@ -87,6 +93,9 @@ impl Endpoint {
         if let Some(link) = self.links.get_mut(&to) {
             link.send(now, &encoded, &mut self.outbox);
         }
+        encoded.clear();
+        encoded.shrink_to(2 * MAX_DATAGRAM);
+        self.encoded = encoded;
         Ok(())
     }
 
@@ -98,6 +107,7 @@ impl Endpoint {
         datagram: &mut [u8],
     ) -> Result<Option<(NodeId, M)>, Dropped> {
         let from = claimed_sender(datagram)?;
+        self.is_settled &= !is_greeting(datagram);
         let link = self.links.get_mut(&from).ok_or(Dropped::UnknownSender)?;
         let Some(encoded) = link.receive(now, network, datagram, &mut self.outbox)? else {
             return Ok(None);
@@ -110,12 +120,17 @@ impl Endpoint {
 
     /// Greets the nodes with which no session has been agreed.
     pub fn handle_timeout(&mut self, now: LocalTime) {
-        self.links.values_mut().for_each(|link| link.handle_timeout(now, &mut self.outbox));
+        if !self.is_settled {
+            self.links.values_mut().for_each(|link| link.handle_timeout(now, &mut self.outbox));
+            self.is_settled = self.deadline().is_none();
+        }
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout). Never, once every link is open.
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.links.values().filter_map(|link| link.deadline()).min()
+        let earliest = || self.links.values().filter_map(|link| link.deadline()).min();
+        debug_assert!(!self.is_settled || earliest().is_none());
+        if self.is_settled { None } else { earliest() }
     }
 
     /// The next datagram to send.

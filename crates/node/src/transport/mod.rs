@@ -8,7 +8,6 @@ mod precedence;
 mod senders;
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_model::{BootId, Line, LocalTime, Network, NodeId, Sockets};
-use baton_os::{ports, random};
+use baton_os::{datagrams, ports, random};
 use baton_wire::{
     Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane, is_greeting,
 };
@@ -204,15 +203,11 @@ impl Transport {
         messages: &mut Vec<(NodeId, M)>,
     ) -> bool {
         // One byte more, so that an oversized datagram is not cut down to a valid size.
-        let mut buffer = [0; MAX_DATAGRAM + 1];
-        for _ in 0..MAX_DRAIN {
-            match socket.recv(&mut buffer) {
-                Ok(length) => messages.extend(self.open(now, network, &mut buffer[..length])),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return true,
-                Err(_) => {}
-            }
-        }
-        false
+        const SIZE: usize = MAX_DATAGRAM + 1;
+        (0..MAX_DRAIN / datagrams::BATCH).any(|_| {
+            let take = |bytes: &mut [u8]| messages.extend(self.open(now, network, bytes));
+            datagrams::read::<SIZE>(socket, take).is_ok_and(|is_empty| is_empty)
+        })
     }
 
     fn open<M: DeserializeOwned>(
