@@ -142,6 +142,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Measuring from outside](decisions/measuring-from-outside.md): figures come from the audited records, and all lines fail at once. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): judging a bump without a twin.*
 - [The outside check on several machines](decisions/the-outside-check-on-several-machines.md): a rough list says what was done, the hosts' own probes say when, and every exception is counted. *Current.*
 - [Judging control from outside](decisions/judging-control-from-outside.md): the check drives a rig whose right outputs follow from the log alone. *Current.*
+- [Judging batches and power cuts from outside](decisions/judging-batches-from-outside.md): each batch marks its valves, and a preloaded library keeps what was synced. *Current.*
 - [Model checking, and a hostile reading](decisions/model-check.md): Stateright models of the safety rules run under `cargo test`, beside a reading by someone who wrote none of them. *Current.*
 - [Fuzzing at speed](decisions/fuzzing-at-speed.md): each case starts from a copy of a warm line's memory. *Current.*
 - [Bugs found by simulation](decisions/bugs-found-by-simulation.md): the simulator can stop a thread between any two effects, and the audit is its judge. *Current.*

@@ -14,15 +14,24 @@ RECOVERY_LIMIT_S = 60
 
 class Line:
     def __init__(self, plant: Any, name: str, machine: Any, journal: Any) -> None:
-        listed = json.loads((plant.directory / "processes.json").read_text())["processes"]
-        self.all = {process["id"]: process for process in listed if process["line"] == name}
+        self.plant, self.name, self.machine, self.journal = plant, name, machine, journal
+        self.all = self.listed()
         self.racks = [f"{pair}-rack" for pair in PAIRS]
         self.nodes = [node for node in self.all if node not in self.racks]
         self.gateways = [node for node in self.nodes if node not in COPIES]
-        self.plant, self.machine, self.journal = plant, machine, journal
         self.spares: set[str] = set()
         self._down = set(self.all)
         self._cut: set[tuple[str, str]] = set()
+
+    def listed(self) -> dict[str, Any]:
+        processes = json.loads((self.plant.directory / "processes.json").read_text())["processes"]
+        return {process["id"]: process for process in processes if process["line"] == self.name}
+
+    def environment(self, node: str) -> dict[str, str]:
+        return {}
+
+    def audit(self) -> None:
+        """Notes whatever must be looked at after each episode."""
 
     def connect(self, copy: str) -> Any:
         return Connection(self.plant, self.all[copy])
@@ -32,6 +41,11 @@ class Line:
 
     def machine_of(self, node: str) -> list[str]:
         return [other for other in self.nodes if self.all[other]["host"] == self.all[node]["host"]]
+
+    def start(self, nodes: Iterable[str]) -> None:
+        for node in nodes:
+            self.machine.processes.start(self.all[node], self.environment(node))
+            self._down.discard(node)
 
     def kill(self, nodes: Iterable[str]) -> None:
         self.stop(nodes, signal.SIGKILL)
@@ -61,9 +75,8 @@ class Line:
             if code is not None:
                 self.journal.write("exit", t=time.monotonic_ns(), node=node, code=code)
             if node in self._down or code is not None:
-                self.machine.processes.start(process)
+                self.start([node])
             self.machine.processes.resume(process)
-        self._down = set()
 
     def alarms(self) -> list[str]:
         return [alarm["name"] for alarm in self.call("GET", "/v1/overview").get("system_alarms", ())]
@@ -82,12 +95,15 @@ class Line:
         # A node that has only just been killed may still pass for present.
         time.sleep(2)
         self.call("POST", "/v1/handover", {"to": HOME})
-        self.journal.write("start", t=time.monotonic_ns())
-        for pair in PAIRS:
-            self.call("POST", "/v1/write", {"points": {f"{pair}-MOTOR.TRIP": 0, f"{pair}-MOTOR.CMD": 1}})
+        self.start_motors()
         time.sleep(1.5)
         self.spares = {it["name"] for it in self.call("GET", "/v1/status").get("gateways", ()) if it.get("spare")}
         return is_redundant
+
+    def start_motors(self) -> None:
+        self.journal.write("start", t=time.monotonic_ns())
+        for pair in PAIRS:
+            self.call("POST", "/v1/write", {"points": {f"{pair}-MOTOR.TRIP": 0, f"{pair}-MOTOR.CMD": 1}})
 
     def _is_redundant(self) -> bool:
         statuses = [self.call("GET", "/v1/status", copy=copy) for copy in COPIES]

@@ -1,0 +1,38 @@
+# Judging batches and power cuts from outside
+
+**Problem.** Batches had met random faults only in the simulator, which shares their code. No record of real processes had a lost unsynced write, since a killed
+process leaves its writes in the kernel's cache. And every "old disk" was a copy of files, which Baton recognises, so none tested a rollback that leaves no sign.
+
+## The kettle
+
+| Option | |
+|---|---|
+| The example's resin kettle | A batch took 42 s, and its valves do not say which batch opened them |
+| Add a recipe to the rig for pairs | Its rule against a lost cycle needs an idle machine, so CI could not run it |
+| **A rig of its own, on the same paired line** | A batch takes 8 s. It shares that line's nodes, faults and recovery |
+
+Each batch opens its valves to a position of its own, and a program puts the number of each scan on an actuator. So the rack's log alone gives what went into which batch, and tells a
+computed scan from a write that only holds. An overcharge is counted in scans, not in kilograms: a stalled machine adds kilograms too, but only a wrong answer adds scans.
+
+## The disks
+
+| Option | |
+|---|---|
+| A file system on a loop device, copied at the cut | Not built: it needs real root, and the check runs in a user namespace |
+| A library that holds writes back until their sync | Not built: it would have to serve reads too |
+| **A library that keeps each file as it was at its last sync** | 30 lines. After the kill, the check rewrites the file in place, sector by sector |
+
+A snapshot holds hard links beside the contents and the extended attributes, so a rollback brings back the very inodes, with their times of birth. Both faults give the machine
+a new boot id and an empty `TMPDIR`. Neither undoes a rename that was not synced.
+
+To see that the cut bites, the library was made to ignore 39 of 40 `fdatasync` calls. All three lines then stayed down after one blackout, and the check failed.
+
+## What it found
+
+Sixteen kettles completed 344 batches through 168 episodes, on a machine with a load of 100 to 230 on 32 cores. In those, 96 point logs lost an unsynced write, 40 of them at random by sector.
+No step was repeated, skipped or overcharged by a scan, and none of 19,728 lines of a record was lost.
+
+- **A blackout overcharges.** An open feed stays open until the rack's watchdog trips. The example charged 1,325 kg for 900, and said so in its record. No controller can help that, but the guides were silent, and now say it.
+- **A force can end early.** One of 2.5 s, asked for at a copy that had been cut off for 0.5 s, was over 1.95 s after the request.
+- **A wrong guess of the check's:** that a step is `starting` only once. Eleven batches broke that rule. A step that is held while it starts has moved nothing, goes back to `idle`, and takes its tare anew.
+  The rule now gives a step's whole life as a pattern, which allows just that.
