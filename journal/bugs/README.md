@@ -166,6 +166,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## An epoch falls, or output is late
 
+- [A sound disk passes for an old one](a-sound-disk-passes-for-an-old-one.md)
 - [The log stalls on a real line](the-log-stalls-on-a-real-line.md)
 - [A large copy starts too late](a-large-copy-starts-too-late.md)
 - [Fast clocks let a majority forget an epoch that a gateway has obeyed](fast-clocks-let-a-majority-forget-an-epoch.md)

@@ -134,9 +134,10 @@ impl OwnDisk {
     pub fn advance(&mut self, cx: &Context, log: &baton_log::Status) {
         self.first_view = log.first_view;
         if let Some(tip) = self.synced.tip.filter(|_| self.has_joined()) {
-            // An entry that is not committed may yet be dropped.
-            let index = tip.index.min(log.committed.index);
             let ours = &mut self.remembered[cx.me.index()];
+            // An entry that is not committed may yet be dropped, and a later view may commit another in its place.
+            let is_same_log = log.open.max(log.joined) <= self.synced.joined;
+            let index = tip.index.min(if is_same_log { log.committed.index } else { ours.index });
             let present = Position { view: self.synced.joined, index };
             *ours = if ours.view == present.view { present.max(*ours) } else { present };
         }

@@ -93,3 +93,28 @@ fn a_new_plant_starts_a_copy_short() {
     assert!(story.holder().is_some());
     story.end();
 }
+
+/// A leader syncs an entry that nobody else gets, and its disk hangs on the save that drops it. The next view then
+/// commits another entry of that number.
+#[test]
+fn a_sound_disk_is_not_taken_for_an_old_one_because_it_has_dropped_an_uncommitted_entry() {
+    // In some of these the power cut lets that save land.
+    over_seeds(24, |seed| {
+        let mut story = Story::steady(Setup::default(), seed);
+        story.lead_from(C);
+        let cut = story.part(&[C], &[A, B]);
+        story.write_at(C);
+        story.within(1_500, |story| story.status(C).leader.is_none());
+        let stall = story.inject(Fault::DiskStall(C));
+        story.wait(500);
+        story.heal(cut);
+        story.save(A);
+        story.wait(1_000);
+        let off = story.inject(Fault::PowerCut(C));
+        story.heal([stall, off].concat());
+        story.wait(2_000);
+        let mut events = story.world.history().point_events.iter();
+        assert!(!events.any(|it| matches!(it.2, baton_points::Event::DiskLost(_))), "seed {seed}");
+        story.end();
+    });
+}
