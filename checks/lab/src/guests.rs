@@ -69,8 +69,20 @@ impl Rig {
     ) -> Result<()> {
         let (manifest, key, line) =
             (Manifest::load(&self.dir)?, plants_key(&self.dir)?, &file.line.name);
-        let running = Running::of(&LineClient::new(&manifest, line)).await?;
-        let proposal = running.propose(&self.dir, &manifest, file, "lab").await?;
+        let (client, deadline) = (LineClient::new(&manifest, line), Instant::now() + PATIENCE);
+        // The last step's faults may only just have been healed.
+        let proposal = loop {
+            match async {
+                Running::of(&client).await?.propose(&self.dir, &manifest, file, "lab").await
+            }
+            .await
+            {
+                Err(_) if Instant::now() < deadline => {
+                    tokio::time::sleep(Duration::from_millis(200)).await
+                }
+                proposal => break proposal?,
+            }
+        };
         let mut change = NodeChange::new(&self.dir, &manifest, file, &proposal, &key);
         loop {
             let awaited = change.advance(&tell).await?;
