@@ -444,3 +444,20 @@ fn a_stalled_voter_grants_nothing_until_it_wakes_and_then_may_answer_what_it_was
     stalled_until(2100).keeps(G1);
     stalled_until(3000).breaks(&[G3]);
 }
+
+#[test]
+fn output_is_owed_only_with_a_majority_of_every_set_of_voters_of_its_time() {
+    for (until, broken) in [(500, true), (9000, false)] {
+        let mut story = Story::watched(9000);
+        let voters = |copies: &[&str], until| baton_audit::Voters {
+            from: at(0),
+            until: at(until),
+            copies: names(copies),
+        };
+        story.0.run.as_mut().unwrap().voters =
+            vec![voters(&["a", "b"], until), voters(&["a", "b", "c"], 9000)];
+        story.drive("a", 1, 0..1000).fault(1000..9000, FaultKind::Down("a".into()));
+        story.drive("b", 2, 3500..9000);
+        if broken { story.breaks(&[G4]) } else { story.has(G4, Status::NotExercised) }
+    }
+}
