@@ -194,6 +194,16 @@ const SILENT: u64 = 1_300;
 
 /// Whether a copy votes at `now`, when it has heard these gateways for so long on their clocks.
 fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, now: u64) -> bool {
+    votes_if_they_know_of(2, gateways, has_obeyed, millis, now)
+}
+
+fn votes_if_they_know_of(
+    known: u8,
+    gateways: &[GatewayId],
+    has_obeyed: bool,
+    millis: u64,
+    now: u64,
+) -> bool {
     let mut copy = Copy::starting(epoch(1_000, A));
     copy.now = at(now);
     for (&gateway, round) in gateways.iter().zip(5..) {
@@ -208,7 +218,7 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
         };
         copy.hear(
             gateway,
-            Message::Word(Stamp::new(OURS, at(0).local), report(0), Default::default()),
+            Message::Word(Stamp::new(OURS, at(0).local), report(0), Gateways::first(known)),
         );
         copy.elector.handle_report(copy.now, gateway, report(millis));
     }
@@ -324,4 +334,13 @@ fn a_copy_takes_its_ceiling_as_promised_if_only_a_token_has_driven_a_witness() {
     copy.elector.handle_timeout(copy.now);
     let (question, memory) = (Message::Recall { asker: THEIRS }, Memory::Live(ceiling));
     assert_eq!(copy.hear(C, question), Some(Message::Memory { asker: THEIRS, memory, voters: 0 }));
+}
+
+#[test]
+fn a_starting_copy_takes_no_word_from_gateways_that_know_of_one_more() {
+    let usable = line().timing.usable_lease().as_millis() as u64 + 1;
+    assert_eq!(
+        [2, 3].map(|known| votes_if_they_know_of(known, &[G1, G2], true, usable, SILENT)),
+        [true, false]
+    );
 }
