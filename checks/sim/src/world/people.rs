@@ -101,7 +101,9 @@ impl World {
 
     /// What an operator does when told that an id cannot be traced, if a reseed and this gateway's log have both given cause for that.
     pub(crate) fn dose_afresh(&mut self, copy: CopyId, gateway: GatewayId, number: u32) -> CallId {
-        let has_had_a_gap = self.hosts[self.position(gateway)].action_log.has_had_a_gap;
+        let mut section = self.line.partner(gateway).into_iter().chain([gateway]);
+        let has_had_a_gap =
+            section.any(|it| self.hosts[self.position(it)].action_log.has_had_a_gap);
         let is_fresh = has_had_a_gap && self.judge.has_seen_a_reseed();
         self.ask_for_dose(
             copy,
