@@ -16,3 +16,10 @@ When the token has ended and a majority has answered, it is dropped, for control
 **Tried.** No existing record will do. As a write of the survivor's own it would get a new version, and could replace a later saved write. Under its old version it would be part of a batch, which the others would then take for the whole.
 Not to show it would hide what the plant runs on, and the valve would still go back.
 The first form gave it to control among the other settings, and took it back with an older one. The simulator's judge refused that, so control keeps these apart.
+
+## Between two tokens
+
+With `STORY_DRAWS=11`, a valve went back to its first value as a survivor's token was renewed. When a token ends, control forgets what it ran on alone, and its next step came before the point plane had told it again.
+Its state then differed from its own log, which it took for the truth. No step under a token now corrects a state by the log (`a_survivor_keeps_such_a_setting_from_one_token_to_the_next`).
+
+With `STORY_DRAWS=8` the judge raised the same alarm wrongly. A survivor ran on an uncommitted write, which a new view dropped, and saved after another. The judge now passes over two writes that were both still unanswered.

@@ -88,6 +88,11 @@ impl Judge {
         self.scrutinise_answer(t, call, answer);
     }
 
+    pub(super) fn was_open_at(&self, call: CallId, t: Time) -> bool {
+        let exchange = call.0.checked_sub(1).and_then(|nth| self.exchanges.get(nth));
+        exchange.is_some_and(|it| it.answer.is_none_or(|(at, _)| at > t))
+    }
+
     pub fn answer(&self, call: CallId) -> Option<Answer> {
         self.exchanges.get(call.0 - 1)?.answer.map(|(_, answer)| answer)
     }

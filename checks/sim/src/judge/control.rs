@@ -227,7 +227,7 @@ impl Judge {
             self.control.crept[gateway.index()] += moved.min(most);
         }
         if let Some(last) = last.filter(|_| !is_approximate) {
-            self.check_station(t, gateway, last.station, accepted.station);
+            self.check_station(t, gateway, last, accepted.station);
         }
         let was = std::mem::replace(&mut self.control.outputs[gateway.index()], values.clone());
         // One whose device was out of reach may have been running all along.
@@ -303,8 +303,12 @@ impl Judge {
     }
 
     /// From an exact state, a saved setting never gives way to an earlier one.
-    fn check_station(&mut self, t: Time, gateway: GatewayId, before: f64, after: f64) {
-        let calls = [before, after].map(CallId::of_value);
+    fn check_station(&mut self, t: Time, gateway: GatewayId, last: Accepted, after: f64) {
+        let calls = [last.station, after].map(CallId::of_value);
+        // A survivor runs on entries that are in doubt. One that a new view drops may be saved again, after the other.
+        if last.epoch.is_token() && calls.iter().all(|&call| self.was_open_at(call, last.t)) {
+            return;
+        }
         let [before, after] = calls.map(|call| self.version_of(call));
         if let Some((before, after)) = before.zip(after).filter(|(before, after)| after < before)
             && !self.may_be_gone(calls[0], t)

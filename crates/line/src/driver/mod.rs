@@ -535,6 +535,7 @@ impl Driver {
             let context = self.context(now, epoch, gateway, unsettled);
             let task = &mut self.tasks[gateway.index()];
             task.settings.is_complete = self.currency.is_complete(now, epoch, timing);
+            task.settings.is_surviving = epoch.is_token();
             let trace = task.answer(now, timing, context, &mut self.transfers);
             let trace = trace.filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));

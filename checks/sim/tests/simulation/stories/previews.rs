@@ -160,3 +160,21 @@ fn an_inherited_setting_is_in_the_first_command_under_the_next_token() {
     story.the_moment(2_000, |story| story.epoch_at(G1).is_some_and(|now| Some(now) != epoch));
     assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
 }
+
+/// Between two tokens control is told to forget what it ran on alone, and its first step may come before it is told again.
+#[test]
+fn a_survivor_keeps_such_a_setting_from_one_token_to_the_next() {
+    let (mut story, saved) = survivor_with_only_a_gateways_word();
+    story.wait(1_000);
+    story.blackout();
+    story.start(&[B, G1, G2]);
+    story.wait(3_000);
+    story.make_survivor(B);
+    story.wait(2_000);
+    story.grant(B);
+    story.until(Path::Surviving);
+    story.inject(Fault::Stall(B, Some(Plane::Points)));
+    story.wait(300);
+    assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
+    story.end();
+}
