@@ -282,6 +282,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/acknowledge" => json!({ "alarms": ["SYS-STOPPED"] }),
             "/v1/forces" => json!({ "subject": "R01-FV101", "value": 1, "duration_ms": 1000 }),
             "/v1/forces/release" => json!({ "subject": "R01-FV101" }),
+            "/v1/batches/{unit}/{number}" => json!({ "order": "abort" }),
             "/v1/arbiter/token" => token.clone(),
             "/v1/revisions" => json!({ "signed": "00" }),
             _ if calls.as_object().unwrap().keys().eq(["get"]) => continue,
@@ -289,6 +290,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
         };
         let method = if calls.get("put").is_some() { Method::PUT } else { Method::POST };
         let path = path.replace("{id}", "dose").replace("{kind}", "opcua");
+        let path = path.replace("{unit}/{number}", "R01/1");
         assert_eq!(status_of(viewer.call::<Value>(method, &path, &body)), 403, "{path}");
     }
 }
