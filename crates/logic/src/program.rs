@@ -16,6 +16,7 @@ pub struct Program {
     pub(crate) kept: Vec<Range<usize>>,
     pub(crate) variables: Vec<Variable>,
     pub(crate) externals: Vec<External>,
+    pub(crate) assigned_globals: Vec<Box<str>>,
     /// Each source's name, and how many lines it has.
     pub(crate) files: Vec<(String, u32)>,
 }
@@ -67,6 +68,11 @@ impl Program {
     /// What it needs from outside.
     pub fn externals(&self) -> &[External] {
         &self.externals
+    }
+
+    /// Whether any statement in its sources assigns to this `VAR_GLOBAL`.
+    pub fn assigns(&self, global: &str) -> bool {
+        self.assigned_globals.iter().any(|it| it.eq_ignore_ascii_case(global))
     }
 
     /// How many words it remembers.

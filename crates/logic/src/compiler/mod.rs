@@ -18,7 +18,7 @@ mod table;
 mod types;
 mod units;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use crate::machine::{self, Address, Code};
@@ -52,6 +52,8 @@ struct Compiler<'a> {
     calls: Vec<Vec<(usize, At)>>,
     /// What lasts from scan to scan, apart from the program's own frame.
     kept_globals: Vec<(&'a str, Place)>,
+    /// What any statement assigns to, apart from externals.
+    targets: HashSet<Address>,
 
     image: Vec<u64>,
     constants: HashMap<u64, Address>,
@@ -113,10 +115,12 @@ fn compile_tree(
         ..Compiler::default()
     };
     let table = compiler.everything(name, tree).and_then(|main| compiler.table(&main));
-    let Compiler { mistakes, code, image, externals, .. } = compiler;
+    let Compiler { mistakes, code, image, externals, kept_globals, targets, .. } = compiler;
+    let assigned = kept_globals.iter().filter(|(_, place)| targets.contains(&place.at));
+    let assigned_globals = assigned.map(|&(name, _)| name.into()).collect();
     match table {
         Ok(table::Table { kept, variables }) if mistakes.is_empty() => {
-            Ok(Program { code, image, kept, variables, externals, files })
+            Ok(Program { code, image, kept, variables, externals, assigned_globals, files })
         }
         _ => Err(mistakes.located(sources)),
     }

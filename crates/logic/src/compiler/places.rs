@@ -87,7 +87,7 @@ impl<'a> Compiler<'a> {
                 self.mistakes.note(expression.at, format!("{problem}; {remedy}"))?;
             }
             Access::External(number) => self.externals[number].is_assigned = true,
-            Access::Free => {}
+            Access::Free => _ = self.targets.insert(place.at),
         }
         Ok(place)
     }

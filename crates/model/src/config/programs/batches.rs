@@ -105,6 +105,14 @@ fn phase(
 ) -> Checked<Phase> {
     let (compiled, at, most) = (programs.get(table), &table.name, BatchUnit::MOST_VARIABLES);
     require!(!table.latch, at, "a phase always waits for an operator", "remove `latch`");
+    let remedy = "have it set `Done` when its work is over, and declare no `Done` of its own";
+    require!(compiled.code.assigns("Done"), at, "phase {at} would never end", "{remedy}");
+    require!(
+        !compiled.code.assigns("State"),
+        at,
+        "phase {at} assigns to `State`, which only its batch changes",
+        "set `Done` or `Failed`"
+    );
     require!(
         recorded(&compiled.code).count() <= most,
         at,

@@ -47,6 +47,21 @@ pub fn resolve(
     })
 }
 
+/// An amount that was forgotten would be zero, and its step would be complete at once.
+fn check_inputs(step: &Name, phase: &Phase, with: &[(PointId, Given)]) -> Checked<()> {
+    let initial = phase.code.initial();
+    for (input, point) in phase.variables(Role::Input) {
+        let name = &input.name;
+        require!(
+            with.iter().any(|it| it.0 == point) || input.number(&initial) != Some(0.0),
+            step,
+            "step {step} gives its phase no `{name}`",
+            "add it to `with`, even if it is 0"
+        );
+    }
+    Ok(())
+}
+
 struct Resolver<'a> {
     unit: &'a Unit<'a>,
     table: &'a file::Recipe,
@@ -78,12 +93,14 @@ impl Resolver<'_> {
             None => position.checked_sub(1).into_iter().collect(),
         };
         let with = with.iter().map(|(name, given)| self.give(&self.phases[phase], name, given));
+        let with = with.collect::<Checked<Vec<_>>>()?;
+        check_inputs(name, &self.phases[phase], &with)?;
         Ok(RecipeStep {
             name: name.get_ref().clone(),
             state: own(self.line, &self.unit.tag(format_args!("{}-{name}.STATE", self.table.name))),
             phase,
             after,
-            with: with.collect::<Checked<_>>()?,
+            with,
         })
     }
 
