@@ -10,6 +10,11 @@ use crate::{Change, InSync, Mark, Position, State};
 /// A copy that is behind gets entries, unless they outweigh the state by this many bytes.
 pub(crate) const SPARE_BYTES: usize = 64 << 10;
 
+/// An entry that every copy has applied is kept for so many more milliseconds of the log's time, and until so many
+/// others follow it. A copy applies entries before it has synced them, and may restart without the last few.
+const LINGER_MS: u64 = 2_000;
+const LINGERING: usize = 64;
+
 /// An entry, with what follows from all that precedes it.
 #[derive(Clone, Debug)]
 pub(crate) struct Chained {
@@ -201,13 +206,65 @@ impl History {
     /// One lost datagram of a burst leaves a follower a few windows behind.
     fn compact(&mut self) {
         while self.bytes > self.state.weight() + SPARE_BYTES * 4 && self.base != self.committed() {
-            let first = self.entries.pop_front().expect("the committed entry is kept");
-            (self.base, self.bytes) = (first.mark, self.bytes - first.size);
+            self.drop_first();
         }
+    }
+
+    /// Every copy has applied the entries up to this index. A single write takes seven times its size in memory, so
+    /// to keep all that might spare a snapshot would double a healthy copy.
+    pub fn release(&mut self, index: u64) {
+        let index = index.min(self.committed().index()).min(self.unchanged.unwrap_or(0));
+        let count = index.saturating_sub(self.base.index()) as usize;
+        if count <= LINGERING {
+            return;
+        }
+        let before = self.entries[count - 1].entry.time.saturating_sub(LINGER_MS);
+        let old = self.entries.range(..count - LINGERING).take_while(|it| it.entry.time < before);
+        (0..old.count()).for_each(|_| self.drop_first());
+        if self.entries.len() < self.entries.capacity() / 4 {
+            self.entries.shrink_to(self.entries.len() * 2);
+        }
+    }
+
+    fn drop_first(&mut self) {
+        let first = self.entries.pop_front().expect("only committed entries are dropped");
+        (self.base, self.bytes) = (first.mark, self.bytes - first.size);
     }
 
     /// Up to which index a disk that had the log at the last call still has it right, if that is still kept here.
     pub fn take_unchanged(&mut self) -> Option<u64> {
         self.unchanged.replace(self.tip().index()).filter(|&index| index >= self.base.index())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::Roster;
+
+    use super::*;
+    use crate::View;
+
+    /// A minute of entries, fifty a second, all committed.
+    fn a_minute() -> History {
+        let mut history = History::new(State::first(Roster::of(3, 1), []).into());
+        for index in 1..=3_000 {
+            let content = Content::InSync(history.in_sync());
+            history.append(Entry { view: View::default(), time: index * 20, content });
+            history.commit_toward(index);
+        }
+        history
+    }
+
+    #[test]
+    fn entries_stay_in_memory_only_while_some_copy_or_our_own_disk_may_lack_them() {
+        let mut history = a_minute();
+        history.release(3_000);
+        assert_eq!(history.after(0).count(), 3_000, "none has been given to the disk");
+        history.take_unchanged();
+        history.release(1_000);
+        assert_eq!(history.after(0).count(), 2_101);
+        history.release(3_000);
+        assert_eq!(history.after(0).count(), 101);
+        assert_eq!(history.take_unchanged(), Some(3_000));
     }
 }

@@ -213,6 +213,12 @@ impl Node {
         }
     }
 
+    /// Frees the entries that no copy should need again.
+    pub fn release_entries(&mut self) {
+        let applied = self.peers.others().map(|it| self.peers.news(it).committed.index()).min();
+        self.history.release(applied.unwrap_or(u64::MAX));
+    }
+
     /// Takes a committed state that our log does not lead to.
     pub fn replace(&mut self, state: Arc<State>) {
         self.history = History::new(state);

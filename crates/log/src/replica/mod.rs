@@ -619,7 +619,10 @@ impl Replica {
             &mut node.history,
             unsaved.contents(),
         );
-        node.effects.extend(save.map(Effect::Save));
+        if let Some(save) = save {
+            node.effects.push_back(Effect::Save(save));
+            node.release_entries();
+        }
     }
 
     fn forward(&mut self) {
