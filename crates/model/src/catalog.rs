@@ -132,6 +132,15 @@ impl Catalog {
         Point { name: self.name_in(family, id), kind, unit, min, max, steps, initial }
     }
 
+    /// A point's name, for one who goes through many. Nothing stays in memory.
+    pub fn name(&self, id: PointId) -> String {
+        let family = self.family_of(id);
+        match id.0 - family.ids.start {
+            0 => self.first_name(family).into(),
+            at => spell(self.first_name(family), at..at + 1),
+        }
+    }
+
     /// Who gives this point its values.
     pub fn kind(&self, id: PointId) -> PointKind {
         self.traits_of(self.family_of(id)).kind
@@ -206,7 +215,7 @@ impl Catalog {
             let (first, kind) =
                 (self.first_name(family), discriminant(&self.traits_of(family).kind));
             let count = family.ids.len();
-            let names = if count == 1 { first.into() } else { spell(first, count) };
+            let names = if count == 1 { first.into() } else { spell(first, 0..count as u32) };
             for (id, at) in family.ids.clone().zip((0..).step_by(first.len())) {
                 let found = other.find(&names[at..][..first.len()]);
                 let Some(PointId(to)) = found.filter(|&it| discriminant(&other.kind(it)) == kind)
@@ -264,7 +273,7 @@ impl Catalog {
         let Ok(at) = self.spellings.binary_search_by_key(&family.ids.start, |(id, _)| *id) else {
             return first;
         };
-        let names = self.spellings[at].1.get_or_init(|| spell(first, family.ids.len()));
+        let names = self.spellings[at].1.get_or_init(|| spell(first, 0..family.ids.len() as u32));
         &names[(id.0 - family.ids.start) as usize * first.len()..][..first.len()]
     }
 
@@ -296,10 +305,10 @@ fn hash_of_stem(name: &str) -> u32 {
     fingerprint_of_bytes(sort_key(name).0.as_bytes()) as u32
 }
 
-fn spell(first_name: &str, count: usize) -> String {
+fn spell(first_name: &str, members: Range<u32>) -> String {
     let (stem, width, first) = sort_key(first_name);
-    let mut names = String::with_capacity(first_name.len() * count);
-    for number in (first..).take(count) {
+    let mut names = String::with_capacity(first_name.len() * members.len());
+    for number in members.map(|at| first + at) {
         write!(names, "{stem}{number:0width$}").expect("a string takes any text");
     }
     names

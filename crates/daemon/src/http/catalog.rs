@@ -37,21 +37,21 @@ fn piece(service: &Service, start: usize, steering: &BTreeSet<PointId>) -> Strin
 }
 
 fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
-    let point = service.line().catalog.point(id);
-    let kind = match point.kind {
+    let catalog = &service.line().catalog;
+    let kind = match catalog.kind(id) {
         PointKind::Written => Kind::Written,
         PointKind::Computed => Kind::Computed,
         PointKind::Measured(_) => Kind::Measured,
     };
-    let (name, unit) = (point.name.to_string(), point.unit.to_string());
+    let (name, unit) = (catalog.name(id), catalog.unit(id).to_string());
     let role = (kind == Kind::Written).then(|| service.role_to_write(id));
-    let Domain { min, max, is_whole: whole, choices } = service.line().catalog.domain(id);
+    let Domain { min, max, is_whole: whole, choices } = catalog.domain(id);
     let choices = choices.iter().map(|&name| name.to_owned()).collect();
     CatalogPoint { name, kind, unit, min, max, whole, choices, steers_program, role }
 }
 
 fn loops(line: &Line) -> Vec<CatalogLoop> {
-    let name = |id| line.catalog.point(id).name.to_string();
+    let name = |id| line.catalog.name(id);
     let entries = line.loops.iter().map(|control| CatalogLoop {
         name: control.name.clone(),
         pv: name(control.pv),
@@ -66,7 +66,7 @@ fn actuators(line: &Line) -> Vec<CatalogActuator> {
         name: actuator.name.clone(),
         gateway: line.name_of(actuator.gateway).to_owned(),
         actions: actuator.actions,
-        follows: actuator.follows.map(|id| line.catalog.point(id).name.to_string()),
+        follows: actuator.follows.map(|id| line.catalog.name(id)),
     });
     entries.collect()
 }

@@ -12,8 +12,8 @@ pub(super) struct Blocks(Vec<u64>);
 pub(super) struct Links {
     /// In the order of the line's [`Schedule`].
     pub blocks: Vec<Block>,
-    /// The blocks that take a write of each point.
-    takers: BTreeMap<PointId, Vec<usize>>,
+    /// Each point with each block that takes a write of it, in order.
+    takers: Vec<(PointId, u32)>,
     /// By their `.CMD`, the motors that one step need not bring all the news.
     pub motors: BTreeMap<PointId, usize>,
     pub dosers: BTreeMap<ActuatorId, usize>,
@@ -35,7 +35,7 @@ impl Links {
         let mut all = Self::default();
         for (at, (block, lags)) in schedule.blocks.iter().zip(schedule.after_lags()).enumerate() {
             for point in block.points.iter().copied().chain(settings_read(line, &schedule, at)) {
-                all.takers.entry(point).or_default().push(at);
+                all.takers.push((point, at as u32));
             }
             match block.id {
                 BlockId::Station(id) => _ = all.dosers.insert(id, at),
@@ -45,6 +45,9 @@ impl Links {
             let (links, (upstream, distant)) = (schedule.links[at].clone(), Default::default());
             all.blocks.push(Block { gateway: block.gateway, links, upstream, distant });
         }
+        all.takers.sort_unstable();
+        all.takers.shrink_to_fit();
+        all.blocks.shrink_to_fit();
         let blocks = &mut all.blocks;
         (0..blocks.len()).for_each(|at| blocks[at].upstream = upstream(blocks, at));
         let hesitant = schedule.after_circles();
@@ -53,7 +56,8 @@ impl Links {
     }
 
     pub fn takers(&self, point: PointId) -> impl Iterator<Item = usize> {
-        self.takers.get(&point).into_iter().flatten().copied()
+        let later = &self.takers[self.takers.partition_point(|it| it.0 < point)..];
+        later.iter().take_while(move |it| it.0 == point).map(|it| it.1 as usize)
     }
 }
 

@@ -5,6 +5,7 @@ mod annex;
 mod books;
 mod gap;
 mod keys;
+mod names;
 mod notes;
 mod orders;
 mod recent;
@@ -14,6 +15,7 @@ mod tests;
 mod writers;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{ActionId, CopyId, Epoch, Outcome, Roster};
@@ -25,6 +27,7 @@ use self::gap::Gap;
 pub use self::gap::UsedIds;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
+use self::names::Names;
 pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
@@ -56,7 +59,7 @@ pub struct State {
     /// The last branches, oldest first, each with the entry before its first.
     branches: VecDeque<(u64, Position)>,
     in_sync: InSync,
-    names: BTreeMap<String, Register>,
+    names: Arc<Names>,
     cells: Vec<Cell>,
     /// The last merge that was judged for each register that has had one, and the entry that saved its present value,
     /// if a survivor wrote that.
@@ -166,7 +169,7 @@ impl State {
             branches: VecDeque::new(),
             in_sync: InSync::of(roster.voters),
             ceiling: Epoch::NONE,
-            names: BTreeMap::new(),
+            names: Arc::default(),
             cells: Vec::new(),
             merges: BTreeMap::new(),
             orders: Orders::default(),
@@ -217,12 +220,12 @@ impl State {
 
     /// The register of this name, if it has been declared.
     pub fn register(&self, name: &str) -> Option<Register> {
-        self.names.get(name).copied()
+        self.names.get(name)
     }
 
     /// Every register, with its name.
     pub fn names(&self) -> impl Iterator<Item = (&str, Register)> {
-        self.names.iter().map(|(name, &register)| (name.as_str(), register))
+        self.names.iter()
     }
 
     /// How many registers there are.
@@ -286,7 +289,7 @@ impl State {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
         self.sessions.len() <= Roster::MOST_COPIES
             && self.in_sync.fits(roster)
-            && self.names.values().all(|&it| self.cell(it).is_some())
+            && self.names().all(|it| self.cell(it.1).is_some())
     }
 
     /// The verdict on a request that its copy may still wait for.
@@ -459,7 +462,7 @@ impl State {
     fn declare(&mut self, name: &str, cell: Cell) -> Register {
         self.register(name).unwrap_or_else(|| {
             let register = Register(self.cells.len() as u32);
-            self.names.insert(name.into(), register);
+            Arc::make_mut(&mut self.names).insert(name, register);
             self.cells.push(cell);
             register
         })

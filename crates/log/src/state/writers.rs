@@ -6,11 +6,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::Register;
 
+/// The table grows by so many registers at a time. To double it would waste as much again.
+const GROWTH: usize = 256;
+
 /// By register.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Writers(Vec<Last>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[repr(C, packed)]
 struct Last {
     copy: u8,
     index: u64,
@@ -21,7 +25,10 @@ struct Last {
 impl Writers {
     pub fn note(&mut self, register: Register, copy: CopyId, index: u64) {
         let (at, others_index) = (register.0 as usize, self.last_but_through(register, copy));
-        self.0.resize(self.0.len().max(at + 1), Last::default());
+        if at >= self.0.len() {
+            self.0.reserve_exact((at + 1).next_multiple_of(GROWTH) - self.0.len());
+            self.0.resize(at + 1, Last::default());
+        }
         self.0[at] = Last { copy: copy.0, index, others_index };
     }
 

@@ -13,12 +13,13 @@ use super::forces::ForceTable;
 use super::survivor::Survivor;
 use super::writes;
 use crate::registers::Purpose;
-use crate::{Event, MAX_BATCH, Notice, Position, SavedKeys, Version};
+use crate::versions::Versions;
+use crate::{Event, MAX_BATCH, Notice, Position, SavedKeys};
 
 #[derive(Clone, Debug)]
 pub(super) struct Control {
     /// By point, the last that it was told.
-    told: Vec<Version>,
+    told: Versions,
     through: LogPosition,
     /// The entries whose keys it has, oldest first.
     keyed: VecDeque<u64>,
@@ -34,7 +35,7 @@ pub(super) struct Control {
 
 impl Control {
     pub fn new(cx: &mut Context) -> Self {
-        let told = vec![Version::INITIAL; cx.written_points().len()];
+        let told = Versions::initial(cx.written_points().len());
         let mut control = Self {
             told,
             through: LogPosition::default(),
@@ -54,7 +55,7 @@ impl Control {
         self.books.follow(cx, effects);
         let is_replaced = effects.iter().any(|it| matches!(it, Effect::Replaced));
         let settings = if is_replaced { self.changed(cx) } else { applied(cx, effects) };
-        settings.iter().for_each(|&(point, _)| self.told[point.index()] = cx.cell(point).version);
+        settings.iter().for_each(|&(point, _)| self.told.set(point, cx.cell(point).version));
         // Entries of earlier views that an open one lacks have been given up. A section may have taken some.
         let log = cx.log.status();
         let has_all = log.joined == log.open && log.tip == log.committed;
@@ -97,15 +98,14 @@ impl Control {
 
     /// Tells it of a new revision, with every setting under the new ids.
     pub fn revise(&mut self, cx: &mut Context) {
-        self.told = vec![Version::INITIAL; cx.written_points().len()];
+        self.told = Versions::initial(cx.written_points().len());
         let settings = self.changed(cx);
-        settings.iter().for_each(|&(point, _)| self.told[point.index()] = cx.cell(point).version);
+        settings.iter().for_each(|&(point, _)| self.told.set(point, cx.cell(point).version));
         cx.effects.notify(Notice::Revised(self.writes(cx, settings)));
     }
 
     fn changed(&self, cx: &Context) -> Vec<(PointId, Setting)> {
-        let changed =
-            cx.written_points().filter(|it| self.told[it.index()] != cx.cell(*it).version);
+        let changed = cx.written_points().filter(|it| self.told.get(*it) != cx.cell(*it).version);
         let mut settings = Vec::from_iter(changed.map(|point| (point, cx.setting(point))));
         settings.sort_by_key(|it| it.1.position);
         settings

@@ -29,7 +29,9 @@ pub(super) struct Dated {
 
 impl Dated {
     pub fn note(&mut self, point: PointId, sent: LocalTime) {
-        self.newest.resize(self.newest.len().max(point.index() + 1), LocalTime::default());
+        if point.index() >= self.newest.len() {
+            self.newest.resize(point.index() + 1, LocalTime::default());
+        }
         self.newest[point.index()] = sent.max(self.newest[point.index()]);
     }
 

@@ -11,6 +11,7 @@ use baton_model::{LocalTime, PointId, Transition};
 
 use super::context::Context;
 use super::disk::{OwnDisk, SaveNumber};
+use crate::versions::Versions;
 
 /// One for the save in flight, and one for the next. A third means that the first one's has failed.
 const MOST_GROUPS: usize = 2;
@@ -18,7 +19,8 @@ const MOST_GROUPS: usize = 2;
 #[derive(Clone, Debug)]
 pub(super) struct Shown {
     /// By point.
-    cells: Vec<Cell>,
+    values: Vec<f64>,
+    versions: Versions,
     groups: VecDeque<Group>,
     /// Readers get every write that was saved before this.
     level_at: Option<LocalTime>,
@@ -38,7 +40,8 @@ struct Group {
 impl Shown {
     pub fn new(cx: &Context) -> Self {
         Self {
-            cells: cx.written_points().map(|it| cx.cell(it)).collect(),
+            values: cx.written_points().map(|it| cx.cell(it).value).collect(),
+            versions: cx.written_points().map(|it| cx.cell(it).version).collect(),
             groups: VecDeque::new(),
             level_at: None,
         }
@@ -55,17 +58,24 @@ impl Shown {
                 written => written,
             }
         };
-        self.cells = cx.written_points().map(cell).collect();
+        let cells = Vec::from_iter(cx.written_points().map(cell));
+        self.values = cells.iter().map(|it| it.value).collect();
+        self.versions = cells.iter().map(|it| it.version).collect();
         for group in &mut self.groups {
             group.cells = transition.ids.keys(std::mem::take(&mut group.cells));
-            group.cells.retain(|point, it| {
-                it.version.max(self.cells[point.index()].version) > Version::INITIAL
-            });
+            group
+                .cells
+                .retain(|point, it| it.version.max(self.versions.get(*point)) > Version::INITIAL);
         }
     }
 
     pub fn get(&self, point: PointId) -> Option<Cell> {
-        self.cells.get(point.index()).copied()
+        Some(Cell { value: *self.values.get(point.index())?, version: self.versions.get(point) })
+    }
+
+    fn set(&mut self, point: PointId, Cell { version, value }: Cell) {
+        self.values[point.index()] = value;
+        self.versions.set(point, version);
     }
 
     /// Shows a value once the disk has synced `save`.
@@ -77,10 +87,10 @@ impl Shown {
         cell: Cell,
     ) {
         if self.groups.is_empty() && disk.has_synced(save) {
-            self.cells[point.index()] = cell;
+            self.set(point, cell);
             return;
         }
-        if self.cells[point.index()] == cell && self.withheld_since(point).is_none() {
+        if self.get(point) == Some(cell) && self.withheld_since(point).is_none() {
             return;
         }
         if self.last_save() < Some(save) {
@@ -115,7 +125,7 @@ impl Shown {
     pub fn release_synced(&mut self, disk: &OwnDisk) {
         while let Some(group) = self.groups.pop_front_if(|it| disk.has_synced(it.save)) {
             self.level_at = self.level_at.max(group.level_at);
-            group.cells.into_iter().for_each(|(point, cell)| self.cells[point.index()] = cell);
+            group.cells.into_iter().for_each(|(point, cell)| self.set(point, cell));
         }
     }
 
