@@ -66,6 +66,8 @@ impl Merge for ToDrive {
 impl Merge for Writes {
     fn merge(&mut self, next: Self) -> Option<Self> {
         self.through = next.through;
+        next.settings.iter().for_each(|(point, _)| _ = self.reckoned.remove(point));
+        self.reckoned.extend(next.reckoned);
         queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);
         self.settings.sort_by_key(|it| it.1.position);
         None
@@ -169,5 +171,26 @@ impl DriveThread {
                 DriverEffect::Event(event) => self.outbox.send(FromDrive::Event(event)),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{BootId, Issued, LocalTime, LogPosition, PointId, Setting, Stamp, Writer};
+
+    use super::*;
+
+    #[test]
+    fn writes_that_wait_for_a_stalled_drive_thread_keep_the_dates_of_each_points_last() {
+        let dates = vec![Issued::reckoned(Stamp::new(BootId(1), LocalTime::default()))];
+        let writes = |index, dated| {
+            let through = LogPosition { view: 1, index };
+            let setting = Setting::new(1.0, through, Writer::Client(None));
+            let settings = vec![(PointId(0), setting), (PointId(1), setting)];
+            Writes { through, settings, reckoned: [(PointId(dated), dates.clone())].into() }
+        };
+        let mut waiting = writes(1, 0);
+        assert_eq!(waiting.merge(writes(2, 1)), None);
+        assert_eq!(waiting.reckoned, writes(2, 1).reckoned);
     }
 }
