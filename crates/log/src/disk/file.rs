@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, listxattr};
+use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags, fremovexattr, fsetxattr, listxattr, statx};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::ration::Ration;
 use super::receipt::Receipt;
@@ -147,7 +149,7 @@ impl Disk for FileDisk {
     }
 
     fn lengthen(&mut self, length: usize) -> io::Result<()> {
-        self.file()?.set_len(length as u64)
+        add_zeros(self.file()?, length)
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -158,11 +160,10 @@ impl Disk for FileDisk {
         let (path, file) = (self.path(), self.file()?);
         file.sync_data()?;
         // A file that has lost its name takes writes as before, and our next life reads none of them.
-        let Some(found) = found_at(file, &path) else {
+        if !lies_at(file, &path) {
             let problem = "the point log has been deleted, moved or replaced";
             return Err(io::Error::new(io::ErrorKind::NotFound, problem));
-        };
-        self.notes.set_time(Duration::new(found.mtime() as u64, found.mtime_nsec() as u32));
+        }
         Ok(())
     }
 
@@ -189,6 +190,7 @@ impl Disk for FileDisk {
     }
 
     fn note_synced(&mut self, length: usize) {
+        self.notes.set_time(file_time());
         let Some(file) = self.file.as_ref().filter(|_| self.notes.take_one()) else { return };
         let name = format!("{SYNCED}{length}");
         // In this order, one note at a time fits in the inode.
@@ -205,12 +207,24 @@ impl Disk for FileDisk {
 
 /// Whether a path still leads to this open file or directory.
 pub fn lies_at(file: &File, path: &Path) -> bool {
-    found_at(file, path).is_some()
+    identity(file, Path::new("")).is_some_and(|ours| Some(ours) == identity(CWD, path))
 }
 
-fn found_at(file: &File, path: &Path) -> Option<fs::Metadata> {
-    let ours = file.metadata().ok()?;
-    fs::metadata(path).ok().filter(|found| (found.dev(), found.ino()) == (ours.dev(), ours.ino()))
+/// It asks for no times. Once somebody has, Linux gives the next write a new one, and its sync must save the inode too.
+fn identity(from: impl AsFd, path: &Path) -> Option<(u32, u32, u64)> {
+    let found = statx(from, path, AtFlags::EMPTY_PATH, StatxFlags::INO).ok()?;
+    Some((found.stx_dev_major, found.stx_dev_minor, found.stx_ino))
+}
+
+/// The earliest time that a file system can give to a change that is made now.
+pub(super) fn file_time() -> Duration {
+    clock_gettime(ClockId::RealtimeCoarse).try_into().unwrap_or_default()
+}
+
+/// They are really written. A save into a hole would have to sync the file's map of blocks too.
+fn add_zeros(file: &File, length: usize) -> io::Result<()> {
+    let end = file.metadata()?.len();
+    file.write_all_at(&vec![0; length.saturating_sub(end as usize)], end)
 }
 
 fn birth_of(path: &Path) -> u64 {
@@ -221,7 +235,7 @@ fn birth_of(path: &Path) -> u64 {
 fn write_synced(path: &Path, contents: &[u8], length: usize) -> io::Result<File> {
     let mut file = File::create(path)?;
     file.write_all(contents)?;
-    file.set_len(length as u64)?;
+    add_zeros(&file, length)?;
     file.sync_all()?;
     Ok(file)
 }

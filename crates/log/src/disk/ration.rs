@@ -1,7 +1,6 @@
 //! How often a file's synced length is noted beside it. A note costs a fifth of the processor time of a save.
 //!
-//! Every save of a burst is noted, and under a steady load the note is less than [`PERIOD`] behind. The time is the
-//! file's own time of change, so no clock is read.
+//! Every save of a burst is noted, and under a steady load the note is less than [`PERIOD`] behind.
 
 use std::time::Duration;
 

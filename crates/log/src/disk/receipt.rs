@@ -8,11 +8,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use super::Extent;
+use super::file::file_time;
 
 /// How much later than it says a receipt may have been written. No copy saves again and is stopped so soon.
 const LEEWAY_NANOS: i128 = 5_000_000;
 
-/// The first write finds out the time, and the second names it, unless the thread was held up in between.
+/// The first write guesses the time. If the thread is held up, the next names that of the last.
 const MOST_WRITES: usize = 5;
 
 /// One copy's receipt, which is good for one boot of its machine.
@@ -47,7 +48,7 @@ impl Receipt {
     }
 
     fn try_write(&self, Extent { born, length }: Extent) -> Option<()> {
-        let mut changed_at = self.changed_at()?;
+        let mut changed_at = file_time().as_nanos() as i128;
         for _ in 0..MOST_WRITES {
             // In place and at one length, so that it needs no room.
             let text = format!("{} {changed_at:020} {born:020} {length:020}\n", self.boot);
