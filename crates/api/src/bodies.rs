@@ -383,9 +383,8 @@ pub enum Quality {
 #[serde(deny_unknown_fields)]
 pub struct WriteRequest {
     /// The new values, by name.
-    #[schema(example = json!({"R01-RCP001": 42}))]
-    #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
-    pub points: BTreeMap<String, f64>,
+    #[schema(example = json!({"R01-RCP001": 42}), value_type = BTreeMap<String, f64>)]
+    pub points: crate::NamedValues,
     /// Nothing changes unless each of these written points, 5,000 at most, is at that version. `null` is for one with no value yet.
     #[schema(example = json!({}))]
     #[serde(rename = "if", default, deserialize_with = "baton_model::strict::distinct_keys")]

@@ -17,6 +17,7 @@ mod programs;
 mod records;
 mod revisions;
 mod role;
+mod values;
 
 pub use self::adapters::*;
 pub use self::batches::*;
@@ -31,3 +32,4 @@ pub use self::programs::*;
 pub use self::records::*;
 pub use self::revisions::*;
 pub use self::role::Role;
+pub use self::values::*;

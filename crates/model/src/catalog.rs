@@ -13,6 +13,9 @@ use std::sync::OnceLock;
 use crate::fingerprint::{fingerprint, fingerprint_of_bytes};
 use crate::{Domain, GatewayId, PointId, Steps};
 
+/// A search by id looks at no more families than this.
+const STRIDE: usize = 32;
+
 /// Who gives a point its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum PointKind {
@@ -51,6 +54,10 @@ pub struct Catalog {
     /// Each family's [`hash_of_stem`] and position, in the order of that hash and then of
     /// [`sort_key`]. A search is mostly over before it looks at any name.
     by_name: Vec<(u32, u32)>,
+    /// For every [`STRIDE`]th id, the position of its family.
+    by_id: Vec<u32>,
+    /// Each kind that there is, in order, with the end of its ids.
+    kinds: Vec<(PointKind, u32)>,
     /// Each family's first name, end to end.
     first_names: String,
     traits: Vec<Traits>,
@@ -118,9 +125,9 @@ impl Catalog {
 
     /// The ids of one kind.
     pub fn range_of(&self, kind: PointKind) -> Range<u32> {
-        let first_id = |at: usize| self.families.get(at).map_or(self.len() as u32, |f| f.ids.start);
-        let start = self.families.partition_point(|family| self.traits_of(family).kind < kind);
-        let end = self.families.partition_point(|family| self.traits_of(family).kind <= kind);
+        let first_id = |at: usize| self.kinds[..at].last().map_or(0, |before| before.1);
+        let start = self.kinds.partition_point(|it| it.0 < kind);
+        let end = self.kinds.partition_point(|it| it.0 <= kind);
         first_id(start)..first_id(end)
     }
 
@@ -246,6 +253,10 @@ impl Catalog {
         let (id, at) = (self.len() as u32, self.first_names.len() as u32);
         self.first_names.push_str(first_name);
         let first_name = at..self.first_names.len() as u32;
+        self.by_id.resize(((id + count) as usize).div_ceil(STRIDE), self.families.len() as u32);
+        let kind = self.traits[traits as usize].kind;
+        self.kinds.pop_if(|last| last.0 == kind);
+        self.kinds.push((kind, id + count));
         self.families.push(Family { ids: id..id + count, first_name, traits });
         if count > 1 {
             self.spellings.push((id, OnceLock::new()));
@@ -253,7 +264,8 @@ impl Catalog {
     }
 
     fn family_of(&self, id: PointId) -> &Family {
-        &self.families[self.families.partition_point(|family| family.ids.end <= id.0)]
+        let near = &self.families[self.by_id[id.index() / STRIDE] as usize..];
+        near.iter().find(|family| id.0 < family.ids.end).expect("the id is of this catalog")
     }
 
     fn traits_of(&self, family: &Family) -> &Traits {

@@ -36,8 +36,10 @@ pub async fn read_body(request: Request, state: &(impl Send + Sync)) -> Result<B
 
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     // Some editors and shells put a byte-order mark first.
-    match Json::from_bytes(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)) {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    // Axum copies every key as it goes, so as to say where a fault is. Only a faulty body need pay for that.
+    serde_json::from_slice(bytes).or_else(|_| match Json::from_bytes(bytes) {
         Ok(Json(body)) => Ok(body),
         Err(error) => Err(Problem::new(error.status(), error.body_text())),
-    }
+    })
 }

@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use baton_api::{
     ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog, DrainRequest,
     HandoverRequest, Identity, Problem, ReadRequest, Readings, Status, SwitchRequest,
-    TokenDelivery, TokenRequest, TokensInForce, WriteRequest, Written,
+    TokenDelivery, TokenRequest, TokensInForce, WriteAnswer, WriteRequest, Written,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -139,7 +139,7 @@ async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     FreshBody(request, terms): FreshBody<WriteRequest>,
-) -> Result<(StatusCode, Json<Written>), Problem> {
+) -> Result<(StatusCode, Json<WriteAnswer>), Problem> {
     let written = service.write(&caller, request, terms).await?;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }

@@ -4,7 +4,6 @@
 //! No change waits for it. A handover away from a stalled disk must not need that disk, and a write
 //! should not pay for a second sync. The price is that a crash can lose the last second of records.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -37,7 +36,7 @@ const CLOSING_PAUSE: Duration = Duration::from_millis(10);
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Change<'a> {
     Write {
-        points: &'a BTreeMap<String, f64>,
+        points: &'a baton_api::NamedValues,
     },
     Action {
         id: &'a str,

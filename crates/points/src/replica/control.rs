@@ -71,7 +71,8 @@ impl Control {
 
     /// A snapshot does not say what each key has written, so all of its keys go.
     fn tell_keys(&mut self, cx: &mut Context, settings: &[(PointId, Setting)], is_replaced: bool) {
-        let halting = settings.iter().filter(|it| cx.halts.halts(it.0, it.1.value, it.1.value));
+        let special = settings.iter().filter(|it| !cx.halts.is_plain(it.0));
+        let halting = special.filter(|it| cx.halts.halts(it.0, it.1.value, it.1.value));
         let halting = BTreeSet::from_iter(halting.map(|it| it.1.position.index));
         let (state, untold) =
             (cx.log.state(), if is_replaced { 0 } else { self.through.index + 1 });
@@ -89,7 +90,8 @@ impl Control {
     }
 
     fn writes(&self, cx: &Context, settings: Vec<(PointId, Setting)>) -> Writes {
-        let reckoned = settings.iter().filter_map(|&(point, _)| {
+        let special = settings.iter().filter(|it| !cx.halts.is_plain(it.0));
+        let reckoned = special.filter_map(|&(point, _)| {
             cx.halts.reckoned_by(point).next()?;
             Some((point, cx.log.state().reckoned(cx.registers.of(Purpose::Point(point))?)))
         });

@@ -37,6 +37,9 @@ struct Open {
 
 /// The part of a write that must get through. A setting goes only if that leaves no half of a batch behind.
 fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
+    if write.values.iter().all(|it| cx.halts.is_plain(it.0)) {
+        return Vec::new();
+    }
     let is_plain = write.conditions.is_empty() && writes::first_verdict(cx, write).is_none();
     let mut values = BTreeMap::from_iter(write.values.iter().copied().filter(|_| is_plain));
     if !values.iter().all(|(&point, &value)| cx.halts.halts(point, cx.cell(point).value, value)) {

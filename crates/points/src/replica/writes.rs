@@ -94,7 +94,9 @@ impl Writes {
     ) -> Result<Ticket, Error> {
         let Write { values, key, conditions, deadline, sent, note } = write;
         let mut values = BTreeMap::from_iter(values);
-        values.extend(cx.line.marks(|point| values.get(&point).copied()));
+        if !are_plain(cx, &values) {
+            values.extend(cx.line.marks(|point| values.get(&point).copied()));
+        }
         if cx.is_surviving() {
             if !conditions.is_empty() {
                 return Err(Error::ConditionAtSurvivor);
@@ -236,6 +238,10 @@ fn reckoned(
     })
 }
 
+fn are_plain(cx: &Context, batch: &BTreeMap<PointId, f64>) -> bool {
+    batch.keys().all(|&point| cx.halts.is_plain(point))
+}
+
 fn operation(
     cx: &Context,
     batch: &BTreeMap<PointId, f64>,
@@ -244,6 +250,9 @@ fn operation(
 ) -> Result<Operation, Error> {
     let values = batch.iter().map(|(&point, &value)| Ok((register_of(cx, point)?, value)));
     let values = values.collect::<Result<_, Error>>()?;
+    if are_plain(cx, batch) {
+        return Ok(Operation::Write { values, conditions });
+    }
     let dated = batch.iter().filter(|it| cx.registers.dated_by(*it.0).is_some());
     let mut dates = Vec::from_iter(dates(cx, batch, heard));
     dates.extend(batch.keys().flat_map(|&point| reckoned(cx, point, heard)));

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{MAX_BATCH, RecordKind, State, WriteRequest, Written};
+use baton_api::{MAX_BATCH, RecordKind, State, WriteAnswer, WriteRequest};
 use baton_model::{Now, PointId, PointKind, Stamp};
 use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
@@ -30,7 +30,7 @@ impl Service {
         caller: &Caller,
         request: WriteRequest,
         terms: Terms,
-    ) -> Result<Written, Refusal> {
+    ) -> Result<WriteAnswer, Refusal> {
         let service = self.latest();
         let (batch, needs) = service.batch_of(&request)?;
         let outcome = |written: &points::Written| match written.version.to_string() {
@@ -42,14 +42,16 @@ impl Service {
         let change = Change::Write { points: &request.points };
         let points::Written { version, saved, is_repeat } =
             self.on_behalf_of(caller, needs, change, work, outcome).await?;
-        let version = version.to_string();
-        let versions = request.points.into_keys().map(|name| (name, version.clone()));
-        Ok(Written { saved, versions: versions.collect(), repeat: is_repeat })
+        Ok(WriteAnswer {
+            saved,
+            versions: (request.points, version.to_string()),
+            repeat: is_repeat,
+        })
     }
 
     /// A request's values by id, and the role that they need.
     fn batch_of(&self, request: &WriteRequest) -> Result<(Vec<(PointId, f64)>, Role), Refusal> {
-        let batch = request.points.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
+        let batch = request.points.iter().map(|(name, value)| Ok((self.find(name)?, value)));
         let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
         let roles = batch.iter().map(|&(point, _)| self.role_to_write(point));
         let needs = roles.fold(Role::Operator, Role::max);
@@ -104,8 +106,8 @@ impl Service {
 
     /// A survivor's write, or a stop that went straight to control, has no entry to carry its record.
     fn record_unsaved(&self, caller: &Caller, request: &WriteRequest) {
-        let Some((point, value)) = request.points.first_key_value() else { return };
-        let text = match request.points.len() - 1 {
+        let Some((point, value)) = request.points.iter().next() else { return };
+        let text = match request.points.iter().len() - 1 {
             0 => format!("set to {value}, without a majority"),
             more => format!("set to {value}, with {more} more, without a majority"),
         };
