@@ -7,6 +7,7 @@ use baton_model::{ActionId, Append, CopyId, Epoch, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
+use crate::message::LARGE;
 use crate::{InSync, Note, Reply, Revise, Terms, UsedIds, Version, View};
 
 /// Something that has a value: a written point, or a stream's era. A register is
@@ -179,9 +180,15 @@ pub(crate) fn size_of(value: &impl Serialize) -> usize {
 
 /// Continues a checksum over something.
 pub(crate) fn checksum_after(earlier: u32, value: &impl Serialize) -> u32 {
+    checksum_and_size(earlier, value).0
+}
+
+/// The same, and its [size](size_of), from one encoding.
+pub(crate) fn checksum_and_size(earlier: u32, value: &impl Serialize) -> (u32, usize) {
+    let bytes = postcard::to_extend(value, Vec::with_capacity(LARGE)).expect("our types encode");
     let mut hasher = crc32fast::Hasher::new_with_initial(earlier);
-    hasher.update(&postcard::to_stdvec(value).expect("our types encode"));
-    hasher.finalize()
+    hasher.update(&bytes);
+    (hasher.finalize(), bytes.len())
 }
 
 impl Operation {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::entry::{Content, Entry, checksum_after, size_of};
+use crate::entry::{Content, Entry, checksum_and_size, size_of};
 use crate::message::LARGE;
 use crate::{Change, InSync, Mark, Position, State};
 
@@ -28,8 +28,8 @@ pub(crate) struct Chained {
 impl Chained {
     fn after(mark: Mark, entry: Entry) -> Self {
         let position = Position { view: entry.view, index: mark.index() + 1 };
-        let mark = Mark { position, checksum: checksum_after(mark.checksum, &entry) };
-        let size = size_of(&entry);
+        let (checksum, size) = checksum_and_size(mark.checksum, &entry);
+        let mark = Mark { position, checksum };
         let is_large = size > LARGE
             && matches!(&entry.content, Content::Request { request, .. } if size_of(request) > LARGE);
         Self { entry, mark, size, is_large }

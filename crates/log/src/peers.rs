@@ -167,7 +167,9 @@ impl Peers {
     }
 
     pub fn is_suspect(&self, now: LocalTime, copy: CopyId) -> bool {
-        self.links.health(now, copy) >= Health::Suspect
+        // Every turn asks this several times, and a verdict takes far longer than to see that none is needed.
+        !self.links.lateness(copy).is_zero()
+            && self.links.health(now, copy) >= Health::Suspect
             && (!self.only_delays() || self.links.lateness(copy) >= MOST_PATIENCE / 2)
     }
 
@@ -366,6 +368,9 @@ impl Peers {
 
     /// Otherwise a lost heartbeat would count as a lateness of 300 ms, and make the link as patient as it can be.
     fn probe(&mut self, timer: &Timer, to: CopyId) {
+        if self.peers[to.index()].probe.is_none() {
+            return;
+        }
         let timeout = self.probe_timeout(timer, to);
         let (link, probe) = (self.links.link(to), &mut self.peers[to.index()].probe);
         probe.take_if(|_| link.late_since().is_none());

@@ -24,6 +24,9 @@ pub(crate) fn size_of_encoded(value: &impl Serialize) -> usize {
 
 /// Takes items from the front while they fit in `bytes`, and always at least one.
 pub(crate) fn take_fitting<T: Serialize>(items: &mut VecDeque<T>, bytes: usize) -> Vec<T> {
+    if items.len() == 1 {
+        return items.drain(..).collect();
+    }
     let mut total = 0;
     let fitting = items.iter().take_while(|item| {
         total += size_of_encoded(item);

@@ -101,6 +101,14 @@ impl Books {
         Ok(has_grown)
     }
 
+    /// The same for one line of a ledger, which every write has.
+    pub fn enter(&mut self, ledger: Ledger, line: BookLine) {
+        let book = Arc::make_mut(self.0.entry(ledger.name().into()).or_default());
+        book.add(line, Ledger::bytes_of(ledger.name()).unwrap_or(BOOK_BYTES));
+        book.keep_from = None;
+        self.make_room();
+    }
+
     fn make_room(&mut self) {
         while self.weight() > ALL_BOOKS_BYTES
             && let Some(book) =

@@ -111,11 +111,8 @@ impl State {
                 keep_from: None,
             });
         }
-        let lines = vec![BookLine { number: 0, unix_ms, body: body.into() }];
-        self.annex
-            .books
-            .append(&Append { book: ledger.name().into(), lines, keep_from: None })
-            .map(drop)
+        self.annex.books.enter(ledger, BookLine { number: 0, unix_ms, body: body.into() });
+        Ok(())
     }
 
     fn replacement(
