@@ -232,7 +232,7 @@ impl Replica {
                 if request.is_some() {
                     node.large.note_long_datagram();
                 }
-                if node.large.keep(node.timer.now.local, id, request) {
+                if node.large.keep(node.timer.now.local, node.history.state(), id, request) {
                     node.peers.send(from.copy, Body::Holding(id));
                 } else if !node.peers.is_just_cut(node.now(), from.copy) {
                     node.large.note_missing(node.timer.now.local);

@@ -8,24 +8,26 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, LocalTime};
 use baton_wire::{HEARTBEAT, Health};
 
-use super::LONGEST_WAIT;
-use crate::entry::{Entry, RequestId};
+use super::{LONGEST_WAIT, MOST_BYTES};
+use crate::entry::{Entry, RequestId, size_of};
 use crate::history::Run;
 use crate::message::Body;
 use crate::node::{CYCLE, Node, TERM_OF_GRACE};
 use crate::timer::Sending;
-use crate::{Mark, Request};
+use crate::{Mark, Request, State};
 
-/// Beyond so many the oldest is dropped. A copy that lacks one fetches its whole entry.
-const MOST_KEPT: usize = 128;
+/// Beyond so many, the oldest that has been applied is dropped. A copy that lacks one fetches its whole entry.
+const USUALLY_KEPT: usize = 128;
+/// The others are not sent again once we have said that we hold them. Five copies cannot have more open.
+const MOST_KEPT_BYTES: usize = 6 * MOST_BYTES;
 /// A fetch names so many of them.
 const MOST_NAMED: usize = 16;
 
 /// The large requests that may soon have entries, and whether the links carry such things.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Large {
-    /// Oldest first.
-    kept: VecDeque<(RequestId, Arc<Request>, LocalTime)>,
+    /// Oldest first, each with its size.
+    kept: VecDeque<(RequestId, Arc<Request>, LocalTime, usize)>,
     /// When each copy last showed that our long datagrams reach it.
     headway: BTreeMap<CopyId, LocalTime>,
     /// When we were first and last asked after a request that has not come, since any long datagram did.
@@ -52,15 +54,33 @@ impl Large {
     }
 
     /// Keeps the request, if one is given. Returns whether we hold it.
-    pub fn keep(&mut self, now: LocalTime, id: RequestId, request: Option<Arc<Request>>) -> bool {
-        self.kept.retain(|&(.., kept_at)| now - kept_at < LONGEST_WAIT * 4);
+    pub fn keep(
+        &mut self,
+        now: LocalTime,
+        state: &State,
+        id: RequestId,
+        request: Option<Arc<Request>>,
+    ) -> bool {
+        while self.kept.pop_front_if(|it| now - it.2 >= LONGEST_WAIT * 4).is_some() {}
         if let Some(request) = request.filter(|_| self.fill(id, &None).is_none()) {
-            if self.kept.len() == MOST_KEPT {
-                self.kept.pop_front();
-            }
-            self.kept.push_back((id, request, now));
+            let size = size_of(&request);
+            self.kept.push_back((id, request, now, size));
+            self.make_room(state);
         }
         self.fill(id, &None).is_some()
+    }
+
+    fn make_room(&mut self, state: &State) {
+        while let Some(excess) = self.kept.len().checked_sub(USUALLY_KEPT)
+            && let Some(at) = self.kept.range(..excess).position(|it| state.is_over(it.0))
+        {
+            self.kept.remove(at);
+        }
+        while self.kept.len() > USUALLY_KEPT
+            && self.kept.iter().map(|it| it.3).sum::<usize>() > MOST_KEPT_BYTES
+        {
+            self.kept.pop_front();
+        }
     }
 
     /// Those that we are sure to hold for a while yet.
@@ -76,7 +96,7 @@ impl Large {
 
     /// The request that was `sent`, or else the one that has come ahead.
     pub fn fill(&self, id: RequestId, sent: &Option<Arc<Request>>) -> Option<Arc<Request>> {
-        sent.as_ref().or_else(|| self.kept.iter().find(|it| it.0 == id).map(|it| &it.1)).cloned()
+        sent.as_ref().or_else(|| self.kept.iter().rfind(|it| it.0 == id).map(|it| &it.1)).cloned()
     }
 }
 
@@ -89,7 +109,7 @@ pub(super) fn spread(
     mut holders: Copies,
     sending: Sending,
 ) -> bool {
-    node.large.keep(node.timer.now.local, id, Some(request.clone()));
+    node.large.keep(node.timer.now.local, node.history.state(), id, Some(request.clone()));
     holders.insert(node.me.copy);
     let (in_sync, mut chosen) = (node.in_sync(), holders);
     chosen.insert(leader);
@@ -131,4 +151,30 @@ fn is_blocked(node: &Node, to: CopyId, begun: LocalTime) -> bool {
 /// Whether chance would by now have let some of a request through.
 pub(super) fn is_overdue(node: &Node, begun: LocalTime) -> bool {
     node.now() - begun >= CYCLE + node.peers.least_timeout() * 6
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::Content;
+    use crate::history::History;
+    use crate::{Operation, View};
+
+    #[test]
+    fn a_request_that_waits_for_its_entry_is_kept_however_many_overtake_it() {
+        let mut history = History::new(State::first(baton_model::example(3).roster(), []).into());
+        let (mut large, view) = (Large::default(), View::default());
+        let id = |copy, serial| RequestId { copy: CopyId(copy), life: view, serial };
+        let request = Arc::new(Request::from(Operation::Confirm(Vec::new())));
+        large.keep(LocalTime::default(), history.state(), id(0, 1), Some(request.clone()));
+        for serial in 1..=1_000 {
+            let (id, request) = (id(1, serial), request.clone());
+            large.keep(LocalTime::default(), history.state(), id, Some(request.clone()));
+            let content = Content::Request { id, oldest_open: serial, request };
+            history.append(Entry { view, time: 0, content });
+            history.commit_toward(serial);
+        }
+        assert!(large.fill(id(0, 1), &None).is_some());
+        assert_eq!(large.kept.len(), USUALLY_KEPT + 1);
+    }
 }
