@@ -66,7 +66,7 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         };
         let mut waited = fresh_wait()?;
         // Before parsing, so that a refusal costs far less than the change would have.
-        if service.is_overloaded(waited) {
+        if service.is_overloaded(bytes.len(), waited) {
             service.count_refusal(TurnedAway::Overload);
             let detail = "more changes are coming than this copy can take; nothing has changed";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));

@@ -2,6 +2,9 @@
 //!
 //! When the point thread is the bottleneck, the excess waits in sockets, where no count of requests
 //! in flight can see it. So, as in CoDel, we go by how long each request has waited.
+//!
+//! A flood of batches shows sooner, in how many are under way, since most of their cost comes after they are read.
+//! They are refused before any queue forms, and so a setpoint or a stop still gets through.
 
 use std::time::Duration;
 
@@ -13,13 +16,35 @@ const LATE: Duration = Duration::from_millis(50);
 /// Late requests are refused once they have kept coming for this long.
 const SPELL: Duration = Duration::from_millis(200);
 
+/// A longer body is taken for a batch. This is about forty points.
+const LONGEST_SINGLE: usize = 1 << 10;
+
+/// More writes under way at one copy save no more each second, and only wait for one another.
+const CROWD: usize = 64;
+
+/// A flood is so many batches that each meet a crowd, with no longer pause between any two. Fewer are a burst.
+const FLOOD: usize = 128;
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub struct Backlog {
     /// When the first and the last late request of the present spell came.
     spell: Option<(LocalTime, LocalTime)>,
+    /// How many batches in a row have met a crowd, and when the last did.
+    crowded: (usize, LocalTime),
 }
 
 impl Backlog {
+    /// Says whether to refuse a request of this `length`, while so many writes are `under_way`.
+    pub fn is_flooded(&mut self, now: LocalTime, length: usize, under_way: usize) -> bool {
+        if length <= LONGEST_SINGLE || under_way < CROWD {
+            return false;
+        }
+        let (count, last) = self.crowded;
+        self.crowded = (if now - last > LONGEST_PAUSE { 1 } else { count + 1 }, now);
+        self.crowded.0 > FLOOD
+    }
+
     /// Says whether to refuse a request that has `waited`.
     pub fn sheds(&mut self, now: LocalTime, waited: Duration) -> bool {
         if waited < LATE {
@@ -45,5 +70,14 @@ mod tests {
         let queue: Vec<_> = (9_000..9_400).step_by(100).map(|at| sheds(at, 60)).collect();
         assert_eq!(queue, [false, false, true, true]);
         assert!(!sheds(9_400, 10));
+    }
+
+    #[test]
+    fn a_flood_of_batches_is_refused_but_not_a_burst_or_a_single_write_or_what_there_is_room_for() {
+        let (mut backlog, now) = (Backlog::default(), LocalTime::default());
+        assert!(!(0..FLOOD).any(|more| backlog.is_flooded(now, 4_000, CROWD + more)));
+        assert!(backlog.is_flooded(now, 4_000, CROWD));
+        assert!(!backlog.is_flooded(now, 40, CROWD) && !backlog.is_flooded(now, 4_000, CROWD - 1));
+        assert!(!backlog.is_flooded(now + LONGEST_PAUSE * 2, 4_000, CROWD));
     }
 }

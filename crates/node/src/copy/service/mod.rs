@@ -164,10 +164,12 @@ impl Service {
         &self.0.directory
     }
 
-    /// Whether to refuse a change that has `waited` to be read, because more come than we can take.
-    pub fn is_overloaded(&self, waited: Duration) -> bool {
-        let now = self.lock().clock.now().local;
-        self.0.backlog.lock().expect("a panic ends the process").sheds(now, waited)
+    /// Whether to refuse a change of this `length` that has `waited` to be read, because more come than we can take.
+    pub fn is_overloaded(&self, length: usize, waited: Duration) -> bool {
+        let mut thread = self.lock();
+        let now = thread.clock.now().local;
+        let mut backlog = self.0.backlog.lock().expect("a panic ends the process");
+        backlog.sheds(now, waited) || backlog.is_flooded(now, length, thread.writes.len())
     }
 
     /// Counts a client that was turned away, for the metrics.
