@@ -16,9 +16,13 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::http;
 
+/// Clients open more connections whenever answers are slow, so a pause to make room for them brings yet more.
+const FILES_IN_A_RUSH: u16 = 4_096;
+
 /// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
 /// must then exit, which ends its threads.
 pub fn run_copy(options: NodeOptions) -> Result<()> {
+    baton_os::reserve_files(FILES_IN_A_RUSH);
     let mut started = None;
     let result = on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;

@@ -25,3 +25,13 @@ pub fn raise_file_limit() -> std::io::Result<u64> {
     setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
     Ok(files)
 }
+
+/// Has the kernel make room for so many open files, if it will. Call it before any thread is started. Later, each
+/// doubling of that table stops the thread that opens a file for tens of milliseconds.
+#[allow(unsafe_code)]
+pub fn reserve_files(count: u16) {
+    let Ok(limit) = raise_file_limit() else { return };
+    let last = limit.min(count.into()) as libc::c_int - 1;
+    // SAFETY: neither call takes a pointer. What is closed has just been opened, or is -1.
+    unsafe { libc::close(libc::fcntl(libc::STDERR_FILENO, libc::F_DUPFD_CLOEXEC, last)) };
+}

@@ -13,6 +13,7 @@ mod watchers;
 mod workload;
 
 use std::collections::BTreeMap;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -82,6 +83,7 @@ impl Load {
         let (recorder, histories) = Recorder::start(&plant.join("history"), &names)
             .context("cannot start the clients' history")?;
         let most_in_flight = most_in_flight(names.len(), most_files as usize);
+        reserve_files(LEAST_IN_FLIGHT.min(most_files as usize / 4));
         let in_flight = Arc::new(Semaphore::new(most_in_flight));
         let clients = |(line, history): (&&str, _)| {
             Arc::new(Clients {
@@ -246,6 +248,11 @@ fn absences(run: &Run) -> Vec<Fault> {
         })
     });
     each.collect()
+}
+
+/// Each doubling of the kernel's table of files holds up new connections, which would be charged to the plant.
+fn reserve_files(count: usize) {
+    drop(Vec::from_iter((0..count).map(|_| std::io::stderr().as_fd().try_clone_to_owned())));
 }
 
 fn begin_run(manifest: &Manifest, line: &str, options: &PlantOptions) -> Run {
