@@ -19,8 +19,11 @@ const SPELL: Duration = Duration::from_millis(200);
 /// A longer body is taken for a batch. This is about forty points.
 const LONGEST_SINGLE: usize = 1 << 10;
 
-/// More writes under way at one copy save no more each second, and only wait for one another.
+/// So many writes under way at one copy are a crowd.
 const CROWD: usize = 64;
+
+/// In a flood it takes only so many at once. With more, the leader keeps having to wait for the slowest copy.
+const IN_A_FLOOD: usize = 20;
 
 /// A flood is so many batches that each meet a crowd, with no longer pause between any two. Fewer are a burst.
 const FLOOD: usize = 128;
@@ -37,11 +40,11 @@ pub struct Backlog {
 impl Backlog {
     /// Says whether to refuse a request of this `length`, while so many writes are `under_way`.
     pub fn is_flooded(&mut self, now: LocalTime, length: usize, under_way: usize) -> bool {
-        if length <= LONGEST_SINGLE || under_way < CROWD {
+        let count = if now - self.crowded.1 > LONGEST_PAUSE { 0 } else { self.crowded.0 };
+        if length <= LONGEST_SINGLE || under_way < if count > FLOOD { IN_A_FLOOD } else { CROWD } {
             return false;
         }
-        let (count, last) = self.crowded;
-        self.crowded = (if now - last > LONGEST_PAUSE { 1 } else { count + 1 }, now);
+        self.crowded = (count + 1, now);
         self.crowded.0 > FLOOD
     }
 
@@ -76,8 +79,10 @@ mod tests {
     fn a_flood_of_batches_is_refused_but_not_a_burst_or_a_single_write_or_what_there_is_room_for() {
         let (mut backlog, now) = (Backlog::default(), LocalTime::default());
         assert!(!(0..FLOOD).any(|more| backlog.is_flooded(now, 4_000, CROWD + more)));
-        assert!(backlog.is_flooded(now, 4_000, CROWD));
-        assert!(!backlog.is_flooded(now, 40, CROWD) && !backlog.is_flooded(now, 4_000, CROWD - 1));
+        assert!(backlog.is_flooded(now, 4_000, IN_A_FLOOD));
+        assert!(
+            !backlog.is_flooded(now, 40, CROWD) && !backlog.is_flooded(now, 4_000, IN_A_FLOOD - 1)
+        );
         assert!(!backlog.is_flooded(now + LONGEST_PAUSE * 2, 4_000, CROWD));
     }
 }
