@@ -32,6 +32,7 @@ pub struct Note {
     /// As in a [`BookLine`].
     pub unix_ms: u64,
     /// The beginning of its line. For a write, a [`Replacement`] follows.
+    #[serde(with = "serde_bytes")]
     pub body: Vec<u8>,
     /// A line for each of these other books, whose number is the entry's index. It names who gave a batch an order.
     pub signatures: Vec<(String, String)>,

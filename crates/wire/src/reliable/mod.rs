@@ -90,6 +90,7 @@ struct Piece {
     count: u32,
     /// How long the sender had had the message. The receipt echoes it, which times the round trip.
     sent_us: u64,
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
 }
 
