@@ -146,8 +146,14 @@ impl<'a> NodeChange<'a> {
         }
         let restarts =
             line.roster().node_ids().filter(|&it| line.fate_in(&next, it) == Fate::Restarts);
+        let has_restarts = restarts.clone().next().is_some();
         self.starting.extend(restarts.map(|it| line.name_of(it).to_owned()));
         super::save(&self.line, deed, self.key).await?;
+        if has_restarts {
+            // An earlier life must have fallen silent before we look for the next.
+            _ = await_nodes(&self.line, deed.revision.number(), |_| ()).await;
+            sleep(RETREATING).await;
+        }
         Ok(Progress::Saved(step))
     }
 
