@@ -65,3 +65,13 @@ fn an_address_may_be_used_again_on_another_network_or_on_another_hosts_loopback(
     let local = |subnet| line(subnet, &format!("address = '127.0.0.1'\n{WRITES}"));
     assert!(!clash(&local(1), &local(2)) && clash(&local(1), &local(1)));
 }
+
+#[test]
+fn a_glance_at_a_file_finds_a_device_however_its_address_is_spelt() {
+    let finds = |address: &str| {
+        let text = format!("[[modbus]]\naddress = \"{address}\"");
+        baton_model::has_device_at(&text, &["10.0.0.1:502".parse().unwrap()])
+    };
+    assert!(["10.0.0.1", "::FFFF:a00:1", r"10.0.0.\u0031"].into_iter().all(finds));
+    assert!(!finds("10.0.0.12"));
+}

@@ -6,7 +6,7 @@ mod edits;
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use baton_model::{GatewayId, Line, NodeId, Signed, device_addresses};
+use baton_model::{GatewayId, Line, NodeId, Signed, has_device_at};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 
 pub use self::edits::check_applied;
@@ -67,12 +67,11 @@ pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<(
     if ours.is_empty() {
         return Ok(());
     }
-    let may_clash = |text: &str| {
-        let theirs = device_addresses(text);
-        ours.iter().flat_map(|it| it.sockets().all()).any(|it| theirs.contains(&it))
-    };
+    let sockets = Vec::from_iter(ours.iter().flat_map(|it| it.sockets().all()));
+    let may_clash = |text: &str| has_device_at(text, &sockets);
     let lines = fs::read_dir(dir.plant().lines()).into_iter().flatten().flatten();
-    let paths = lines.map(|it| LineDir::new(it.path()).config());
+    let paths =
+        lines.map(|it| LineDir::new(it.path()).config()).filter(|path| *path != dir.config());
     let near = paths.filter(|path| baton_model::read_text(path).is_ok_and(|text| may_clash(&text)));
     // No node starts on a file that does not parse.
     let others = near.filter_map(|path| Line::load(path).ok());

@@ -57,8 +57,8 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
     paired_devices::check_that_pairs_have_devices(file, line)
 }
 
-/// Where the devices in the text of a line's file listen, at a fraction of the work of checking it.
-pub fn device_addresses(text: &str) -> Vec<SocketAddr> {
+/// Whether a device in the text of a line's file listens at one of these, at a fraction of the work of checking it.
+pub fn has_device_at(text: &str, wanted: &[SocketAddr]) -> bool {
     #[derive(Default, Deserialize)]
     struct Devices {
         modbus: Vec<Server>,
@@ -68,8 +68,18 @@ pub fn device_addresses(text: &str) -> Vec<SocketAddr> {
         address: Addresses,
         port: Option<NonZeroU16>,
     }
+    // An IPv4 address has one spelling, but for escapes and its IPv6 form.
+    let is_spelt = |it: &SocketAddr| it.is_ipv6() || text.contains(&it.ip().to_string());
+    if !wanted.iter().any(is_spelt)
+        && !text.contains('\\')
+        && !text.to_ascii_lowercase().contains(":ffff:")
+    {
+        return false;
+    }
     let Devices { modbus } = toml::from_str(text).unwrap_or_default();
-    modbus.into_iter().flat_map(|Server { address, port }| sockets(address, port).all()).collect()
+    let mut all =
+        modbus.into_iter().flat_map(|Server { address, port }| sockets(address, port).all());
+    all.any(|it| wanted.contains(&it))
 }
 
 /// An IPv4 address can be written as an IPv6 one, and is still the same device.

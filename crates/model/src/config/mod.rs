@@ -33,7 +33,7 @@ use std::fmt::Write;
 use std::io::ErrorKind;
 use std::path::Path;
 
-pub use devices::device_addresses;
+pub use devices::has_device_at;
 pub use entries::{Entries, entries};
 pub use error::ConfigError;
 use error::{Checked, Mistake};
