@@ -40,6 +40,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A fence and a write in flight](decisions/a-fence-and-a-write-in-flight.md): a gateway shows a new fence only once its Modbus writes have settled, and the safe state needs no permit. *Current.*
 - [Gateways in pairs](decisions/gateways-in-pairs.md): the holder chooses which of two gateways writes, by short permits, so that a switch needs no election. *Current.*
 - [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Current.*
+- [Draining a machine](decisions/draining-a-machine.md): a drained node gives its work away once and then goes last, until it restarts. *Current.*
 - [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
 
 ## What is true
@@ -136,7 +137,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Performance, when holds still counted](decisions/performance-when-holds-counted.md): every early run on one machine, by commit, with gaps that are too short. *Replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md).*
 - [Performance before 0.2.0](decisions/performance-before-0-2.md): the guide's old tables, of five versions side by side. *Replaced by [measuring 0.2.0](decisions/measuring-0-2.md).*
 - [Measuring 0.2.0](decisions/measuring-0-2.md): the guide shows one comparison, whose healthy runs wait out the detector's first minute. A rare lost cycle is traced, and not mended. *Its figures are replaced by the next.*
-- [Measuring the log and pairs](decisions/measuring-the-log-and-pairs.md): the pause at a leader's death is the longest wait of a write, and pairs are shown on 18 lines beside 60, which miss their aims. *Current.*
+- [Measuring the log and pairs](decisions/measuring-the-log-and-pairs.md): the pause at a leader's death is the longest wait of a write, and pairs are shown on 18 lines beside 60, which miss their aims. *Its figures for 60 paired lines are replaced by the next.*
+- [Sixty paired lines on one computer](decisions/sixty-paired-lines.md): a machine without power is sent nothing, and boots on its own share of the cores, since the benchmark's own faults had starved the plant. *Current.*
 - [Measured on several machines](decisions/measured-on-several-machines.md): every early run across hosts, up to 600 lines. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): its gaps, which are too short.*
 - [Injecting faults from outside](decisions/injecting-faults-from-outside.md): routing rules, a relay and a preloaded library make the faults, and the product has no switch for them. *Current.*
 - [Measuring from outside](decisions/measuring-from-outside.md): figures come from the audited records, and all lines fail at once. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): judging a bump without a twin.*

@@ -105,6 +105,12 @@ fn cpu_seconds(pid: u32) -> Option<f64> {
     Some(Duration::from(clock.now().ok()?).as_secs_f64())
 }
 
+/// Whether a node has yet to start its drive thread, which it does once it has read its line's file.
+pub(crate) fn is_loading(pid: u32) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    !threads.any(|it| fs::read(it.path().join("comm")).is_ok_and(|name| name == b"drive\n"))
+}
+
 fn pss_mib(pid: u32) -> Option<f64> {
     let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
     let pss = rollup.lines().find_map(|line| line.strip_prefix("Pss:"))?;
@@ -140,21 +146,12 @@ impl Ticks {
     }
 }
 
-/// What stands for equipment of its own, and so must not wait behind the plant for a core.
-#[derive(Clone, Copy)]
-pub(crate) enum Priority {
-    /// Level with the threads that drive.
-    Clients = -10,
-    /// Before every thread of the plant.
-    Network = -20,
-}
-
-/// Runs `start` so that the threads it starts have this priority, if we are allowed that.
+/// Runs `start` so that the threads it starts weigh as much as those that drive, if we are allowed that.
 #[expect(unsafe_code)]
-pub(crate) fn with_priority<T: Send>(priority: Priority, start: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn with_priority<T: Send>(start: impl FnOnce() -> T + Send) -> T {
     let favoured = || {
         // SAFETY: it takes no pointer. On Linux it affects this thread, and those that it starts.
-        unsafe { libc::nice(priority as i32) };
+        unsafe { libc::nice(-10) };
         start()
     };
     thread::scope(|scope| scope.spawn(favoured).join().expect("starting does not panic"))

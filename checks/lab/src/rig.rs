@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use baton_admin::manifest::{Manifest, Process};
 use baton_admin::ready;
 use baton_admin::supervisor::Supervisor;
@@ -13,6 +13,7 @@ use baton_admin::survey::{Health, health_of};
 use crate::faults::{Injector, Sandbox};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
+const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 /// A running plant. Dropping it kills every process.
 pub struct Rig {
@@ -36,7 +37,14 @@ impl Rig {
         };
         supervisor.start_all()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(ready::wait_until_driven(supervisor.manifest(), START_PATIENCE))?;
+        let began = Instant::now();
+        while let Err(slow) =
+            runtime.block_on(ready::wait_until_driven(supervisor.manifest(), LOOK_EVERY))
+        {
+            ensure!(began.elapsed() < START_PATIENCE, slow);
+            // So many starts at once can freeze a gateway.
+            injector.restart_fenced()?;
+        }
         Ok(Self { supervisor, injector, dir: dir.into() })
     }
 

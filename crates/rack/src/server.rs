@@ -65,11 +65,14 @@ pub fn serve(stream: &TcpStream, device: &Mutex<impl Device>) -> io::Result<()> 
         input.read_exact(body)?;
         let origin = Origin { from, unit, answers, idle: busy_at.elapsed() };
         let answer = match Request::parse(body, origin) {
-            // As in most small TCP stacks, a reset discards what has not been carried out.
-            Ok(request) if !request.written.is_empty() && stream.take_error()?.is_some() => {
-                return Ok(());
+            Ok(request) => {
+                let mut device = lock(device);
+                // As in most small TCP stacks, a reset discards what has not been carried out.
+                if !request.written.is_empty() && stream.take_error()?.is_some() {
+                    return Ok(());
+                }
+                device.answer(&request)?
             }
-            Ok(request) => lock(device).answer(&request)?,
             Err(code) => Answer::Now(refusal(body[0], code)),
         };
         let (Answer::Now(text) | Answer::After(_, text) | Answer::Last(text)) = &answer else {

@@ -158,7 +158,7 @@ impl Samples {
     }
 
     fn add_strike(&mut self, strike: &Strike, records: &Records, report: &LineReport) {
-        let Strike { line, holder, leader, first, last, back_to_redundant } = strike;
+        let Strike { line, holder, leader, first, last, back_to_redundant, .. } = strike;
         if let Some(leader) = leader {
             self.write_pauses.extend(write_pause(&self.writes, leader, *first));
         }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -16,10 +16,10 @@ use fastrand::Rng;
 use super::options::{Case, Options};
 use super::strikes::Strike;
 use crate::clock;
-use crate::faults::{Crash, Fault, Injected, NodeFault, Traffic};
+use crate::faults::{Fault, Injected, NodeFault, Traffic};
 use crate::load::{Load, Pressure, Tally, Targets, Workload};
 use crate::log_tails::LogTails;
-use crate::machine::{Cost, Priority, Ticks, Usage, with_priority};
+use crate::machine::{Cost, Ticks, Usage, with_priority};
 use crate::rig::Rig;
 
 /// For connections to open, and for a change of load or of network to have its effect.
@@ -64,6 +64,8 @@ pub(super) struct Stage<'a> {
     pub load: Load,
     pub log_tails: LogTails,
     pub options: &'a Options,
+    /// Held by the line whose nodes are starting on a machine that has lost power.
+    pub booting: Mutex<()>,
     fenced: AtomicU64,
 }
 
@@ -99,12 +101,19 @@ impl<'a> Stage<'a> {
         let start = || Load::start(manifest, dir, &options.plant, options.workload(), options.seed);
         // Real clients have machines of their own. Ours would wait behind a bursting plant's threads.
         let has_burst = options.burst || options.each_case().contains(&Case::Burst);
-        let load = if has_burst { with_priority(Priority::Clients, start) } else { start() }?;
+        let load = if has_burst { with_priority(start) } else { start() }?;
         load.add_watchers(options.watchers);
         if options.scrape {
             load.add_scrapers();
         }
-        Ok(Self { rig, load, log_tails: LogTails::new(manifest), options, fenced: 0.into() })
+        Ok(Self {
+            rig,
+            load,
+            log_tails: LogTails::new(manifest),
+            options,
+            booting: Mutex::default(),
+            fenced: 0.into(),
+        })
     }
 
     /// A case that cannot be finished ends the run, but what came before is still reported.
@@ -215,13 +224,8 @@ impl<'a> Stage<'a> {
         self.load.set_everywhere(BURST, factor)
     }
 
-    /// A gateway that has fenced itself is started again, as systemd would.
     pub(super) fn check_for_crashes(&self) -> Result<()> {
-        for Crash { exit, was_fenced, down, .. } in self.rig.injector.reap() {
-            ensure!(was_fenced, "{} ended by itself: {}", exit.id, exit.status);
-            self.fenced.fetch_add(1, Relaxed);
-            self.rig.injector.heal(down)?;
-        }
+        self.fenced.fetch_add(self.rig.injector.restart_fenced()?, Relaxed);
         Ok(())
     }
 }

@@ -15,7 +15,8 @@ use fastrand::Rng;
 use super::options::Case;
 use super::stage::{PATIENCE, Phase, Stage};
 use crate::clock;
-use crate::faults::NodeFault;
+use crate::faults::{Injected, NodeFault};
+use crate::machine::is_loading;
 use crate::revising::revise;
 
 /// How long a failure lasts. The failed copy's return is thus part of what is measured.
@@ -43,11 +44,13 @@ pub(super) struct Strike {
     pub holder: Name,
     /// The log's leader, if the fault was aimed at it.
     pub leader: Option<Name>,
-    /// The first and the last fault, which differ only in a rolling restart or a flapping.
+    /// The first and the last fault, which differ only in a rolling restart, a flapping or a reboot.
     pub first: Time,
     pub last: Time,
     /// For a line with pairs: from the end of the fault until it was healthy.
     pub back_to_redundant: Option<Duration>,
+    /// When its machine got power again, if that is before the line's turn to start.
+    powered_at: Option<Time>,
 }
 
 impl Stage<'_> {
@@ -100,10 +103,12 @@ impl Stage<'_> {
             first: now,
             last: now,
             back_to_redundant: None,
+            powered_at: None,
         };
         let ending = self.strike(case, round, &mut strike).and_then(|()| {
             if self.options.plant.paired {
-                strike.back_to_redundant = Some(self.wait_until_redundant(line)?);
+                let mended = strike.powered_at.unwrap_or_else(clock::now);
+                strike.back_to_redundant = Some(self.wait_until_redundant(line, mended)?);
             }
             sleep(strike.last + AFTERMATH - clock::now());
             self.load.wait_until_serving(line, PATIENCE)?;
@@ -113,8 +118,8 @@ impl Stage<'_> {
     }
 
     /// Says how long that took. It then waits for the holder to be at home, as it is before any one failure.
-    fn wait_until_redundant(&self, line: &str) -> Result<Duration> {
-        let (began, mut took) = (clock::now(), None);
+    fn wait_until_redundant(&self, line: &str, began: Time) -> Result<Duration> {
+        let mut took = None;
         loop {
             self.check_for_crashes()?;
             if self.load.block_on(self.rig.has_its_spares(line)) {
@@ -143,13 +148,14 @@ impl Stage<'_> {
             Case::Handover => self.hand_over(holder, next),
             Case::Apply => self.load.block_on(self.apply(&line)),
             Case::Drain => {
-                self.drain(holder, &self.victims(case, round, holder)[0].machine())?;
-                strike.last = clock::now();
-                fail(OUTAGE)
+                let victims = self.victims(case, round, holder);
+                self.drain(holder, &victims[0].machine())?;
+                self.reboot(&victims, strike)
             }
             Case::ChangeCopies => {
                 self.rig.have_guests(&line, &self.load, |_| strike.last = clock::now())
             }
+            Case::MachinePowerCut => self.reboot(&self.victims(case, round, holder), strike),
             Case::RollingRestart => copies.iter().try_for_each(|copy| {
                 strike.last = clock::now();
                 self.inflict(&NodeFault::Terminate, &[copy], Duration::ZERO)?;
@@ -192,11 +198,40 @@ impl Stage<'_> {
     }
 
     fn inflict(&self, fault: &NodeFault, victims: &[&Process], span: Duration) -> Result<()> {
+        self.mend(self.sustain(fault, victims, span)?, victims)
+    }
+
+    /// A machine boots on its own few cores, and takes none from the others. So one line's nodes start at a time.
+    fn reboot(&self, victims: &[&Process], strike: &mut Strike) -> Result<()> {
+        let injected = self.sustain(&NodeFault::PowerCut, victims, OUTAGE)?;
+        strike.powered_at = Some(clock::now());
+        let _turn = self.booting.lock().expect("starting does not panic");
+        strike.last = clock::now();
+        self.mend(injected, victims)?;
+        for victim in victims {
+            let pid = || self.rig.supervisor.pid(&victim.process_id());
+            while pid().is_some_and(is_loading) && clock::now() - strike.last < PATIENCE {
+                sleep(Duration::from_millis(2));
+            }
+        }
+        Ok(())
+    }
+
+    fn sustain(
+        &self,
+        fault: &NodeFault,
+        victims: &[&Process],
+        span: Duration,
+    ) -> Result<Vec<Injected>> {
         let (injector, end) = (&self.rig.injector, clock::now() + span);
         let ids: Vec<ProcessId> = victims.iter().map(|victim| victim.process_id()).collect();
         let injected = injector.inject_together(&ids, fault)?;
         sleep(end - clock::now());
-        injected.into_iter().try_for_each(|fault| injector.heal(fault))?;
+        Ok(injected)
+    }
+
+    fn mend(&self, injected: Vec<Injected>, victims: &[&Process]) -> Result<()> {
+        injected.into_iter().try_for_each(|fault| self.rig.injector.heal(fault))?;
         // Even with no client to notice, their return must be seen.
         let copies = victims.iter().filter(|victim| victim.kind == Kind::Copy);
         copies.for_each(|copy| self.load.doubt(&copy.process_id()));

@@ -38,12 +38,29 @@ impl fmt::Display for Report {
                 "output gap of {count} failures: p50 {p50:.1} p99 {p99:.1} max {max:.1} ms"
             )?;
         }
-        if let Some(Traffic { seconds, datagrams, relay_late_ms, .. }) = self.traffic {
+        if let Some(Traffic {
+            seconds,
+            datagrams,
+            relay_late_ms,
+            bytes,
+            capacity,
+            overflowed,
+            ..
+        }) = self.traffic
+        {
             let rate = datagrams as f64 / seconds;
             writeln!(
                 f,
                 "the network's relay: {rate:.0} datagrams/s, at worst {relay_late_ms} ms late"
             )?;
+            if let Some(capacity) = capacity {
+                let [offered, most] = [bytes as f64 / seconds, capacity].map(|rate| rate * 8e-6);
+                let dropped = 100.0 * overflowed as f64 / datagrams as f64;
+                writeln!(
+                    f,
+                    "its queue: {offered:.0} Mbit/s offered of {most:.0}, {dropped:.1}% dropped"
+                )?;
+            }
         }
         let crowded = self.cases.iter().filter(|case| case.machine_idle_percent < CROWDED_PERCENT);
         if let count @ 1.. = crowded.count() {

@@ -169,6 +169,15 @@ impl Injector {
         self.supervisor.reap().into_iter().filter_map(crash).collect()
     }
 
+    /// Starts each gateway that has fenced itself, as systemd would, and counts them. Any other end is an error.
+    pub fn restart_fenced(&self) -> Result<u64> {
+        let restart = |Crash { exit, was_fenced, down, .. }| {
+            ensure!(was_fenced, "{} ended by itself: {}", exit.id, exit.status);
+            self.heal(down).map(|()| 1)
+        };
+        self.reap().into_iter().map(restart).sum()
+    }
+
     /// The traffic between nodes that a capacity is a multiple of. The first call samples it for a
     /// few seconds, as does the first such fault: let that be while the plant is healthy and loaded.
     pub fn healthy_traffic(&self) -> Result<Traffic> {
@@ -215,8 +224,12 @@ impl Injector {
                 Ok((vec![self.terminate(id)?], vec![Handover(node.clone()), Down(node)]))
             }
             NodeFault::PowerCut => {
-                let unplug = |address| self.block(Block::Unplugged(ipv4(address)?));
-                let mut undo = process.all_addresses().map(unplug).collect::<Result<Vec<_>>>()?;
+                let mut undo = Vec::new();
+                for address in process.all_addresses() {
+                    undo.push(self.block(Block::Unplugged(ipv4(address)?))?);
+                    // Before it refuses a datagram, Linux tries every socket with that port: one for each node.
+                    undo.push(self.block(Block::Unreachable(ipv4(address)?))?);
+                }
                 undo.push(self.kill(id)?);
                 Ok((undo, vec![Down(node)]))
             }

@@ -82,8 +82,9 @@ impl Load {
         let targets = Arc::new(runtime.block_on(Targets::survey(&first))?);
         let (recorder, histories) = Recorder::start(&plant.join("history"), &names)
             .context("cannot start the clients' history")?;
-        let most_in_flight = most_in_flight(names.len(), most_files as usize);
         reserve_files(LEAST_IN_FLIGHT.min(most_files as usize / 4));
+        let most_in_flight =
+            most_in_flight(names.len(), most_files as usize / usize::from(options.networks));
         let in_flight = Arc::new(Semaphore::new(most_in_flight));
         let clients = |(line, history): (&&str, _)| {
             Arc::new(Clients {
@@ -227,9 +228,9 @@ impl Load {
 /// Points a second at which a generated line's written points take well under half a lease.
 const BRISK_CATCH_UP: u32 = 18_000;
 
-/// Each unanswered request holds a connection. As many again may lie idle after an outage.
-fn most_in_flight(lines: usize, most_files: usize) -> usize {
-    (lines * IN_FLIGHT_PER_LINE).min(most_files / 2).max(LEAST_IN_FLIGHT)
+/// Each unanswered request holds a connection on each network. As many may lie idle at each of two other copies.
+fn most_in_flight(lines: usize, files_for_each: usize) -> usize {
+    (lines * IN_FLIGHT_PER_LINE).min(files_for_each / 4).max(LEAST_IN_FLIGHT)
 }
 
 /// A guest is down between its visits, and gives the line away in each if it has come to hold it.

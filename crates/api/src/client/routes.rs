@@ -16,6 +16,7 @@ use super::Error;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The many connections that an outage leaves behind must not pile up as open files.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const MOST_IDLE: usize = 24;
 /// A network that fails may say nothing, so once one has brought no answer for this long, a request takes the other too.
 const HEAD_START: Duration = Duration::from_millis(250);
 
@@ -51,6 +52,7 @@ impl Route {
             .tcp_linger(Duration::ZERO)
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
+            .pool_max_idle_per_host(MOST_IDLE)
             .build()
             .expect("it loads nothing from the system");
         Self { http, root, answered: Mutex::default() }

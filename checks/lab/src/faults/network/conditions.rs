@@ -102,6 +102,8 @@ pub struct Traffic {
     pub datagrams: u64,
     /// Their size, with IP and UDP headers.
     pub bytes: u64,
+    /// How many bytes a second the shared queues take, if they are limited.
+    pub capacity: Option<f64>,
     /// How many found the shared queue full.
     pub overflowed: u64,
     /// How many were lost on their link.
@@ -141,7 +143,10 @@ impl Weather {
             queue_empties_at: [0.0; 2],
             blackout_phase: [rng.f64() * MINUTE_MS; 2],
             links: HashMap::new(),
-            traffic: Traffic::default(),
+            traffic: Traffic {
+                capacity: conditions.capacity.map(|times| times * healthy_bytes_per_ms * 1e3),
+                ..Traffic::default()
+            },
             rng,
         }
     }

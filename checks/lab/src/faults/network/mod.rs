@@ -3,6 +3,8 @@
 //! A cut link is a rule that routes its packets to a device that nobody reads, so the sender sees
 //! no error and other links are not touched. Bad conditions are a rule that routes every datagram
 //! through the [relay](relay). With no rule in force, packets take the plain loopback path.
+//!
+//! Every packet is held against every rule, so an unreachable address is a route instead.
 
 mod conditions;
 mod netlink;
@@ -10,6 +12,7 @@ mod relay;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::net::Ipv4Addr;
@@ -20,13 +23,13 @@ use std::thread::available_parallelism;
 
 pub(super) use conditions::Weather;
 pub use conditions::{Conditions, NamedNetwork, Traffic};
-use netlink::{Netlink, Rule};
+use netlink::{Netlink, Route, Rule};
 use relay::Relay;
-
-use crate::machine::{Priority, with_priority};
 
 const VOID: Device = Device { name: "void", table: 100, queue: 1 };
 const RELAY: Device = Device { name: "relay", table: 101, queue: 16_384 };
+/// It leads each unreachable address to the void.
+const UNREACHABLE_TABLE: u8 = 102;
 
 /// Sixty lines send up to 100,000 datagrams a second, which is two cores' work on a quiet virtual
 /// machine and four on a crowded one. A relay that falls behind is a queue that nobody asked for.
@@ -34,8 +37,8 @@ const MOST_WORKERS: usize = 16;
 
 // The kernel deletes the first rule that has all the fields given, so each shape of rule gets a
 // priority of its own.
+const UNREACHABLE: u32 = 5;
 const UNPLUGGED: u32 = 10;
-const UNREACHABLE: u32 = 15;
 const CUT: u32 = 20;
 const RELAYED: u32 = 30;
 const DELIVERED: u32 = 40;
@@ -43,6 +46,8 @@ const DELIVERED: u32 = 40;
 /// The links between the addresses of our namespace.
 pub(super) struct Network {
     netlink: Mutex<Netlink>,
+    /// How many faults keep each address so.
+    unreachable: Mutex<HashMap<Ipv4Addr, i32>>,
     relay: Relay,
     _void: File,
 }
@@ -76,16 +81,17 @@ impl Network {
         let local = Rule { table: libc::RT_TABLE_LOCAL, ..Rule::default() };
         netlink.add_rule(Rule { priority: DELIVERED, ..local })?;
         netlink.delete_rule(local)?;
-        let relay = with_priority(Priority::Network, || Relay::start(queues))?;
-        Ok(Self { netlink: netlink.into(), relay, _void: void })
+        netlink.add_rule(Rule { priority: UNREACHABLE, table: UNREACHABLE_TABLE, ..local })?;
+        let relay = Relay::start(queues)?;
+        Ok(Self { netlink: netlink.into(), unreachable: Mutex::default(), relay, _void: void })
     }
 
     pub fn block(&self, block: Block) -> io::Result<()> {
-        self.netlink().add_rule(block.rule())
+        self.set(block, true)
     }
 
     pub fn unblock(&self, block: Block) -> io::Result<()> {
-        self.netlink().delete_rule(block.rule())
+        self.set(block, false)
     }
 
     /// Subjects every datagram to `weather`, until [`Self::restore`].
@@ -104,6 +110,28 @@ impl Network {
         self.relay.traffic()
     }
 
+    fn set(&self, block: Block, is_on: bool) -> io::Result<()> {
+        let (priority, from, to) = match block {
+            Block::Unreachable(address) => return self.set_unreachable(address, is_on),
+            Block::Unplugged(from) => (UNPLUGGED, Some(from), None),
+            Block::Link { from, to } => (CUT, Some(from), Some(to)),
+        };
+        let rule = Rule { priority, table: VOID.table, from, to, fresh_datagrams: false };
+        if is_on { self.netlink().add_rule(rule) } else { self.netlink().delete_rule(rule) }
+    }
+
+    fn set_unreachable(&self, address: Ipv4Addr, is_on: bool) -> io::Result<()> {
+        let mut counts = self.unreachable.lock().expect("no request panics");
+        let count = counts.entry(address).or_default();
+        *count += if is_on { 1 } else { -1 };
+        let route = Route { table: UNREACHABLE_TABLE, to: Some(address), device: VOID.name };
+        match (is_on, *count) {
+            (true, 1) => self.netlink().add_route(route),
+            (false, 0) => self.netlink().delete_route(route),
+            _ => Ok(()),
+        }
+    }
+
     fn netlink(&self) -> std::sync::MutexGuard<'_, Netlink> {
         self.netlink.lock().expect("no request panics")
     }
@@ -111,17 +139,6 @@ impl Network {
 
 fn relayed() -> Rule {
     Rule { priority: RELAYED, table: RELAY.table, fresh_datagrams: true, ..Rule::default() }
-}
-
-impl Block {
-    fn rule(self) -> Rule {
-        let (priority, from, to) = match self {
-            Self::Unplugged(from) => (UNPLUGGED, Some(from), None),
-            Self::Unreachable(to) => (UNREACHABLE, None, Some(to)),
-            Self::Link { from, to } => (CUT, Some(from), Some(to)),
-        };
-        Rule { priority, table: VOID.table, from, to, fresh_datagrams: false }
-    }
 }
 
 /// A TUN device, and the routing table that leads to it.
@@ -157,6 +174,6 @@ impl Device {
             }
         }
         netlink.raise(self.name, self.queue)?;
-        netlink.add_default_route(self.table, self.name)
+        netlink.add_route(Route { table: self.table, to: None, device: self.name })
     }
 }

@@ -31,6 +31,14 @@ pub struct Rule {
     pub fresh_datagrams: bool,
 }
 
+/// Makes a table send to a device what is for one address, or else everything.
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    pub table: u8,
+    pub to: Option<Ipv4Addr>,
+    pub device: &'static str,
+}
+
 /// A connection to the routing of the namespace in which it was opened.
 pub struct Netlink(File);
 
@@ -49,12 +57,12 @@ impl Netlink {
         self.request(libc::RTM_SETLINK, &body)
     }
 
-    /// Makes `table` send everything to `device`.
-    pub fn add_default_route(&mut self, table: u8, device: &str) -> io::Result<()> {
-        let (origin, scope, kind) = (libc::RTPROT_STATIC, libc::RT_SCOPE_LINK, libc::RTN_UNICAST);
-        let mut body = vec![INET, 0, 0, 0, table, origin, scope, kind, 0, 0, 0, 0];
-        attribute(&mut body, libc::RTA_OIF, &if_nametoindex(device)?.to_ne_bytes());
-        self.request(libc::RTM_NEWROUTE, &body)
+    pub fn add_route(&mut self, route: Route) -> io::Result<()> {
+        self.request(libc::RTM_NEWROUTE, &route.encode()?)
+    }
+
+    pub fn delete_route(&mut self, route: Route) -> io::Result<()> {
+        self.request(libc::RTM_DELROUTE, &route.encode()?)
     }
 
     /// Adds a rule. One that is added twice holds until it has been deleted twice.
@@ -82,6 +90,19 @@ impl Netlink {
             0 => Ok(()),
             negated => Err(io::Error::from_raw_os_error(-negated)),
         }
+    }
+}
+
+impl Route {
+    fn encode(self) -> io::Result<Vec<u8>> {
+        let (origin, scope, kind) = (libc::RTPROT_STATIC, libc::RT_SCOPE_LINK, libc::RTN_UNICAST);
+        let to_bits = self.to.map_or(0, |_| 32);
+        let mut body = vec![INET, to_bits, 0, 0, self.table, origin, scope, kind, 0, 0, 0, 0];
+        attribute(&mut body, libc::RTA_OIF, &if_nametoindex(self.device)?.to_ne_bytes());
+        if let Some(address) = self.to {
+            attribute(&mut body, libc::RTA_DST, &address.octets());
+        }
+        Ok(body)
     }
 }
 

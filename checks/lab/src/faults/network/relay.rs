@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use baton_os::threads;
 use nix::poll::{PollFd, PollFlags, poll};
 
 use super::conditions::{Conditions, Link, Traffic, Weather};
@@ -51,7 +52,8 @@ impl Relay {
         for tun in queues {
             let worker = Worker { tun, held: BinaryHeap::new(), drained: Instant::now() };
             let spell = Arc::downgrade(&spell);
-            thread::Builder::new().name("relay".into()).spawn(move || worker.run(&spell))?;
+            // However heavy it is, an ordinary thread gives way to each drive thread that it wakes.
+            threads::spawn_urgent("relay", Some(1), move || worker.run(&spell))?;
         }
         Ok(Self(spell))
     }

@@ -48,6 +48,19 @@ fn a_link_cut_twice_is_silent_one_way_until_it_is_mended_twice() {
 }
 
 #[test]
+fn an_address_made_unreachable_twice_is_still_heard_and_must_be_mended_twice() {
+    in_own_network(|network, [a, b, c]| {
+        network.block(Block::Unreachable(B)).unwrap();
+        network.block(Block::Unreachable(B)).unwrap();
+        assert!(reaches(&b, &a) && reaches(&a, &c));
+        network.unblock(Block::Unreachable(B)).unwrap();
+        assert!(!reaches(&a, &b));
+        network.unblock(Block::Unreachable(B)).unwrap();
+        assert!(reaches(&a, &b));
+    });
+}
+
+#[test]
 fn plugging_a_node_back_in_leaves_its_cut_links_cut() {
     in_own_network(|network, [a, b, c]| {
         network.block(Block::Link { from: A, to: B }).unwrap();
