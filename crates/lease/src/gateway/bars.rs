@@ -7,15 +7,26 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Epoch, Stamp};
+use baton_model::{CopyId, Epoch, Stamp};
 
 #[derive(Debug, Default)]
 pub(super) struct Bars {
     /// When we last gave our word for each fence.
     given: BTreeMap<Epoch, Stamp>,
+    /// Each copy's newest question.
+    asked: BTreeMap<CopyId, Stamp>,
 }
 
 impl Bars {
+    /// Whether a later question of that copy's has been answered. Each answer bars the claims under way, so
+    /// a queue that gives up old questions for seconds would keep every holder out for as long.
+    pub fn is_overtaken(&mut self, copy: CopyId, asked: Stamp) -> bool {
+        let newest = self.asked.entry(copy).or_insert(asked);
+        let is_overtaken = asked.precedes(*newest);
+        *newest = if is_overtaken { *newest } else { asked };
+        is_overtaken
+    }
+
     /// We give our word for this fence. One that is a `lease` old bars nothing that has not expired.
     pub fn add(&mut self, now: Stamp, fence: Epoch, lease: Duration) {
         self.given.retain(|_, &mut given| now.since(given) < Some(lease));

@@ -165,6 +165,8 @@ impl Gate {
             (NodeId::Copy(_), Message::Probe(asked)) => {
                 self.out.send(from, Message::Echo(asked, self.report(now.local)));
             }
+            (NodeId::Copy(copy), Message::Witness(asked))
+                if self.bars.is_overtaken(copy, asked) => {}
             (NodeId::Copy(_), Message::Witness(asked)) => {
                 let report = self.report(now.local);
                 self.bars.add(report.quote.stamp, report.quote.fence, self.out.timing.lease);

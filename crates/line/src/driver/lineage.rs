@@ -111,9 +111,10 @@ impl Lineage {
         if self.life == life { &self.anchor } else { self.tip() }
     }
 
-    /// The section passes to the gateway's partner, as if to another life. No step after the `last` was committed.
-    pub fn leave_gateway(&mut self, last: Option<StateId>) {
-        if last.and_then(|id| self.confirm(id)).is_some() {
+    /// The section passes to the gateway's partner, as if to another life. A receipt may have said what was `obeyed`,
+    /// though no scan has. If that `is_last`, no later step was committed.
+    pub fn leave_gateway(&mut self, obeyed: Option<StateId>, is_last: bool) {
+        if obeyed.and_then(|id| self.confirm(id)).is_some() && is_last {
             (self.in_flight, self.has_lost_steps) = (Vec::new(), false);
         }
         self.life = NO_LIFE;

@@ -76,6 +76,8 @@ pub(super) struct Task {
     lineage: Option<Lineage>,
     /// The one that another copy's election has ended, until the gateway obeys somebody.
     ended: Option<Lineage>,
+    /// That of our last epoch, while we fetch the state for this one. A pair's spare goes on from it if the writer fails.
+    set_aside: Option<Lineage>,
     /// The read-back of a called spare's scan, before what its partner wrote was taken out.
     whole_readback: Option<(Stamp, baton_control::Readback)>,
     /// The life of the gateway that we last heard.
@@ -155,6 +157,7 @@ impl Task {
             fetched: None,
             lineage: None,
             ended: None,
+            set_aside: None,
             whole_readback: None,
             life: None,
             start: None,
@@ -521,6 +524,7 @@ impl Task {
     /// Starts from the state that a scan names, or from what is left if it names none.
     fn begin_lineage(&mut self, epoch: Epoch, stamp: Stamp, named: Option<StateId>) -> Followed {
         let (last, blank, life) = (self.lineage.take(), self.section.blank(), stamp.boot());
+        let set_aside = self.set_aside.take();
         if last.as_ref().is_none_or(|last| last.epoch != epoch) {
             self.reporter = Reporter::default();
         }
@@ -534,6 +538,7 @@ impl Task {
         let fetched =
             self.fetched.as_ref().filter(|it| (it.id, it.revision) == (id, self.line.revision));
         let Some(state) = fetched.and_then(|snapshot| blank.patched(&snapshot.patch)) else {
+            self.set_aside = last.filter(|last| last.epoch != epoch).or(set_aside);
             return Followed::Lacks(id, stamp);
         };
         let held = Named::given(Some(id), state);

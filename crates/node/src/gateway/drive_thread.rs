@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use baton_files::disk::{DataDir, EpochSaver};
-use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Message, Reach, Record};
+use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Message, Reach, Record, Rescans};
 use baton_model::{BootId, Epoch, GatewayId, Move, Now, PointId};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
@@ -21,7 +21,6 @@ use super::leaving::Leaving;
 use super::log::{self, Log};
 use super::meter::Meter;
 use super::point_thread::News;
-use super::rescans::Rescans;
 use super::siblings::Siblings;
 use super::uncommanded::{Note, uncommanded_for};
 use super::{logged_actions, logged_latches};

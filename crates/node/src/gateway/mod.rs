@@ -8,7 +8,6 @@ mod logged_actions;
 mod logged_latches;
 mod meter;
 mod point_thread;
-mod rescans;
 mod siblings;
 mod simulated;
 mod uncommanded;

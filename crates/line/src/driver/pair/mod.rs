@@ -197,6 +197,10 @@ impl Pair {
     fn begin_epoch(&mut self, cx: &Context<'_>) {
         // Whoever else has been elected meanwhile may have chosen the other gateway.
         self.writer.take_if(|_| cx.elector.newest_rival() > self.turn.epoch);
+        // An approximate start that has not been made may no longer be needed, now that the other can obey us.
+        let is_unmade = self.stage == Stage::Relieving
+            && self.outdated == Some(StateId { epoch: self.turn.epoch, cycle: 0 });
+        self.writer.take_if(|_| is_unmade && self.turn.number == 1);
         self.permits.begin_epoch(self.turn.epoch);
         (self.turn, self.leased_at) = (Turn { epoch: cx.epoch, number: 1 }, cx.now.local);
         (self.unanswered_since, self.unobeyed_since, self.scanned_at) = (None, None, cx.now.local);
@@ -219,10 +223,10 @@ impl Pair {
         let [new, old] = [writer, 1 - writer].map(|place| self.partners[place].id);
         let shows_turn = |heard: &Heard| heard.pair.turn == self.turn;
         if self.stage == Stage::Waiting && self.permits.wait(cx.now.patient).is_zero() {
-            let obeyed = [old, new].map(|it| cx.fenced(it)?.last_state());
-            let last = cx.fenced(old).filter(shows_turn).and(obeyed[0].max(obeyed[1]));
+            let obeyed = [old, new].map(|it| cx.heard(it)?.last_state());
+            let is_last = cx.fenced(old).is_some_and(|it| shows_turn(&it));
             (self.stage, self.outdated) = (Stage::Relieving, Some(task.last_name(cx.epoch)));
-            task.pass_to(new, last);
+            task.pass_to(new, obeyed[0].max(obeyed[1]), is_last);
         }
         if self.stage == Stage::Relieving
             && cx.fenced(new).is_some_and(|it| shows_turn(&it) && it.pair.duty == Duty::Writer)
@@ -267,7 +271,10 @@ impl Pair {
         if scan.awaits_command {
             self.unanswered_since.get_or_insert(cx.now.local);
         }
-        task.handle_report(&scan.report, cx.elector.newest_rival());
+        // A spare's scan may be from before it first heard us, and would cast doubt on all that we have sent since.
+        let newest = cx.heard(self.partners[writer].id).map(|it| it.report);
+        let newest = newest.filter(|it| scan.report.quote.stamp.precedes(it.quote.stamp));
+        task.handle_report(&newest.unwrap_or(scan.report), cx.elector.newest_rival());
         task.handle_scan(came, scan, cx.timing);
     }
 
@@ -276,7 +283,11 @@ impl Pair {
         let (now, writer) = (cx.now.local, self.writer?);
         let (heard, spare) = (cx.heard(task.writer)?, cx.fenced(self.partners[1 - writer].id));
         let watch = &mut self.partners[writer].watch;
-        watch.ask(now);
+        if self.permits.is_repeat(id) {
+            watch.ask_again(now)
+        } else {
+            watch.ask(now)
+        }
         let allowance = watch.allowance(self.spare != Spare::Unable);
         let until = self.permits.give(cx, (self.turn, id), &heard, allowance);
         if let Some(outputs) = task.outputs_of(id) {
@@ -302,11 +313,11 @@ impl Pair {
         }
         let (now, is_writer) = (cx.now.local, Some(place) == self.writer);
         let is_lossy = cx.elector.network_is_lossy(now);
+        let other_late_since = self.partners[1 - place].watch.late_since();
         let Partner { id, watch, scan, awaits_heartbeat, asked, .. } = &mut self.partners[place];
         let (certificate, heard) = (cx.elector.permit(now, *id)?, cx.heard(*id)?);
         if self.writer.is_none() || is_writer && self.stage == Stage::Writing {
-            let has_spare = self.spare != Spare::Unable;
-            let is_wanted = self.writer.is_none() || has_spare && watch.is_idle(now, cx.timing);
+            let is_wanted = self.writer.is_none() || watch.is_idle(now, cx.timing);
             let is_due = watch.is_due(now, is_wanted, is_lossy);
             return is_due.then(|| Message::Check(cx.stamp())).inspect(|_| watch.ask(now));
         }
@@ -322,7 +333,11 @@ impl Pair {
             scan.as_ref().is_some_and(|&(_, came)| now - came < cx.timing.cycle * 2)
         };
         let wants_scan = is_called && !has_scan;
-        let is_wanted = wants_scan || heard.pair.turn != self.turn;
+        // The writer's silence counts only once the spare has answered, and one that is scanning already owes no answer.
+        let is_witness = is_called
+            && !is_writer
+            && other_late_since.is_some_and(|it| !watch.has_answered_since(it));
+        let is_wanted = wants_scan || is_witness || heard.pair.turn != self.turn;
         let is_due = watch.is_due(now, is_wanted, is_lossy);
         if !(std::mem::take(awaits_heartbeat) || is_due) {
             return None;

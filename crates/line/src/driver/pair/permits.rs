@@ -47,6 +47,10 @@ impl Permits {
         self.standing.map(|it| it.until - now).unwrap_or_default()
     }
 
+    pub fn is_repeat(&self, command: StateId) -> bool {
+        self.last.is_some_and(|last| last.command == command)
+    }
+
     /// Whether the writer has found a command too late since its last permit.
     pub fn was_late(&self, too_late: u8) -> bool {
         self.last.is_some_and(|last| last.too_late != too_late)

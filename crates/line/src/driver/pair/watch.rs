@@ -29,6 +29,8 @@ const TIMEOUTS: (u32, u32) = (2, 8);
 pub(super) struct Watch {
     link: PeerLink,
     asked_at: LocalTime,
+    /// The same without repeated commands, which say nothing of when its next scan is due.
+    asked_afresh_at: LocalTime,
     /// The gateway's own timeout, unless its network is quiet.
     slowness: Duration,
     /// The stamp of its newest receipt, and when we sent what that answered.
@@ -41,6 +43,11 @@ pub(super) struct Watch {
 
 impl Watch {
     pub fn ask(&mut self, now: LocalTime) {
+        self.asked_afresh_at = now;
+        self.ask_again(now);
+    }
+
+    pub fn ask_again(&mut self, now: LocalTime) {
         self.link.note_question(now);
         self.asked_at = now;
     }
@@ -103,15 +110,20 @@ impl Watch {
         Health::of(self.lateness(now), self.patience(now))
     }
 
-    /// How long a command may take to arrive. Haste gains nothing unless the writer `has_spare`.
+    /// How long a command may take to arrive. On a bad network, haste is worth its lost commands only if the
+    /// writer `has_spare`. On a quiet one it costs nothing, and the spare may be back at any moment.
     pub fn allowance(&self, has_spare: bool) -> Duration {
         let (least, most) = ALLOWANCE;
-        if has_spare { (self.timeout() * 2).clamp(least, most) } else { most }
+        if has_spare || self.slowness.is_zero() {
+            (self.timeout() * 2).clamp(least, most)
+        } else {
+            most
+        }
     }
 
     /// When a writer that has been asked nothing has missed a scan.
     pub fn idle_at(&self, timing: &Timing) -> LocalTime {
-        self.asked_at + timing.cycle.min(HEARTBEAT) + self.timeout().min(timing.cycle / 4)
+        self.asked_afresh_at + timing.cycle.min(HEARTBEAT) + self.timeout().min(timing.cycle / 4)
     }
 
     pub fn is_idle(&self, now: LocalTime, timing: &Timing) -> bool {

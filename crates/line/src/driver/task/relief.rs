@@ -12,14 +12,15 @@ use crate::driver::staging::{Arrears, Staging};
 impl Task {
     /// Another copy may have driven since we did, so only what this gateway says counts.
     pub fn begin_with(&mut self, writer: GatewayId) {
-        (self.writer, self.lineage, self.scan) = (writer, None, None);
+        (self.writer, self.lineage, self.set_aside, self.scan) = (writer, None, None, None);
     }
 
-    /// Goes on at the other gateway, from the `last` state that was obeyed if that is known, or else from the last that was sent.
-    pub fn pass_to(&mut self, writer: GatewayId, last: Option<StateId>) {
+    /// Goes on at the other gateway, from the state that was `obeyed` if that `is_last`, or else from the last that was sent.
+    pub fn pass_to(&mut self, writer: GatewayId, obeyed: Option<StateId>, is_last: bool) {
         (self.writer, self.scan, self.last, self.fetched) = (writer, None, None, None);
         (self.staging, self.arrears) = (Staging::Idle, Arrears::default());
-        self.lineage.iter_mut().for_each(|lineage| lineage.leave_gateway(last));
+        self.lineage = self.lineage.take().or(self.set_aside.take());
+        self.lineage.iter_mut().for_each(|lineage| lineage.leave_gateway(obeyed, is_last));
     }
 
     /// No state of this epoch or an earlier one has a later name.

@@ -4,7 +4,8 @@
 
 use std::mem::{replace, take};
 
-#[derive(Default)]
+/// Decides when a gateway scans.
+#[derive(Debug, Default)]
 pub struct Rescans {
     cut_short: u64,
     /// Once a cycle is enough: a device that is always too slow must not set the pace.
