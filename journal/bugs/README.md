@@ -355,3 +355,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Trusting one OPC UA client's certificate trusts a stranger's too](look-alike-certificate-is-trusted.md)
 - [Slips that the new language took in silence](slips-that-the-new-language-took-in-silence.md)
 - [Four storms on paired lines](four-storms-on-paired-lines.md)
+- [What a strict judge found in pairs, and why a flapping link slowed a switch](what-a-strict-judge-found-in-pairs.md)

@@ -120,7 +120,7 @@ impl Revising {
 
     /// Comes after the machine has acted.
     pub fn act(&mut self, now: Now, machine: &mut Machine, outbox: &mut VecDeque<Output>) {
-        if let (Machine::Gateway { gateway, inputs }, NodeId::Gateway(me)) = (machine, self.me)
+        if let (Machine::Gateway { gateway, inputs, .. }, NodeId::Gateway(me)) = (machine, self.me)
             && let Some(transition) = gateway.change_over(now)
         {
             (self.line, *inputs) = (transition.new.clone(), inputs.revised(&transition, me));

@@ -35,6 +35,9 @@ pub(crate) enum Input {
     HandOver(Option<CopyId>),
     Leave,
     AskToYield(GatewayId),
+    /// Drains this plane of a copy.
+    Drain,
+    AskToDrain(GatewayId),
     Token(Token),
     Write(CallId, Box<baton_points::Write>, Vec<Option<(Stamp, Duration)>>),
     Force(Box<baton_model::Force>),
@@ -59,7 +62,7 @@ pub(crate) enum Output {
 
 pub(crate) enum Machine {
     Driver { driver: Box<Driver>, leaving_since: Option<LocalTime> },
-    Gateway { gateway: Box<Gateway>, inputs: Inputs },
+    Gateway { gateway: Box<Gateway>, inputs: Inputs, rescans: baton_line::Rescans },
     Replica { replica: Box<Replica>, tickets: BTreeMap<Ticket, CallId> },
     Publisher(Box<Publisher>),
 }
@@ -194,13 +197,16 @@ impl Machine {
                     |since| now.local - since >= LONGEST_LEAVE || driver.elector().may_stop(now);
                 outbox.extend(leaving_since.is_some_and(may_stop).then_some(Output::Exit));
             }
-            Self::Gateway { gateway, inputs } => {
+            Self::Gateway { gateway, inputs, rescans } => {
                 // As in a real gateway, a move leaves before the devices are next read back.
                 outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));
                 if outbox.iter().any(|it| matches!(it, Output::Gateway(GatewayEffect::Move(..)))) {
                     return;
                 }
-                let field = field.filter(|_| gateway.scan_is_due(now));
+                let field = field.and_then(|field| {
+                    let cut_short = field.devices.cut_short(now.local);
+                    rescans.wants_scan(gateway.scan_is_due(now), cut_short).then_some(field)
+                });
                 let changed = field.map(|field| {
                     let (mut changed, findings) = field.scan(now.local);
                     if let Some(revising) = revising {
@@ -246,6 +252,8 @@ fn feed_driver(driver: &mut Driver, now: Now, input: Input) -> Option<Output> {
         // The order may come at a time when there is nothing to hand over.
         Input::HandOver(to) => driver.elector_mut().hand_over(now, to).unwrap_or_default(),
         Input::AskToYield(writer) => driver.elector_mut().ask_to_yield(writer),
+        Input::Drain => driver.elector_mut().set_drained(now, true),
+        Input::AskToDrain(gateway) => driver.elector_mut().ask_to_drain(gateway, true),
         // The gateway may have restarted meanwhile.
         Input::Token(token) => {
             return driver.elector_mut().handle_token(now, token).err().map(Output::TokenRefused);
@@ -264,6 +272,7 @@ fn feed_replica(
     match input {
         Input::Points(from, message) => replica.handle_message(now, from, message),
         Input::Request(request) => replica.handle_request(now, request),
+        Input::Drain => replica.set_drained(now, true),
         Input::PointsSaved(result) => replica.handle_saved(now, result),
         Input::Write(call, write, stamps) => {
             return Some((call, replica.handle_write(now, *write, &stamps)));

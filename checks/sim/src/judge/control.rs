@@ -103,6 +103,10 @@ impl Judge {
         self.control.elected_at.entry(epoch).or_insert(t);
     }
 
+    pub(super) fn elections(&self) -> impl Iterator<Item = (Epoch, Time)> {
+        self.control.elected_at.iter().map(|(&epoch, &t)| (epoch, t))
+    }
+
     pub fn revision_prepared(&mut self, line: &std::sync::Arc<Line>) {
         self.control.references.iter_mut().for_each(|it| it.add_revision(line));
     }

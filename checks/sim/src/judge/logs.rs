@@ -5,15 +5,21 @@ use baton_line::Record;
 use baton_model::{Action, BootId, Epoch, GatewayId};
 
 use super::Judge;
+use super::pairs::Written;
 use crate::field::Devices;
 
 impl Judge {
     /// `devices` are as they stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
         let section = self.line.section_of(gateway);
-        // An unheard partner is cause enough for an approximate start. It must still be announced.
-        if self.line.partner(gateway).is_some() {
-            self.forget_state(section);
+        if let (Some(_), &Record::Cycle { epoch, is_approximate, .. }) =
+            (self.line.partner(gateway), &record)
+        {
+            let next = Written { t, epoch, by: gateway };
+            let last = self.written.insert(section, next);
+            if is_approximate && last.is_none_or(|last| self.pair_may_forget(last, next)) {
+                self.forget_state(section);
+            }
         }
         self.watch_outputs(t, section, &record, devices);
         self.watch_doses(t, section, &record, devices);
@@ -98,7 +104,9 @@ impl Judge {
 
     pub(super) fn log_start(&mut self, t: Time, gateway: GatewayId, boot: BootId) {
         self.windows.remove(&gateway);
-        self.forget_state(gateway);
+        if self.line.partner(gateway).is_none() {
+            self.forget_state(gateway);
+        }
         self.watch_start(t, self.line.section_of(gateway));
         let event = LogEvent::Start {
             line: Name::new(&self.line.name),

@@ -7,6 +7,7 @@ mod devices;
 mod forces;
 mod logs;
 mod machinery;
+mod pairs;
 mod prefix;
 mod reference;
 mod scrutiny;
@@ -68,6 +69,8 @@ pub(crate) struct Judge {
     scrutiny: Option<Scrutiny>,
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
+    /// Each pair's last command, by section.
+    written: BTreeMap<GatewayId, pairs::Written>,
     pulses: BTreeMap<GatewayId, devices::Pulse>,
     /// Those that were on time by their gateway's clock, and have been judged so.
     unconfirmed_doses: BTreeSet<baton_model::ActionId>,
@@ -110,6 +113,7 @@ impl Judge {
             scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
+            written: BTreeMap::new(),
             pulses: BTreeMap::new(),
             unconfirmed_doses: BTreeSet::new(),
             machinery: tanks.iter().map(|_| machinery::Machinery::default()).collect(),

@@ -125,7 +125,11 @@ impl Host {
                 let mut publisher = Publisher::new(line.clone(), me, boot);
                 publisher.handle_recovered(&self.disk.positions, epoch == Some(Epoch::NONE));
                 [
-                    Machine::Gateway { gateway: gateway.into(), inputs: Inputs::new(line, me) },
+                    Machine::Gateway {
+                        gateway: gateway.into(),
+                        inputs: Inputs::new(line, me),
+                        rescans: Default::default(),
+                    },
                     Machine::Publisher(publisher.into()),
                 ]
             }

@@ -19,6 +19,17 @@ impl World {
         self.ask(copy, Plane::Lease, Input::AskToYield(writer));
     }
 
+    /// Drains a copy, and has it drain the paired gateways of its machine.
+    pub fn drain_machine(&mut self, copy: CopyId) {
+        trace!(self, Story, Some(copy.into()), "drains its machine");
+        let line = self.line.clone();
+        self.ask(copy, Plane::Lease, Input::Drain);
+        self.ask(copy, Plane::Points, Input::Drain);
+        for gateway in line.pairs().flatten().filter(|&it| line.host_of(it) == line.host_of(copy)) {
+            self.ask(copy, Plane::Lease, Input::AskToDrain(gateway));
+        }
+    }
+
     pub(super) fn perform_for_partner(&mut self, gateway: GatewayId, effect: &GatewayEffect) {
         let Some(partner) = self.line.partner(gateway) else { return };
         let (at, theirs) = (self.position(gateway), &self.hosts[self.position(partner)]);

@@ -99,7 +99,7 @@ impl World {
         self.dose_named(copy, gateway, &format!("dose-{}-{number}", gateway.0 + 1), duration)
     }
 
-    /// What an operator does when told that an id cannot be traced, if a reseed and this gateway's log have both given cause for that.
+    /// What an operator does when told that an id cannot be traced, if a reseed and the log of this gateway or its partner have both given cause for that.
     pub(crate) fn dose_afresh(&mut self, copy: CopyId, gateway: GatewayId, number: u32) -> CallId {
         let mut section = self.line.partner(gateway).into_iter().chain([gateway]);
         let has_had_a_gap =

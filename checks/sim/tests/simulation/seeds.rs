@@ -30,6 +30,13 @@ fn revisions_change_no_output_and_reach_every_node_through_any_storm() {
     run_all(0..100, &[Hazard::Revisions, Hazard::Pairs, Hazard::Logic]);
 }
 
+#[test]
+fn pairs_keep_every_promise_and_lose_their_memory_only_as_promised_through_any_storm() {
+    let summary = run_all(0..400, &[Hazard::ALL, &[Hazard::Pairs]].concat());
+    let Compared { takeovers, approximate_starts, .. } = summary.compared;
+    assert!(takeovers > summary.runs && approximate_starts > summary.runs / 20, "{summary}");
+}
+
 /// The holder lost the state between a called spare's scan and its step, which bumped a valve.
 #[test]
 fn a_pairs_approximate_start_begins_from_its_outputs() {

@@ -153,7 +153,7 @@ impl Devices {
     pub fn write(&mut self, now: LocalTime, outputs: Vec<f32>) {
         let room = if self.shared.is_some() { shared::TIMEOUT } else { Duration::ZERO };
         if self.is_stalled || self.permit.is_none_or(|until| now + room >= until) {
-            return;
+            return self.note_dropped_command();
         }
         self.standing_retreats.retain(|&position, value| outputs[position] == *value);
         // A retreat that only waits its turn is overruled as well. One that is owed is not.

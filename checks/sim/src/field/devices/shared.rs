@@ -27,6 +27,9 @@ pub(super) struct Shared {
     busy_until: LocalTime,
     /// By device: when the first of its unanswered requests timed out, or will.
     fails_at: [Option<LocalTime>; 2],
+    /// By device: when the second try ends, after a command has failed.
+    retried_at: [Option<LocalTime>; 2],
+    cut_short: u64,
     retreats_until: LocalTime,
     /// Whether its watchdog has been fed since the partner's was last told.
     is_fed: [bool; 2],
@@ -41,6 +44,8 @@ impl Default for Shared {
             written_at: never,
             busy_until: never,
             fails_at: [None; 2],
+            retried_at: [None; 2],
+            cut_short: 0,
             retreats_until: never,
             is_fed: [false; 2],
         }
@@ -74,6 +79,20 @@ impl Devices {
             unreached: Unreached { written, ..Unreached::default() },
             write_time: TIMEOUT,
         })
+    }
+
+    /// How many commands have run out of their permits, or met a failure that the next try has overcome.
+    pub fn cut_short(&mut self, now: LocalTime) -> u64 {
+        let Some(shared) = &mut self.shared else { return 0 };
+        for (retried_at, is_lost) in shared.retried_at.iter_mut().zip(self.is_lost) {
+            shared.cut_short +=
+                u64::from(retried_at.take_if(|at| now >= *at).is_some() && !is_lost);
+        }
+        shared.cut_short
+    }
+
+    pub(super) fn note_dropped_command(&mut self) {
+        self.shared.iter_mut().for_each(|shared| shared.cut_short += 1);
     }
 
     pub fn is_busy(&self, now: LocalTime) -> bool {
@@ -115,6 +134,7 @@ impl Devices {
         let (at, Some(shared)) = (device as usize, &mut self.shared) else { return };
         if self.is_lost[at] {
             let fails_at = *shared.fails_at[at].get_or_insert(now + TIMEOUT);
+            shared.retried_at[at] = (now < fails_at).then_some(fails_at + RETRY);
             shared.busy_until = shared.busy_until.max(fails_at);
         } else {
             (shared.written_at, shared.is_fed[at]) = (now, true);

@@ -232,10 +232,7 @@ fn cuts_from_home_that_follow_the_writers_within_seconds_cost_no_cycle() {
         story.end_undisturbed(seed);
         gap
     });
-    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "{gaps:?}");
-    baton_known::still_fails("a-flapping-link-slows-a-switch", "cycles were lost", || {
-        assert!(gaps.iter().all(|&gap| gap < ms(200)), "cycles were lost: {gaps:?}");
-    });
+    assert!(gaps.iter().all(|&gap| gap < ms(200)), "cycles were lost: {gaps:?}");
 }
 
 #[test]
@@ -261,5 +258,22 @@ fn a_returning_holder_does_not_prefer_the_state_of_the_writer_that_it_once_had()
         assert!(story.was_elected(A));
         assert!(story.gap_at_devices() < ms(200), "{seed}: {:?}", story.gap_at_devices());
         story.end();
+    });
+}
+
+#[test]
+fn a_command_that_is_lost_on_its_way_to_the_devices_is_made_up_for_within_its_cycle() {
+    over_seeds(4, |seed| {
+        let mut story =
+            Story::of_pairs(Setup { gateways: 1, ..paired() }, Conditions::HEALTHY, seed);
+        story.kill(&[story.spare(G1)]);
+        story.wait(2_000);
+        story.until(Path::CommandReady);
+        let lost = story.lose_devices(story.writer(G1));
+        story.wait(10);
+        story.heal(lost);
+        story.wait(1_000);
+        assert!(story.gap_at_devices() < ms(180), "{seed}: {:?}", story.gap_at_devices());
+        story.end_undisturbed(seed);
     });
 }

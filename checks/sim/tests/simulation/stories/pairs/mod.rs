@@ -1,6 +1,7 @@
 //! Gateways in pairs, judged at their devices.
 
 mod doses;
+mod drains;
 mod half_failures;
 mod several_faults;
 mod successors;

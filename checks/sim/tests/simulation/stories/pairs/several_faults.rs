@@ -113,3 +113,20 @@ fn the_return_of_a_machine_with_the_spares_costs_the_writers_no_cycle() {
         story.end();
     });
 }
+
+#[test]
+fn a_writer_that_dies_after_its_very_first_command_is_followed_exactly() {
+    over_seeds(4, |seed| {
+        let mut story = Story::seeded(Setup { gateways: 1, ..paired() }, seed);
+        story.wait(3_000);
+        let all = story.inject_at(&story.nodes(), Fault::PowerCut);
+        story.heal(all);
+        story.forget();
+        story.within(9_000, |story| story.approximate_starts() == 1);
+        story.wait(2);
+        story.deal(Blow::WriterKilled);
+        story.wait(3_000);
+        assert_eq!((story.switches(), story.approximate_starts()), (1, 1), "{seed}");
+        story.end();
+    });
+}

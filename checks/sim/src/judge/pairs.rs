@@ -1,0 +1,90 @@
+//! When a pair may start approximately, as the promises' row for G9 says. It goes by the faults alone.
+
+use std::time::Duration;
+
+use baton_audit::{Fault, FaultKind, State, Time};
+use baton_model::{Epoch, GatewayId, NodeId};
+
+use super::Judge;
+
+/// A computed command that one gateway of a pair has obeyed.
+#[derive(Clone, Copy)]
+pub(super) struct Written {
+    pub t: Time,
+    pub epoch: Epoch,
+    pub by: GatewayId,
+}
+
+impl Judge {
+    pub(super) fn pair_may_forget(&self, last: Written, next: Written) -> bool {
+        let (writer, spare) = (last.by, self.line.partner(last.by).expect("it is of a pair"));
+        let timing = &self.line.timing;
+        // A gateway can be commanded for a lease after it was last heard, and a starting node is silent for as long.
+        // Two clocks must agree that this ended before the last command.
+        let lately = before(
+            next.t,
+            timing.on_another_clock(timing.on_another_clock(next.t - last.t + timing.lease)),
+        );
+        let has_lost_state = self.has_restarted(writer.into(), last.t);
+        let Some(taken_at) = self.takeover_between(last, next, lately) else {
+            return has_lost_state && self.unheard_since(spare, last.t, next.t).is_some();
+        };
+        let unheard_since =
+            |gateway| self.unheard_since(gateway, before(taken_at, timing.max_input_age), next.t);
+        let may_have_been_commanded = |since| {
+            since >= lately
+                || !self.clocks_have_kept_the_margin(next.t, next.t - since)
+                || self.has_a_copy_restarted(lately)
+                || last.epoch.is_token()
+                || next.epoch.is_token()
+        };
+        has_lost_state
+            || unheard_since(writer).is_some()
+            || self.has_restarted(spare.into(), lately)
+            || unheard_since(spare).is_some_and(may_have_been_commanded)
+    }
+
+    /// When another copy was first elected, or a token began or ended. The holder's own election counts too
+    /// if a copy has restarted `lately`, and so may have forgotten another's.
+    fn takeover_between(&self, last: Written, next: Written, lately: Time) -> Option<Time> {
+        let may_hide_one = self.has_a_copy_restarted(lately);
+        let mut later = self.elections().filter(|it| it.0 > last.epoch && it.0 <= next.epoch);
+        let election = later.find(|it| it.0.owner() != last.epoch.owner() || may_hide_one);
+        let by_token = next.epoch != last.epoch && (next.epoch.is_token() || last.epoch.is_token());
+        election.map(|it| it.1).or(by_token.then_some(next.t))
+    }
+
+    fn has_a_copy_restarted(&self, since: Time) -> bool {
+        // A start lasts until the copy serves.
+        let was_starting = |copy| {
+            let mut states = self.records.statuses.iter().filter(|it| it.0.copy == self.name(copy));
+            states.rfind(|it| it.0.ended <= since).is_some_and(|it| it.1 == State::CatchingUp)
+        };
+        self.line
+            .roster()
+            .copy_ids()
+            .any(|copy| self.has_restarted(copy.into(), since) || was_starting(copy))
+    }
+
+    fn has_restarted(&self, node: NodeId, since: Time) -> bool {
+        let down = FaultKind::Down(self.name(node));
+        self.records.faults.iter().any(|it| it.what == down && it.until >= since)
+    }
+
+    /// The start of the latest fault that may have kept a gateway from a copy, at some time in that span.
+    fn unheard_since(&self, gateway: GatewayId, from: Time, until: Time) -> Option<Time> {
+        let name = self.name(gateway);
+        let hides = |fault: &&Fault| match &fault.what {
+            FaultKind::Down(node) | FaultKind::Stalled(node) => *node == name,
+            FaultKind::Cut { from, to } => from.contains(&name) || to.contains(&name),
+            FaultKind::Network { severe } => *severe,
+            _ => false,
+        };
+        let faults = self.records.faults.iter().filter(|it| it.from <= until && it.until >= from);
+        faults.filter(hides).map(|it| it.from).max()
+    }
+}
+
+fn before(t: Time, span: Duration) -> Time {
+    Time(0) + (t - Time(0)).saturating_sub(span)
+}

@@ -1,0 +1,34 @@
+# What a strict judge found in pairs
+
+The simulator's judge let a pair start approximately whenever it said so. It now works out from the faults alone whether the promise allows that (`judge/pairs.rs`), and 400 paired seeds run with the tests.
+Its first version accused 169 of 3,000 seeds, many by its own mistakes: a token's start is no election, a cut still hides a gateway just after it has healed, and a start lasts until the copy serves.
+
+**The promise was too narrow in three places, and its text was changed.** One restarted voter, and not only most, has forgotten when it last signed for an unheard gateway. One that takes the ceiling cannot say that no rival was elected, so the holder's own election counts as a takeover. And the voters know nothing of any token's leases. Each needs a gateway to be unheard or restarted as well.
+
+These were the product's, each found by the seed that is named.
+
+| Seed | What happened | Cure |
+|--:|---|---|
+| 190, 2712 | The writer failed or was fenced between its first command and its next scan. A receipt had confirmed the command, but only scans counted | A switch takes the writer's last word, under any fence |
+| 32, 150 | The spare's scan was from before it first heard the holder, and its report cast doubt on the state | The newest report is used |
+| 55 | An approximate start was decided while one gateway could not obey the epoch, and kept in the next, which it could | It is decided again |
+| 92 | The holder dropped its state at its own election, to fetch it again, and the writer then froze | It is set aside until the fetch has ended |
+| 394 | **No output for over 2 s.** A deep queue went on giving up a starting copy's old questions, and each answer barred the claims under way | A question that a later one has overtaken is ignored |
+
+## A flapping link slowed a switch
+
+Cuts that followed the writers from machine to machine cost up to 800 ms. We had guessed that the link learned patience from them. It stayed at 60 ms throughout.
+
+| Cause | Change | Longest gap of the story's six seeds, ms |
+|---|---|---|
+| With no able spare, permits lasted 500 ms more, and the spare then came back | On a quiet network they are always short | Waits of up to 472 ms went; 800 remained |
+| A spare that was scanning already was asked nothing, so it could not witness the writer's silence | It is asked | 210 |
+| A repeated command put off the question to a writer whose scan was missing | Only new ones do | Another seed: 188, then 164 |
+| That question waited until the spare was known to be able | It is always asked | Under 200, with 17 draws |
+
+## The simulator's devices
+
+The rule that a command which was cut short brings another scan has moved from `node` to `line`, so the simulator runs it too.
+A simulated command reaches all of a device's registers at one instant, so a fence cannot tear it. That a real one is finished is still tested only over Modbus.
+
+In 11,000 simulated switches during doses, none ran twice, and none that was short or long was `done`. 410 were done.
