@@ -8,7 +8,7 @@ use std::time::Instant;
 use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
 use baton_modelcheck::eras::Eras;
-use baton_modelcheck::lease::Leases;
+use baton_modelcheck::lease::{Leases, SlowWrites};
 use baton_modelcheck::token::Tokens;
 use baton_modelcheck::{Clocks, Disks, Restart, Specification, explore};
 
@@ -19,6 +19,14 @@ fn main() -> ExitCode {
     let one_restart = Leases { copy_restarts: AtMost(1), ..LEASES };
     let strict = Leases { disks: Disks::Old, restart: Restart::Strict, ..LEASES };
     let wild = Leases { clocks: Clocks::Wild, gateways: 1, requests: 1, ..LEASES };
+    let slow_writes = Some(SlowWrites { owners: [0, 0, 1, 1], are_paired: false });
+    let witnessed = Leases {
+        gateways_witness: true,
+        blackouts: false,
+        copy_restarts: AtMost(1),
+        gateway_restarts: AtMost(0),
+        ..strict
+    };
     let verdicts = [
         check("lease-three-epochs", Leases { epochs: 3, ..LEASES }),
         check("lease-four-epochs", Leases { epochs: 4, ..one_restart }),
@@ -29,6 +37,7 @@ fn main() -> ExitCode {
         check("lease-five-copies", Leases { copies: 5, copy_restarts: AtMost(3), ..LEASES }),
         check("lease-slow-answers", Leases { slow_answers: true, ..LEASES }),
         check("lease-old-disks", Leases { slow_answers: true, copy_restarts: AtMost(3), ..strict }),
+        check("lease-slow-writes", Leases { slow_writes, epochs: 3, ..witnessed }),
         check("lease-wild-slow-answers", Leases { slow_answers: true, ..wild }),
         check("lease-wild-three-epochs", Leases { epochs: 3, ..wild }),
         check("lease-wild-four-copies", Leases { copies: 4, ..wild }),

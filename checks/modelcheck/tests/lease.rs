@@ -3,7 +3,7 @@
 mod common;
 
 use baton_modelcheck::Budget::AtMost;
-use baton_modelcheck::lease::{Leases, Rule};
+use baton_modelcheck::lease::{Leases, Rule, SlowWrites};
 use baton_modelcheck::{Clocks, Disks, Guarantee, Restart, Takeover};
 
 const LINE: Leases = Leases::BASE;
@@ -17,6 +17,12 @@ const WILD: Leases = Leases { clocks: Clocks::Wild, gateways: 1, ..LINE };
 const WILD_WITH_FENCE: Leases = Leases { gateway_restarts: AtMost(0), ..WILD };
 const WILD_AND_OLD: Leases =
     Leases { disks: Disks::Old, copy_restarts: AtMost(2), ..WILD_WITH_FENCE };
+
+/// One copy owns the first two epochs, and this one the third.
+const fn succeeded_by(third: u8, are_paired: bool) -> Leases {
+    let slow_writes = Some(SlowWrites { owners: [0, 0, third, 0], are_paired });
+    Leases { slow_writes, epochs: 3, ..STEADY }
+}
 
 #[test]
 fn fencing_keeps_holders_apart() {
@@ -97,6 +103,13 @@ fn nor_if_they_start_on_the_gateways_word() {
 }
 
 #[test]
+fn a_holder_may_succeed_itself_beside_its_own_writes_and_another_copy_still_waits() {
+    for (third, are_paired) in [(0, false), (1, false), (0, true)] {
+        common::holds(Leases { gateway_restarts: AtMost(2), ..succeeded_by(third, are_paired) });
+    }
+}
+
+#[test]
 fn limit_a_provisional_start_is_only_as_good_as_its_disks() {
     common::breaks(Guarantee::NoOverlap, Leases { disks: Disks::Old, ..ONE_RESTART });
 }
@@ -131,4 +144,11 @@ common::each_rule_is_needed! {
     without_an_answer_voiding_a_vote: AnswerVoidsVote keeps EpochsNeverFall
         in Leases { copy_restarts: AtMost(2), ..WILD };
     without_witnesses_that_bar_later_leases: WitnessBarsLeases keeps NoOverlap in ONE_WITNESSED;
+    without_waiting_for_another_copys_writes: OnlyOwnWrites keeps NoOverlap in succeeded_by(1, false);
+    without_waiting_for_its_own_writes_behind_a_pair: OnlySingleGateways keeps OneWriter
+        in succeeded_by(0, true);
+    without_the_epoch_in_a_gateways_question: QuestionShowsTheEpoch keeps NoOverlap
+        in succeeded_by(0, false);
+    without_a_floor_above_what_was_found: FloorAboveWhatWasFound keeps NoOverlap
+        in succeeded_by(0, false);
 }

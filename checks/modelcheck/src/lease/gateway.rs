@@ -23,7 +23,7 @@ impl Leases {
         require(state.signatures(request) >= self.majority())?;
         let lease = state.requests[request]?;
         let mut handed = lease.waits_for.iter().filter_map(|older| state.requests[older]);
-        let is_clear = handed.all(|older| self.is_void(state, older));
+        let is_clear = handed.all(|older| self.is_void(state, older, lease.holder.epoch));
         require(is_clear || state.cleared.contains(lease.holder.epoch))?;
         let (gateway, epoch) = (&mut state.gateways[index], lease.holder.epoch);
         let is_stale = lease.quoted_earlier.contains(index);
@@ -48,7 +48,7 @@ impl Leases {
             (gateway.obeyed, gateway.remembers_holder) = (lease.holder, true);
         }
         state.newest = state.newest.max(lease.holder);
-        Some(())
+        self.begin_write(state, index, request, seen)
     }
 
     /// An expired request is kept only where a missing rule would let it be used.
@@ -71,6 +71,7 @@ impl Leases {
     /// Majority epochs need nothing of a gateway's disk or of its silent start.
     pub(super) fn restart_gateway(&self, state: &mut State, index: usize) -> Option<()> {
         state.gateway_restarts.spend()?;
+        self.end_life(state, index);
         let gateway = &mut state.gateways[index];
         if !self.keeps(Rule::FenceInSameBoot) || !self.keeps(Rule::PromisePerBoot) {
             gateway.earlier_fence = gateway.earlier_fence.max(gateway.fence);

@@ -9,6 +9,7 @@
 //! time and any number of times. That is every delay, loss, duplicate and pause of the holder.
 //! Nor are there holders, only their epochs: whatever one may ask for, the adversary may.
 
+mod departures;
 mod gateway;
 mod restart;
 mod state;
@@ -17,6 +18,7 @@ mod voter;
 use crate::set::{Set, pairs};
 use crate::{Budget, Clocks, Disks, Observer, Restart, Specification, Takeover};
 
+pub use departures::SlowWrites;
 pub use state::State;
 
 /// The bounds.
@@ -40,6 +42,8 @@ pub struct Leases {
     pub slow_answers: bool,
     /// Whether a starting copy may learn the newest epoch from the gateways, one by one.
     pub gateways_witness: bool,
+    /// If present, a command's write takes time to reach its device.
+    pub slow_writes: Option<SlowWrites>,
     /// What may befall a minority of the copies' disks.
     pub disks: Disks,
     /// How wrong clocks may be.
@@ -100,6 +104,14 @@ pub enum Rule {
     VoterIsOlderThanRequest,
     /// And only if that life has not answered a starting copy since.
     AnswerVoidsVote,
+    /// A hidden fence, or a later life's question, makes a promise void only for the copy to which it was made.
+    OnlyOwnWrites,
+    /// And only at a gateway that has no partner.
+    OnlySingleGateways,
+    /// A question is from a later life only if that has found the promised epoch.
+    QuestionShowsTheEpoch,
+    /// A gateway obeys only epochs above all that its lives have found.
+    FloorAboveWhatWasFound,
 }
 
 /// What can happen. Copies, gateways and requests are numbered from 0.
@@ -120,6 +132,8 @@ pub enum Step {
     Sign { voter: usize, request: usize },
     /// A gateway accepts a command under a request's certificate.
     Accept { gateway: usize, request: usize },
+    /// A gateway's writes end, so that it shows its fence.
+    Settle { gateway: usize },
     /// A request's stamps expire, and with them the promises that it got.
     Expire { request: usize },
     /// A copy restarts.
@@ -148,6 +162,8 @@ const HANDED_VOID: &str = "a claimant drives because fences made a handed promis
 const WITNESSES: &str = "a copy rejoins by witnesses";
 const BY_CEILING: &str = "a copy rejoins on the log's ceiling";
 const BY_GATEWAYS: &str = "a copy rejoins on the gateways' word";
+const PAST_A_WRITE: &str = "a holder goes on beside its own write";
+const PAST_A_LIFE: &str = "a holder goes on beside the write of a life that has ended";
 
 impl Leases {
     /// The bounds from which the others are derived.
@@ -162,6 +178,7 @@ impl Leases {
         gateway_restarts: Budget::Unlimited,
         slow_answers: false,
         gateways_witness: false,
+        slow_writes: None,
         disks: Disks::Lost,
         clocks: Clocks::Bounded,
         takeover: Takeover::Fence,
@@ -215,6 +232,7 @@ impl Specification for Leases {
             steps.extend((2..=self.epochs).map(|epoch| Step::Fence { gateway, epoch }));
             steps.extend((0..self.requests).map(|request| Step::Accept { gateway, request }));
             steps.push(Step::RestartGateway { gateway });
+            steps.extend(self.slow_writes.map(|_| Step::Settle { gateway }));
         }
         steps.extend((0..self.requests).map(|request| Step::Expire { request }));
         steps
@@ -229,6 +247,7 @@ impl Specification for Leases {
             Step::AskLate { epoch, gateways } => self.ask_late(state, epoch, gateways),
             Step::Sign { voter, request } => self.sign(state, voter, request, seen),
             Step::Accept { gateway, request } => self.accept(state, gateway, request, seen),
+            Step::Settle { gateway } => self.settle(state, gateway),
             Step::Expire { request } => self.expire(state, request),
             Step::RestartCopy { copy, disk } => self.restart_copy(state, copy, disk),
             Step::Blackout => self.blackout(state),
@@ -244,6 +263,7 @@ impl Specification for Leases {
     fn milestones(&self) -> Vec<&'static str> {
         let restarts = self.copy_restarts.allows_any();
         let fences_release = self.takeover == Takeover::Fence && self.clocks == Clocks::Bounded;
+        let passes = self.slow_writes.is_some_and(|it| !it.are_paired);
         let milestones = [
             (TAKEOVER, true),
             (LAST_EPOCH, true),
@@ -253,6 +273,8 @@ impl Specification for Leases {
             (WITNESSES, restarts),
             (BY_CEILING, restarts),
             (BY_GATEWAYS, restarts && self.gateways_witness),
+            (PAST_A_WRITE, passes),
+            (PAST_A_LIFE, passes && self.gateway_restarts.allows_any()),
         ];
         milestones.into_iter().filter_map(|(name, expected)| expected.then_some(name)).collect()
     }

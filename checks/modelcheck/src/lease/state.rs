@@ -86,16 +86,23 @@ pub(super) struct Gateway {
     pub remembers_holder: bool,
     /// Whether it has obeyed anybody in this boot. Kept only where gateways are witnesses.
     pub has_obeyed: bool,
+    /// The highest fence that any boot may have found at its start, and that any earlier one may. Kept only where
+    /// writes are slow.
+    pub found: u8,
+    pub found_earlier: Option<u8>,
 }
 
 /// A request for a lease, which is a certificate once a majority has signed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Request {
     pub holder: Holder,
     /// The gateways whose stamps it quotes, and which have not restarted since.
     pub quoted: Set,
     /// Those that have. Kept only where a missing rule would look at them.
     pub quoted_earlier: Set,
+    /// Those from which a write of it may be on its way to a device, from this boot and from an earlier one.
+    pub writing: Set,
+    pub orphaned: Set,
     pub is_expired: bool,
     /// The older requests whose promises came with its votes, and have not run out.
     pub waits_for: Set,
@@ -145,7 +152,8 @@ impl State {
     pub(super) fn unquote(&mut self, slot: usize, gateway: usize) {
         let Some(request) = &mut self.requests[slot] else { return };
         request.quoted.remove(gateway);
-        if request.quoted.is_empty() && request.quoted_earlier.is_empty() {
+        request.writing.remove(gateway);
+        if [request.quoted, request.quoted_earlier, request.orphaned] == [Set::default(); 3] {
             self.drop_request(slot);
         }
     }
@@ -164,6 +172,8 @@ impl State {
         for request in state.requests.iter_mut().flatten() {
             request.quoted = request.quoted.renamed(&gateways);
             request.quoted_earlier = request.quoted_earlier.renamed(&gateways);
+            request.writing = request.writing.renamed(&gateways);
+            request.orphaned = request.orphaned.renamed(&gateways);
         }
         for learning in state.voters.iter_mut().filter_map(|voter| voter.learning.as_mut()) {
             learning.witnesses = learning.witnesses.renamed(&gateways);

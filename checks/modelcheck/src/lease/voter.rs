@@ -44,6 +44,7 @@ impl Leases {
     }
 
     pub(super) fn ask(&self, state: &mut State, epoch: u8, quoted: Set) -> Option<()> {
+        require(quoted.iter().all(|gateway| self.meets_floor(state, gateway, epoch)))?;
         self.add_request(state, epoch, quoted, Set::default())
     }
 
@@ -58,8 +59,7 @@ impl Leases {
         require(state.won.contains(epoch))?;
         let holder = Holder { epoch, is_redrawn: state.redrawn.contains(epoch) };
         let free = state.requests[..self.requests].iter_mut().find(|slot| slot.is_none())?;
-        let (is_expired, waits_for) = (false, Set::default());
-        *free = Some(Request { holder, quoted, quoted_earlier: earlier, is_expired, waits_for });
+        *free = Some(Request { holder, quoted, quoted_earlier: earlier, ..Request::default() });
         Some(())
     }
 
@@ -81,7 +81,7 @@ impl Leases {
             let is_open = state.voters[voter].votes[slot] == Vote::Promised;
             let Some(earlier) = earlier.filter(|r| is_open && !r.is_expired) else { continue };
             let is_older = earlier.holder.epoch < epoch && self.clocks == Clocks::Bounded;
-            let stands = is_older && !self.is_void(state, earlier);
+            let stands = is_older && !self.is_void(state, earlier, epoch);
             seen.reach(if stands { EARLY } else { VOID }, is_older);
             if stands && self.keeps(Rule::ClaimantWaits) {
                 request.waits_for.insert(slot);
@@ -104,7 +104,8 @@ impl Leases {
 
     /// Voters and claimants know of each fence as soon as it is raised, which is the earliest that
     /// they could.
-    pub(super) fn is_void(&self, state: &State, promised: Request) -> bool {
+    pub(super) fn is_void(&self, state: &State, promised: Request, claimed: u8) -> bool {
+        let may_pass = self.may_pass(claimed, promised);
         let is_fenced = |gateway: usize| {
             let gateway = state.gateways[gateway];
             let earlier = if self.keeps(Rule::FenceInSameBoot) { 0 } else { gateway.earlier_fence };
@@ -112,11 +113,16 @@ impl Leases {
             fence > promised.holder.epoch
                 || fence == promised.holder.epoch && !self.keeps(Rule::FenceAboveEpoch)
         };
+        let has_left = |gateway| {
+            is_fenced(gateway) || may_pass && self.seems_replaced(state, gateway, promised)
+        };
+        let is_settled = promised.writing.is_empty() && promised.orphaned.is_empty();
         let mut gateways = promised.quoted.iter();
         match self.takeover {
+            _ if !is_settled && !may_pass => false,
             Takeover::Wait => false,
-            Takeover::Fence if self.keeps(Rule::FenceAtEveryGateway) => gateways.all(is_fenced),
-            Takeover::Fence => gateways.any(is_fenced),
+            Takeover::Fence if self.keeps(Rule::FenceAtEveryGateway) => gateways.all(has_left),
+            Takeover::Fence => gateways.any(has_left),
         }
     }
 
