@@ -29,10 +29,10 @@ impl Message {
                 has(roster, question.gateway) && question.lacks.iter().all(is_seat)
             }
             Self::Floor(answer) => {
-                let Recollection { gateway, copy, promised, token, .. } = answer.body;
+                let Recollection { gateway, copy, promised, token, lapsed, .. } = answer.body;
                 has(roster, gateway)
                     && is_seat(copy)
-                    && [promised, token].into_iter().all(|it| roster.could_draw(it))
+                    && [promised, token, lapsed].into_iter().all(|it| roster.could_draw(it))
             }
             Self::PreVote(pre_vote) => {
                 roster.could_draw(pre_vote.suspect)

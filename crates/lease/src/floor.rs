@@ -33,6 +33,8 @@ pub struct Recollection {
     /// The newest token that it knew of.
     pub token: Epoch,
     pub past: Past,
+    /// The newest epoch of its own after which it drove nothing for long enough for a token.
+    pub lapsed: Epoch,
     /// The number of the newest voters that it knew.
     pub voters: u32,
 }

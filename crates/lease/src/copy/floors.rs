@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Epoch, GatewayId, Gateways, LocalTime, NodeId, Now};
+use baton_model::{Epoch, GatewayId, Gateways, LocalTime, NodeId, Now, Timing};
 
 use super::Elector;
 use super::voter::Voter;
@@ -23,6 +23,9 @@ pub(super) struct Floors {
     heard_at_work: Gateways,
     /// For each, when we asked for the last lease of a majority's that it is known to have obeyed.
     leased_at: BTreeMap<GatewayId, LocalTime>,
+    /// The last of those leases, at any gateway.
+    last_lease: Option<(Epoch, LocalTime)>,
+    lapsed: Epoch,
     /// For each, when it last obeyed a majority, if its reports came at once.
     obeyed_at: BTreeMap<GatewayId, LocalTime>,
     /// The newest claim that we backed before we could promise it. Its fence may take a gateway, and so a token, to a new era.
@@ -66,6 +69,12 @@ impl Floors {
         self.never_leased = self.never_leased.without(quoted);
     }
 
+    /// See [`Recollection::lapsed`].
+    fn lapsed_by(&self, then: LocalTime, timing: &Timing) -> Epoch {
+        let lapsed = self.last_lease.filter(|&(_, at)| then - at >= token::hold_off(timing));
+        lapsed.map_or(self.lapsed, |(epoch, _)| epoch)
+    }
+
     fn past_of(&self, now: LocalTime, gateway: GatewayId, too_short_for_a_token: Duration) -> Past {
         let is_recent = |&at: &LocalTime| now - at < too_short_for_a_token;
         if self.leased_at.get(&gateway).is_some_and(is_recent) {
@@ -92,7 +101,10 @@ impl Elector {
     pub fn handle_obeyed(&mut self, gateway: GatewayId, epoch: Epoch, made_at: LocalTime) {
         let term = self.role.term().filter(|term| term.epoch == epoch);
         if let Some(asked_at) = term.and_then(|term| term.asked_for_lease_held_at(made_at)) {
-            self.floors.leased_at.insert(gateway, asked_at);
+            let floors = &mut self.floors;
+            floors.leased_at.insert(gateway, asked_at);
+            floors.lapsed = floors.lapsed_by(asked_at, &self.out.timing);
+            floors.last_lease = floors.last_lease.max(Some((epoch, asked_at)));
         }
     }
 
@@ -155,6 +167,7 @@ impl Elector {
             promised,
             token,
             past,
+            lapsed: floors.lapsed_by(now, &self.out.timing),
             voters: self.out.roster.voters.number,
         };
         let answer = FloorAnswer { body, signature: self.out.sign(&body) };

@@ -17,9 +17,10 @@ impl Gate {
     /// A majority's lease is new to us.
     pub(super) fn note_renewal(&mut self, now: LocalTime, epoch: Epoch) {
         if self.lacks_a_majority(now) || self.alibi_from.is_none() {
-            self.alibi_from = self.alibi_from.max(Some(epoch));
+            // A holder whose clock stood still goes on in the epoch that it had before the outage.
+            self.alibi_from = self.alibi_from.max(Some(epoch.max(Epoch(self.renewed_in.0 + 1))));
         }
-        self.renewed_at = now;
+        (self.renewed_at, self.renewed_in) = (now, epoch);
     }
 
     /// Whether we have gone without a majority's new lease for so long that we would co-sign.

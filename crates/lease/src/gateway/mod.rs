@@ -47,6 +47,7 @@ pub struct Gate {
     obeyed_majority_at: Option<LocalTime>,
     /// When we started, or last saw a new lease of a majority's.
     renewed_at: LocalTime,
+    renewed_in: Epoch,
     /// The first epoch of our [alibi].
     alibi_from: Option<Epoch>,
     /// The last certificate whose signatures were checked. It comes again with every command.
@@ -111,6 +112,7 @@ impl Gate {
             tended: None,
             obeyed_majority_at: None,
             renewed_at: now.local,
+            renewed_in: Epoch::NONE,
             alibi_from: None,
             verified: None,
             token: None,

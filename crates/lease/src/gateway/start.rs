@@ -95,7 +95,10 @@ impl Inquiry {
             .without(self.those(|past| past >= Past::HeardAtWork))
             .is_empty();
         let by_copies = (was_quick || have_all_run).then_some(Epoch::NONE);
-        by_copies.or(self.siblings.values().flatten().min().copied())
+        // A sibling's clock may have stood still through an outage that its holder saw.
+        let lapsed = self.answers.values().map(|it| it.lapsed).max().unwrap_or_default();
+        let alibi = self.siblings.values().flatten().min();
+        by_copies.or(alibi.map(|&from| from.max(Epoch(lapsed.0 + 1))))
     }
 
     /// When a link comes back, a witness may be just behind the majority. It saves the holder's state.

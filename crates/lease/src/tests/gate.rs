@@ -18,6 +18,7 @@ fn recollection(copy: CopyId, promised: Epoch) -> Recollection {
         promised,
         token: Epoch::NONE,
         past: Past::NeverLeased,
+        lapsed: Epoch::NONE,
     }
 }
 

@@ -43,3 +43,39 @@ fn a_sibling_that_was_taken_off_its_devices_for_a_token_vouches_for_no_state() {
 fn a_sibling_that_a_token_left_out_vouches_for_an_old_state_if_it_was_never_isolated() {
     assert!(!is_approximate_after(|story| story.make_survivor(C)));
 }
+
+/// These nodes are paused with their clocks while nobody has a majority, and C drives G1 under a token that leaves G2 out.
+fn is_approximate_after_a_pause_of(paused: &[NodeId], back_for_ms: u64) -> bool {
+    let mut story = two_gateways();
+    let stalls = story.inject_at(paused, |it| Fault::Stall(it, None));
+    let clocks = story.inject_at(paused, |it| Fault::ClockRate(it, -100));
+    let apart = story.part(&[A], &[B, G2]);
+    story.part(&[B], &[G2]);
+    story.part(&[A, B, G2], &[C, G1]);
+    story.wait(3_000);
+    story.make_survivor(C);
+    story.kill(&[C]);
+    story.heal([clocks, stalls, apart].concat());
+    story.wait(back_for_ms);
+    story.restart_with(G1, Damage::Empty);
+    story.reconnect();
+    story.wait(5_000);
+    assert!(story.holder_at(G1).is_some());
+    story.is_approximate(G1)
+}
+
+#[test]
+fn a_sibling_that_was_paused_through_a_token_vouches_for_no_state_if_the_holder_saw_the_outage() {
+    assert_eq!([0, 50, 1_000].map(|it| is_approximate_after_a_pause_of(&[G2], it)), [true; 3]);
+}
+
+#[test]
+fn a_sibling_that_saw_an_outage_vouches_for_no_state_of_a_holder_that_was_paused_through_it() {
+    assert_eq!([0, 50, 1_000].map(|it| is_approximate_after_a_pause_of(&[A], it)), [true; 3]);
+}
+
+// Limit: a-token-leaves-no-trace
+#[test]
+fn a_holder_that_was_paused_through_a_token_with_its_voter_or_a_sibling_keeps_an_old_state() {
+    assert_eq!([B, G2].map(|it| is_approximate_after_a_pause_of(&[A, it], 1_000)), [false; 2]);
+}
