@@ -13,6 +13,8 @@ use crate::{Answer, CallId, Fault, Links, Path, World, ms};
 
 /// Far longer than any recovery should take. The audit holds takeovers to their 2 s.
 const PATIENCE: Duration = ms(15_000);
+/// Longer than a gateway's silence and the 2 s that follow it.
+const A_TAKEOVER: Duration = ms(5_000);
 const POLL: Duration = ms(100);
 
 /// What is owed and did not happen, if anything.
@@ -28,7 +30,10 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
 
     let storm_ended = world.now();
     heal(world, &majority, &living);
-    if is_owed(world, &majority, &living) && are_in_sync(world, &majority) {
+    if !are_in_sync(world, &majority) {
+        // They owe no write. The audit judges their output meanwhile.
+        world.run_for(A_TAKEOVER);
+    } else if is_owed(world, &majority, &living) {
         works(world, &majority, &living)
             .map_err(|what| format!("stuck with {majority:?}: {what}"))?;
         world.reach(Path::ProgressWithFaults, majority[0].into());
