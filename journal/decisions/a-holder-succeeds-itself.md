@@ -18,7 +18,7 @@ These are the simulator's longest gaps, in ms. Each history exercises one change
 | A second restarts 1.3 to 1.5 s after the first | the first | A later life's question ends the grant to the last | 2,806 | 1,808 to 2,008 |
 
 The last two skip a grant, though a write may still be on its way to a device. So they hold only for the copy that made that write, and not behind a pair, where the new epoch may choose the other writer. The voters keep the grant for anybody else.
-The lease's model already allows both: its claimants know of a fence as soon as it is raised, and a restart ends a life's quotes. It has no writes in flight, so a story shows that another copy still waits.
+The lease's model already allows both: its claimants know of a fence as soon as it is raised, and a restart ends a life's quotes. It had no writes in flight, so a story shows that another copy still waits. [They were added later](a-second-reading-of-members-ceilings-and-pins.md#a-holder-that-succeeds-itself).
 
 Lives have no order, and a question may be a straggler from an earlier one. So it carries the fence that its life found on disk. Every floor is above what earlier lives found, which orders the two with no clock.
 

@@ -15,7 +15,7 @@ Four stories showed control going on from before a token, with no alarm.
 | The holder and a majority saw it driven within the last 1.6 s | A gateway co-signs nothing for 2 s after a majority's lease |
 | **A sibling's *alibi*:** since the state's epoch it has never lacked a new lease for those 2 s, nor lost all its actuators | It would have had to co-sign, or be isolated |
 
-The first two are as before. An alibi names an epoch and not a time, so no clocks are compared.
+The first two are as before. An alibi names an epoch and not a time, so no clocks are compared. [A second reading](a-second-reading-of-members-ceilings-and-pins.md#exact-states) found that one paused node broke it, and mended that.
 
 Reading the pairs found a fifth case, with no bad disk in it. A spare is cut off, the writer is left out of a token, and the survivor and the spare then die. The voters' leases showed the writer's state to be the last.
 They now show that only if the writer has been idle for under two leases, or the partner is back with evidence from the table.

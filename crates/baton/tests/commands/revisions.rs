@@ -415,6 +415,25 @@ fn a_blank_gateway_that_hears_no_copy_leaves_the_safe_state_to_the_watchdogs() {
     assert_eq!(heater(), [0.0; 0]);
 }
 
+#[test]
+fn a_blank_gateway_that_hears_only_a_survivor_is_driven_by_the_newest_map() {
+    let plant = Plant::start("--modbus");
+    let first = plant.rewire();
+    plant.kill(&["a", "b", "g1"]);
+    plant.put_back(&first);
+    let (g1, heater) = (plant.process("g1"), plant.watch_the_heater());
+    let lost = [&g1.data, g1.log.as_ref().unwrap()];
+    lost.into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    plant.restart(&["g1"]);
+    eventually(|| match plant.site.output("arbiter grant plant --survivor c --yes") {
+        it if it.status.success() => Ok(()),
+        it => Err(format!("{it:?}")),
+    });
+    plant.wait_for_command("g1", "c");
+    plant.wait_until_obeyed("g1", &[2]);
+    wait_for_heat(heater);
+}
+
 // Limit: an-unheard-gateway-trusts-its-own-map
 #[test]
 fn a_gateway_that_missed_a_revision_and_hears_no_copy_closes_doses_by_its_own_map() {

@@ -202,17 +202,55 @@ fn a_survivors_halt_gives_way_to_a_later_write_by_a_majority_that_hears_no_gatew
     }
 }
 
-// Limit: a-blind-majoritys-write-yields-to-a-halt
-#[test]
-fn a_write_that_may_be_older_on_a_gateways_clock_yields_to_a_survivors_halt() {
+/// The hidden majority opens the station a second after the survivor's halt, and stays hidden for so long.
+fn after_a_blind_write(hidden_for_ms: u64) -> Story {
     let (mut story, cut) = surviving();
     story.wait(10_000);
     story.order(A, &[("T1-HS", SPAN)]);
     story.wait(1_000);
     let later = story.order(B, &[("T1-HS", 1.0)]);
     assert!(story.await_answer(later).saved().is_some());
+    story.wait(hidden_for_ms);
     story.heal(cut);
-    assert_that_it_stays_at(story, STATION, 100.0);
+    story
+}
+
+// Limit: a-blind-majoritys-write-yields-to-a-halt
+#[test]
+fn a_write_that_may_be_older_on_a_gateways_clock_yields_to_a_survivors_halt() {
+    assert_that_it_stays_at(after_a_blind_write(10_000), STATION, 100.0);
+}
+
+#[test]
+fn a_blind_write_lifts_an_earlier_halt_if_the_gateways_next_stamp_shows_that_it_is_later() {
+    let mut story = after_a_blind_write(0);
+    story.wait(10_000);
+    let value = story.value_at(B, "T1-HS").expect("the line has healed");
+    story.end();
+    baton_known::still_fails("a-blind-write-keeps-a-wrong-date", "taken back", || {
+        assert_eq!(value, 1.0, "the later write was taken back");
+    });
+}
+
+#[test]
+fn an_earlier_write_does_not_undo_a_survivors_halt_though_the_gateway_was_paused_before_both() {
+    let (mut story, cut) = surviving();
+    let pause = [Fault::ClockRate(G1, -100), Fault::Stall(G1, None)].map(|it| story.inject(it));
+    story.wait(10_000);
+    story.heal(pause.concat());
+    story.wait(2_000);
+    let missed = story.order(B, &[("T1-RCP0001", 0.0)]);
+    assert!(story.await_answer(missed).saved().is_some());
+    story.wait(1_000);
+    story.order(A, &[("T1-RCP0001", 1.0)]);
+    story.wait(10_000);
+    assert_eq!(story.holder(), Some(A));
+    story.heal(cut);
+    story.wait(10_000);
+    let value = story.value_at(B, "T1-RCP0001").expect("the line has healed");
+    baton_known::still_fails("a-blind-write-keeps-a-wrong-date", "undone", || {
+        assert_eq!(value, 1.0, "the halt was undone");
+    });
 }
 
 /// A hidden majority saves a reset and a start. The survivor halts the motor, and hears of them within their deadline.

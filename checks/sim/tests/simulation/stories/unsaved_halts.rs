@@ -142,3 +142,41 @@ fn a_takeover_and_a_stop_that_was_just_saved_go_through_with_no_leader_and_every
         story.end();
     }
 }
+
+#[track_caller]
+fn still_stops_again(mut story: Story, at: NodeId) {
+    assert!(runs(&mut story));
+    under_one_key(&mut story, at, STOP);
+    story.wait(500);
+    let runs = runs(&mut story);
+    baton_known::still_fails("a-repeated-stop-is-carried-out-again", "stopped again", || {
+        assert!(runs, "the motor was stopped again");
+    });
+}
+
+#[test]
+fn a_keyed_stop_that_only_control_has_saved_is_not_carried_out_again() {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    let cut = story.part(&[C], &[A, B]);
+    assert_eq!(under_one_key(&mut story, C, STOP), Answer::Failed(Error::HaltedUnsaved));
+    story.heal(cut);
+    story.wait(1_000);
+    assert!(answer_to(&mut story, A, &[START]).saved().is_some());
+    story.wait(500);
+    still_stops_again(story, A);
+}
+
+#[test]
+fn a_keyed_stop_is_not_carried_out_again_by_a_successor_that_lacks_its_entry() {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    story.part(&[C], &[A, B]);
+    assert!(under_one_key(&mut story, A, STOP).saved().is_some());
+    story.within(500, |story| !runs(story));
+    assert!(answer_to(&mut story, A, &[START]).saved().is_some());
+    story.within(500, runs);
+    story.world.hand_over(copy(A), Some(copy(C)));
+    story.within(2_000, |story| story.holder() == Some(C));
+    still_stops_again(story, C);
+}

@@ -47,13 +47,19 @@ fn after_an_unheard_switch(clock_error_percent: i32) -> Story {
     story
 }
 
-// Limit: a-fast-clock-hides-a-switch
 #[test]
-fn a_relieved_writers_state_passes_for_exact_only_if_clocks_are_beyond_their_margin() {
+fn a_relieved_writers_state_does_not_pass_for_exact_on_clocks_at_their_margin() {
     let story = after_an_unheard_switch(10);
     assert_eq!(story.approximate_starts(), 1);
     story.end();
-    assert_eq!(after_an_unheard_switch(900).approximate_starts(), 0);
+}
+
+#[test]
+fn a_relieved_writers_state_does_not_pass_for_exact_on_clocks_beyond_their_margin() {
+    let starts = after_an_unheard_switch(900).approximate_starts();
+    baton_known::still_fails("a-fast-clock-hides-a-switch", "passed for exact", || {
+        assert_eq!(starts, 1, "an old state passed for exact");
+    });
 }
 
 #[test]
