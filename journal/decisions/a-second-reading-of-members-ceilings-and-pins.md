@@ -58,7 +58,7 @@ Every test, judge and model that was edited or deleted between `4a47a471` and `0
 
 | Change | Verdict |
 |---|---|
-| Less noise at the one meter where bumps are judged | The cap was on the other 3,000, and not on that one. They have their 1% again, and the cap is where it was meant to be |
+| Less noise at the one meter where bumps are judged | The cap was on the other 3,000, and not on that one. A later commit had already moved it |
 | A majority with a copy that is out of sync owes no write | It was healed at once, so its output went unjudged too. It now runs for 5 s under the audit |
 | The audit is told of a provisional view beside an unnoticed old disk | Kept. The promises excuse just that, and the view loses the write whether or not a copy lives to say `provisional`. As before, the excuse does not ask whether that disk voted |
 | The rest | Each names a mechanism or a wait that is gone, or is stricter |

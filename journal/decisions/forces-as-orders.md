@@ -18,6 +18,7 @@ The table is the last line of a book, under a number, so an edit that went by an
 | A deadline on each gateway's clock, as in that attempt | It needs both partners of a pair to be heard, and a write that got a 503 could still start a motor an hour later |
 
 So it is dated as any order is, is taken only within their deadline, and then ends on the section's clock, which takeovers and switches carry on. A restarted gateway cannot say how long it was off, so that ends it.
+Its time first counted from that date, so a force of 2.5 s at a copy that had not heard the gateway for a second lasted 1.6. It now bears that silence too, which moves only its end.
 The log's leader also ends one by its own clock, for a section that nobody drives.
 
 **An interlock ends a force; it does not suspend it.** One that waited would start the pump when the interlock cleared. So an ended force keeps its seat in the state until the log's table has dropped it. Otherwise

@@ -183,7 +183,10 @@ impl Forces {
             if let Some(actuator) = self.actuator(key) {
                 scan.upsets[actuator.0 as usize].forced_at = given;
             }
-            let ends_at = given.unwrap_or_default().saturating_add(force.span_ms.into());
+            // The gateway's clock may have stood still while it was unheard.
+            let from =
+                given.unwrap_or_default().saturating_add(force.unheard_ms.into()).min(scan.now);
+            let ends_at = from.saturating_add(force.span_ms.into());
             seat.set(scan, Some(Taken { id, phase, key, ends_at, value, unforced: 0.0 }));
         }
     }

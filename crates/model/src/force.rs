@@ -27,8 +27,10 @@ pub struct Force {
     pub key: ForceKey,
     /// A sensor's reading, or an actuator's position. A bypass has no use for it.
     pub value: f32,
-    /// When it was given.
+    /// What its copy had last heard of its gateway's clock.
     pub issued: Issued,
+    /// How long after that it was given.
+    pub unheard_ms: u32,
     /// For how long from then.
     pub span_ms: u32,
     /// The name of the token that gave it.

@@ -22,6 +22,7 @@ impl World {
             key: found.key,
             value,
             issued: Issued::after(view.report.quote.stamp),
+            unheard_ms: view.age.as_millis() as u32,
             span_ms: span.as_millis() as u32,
             who: "ann".into(),
             unix_ms: 0,

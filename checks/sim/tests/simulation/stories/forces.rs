@@ -86,3 +86,16 @@ fn a_survivor_ends_a_force_and_the_majority_does_not_bring_it_back() {
     }
     assert_eq!(story.world.force_phase(copy(B), "T1-M"), Some(ForcePhase::Forgotten));
 }
+
+#[test]
+fn a_force_lasts_its_time_from_the_request_though_its_copy_was_cut_off_just_before() {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    story.part(&[B], &[G1]);
+    story.wait(1_000);
+    story.world.force(copy(B), "T1-TE", 40.25, ms(2_500));
+    let lasted = story.within(2_700, |story| {
+        story.world.force_phase(copy(B), "T1-TE") == Some(ForcePhase::Expired)
+    });
+    assert!(lasted > ms(2_350), "it ended after {lasted:?}");
+    story.end();
+}

@@ -22,6 +22,7 @@ impl Rig {
             issued: Issued::after(
                 self.stamp(found.gateway, self.cycles - u64::from(cycles(ago_s))),
             ),
+            unheard_ms: 0,
             span_ms: (for_s * 1000.0) as u32,
             who: "ann".into(),
             unix_ms: 0,

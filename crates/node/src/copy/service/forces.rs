@@ -146,13 +146,15 @@ fn draft(
         let name = line.name_of(gateway);
         Refusal::Unavailable(format!("this copy does not hear {name}; nothing was changed"))
     };
+    let heard = heard.ok_or_else(unheard)?;
     Ok(Force {
         id: thread.replica.next_force_id(),
         gateway,
         subject: subject.clone(),
         key,
         value,
-        issued: Issued::after(heard.ok_or_else(unheard)?.report.quote.stamp),
+        issued: Issued::after(heard.report.quote.stamp),
+        unheard_ms: heard.age.as_millis() as u32,
         span_ms: *duration_ms as u32,
         who: caller.name().into(),
         unix_ms: unix_ms(),
