@@ -45,7 +45,7 @@ The three cases that [were left](a-halt-pins-its-point.md#what-remains) are all 
 
 | Limit | Verdict |
 |---|---|
-| `an-unheard-gateway-trusts-its-own-map`, `a-restart-waits-for-a-copy-that-is-in-sync` | They stand |
+| `an-unheard-gateway-trusts-its-own-map`, `a-restart-waits-for-a-copy-that-is-in-sync`, `a-change-of-voters-only-goes-forward` | They stand |
 | `two-bad-disks-can-lose-a-write-unnoticed`, with a disk that missed a reseed | It stands. Nobody in reach knows of the reseed, and without one those two disks must resume |
 | `a-copy-that-is-out-of-sync-replaces-no-other` | It stands, as the price of letting a machine stay dead. The twins come later, at a blackout. A design can have either, and the one before had this one |
 | `a-token-leaves-no-trace` | It stands for a dead survivor, after the two fixes. One that has restarted on a sound disk could tell, if it noted its token there |
@@ -54,7 +54,7 @@ The three cases that [were left](a-halt-pins-its-point.md#what-remains) are all 
 
 ## Changed checks
 
-Every test, judge and model that was edited or deleted between `4a47a471` and `04dafd5f` was read against its old form.
+The tests, judges and models that were edited or deleted between `4a47a471` and `04dafd5f` were read against their old forms. Of the unit tests within source files, only the removed names and assertions were.
 
 | Change | Verdict |
 |---|---|
