@@ -152,6 +152,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A start that closely follows a stop is taken back, and one from before it undoes it](a-quick-restart-is-taken-back.md)
 - [A start that closely follows a stop is taken back](a-quick-restart-is-taken-back.md)
 - [A setpoint or a permissive overtakes the halt before it](a-setting-overtakes-a-halt.md)
+- [A stalled drive thread gets a write with another's dates](a-stalled-drive-thread-gets-the-wrong-dates.md)
 - [Orders suffer behind a start that waits for a chain of blocks](orders-suffer-behind-a-chain.md)
 - [A trip that is saved late stops the motor again](a-late-trip-stops-a-restarted-motor.md)
 - [A dose opens though its interlock was saved first](a-dose-outruns-its-saved-interlock.md)
@@ -315,6 +316,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A gateway's old outputs read `good` when it is heard again](an-old-output-is-good-after-a-cut.md)
 - [`baton check` accepts a line that can never be published](a-line-too-large-to-publish.md)
 - [The catalog's last point needed an engineer](the-catalogs-last-point-needed-an-engineer.md)
+- [A batch fails at a line's peak, with no fault](a-batch-fails-at-a-lines-peak.md)
 
 ## Security, crashes and hangs
 
