@@ -41,7 +41,7 @@ impl Backlog {
     /// Says whether to refuse a request of this `length`, while so many writes are `under_way`.
     pub fn is_flooded(&mut self, now: LocalTime, length: usize, under_way: usize) -> bool {
         let count = if now - self.crowded.1 > LONGEST_PAUSE { 0 } else { self.crowded.0 };
-        if length <= LONGEST_SINGLE || under_way < if count > FLOOD { IN_A_FLOOD } else { CROWD } {
+        if length <= LONGEST_SINGLE || under_way < if count >= FLOOD { IN_A_FLOOD } else { CROWD } {
             return false;
         }
         self.crowded = (count + 1, now);
