@@ -12,7 +12,7 @@ So a copy grew by 20 kB a second for over three minutes. The published figure wa
 
 | Private memory of each of three copies, MiB; `dev` profile, one run | At the start | 1 minute | 3 | 8 | 9½ |
 |---|---|---|---|---|---|
-| Before | 6.7 | 8.1 | 10.4 | not noted | 11.6 |
+| Before | 6.7 | 8.1 | 10.4 | 11.4 | 11.6 |
 | After | 5.4 | 5.6 | 5.6 | 5.7 | 6.1 |
 
 - **Entries** now go two seconds after every copy has applied them, and our own disk has been given them. That ended the growth. While a copy is dead the old bound applies, so that it can come back without a snapshot: about 4 MiB more in each of the others.
