@@ -165,14 +165,14 @@ fn check_refuses_an_edit_that_the_plant_could_not_start_on() {
     let config = fs::read_to_string(&path).unwrap();
     let copy =
         |name, host| format!("[[copy]]\nname = '{name}'\naddress = '{}'\n", site.address(host));
-    for (edited, complaint) in [
-        (format!("{config}\n{}{}", copy("d", 100), copy("e", 101)), "d, e"),
-        (config.replacen("\"line-01\"", "\"resin\"", 1), "made as line-01"),
-        (config.replacen(&site.address(1), "192.0.2.1", 1), "`address` of a"),
+    for (edited, complaint, remedy) in [
+        (format!("{config}\n{}{}", copy("d", 100), copy("e", 101)), "d, e", "`baton apply"),
+        (config.replacen("\"line-01\"", "\"resin\"", 1), "made as line-01", "`name` back"),
+        (config.replacen(&site.address(1), "192.0.2.1", 1), "`address` of a", "`baton apply"),
     ] {
         fs::write(&path, edited).unwrap();
         site.fails("check plant", complaint);
-        site.fails("check plant/lines/line-01/line.toml", "`baton init");
+        site.fails("check plant/lines/line-01/line.toml", remedy);
     }
     fs::write(&path, config).unwrap();
     site.ok("check plant");
