@@ -63,6 +63,14 @@ The tests, judges and models that were edited or deleted between `4a47a471` and 
 | The audit is told of a provisional view beside an unnoticed old disk | Kept. The promises excuse just that, and the view loses the write whether or not a copy lives to say `provisional`. As before, the excuse does not ask whether that disk voted |
 | The rest | Each names a mechanism or a wait that is gone, or is stricter |
 
+Of later changes, these were judged by reading alone.
+
+| Change | Verdict |
+|---|---|
+| A survivor's setting may give way to one that is saved earlier, if neither write had been answered | Kept. No order was owed yet |
+| A power cut drops what is sent to the node, and the benchmark restarts one line at a time | Kept. It no longer measures a machine whose nodes all start at once |
+| A pair with an unheard gateway starts approximately after *one* copy's restart, and not only after most | Needed if the holder is gone: those two may have signed a lease by themselves. At the holder's own election a running node knows better, so that part is no limit. No story was written for it |
+
 ## Wrong guesses
 
 - That a paired gateway's echo lacks its pair, so that it passes for single. The gateway fills that in.
