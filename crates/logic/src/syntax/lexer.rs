@@ -16,6 +16,10 @@ const SYMBOLS: [&str; 25] = [
     "*", "/", "=", "<", ">", "&", "#", "^",
 ];
 
+/// The operators of other languages, each with ours.
+const FOREIGN: [(&str, &str); 5] =
+    [("==", "="), ("!=", "<>"), ("&&", "AND"), ("||", "OR"), ("!", "NOT")];
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Token<'a> {
     /// A name or a keyword.
@@ -63,6 +67,11 @@ pub fn tokens<'a>(
             .parse_next(&mut text)
             .expect("any character will do");
         match lexed {
+            // Reading on as if ours were there keeps it to one mistake.
+            _ if let Some(&(theirs, ours)) = FOREIGN.iter().find(|it| it.0 == taken) => {
+                mistakes.add(at, format!("Structured Text has no `{theirs}`; write `{ours}`"));
+                tokens.push((Token::Symbol(ours), at));
+            }
             Ok(token) => tokens.extend(token.map(|token| (token, at))),
             Err(message) => {
                 mistakes.add(at, message);
@@ -109,7 +118,7 @@ pub fn word<'a>(text: &mut &'a str) -> Lexed<&'a str> {
 }
 
 fn symbol<'a>(text: &mut &'a str) -> Lexed<&'a str> {
-    alt(SYMBOLS).parse_next(text)
+    alt((alt(FOREIGN.map(|it| it.0)), alt(SYMBOLS))).parse_next(text)
 }
 
 /// Comments nest.

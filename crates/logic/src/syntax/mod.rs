@@ -113,7 +113,27 @@ impl<'a> Parser<'a, '_> {
     }
 
     fn expect(&mut self, text: &str) -> Checked {
+        if let Some(words) = self.misspelt(text) {
+            self.mistakes.add(self.at(), format!("this lacks its underscore; write `{text}`"));
+            (0..words).for_each(|_| self.advance());
+            return Ok(());
+        }
         if self.eats(text) { Ok(()) } else { self.unexpected(&format!("`{text}`")) }
+    }
+
+    /// How many words ahead are meant as this end, as `ENDIF` and `END IF` are for `END_IF`.
+    /// They are not reserved, so a variable may still have such a name.
+    fn misspelt(&self, end: &str) -> Option<usize> {
+        let (Token::Word(word), Some(what)) = (self.ahead(0), end.strip_prefix("END_")) else {
+            return None;
+        };
+        let (_, rest) = word.split_at_checked(3).filter(|it| it.0.eq_ignore_ascii_case("END"))?;
+        if rest.is_empty() {
+            return self.ahead(1).is(what).then_some(2);
+        }
+        let is_a_name =
+            [":=", ":", ",", "(", "[", ".", "..", "#", "AT"].iter().any(|it| self.ahead(1).is(it));
+        (rest.eq_ignore_ascii_case(what) && !is_a_name).then_some(1)
     }
 
     /// Goes on as if it were there, since that is the likeliest mistake.
@@ -172,7 +192,10 @@ impl<'a> Parser<'a, '_> {
 
     /// Whether the next token closes something, or cannot be inside a body.
     fn sees_an_end(&self) -> bool {
-        self.is_done() || self.sees_any(&ENDS) || self.sees_any(&declarations::STARTS)
+        self.is_done()
+            || self.sees_any(&ENDS)
+            || self.sees_any(&declarations::STARTS)
+            || ENDS.iter().any(|end| self.misspelt(end).is_some())
     }
 
     /// Skips what is left of a part that has a mistake, up to one of `stops`.

@@ -41,6 +41,25 @@ END_PROGRAM";
 }
 
 #[test]
+fn a_habit_from_another_language_is_one_mistake_that_says_what_to_write() {
+    let of = |body| mistakes(&format!("PROGRAM P VAR A, EndIf : BOOL; END_VAR {body} END_PROGRAM"));
+    for (body, ours) in [
+        ("IF A == TRUE THEN A := FALSE; END_IF;", "="),
+        ("A := A != TRUE;", "<>"),
+        ("A := A && A;", "AND"),
+        ("A := A || A;", "OR"),
+        ("A := !A;", "NOT"),
+        ("IF A THEN A := FALSE; ENDIF; A := TRUE;", "END_IF"),
+        ("IF A THEN A := FALSE; endif", "END_IF"),
+        ("WHILE A DO A := FALSE; END WHILE;", "END_WHILE"),
+    ] {
+        let found = of(body);
+        assert!(found.len() == 1 && found[0].ends_with(&format!("write `{ours}`")), "{found:?}");
+    }
+    assert_eq!(of("IF A THEN EndIf := EndIf; END_IF;"), [""; 0]);
+}
+
+#[test]
 fn each_kind_of_mistake_is_refused_in_its_own_words() {
     let declared = "I : INT; T : TON; A : ARRAY[1..3] OF INT; END_VAR VAR CONSTANT C : INT := 1;";
     for (before, variables, body, expected) in [
