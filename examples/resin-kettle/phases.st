@@ -10,6 +10,12 @@ VAR_INPUT Left, Dribble : REAL; END_VAR
     Opening := LIMIT(5.0, 100.0 * Left / Dribble, 100.0);
 END_FUNCTION
 
+// A feed that is open in a blackout runs on until the rack's watchdog shuts it. Only a person can say whether the batch is still good.
+FUNCTION IsTooMuch : BOOL
+VAR_INPUT Charged, Wanted : REAL; END_VAR
+    IsTooMuch := Charged > 1.05 * Wanted + 10.0;
+END_FUNCTION
+
 // A scale may be zeroed, or a counter reset, while a batch is held. The record follows what the phase then takes to be
 // charged, so that the operator sees what a restart would add. Less than nothing cannot be true, and holds the batch again.
 FUNCTION_BLOCK Check
@@ -25,13 +31,21 @@ PROGRAM Meter
 VAR_EXTERNAL METERED, FORMALIN : REAL; END_VAR
 VAR_INPUT Amount : REAL; END_VAR
 VAR_OUTPUT Tare, Charged : REAL; END_VAR
-VAR Checked : Check; END_VAR
+VAR
+    Checked : Check;
+    Excess : PROMPT := (Text := 'Too much has gone in. Answer 1 to go on with it, or 0 to hold the batch.', Low := 0, High := 1);
+END_VAR
     IF State = Starting THEN Tare := METERED; END_IF;
     Charged := METERED - Tare;
     Checked(Charged := Charged);
     IF State = Running THEN
         Done := Charged >= Amount;
         IF NOT Done THEN FORMALIN := Opening(Amount - Charged, 200.0); END_IF;
+        IF IsTooMuch(Charged, Amount) THEN
+            Excess.Ask := NOT Excess.Answered;
+            Done := Excess.Answered AND Excess.Value = 1.0;
+            Failed := Excess.Answered AND NOT Done;
+        END_IF;
     END_IF;
 END_PROGRAM
 
@@ -40,14 +54,22 @@ PROGRAM Weigh
 VAR_EXTERNAL WEIGHT, UREA : REAL; END_VAR
 VAR_INPUT Amount : REAL; END_VAR
 VAR_OUTPUT Tare, Charged : REAL; END_VAR
-VAR Checked : Check; END_VAR
+VAR
+    Checked : Check;
+    Excess : PROMPT := (Text := 'Too much has gone in. Answer 1 to go on with it, or 0 to hold the batch.', Low := 0, High := 1);
+END_VAR
     IF State = Starting THEN Tare := WEIGHT; END_IF;
     Charged := WEIGHT - Tare;
     Checked(Charged := Charged);
     IF State = Running THEN
         Done := Charged >= Amount;
-        Failed := Failed OR WEIGHT > 2990.0;    // the scale reads no more than 3,000 kg, and would never say "enough"
         IF NOT Done THEN UREA := Opening(Amount - Charged, 120.0); END_IF;
+        IF IsTooMuch(Charged, Amount) THEN
+            Excess.Ask := NOT Excess.Answered;
+            Done := Excess.Answered AND Excess.Value = 1.0;
+            Failed := Excess.Answered AND NOT Done;
+        END_IF;
+        Failed := Failed OR WEIGHT > 2990.0;    // the scale reads no more than 3,000 kg, and would never say "enough"
     END_IF;
 END_PROGRAM
 

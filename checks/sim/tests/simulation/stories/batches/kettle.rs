@@ -21,6 +21,7 @@ pub struct Kettle {
     pub book: Vec<BookLine>,
     pub record: Vec<(u64, Entry)>,
     pub restarts_when_held: bool,
+    pub accepts_an_excess: bool,
     /// What somebody has zeroed the scale at.
     pub zeroed_kg: f32,
     process: Simulator,
@@ -55,6 +56,7 @@ impl Kettle {
             book: Vec::new(),
             record: Vec::new(),
             restarts_when_held: false,
+            accepts_an_excess: true,
             zeroed_kg: 0.0,
             process,
             ticks: 0,
@@ -301,9 +303,13 @@ impl Kettle {
             self.give(&[("K1-AGITATOR.TRIP", 0.0), ("K1-BATCH.RESTART", held_at)]);
         }
         let answered = self.last_line("answered");
-        if let Some(asked) = self.last_line("asked").filter(|&it| answered < Some(it)) {
-            let seconds = if answered.is_some() { 15.5 } else { 11.0 };
-            self.give(&[("K1-BATCH.PROMPT", asked as f64), ("K1-BATCH.ANSWER", seconds)]);
+        let question = self.lines_of("asked").next_back().filter(|it| answered < Some(it.0));
+        if let Some((asked, entry)) = question {
+            let is_sample = |it: &Entry| it.phase() == Some("CONDENSE");
+            let seconds =
+                if self.lines_of("answered").any(|it| is_sample(&it.1)) { 15.5 } else { 11.0 };
+            let answer = if is_sample(entry) { seconds } else { self.accepts_an_excess.into() };
+            self.give(&[("K1-BATCH.PROMPT", *asked as f64), ("K1-BATCH.ANSWER", answer)]);
         }
         if let Some(at) = self.a_live_copy() {
             let points = self.story.world.writable_points();

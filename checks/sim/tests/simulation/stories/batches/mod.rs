@@ -147,6 +147,23 @@ fn after_a_blackout_at_any_moment_a_batch_is_held_and_can_be_resumed_to_the_righ
 }
 
 #[test]
+fn a_charge_that_ran_on_in_a_blackout_is_complete_only_once_an_operator_accepts_it() {
+    let mut kettle = Kettle::new(false, 1);
+    kettle.accepts_an_excess = false;
+    kettle.start(1, [900, 350, 60]);
+    kettle.run_until(10_000, |it| it.charged()[0] > 600.0);
+    let nodes = kettle.story.nodes();
+    kettle.black_out(&nodes, WATCHDOG_MS);
+    kettle.resume_after(HoldCause::MemoryLost);
+    kettle.run_until(10_000, |it| it.cause() == Some(HoldCause::Failed));
+    let [formalin, urea] = kettle.charged();
+    assert!(formalin > 1_200.0 && urea == 0.0, "{formalin} and {urea} kg");
+    kettle.accepts_an_excess = true;
+    kettle.resume_after(HoldCause::Failed);
+    kettle.finish_with_the_right_weights();
+}
+
+#[test]
 fn a_batch_that_loses_its_holder_and_its_gateway_together_is_held_and_can_be_resumed() {
     over_seeds(24, |seed| {
         let mut kettle = Kettle::new(false, seed);
