@@ -56,7 +56,7 @@ enum Command {
     /// Answer the batch's question
     Answer {
         /// The answer
-        #[arg(allow_negative_numbers = true)]
+        #[arg(allow_hyphen_values = true, value_parser = number)]
         value: f64,
         /// The step whose question it is, if several ask
         #[arg(long)]
@@ -78,6 +78,11 @@ enum Command {
         #[arg(long, conflicts_with = "json")]
         csv: bool,
     },
+}
+
+fn number(text: &str) -> Result<f64, &'static str> {
+    let remedy = "write a number, with a point for decimals and no commas between thousands";
+    text.trim().parse().map_err(|_| remedy)
 }
 
 pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
