@@ -116,6 +116,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A new plant starts from a backup](decisions/a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it. *Current.*
 - [An hour under load](decisions/an-hour-under-load.md): each gateway waits a random time before it compresses a log, since all doing so together made cycles late. *Current.*
 - [Running a plant from one command](decisions/running-a-plant-from-one-command.md): children die with their parent, a client asks who is alive before it writes, and new disks' marks travel apart from a host's share. *Current.*
+- [All mistakes at once](decisions/all-mistakes-at-once.md): the faulty entry is set aside, and the unchanged checks run again. *Current.*
+- [I/O lists edit the line's file](decisions/io-lists.md): nodes never see CSV and keep no descriptions, and a number that reads two ways is refused. *Current.*
 - [A plant is one job](decisions/a-plant-is-one-job.md): a template is filled in before `init`, `up` follows `processes.json`, and a plant's backup is a folder. *Current.*
 - [A console with no server of its own](decisions/a-console-with-no-server.md): the browser calls the copies itself, and a watch sends the present and queues nothing. *Current.*
 - [Guarding the doors](decisions/guarding-the-doors.md): keys change in numbered editions without a restart, floods are filtered, and strangers have seats of their own. *Current.*

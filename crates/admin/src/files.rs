@@ -22,6 +22,11 @@ pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
     write_as(path, bytes, 0o644)
 }
 
+/// Like [`write_private`], for a user's own file, which keeps its permissions and any link to it.
+pub fn rewrite(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_as(&path.canonicalize()?, bytes, fs::metadata(path)?.permissions().mode())
+}
+
 /// Puts a line's programs where its file names them.
 pub fn write_sources(dir: &LineDir, line: &Line) -> Result<()> {
     line.sources

@@ -14,6 +14,7 @@ pub mod machines;
 pub mod manifest;
 pub mod plan;
 pub mod ready;
+pub mod sheets;
 pub mod supervisor;
 pub mod survey;
 pub mod trial;

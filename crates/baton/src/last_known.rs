@@ -42,7 +42,7 @@ impl LastKnown {
 
     fn cells(&self, point: &CatalogPoint) -> Vec<String> {
         let readings = self.copies.values().filter_map(|readings| readings.get(&point.name));
-        readings.map(|reading| points::value(reading, &point.unit)).collect()
+        readings.map(|reading| points::value(reading, point)).collect()
     }
 }
 

@@ -79,9 +79,12 @@ pub fn warn_unless_serving(state: State) {
     }
 }
 
-/// A value with its unit, to the precision that a person can use.
-pub fn value(reading: &Reading, unit: &str) -> String {
+/// A value with its unit, to the precision that a person can use. A mode or a state has its name too.
+pub fn value(reading: &Reading, CatalogPoint { unit, choices, .. }: &CatalogPoint) -> String {
     let Some(value) = reading.latest() else { return "-".into() };
+    if let Some((_, name)) = (0..).zip(choices).find(|&(number, _)| f64::from(number) == value) {
+        return format!("{value} ({name})");
+    }
     let decimals = if value.abs() < 1.0 { 5 } else { 3 };
     let digits = format!("{value:.decimals$}");
     format!("{} {unit}", digits.trim_end_matches('0').trim_end_matches('.')).trim_end().into()

@@ -49,7 +49,9 @@ pub use blocks::{
 };
 pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind};
-pub use config::{ConfigError, Entries, entries, example, has_device_at, with_addresses};
+pub use config::{
+    ConfigError, Descriptions, Diagnostic, Entries, entries, example, has_device_at, with_addresses,
+};
 pub use domain::{Domain, Misfit, Steps};
 pub use epoch::{Epoch, LoggedCeiling};
 pub use fingerprint::{Digests, fingerprint_of_bytes};

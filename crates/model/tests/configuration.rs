@@ -35,7 +35,7 @@ fn valid() -> Line {
 #[track_caller]
 fn check_refused(from: &str, to: &str, line: usize, words: &str) {
     let message = edited(from, to).expect_err("the mistake was accepted").to_string();
-    assert!(message.starts_with(&format!("line.toml:{line}: ")), "{message}");
+    assert!(message.starts_with(&format!("line.toml:{line}:")), "{message}");
     assert!(message.contains(words), "{message}");
 }
 
@@ -129,7 +129,7 @@ fn a_file_is_read_with_a_byte_order_mark_and_refused_in_another_encoding() {
     assert_eq!(load(marked.into()).unwrap().fingerprint(), valid().fingerprint());
     let latin = VALID.replace("L/min", "°C").chars().map(|letter| letter as u8).collect();
     let message = load(latin).unwrap_err().to_string();
-    assert!(message.contains("line.toml:14: ") && message.ends_with("as UTF-8"), "{message}");
+    assert!(message.contains("line.toml:14:") && message.ends_with("as UTF-8"), "{message}");
 }
 
 #[test]

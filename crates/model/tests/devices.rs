@@ -40,7 +40,7 @@ fn a_channel_that_could_not_work_is_refused_where_it_is() {
         ("[[modbus]]", second, 27, "two devices are unit 1"),
     ] {
         let message = edited(from, to).expect_err(to).to_string();
-        assert!(message.starts_with(&format!("tank.toml:{line}: ")), "{message}");
+        assert!(message.starts_with(&format!("tank.toml:{line}:")), "{message}");
         assert!(message.contains(words), "{message}");
     }
 }

@@ -37,6 +37,6 @@ fn addresses_that_make_no_sense_are_refused() {
         ("address = ['10.0.2.1', '10.0.1.1']", "first address and another's second"),
     ] {
         let message = line([A, B, C, g1]).unwrap_err().to_string();
-        assert!(message.starts_with("line.toml:3: ") && message.contains(words), "{message}");
+        assert!(message.starts_with("line.toml:3:") && message.contains(words), "{message}");
     }
 }

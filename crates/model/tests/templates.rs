@@ -62,15 +62,15 @@ fn part_of_an_address_that_is_typed_as_a_number_keeps_its_last_zero() {
 #[test]
 fn a_mistake_is_named_by_the_file_and_line_in_which_it_was_typed() {
     for (from, to, words) in [
-        ("first = 2.5", "first = 12", "template.toml:8: for two: "),
-        ("gateways =", "gatways =", "template.toml:7: for one: unknown key `gatways`"),
-        ("${span}", "${ span }", "template.toml:8: this `${` names no value"),
-        ("first = 2.5", "frist = 2.5", "list.toml:11: template.toml has no `${frist}`"),
-        ("first = 2.5", "first = 2,5", "list.toml:11: "),
-        ("net = \"127.0.2\"", "", "list.toml:8: this line has no `net`"),
-        ("\"two\"", "'two\" #'", "list.toml:9: `name` has a double quote"),
-        ("\"template.toml\"", "'none.toml'", "list.toml:1: cannot read `none.toml`"),
-        ("template =", "templat =", "list.toml:1: unknown key `templat`"),
+        ("first = 2.5", "first = 12", "template.toml:8:20: for two: "),
+        ("gateways =", "gatways =", "template.toml:7:1: for one: unknown key `gatways`"),
+        ("${span}", "${ span }", "template.toml:8:32: this `${` names no value"),
+        ("first = 2.5", "frist = 2.5", "list.toml:11:1: template.toml has no `${frist}`"),
+        ("first = 2.5", "first = 2,5", "list.toml:11:"),
+        ("net = \"127.0.2\"", "", "list.toml:8:1: this line has no `net`"),
+        ("\"two\"", "'two\" #'", "list.toml:9:1: `name` has a double quote"),
+        ("\"template.toml\"", "'none.toml'", "list.toml:1:12: cannot read `none.toml`"),
+        ("template =", "templat =", "list.toml:1:1: unknown key `templat`"),
     ] {
         let message = load(&LIST.replace(from, to), &TEMPLATE.replace(from, to)).unwrap_err();
         assert!(message.contains(words), "{message}");

@@ -47,7 +47,7 @@ fn remedy_for(key: &str, value: u64, interlock: &str) -> Option<String> {
 
 fn remedy(verdict: Result<Line, ConfigError>) -> Option<String> {
     match verdict.err()? {
-        ConfigError::Invalid { remedy, .. } => Some(remedy),
+        ConfigError::Invalid { mut mistakes, .. } => Some(mistakes.remove(0).remedy),
         other => panic!("{other}"),
     }
 }

@@ -195,7 +195,7 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
     match Line::parse_with("", &text, &baton_plant::sources()) {
         Ok(line) => Ok(LineFile { text, line, saved: Vec::new() }),
         // Its user gave flags and has seen no file, so a place in the file would only confuse.
-        Err(ConfigError::Invalid { problem, remedy, .. }) => Err(anyhow!("{problem}; {remedy}")),
+        Err(ConfigError::Invalid { mistakes, .. }) => Err(anyhow!(mistakes[0].message())),
         Err(error) => Err(error.into()),
     }
 }

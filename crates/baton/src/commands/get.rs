@@ -5,10 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
 use baton_admin::client::{Catalog, LineClient, Quality, Reading, Readings};
+use baton_files::layout::PlantDir;
+use baton_model::{Descriptions, read_text};
 
 use crate::last_known::{self, LastKnown};
 use crate::print::{self, Format};
-use crate::target::Target;
+use crate::target::{Target, plant_dir};
 use crate::{block_on, points};
 
 #[derive(clap::Args)]
@@ -37,12 +39,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         let (readings, table) = match args.points.as_slice() {
             [] => read_loops(&line, &catalog).await?,
-            patterns => read_points(&line, &catalog, patterns).await?,
+            patterns => {
+                read_points(&line, &catalog, patterns, &descriptions(&args.target, &line)).await?
+            }
         };
         args.format.report(&readings, table)?;
         points::warn_unless_serving(readings.state);
         Ok(ExitCode::SUCCESS)
     })
+}
+
+/// A machine that has only a copy of `processes.json` shows none.
+fn descriptions(target: &Target, line: &LineClient) -> Descriptions {
+    let file = PlantDir::new(plant_dir(target.plant.as_deref())).line(line.name()).config();
+    Descriptions::in_file(&read_text(&file).unwrap_or_default())
 }
 
 /// An operator whose line has no majority still needs to see it, but nothing is then called good.
@@ -67,30 +77,37 @@ async fn read_points(
     line: &LineClient,
     catalog: &Catalog,
     patterns: &[String],
+    descriptions: &Descriptions,
 ) -> Result<(Readings, String)> {
     let selected = points::select(catalog, patterns)?;
     let names: Vec<_> = selected.iter().map(|point| point.name.as_str()).collect();
     let readings = read(line, &names).await?;
     let rows = selected.iter().filter_map(|point| {
         let reading = readings.points.get(&point.name)?;
-        let value = points::value(reading, &point.unit);
+        let value = points::value(reading, point);
         let (quality, age) = (points::quality(reading), points::age(reading));
         let kind = format!("{:?}", point.kind).to_lowercase();
-        Some(format!("{}\t{value}\t{kind}\t{quality}\t{age}", point.name))
+        Some(format!(
+            "{}\t{value}\t{kind}\t{quality}\t{age}\t{}",
+            point.name,
+            descriptions.of(&point.name)
+        ))
     });
-    let table = print::table("POINT\tVALUE\tKIND\tQUALITY\tAGE", rows);
+    let is_described = selected.iter().any(|it| !descriptions.of(&it.name).is_empty());
+    let last = if is_described { "DESCRIPTION" } else { "" };
+    let table = print::table(format!("POINT\tVALUE\tKIND\tQUALITY\tAGE\t{last}").trim_end(), rows);
     Ok((readings, table))
 }
 
 async fn read_loops(line: &LineClient, catalog: &Catalog) -> Result<(Readings, String)> {
     let names: Vec<_> = catalog.loops.iter().flat_map(|l| [l.pv.as_str(), l.sp.as_str()]).collect();
     let readings = read(line, &names).await?;
-    let units: BTreeMap<_, _> = catalog.points.iter().map(|p| (&p.name, &p.unit)).collect();
+    let by_name: BTreeMap<_, _> = catalog.points.iter().map(|p| (&p.name, p)).collect();
     let cells = |name: &String| {
         let reading = readings.points.get(name)?;
         let doubt =
             if reading.quality == Quality::Good { String::new() } else { points::quality(reading) };
-        Some(format!("{name}\t{} {doubt}", points::value(reading, units.get(name)?)))
+        Some(format!("{name}\t{} {doubt}", points::value(reading, by_name.get(name)?)))
     };
     let rows = catalog.loops.iter().filter_map(|l| {
         Some(format!("{}\t{}\t{}\t{}", l.name, cells(&l.pv)?, cells(&l.sp)?, l.actuator))

@@ -37,6 +37,7 @@ mod rotate;
 mod set;
 mod status;
 mod switch;
+mod tags;
 mod token;
 mod trial;
 mod up;
@@ -56,6 +57,8 @@ pub enum Command {
     Init(init::Args),
     /// Check configuration, without running it
     Check(check::Args),
+    /// Take a line's tags and I/O channels to and from a spreadsheet
+    Tags(tags::Args),
     /// Change running lines to edited files, after showing what that would do
     Apply(apply::Args),
     /// List who applied what to a line
@@ -142,6 +145,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
+            Self::Tags(args) => tags::run(args),
             Self::Apply(args) => apply::run(args),
             Self::Revisions(args) => revisions::run(args),
             Self::Rollback(args) => rollback::run(args),

@@ -140,7 +140,7 @@ fn print_change(
         reading: &'a Reading,
     }
     let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-    let (value, quality) = (points::value(reading, &point.unit), points::quality(reading));
+    let (value, quality) = (points::value(reading, point), points::quality(reading));
     let text = format!("{time}  {:width$}  {value:14}  {quality}", point.name);
     Ok(format.offer(&Change { time: &time, point: &point.name, reading }, text)?)
 }

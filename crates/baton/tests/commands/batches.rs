@@ -11,11 +11,11 @@ use crate::harness::{Plant, Site, block_on, copy_tree, eventually, text};
 
 const GUIDE: &str = include_str!("../../../../examples/resin-kettle/README.md");
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
-const KETTLE: &str = "examples/resin-kettle/kettle.toml";
+pub const KETTLE: &str = "examples/resin-kettle/kettle.toml";
 const PHASES: &str = "examples/resin-kettle/phases.st";
 
 /// The harness knows a plant's first line as `line-01`.
-fn put_kettle(site: &Site) {
+pub fn put_kettle(site: &Site) {
     copy_tree(Path::new(EXAMPLES), &site.path("examples"));
     let text = fs::read_to_string(site.path(KETTLE)).unwrap().replace("\"kettle\"", "\"line-01\"");
     fs::write(site.path(KETTLE), guide::on_site(&text, site)).unwrap();
@@ -86,6 +86,7 @@ fn a_batch_is_resumed_to_its_weight_after_a_blackout_and_after_a_revision_that_i
     let (site, nodes) = (&plant.site, ["a", "b", "c", "g1", "g1b"]);
     site.fails("batch start UF", "batch 1 is running");
     site.fails("batch answer 61", "answer from 5 to 60");
+    site.fails("batch answer 15,5", "with a point for decimals");
     let viewers = block_on(plant.client_as("a", "ann --role viewer").order_batch(
         "K1",
         1,

@@ -63,6 +63,7 @@ mod stolen_hosts;
 mod stopping;
 mod stories;
 mod syncs;
+mod tags;
 mod true_answers;
 mod typed_input;
 mod up;

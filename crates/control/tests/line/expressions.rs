@@ -70,7 +70,7 @@ fn a_mistake_in_an_expression_is_refused_with_its_place() {
         (
             "PT > LIMIT AND",
             "PT > AND",
-            "line.toml:11: in `PT > AND \"FAR-LT\" > 80`, at character 6: expected a value",
+            "line.toml:11:43: in `PT > AND \"FAR-LT\" > 80`, at character 6: expected a value",
         ),
         ("\"FAR-LT\" > 80", "FAR-LT > 80", "unit U has no point `FAR`"),
         ("PT > LIMIT AND", "TIME() > T#1s AND", "only a program can use this"),

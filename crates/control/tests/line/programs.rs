@@ -296,7 +296,7 @@ fn what_a_program_may_not_touch_is_refused_with_its_place() {
     }
     let large = program("VAR A : ARRAY[1..9000] OF REAL; END_VAR", "");
     for (from, to, text, expected) in [
-        ("p.st", "none.st", "", "line.toml:14: cannot read `none.st`"),
+        ("p.st", "none.st", "", "line.toml:14:34: cannot read `none.st`"),
         ("p.st", "../p.st", "", "is not in or below the folder"),
         (
             r#""p.st""#,

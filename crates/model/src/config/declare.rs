@@ -107,7 +107,7 @@ fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
         families.push(Family { at, first, count, kind, scale, initial });
         Checked::Ok(())
     };
-    for file::Point { name, unit, span, initial } in &unit.table.points {
+    for file::Point { name, unit, span, initial, .. } in &unit.table.points {
         declare(name, PointKind::Written, Scale::new(name, unit, *span)?, *initial)?;
     }
     for file::Calculation { name, unit, span, .. } in &unit.table.calculations {

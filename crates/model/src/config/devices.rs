@@ -208,7 +208,8 @@ impl Taken {
             sensor.map(|id| line.catalog.point(id).name).or(actuator.map(|(_, it)| &*it.name));
         missing.map_or(Ok(()), |tag| {
             let problem = format!("{tag} is behind {at}, but on none of its devices");
-            Err(Mistake::at(at, problem, "give it a channel, or move its unit to another gateway"))
+            Err(Mistake::at(at, problem, "give it a channel, or move its unit to another gateway")
+                .for_want_of(&["tag"]))
         })
     }
 }

@@ -22,6 +22,20 @@ pub enum Raw {
     Fraction(f64),
 }
 
+/// What people call a tag. It is checked and not kept: clients take it from the line's file.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub struct Description;
+
+impl TryFrom<String> for Description {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let fits = text.chars().count() <= 200 && !text.contains(char::is_control);
+        fits.then_some(Self).ok_or("this description does not fit, expected one line of up to 200 characters, with no tabs")
+    }
+}
+
 /// A table of the file. A key that is not listed is a mistake.
 macro_rules! tables {
     ($($(#[$meta:meta])* $name:ident { $($(#[$key_meta:meta])* $key:ident: $type:ty,)* })*) => {$(
@@ -160,6 +174,7 @@ tables! {
 
     Point {
         name: Name,
+        #[serde(rename = "description")] _description: Option<Description>,
         #[serde(default)] unit: String,
         span: Pair<Number>,
         initial: Option<Number>,
@@ -167,6 +182,7 @@ tables! {
 
     Sensor {
         name: Name,
+        #[serde(rename = "description")] _description: Option<Description>,
         #[serde(default)] unit: String,
         span: Pair<Number>,
         simulate: Option<Response>,
@@ -174,6 +190,7 @@ tables! {
 
     Actuator {
         name: Name,
+        #[serde(rename = "description")] _description: Option<Description>,
         safe: Safe,
         #[serde(default)] rest: Percent,
         #[serde(default)] actions: bool,

@@ -9,6 +9,7 @@ mod channels;
 mod commands;
 mod conditions;
 mod declare;
+mod descriptions;
 mod devices;
 mod entries;
 mod error;
@@ -22,6 +23,7 @@ mod nodes;
 mod paired_devices;
 mod pairs;
 mod programs;
+mod review;
 mod scope;
 mod simulation;
 mod slips;
@@ -33,10 +35,11 @@ use std::fmt::Write;
 use std::io::ErrorKind;
 use std::path::Path;
 
+pub use descriptions::Descriptions;
 pub use devices::has_device_at;
 pub use entries::{Entries, entries};
-pub use error::ConfigError;
 use error::{Checked, Mistake};
+pub use error::{ConfigError, Diagnostic};
 pub use moving::with_addresses;
 
 use crate::revision::Nodes;
@@ -51,7 +54,7 @@ impl Line {
     /// The same, for a file that has been read.
     pub fn parse_at(path: &Path, text: &str) -> Result<Self, ConfigError> {
         let read = |name: &str| read_text(&path.with_file_name(name));
-        parse(&path.display().to_string(), text, (|_| None, None), &read)
+        parse_or_review(&path.display().to_string(), text, &read)
     }
 
     /// Checks the text of a line's file that has no programs. Errors speak of it as `file_name`.
@@ -61,7 +64,7 @@ impl Line {
 
     /// The same, for one whose programs are among `sources`.
     pub fn parse_with(file_name: &str, text: &str, sources: &Sources) -> Result<Self, ConfigError> {
-        parse_seated(file_name, text, sources, (|_| None, None))
+        parse_or_review(file_name, text, &|name| source(sources, name))
     }
 }
 
@@ -72,10 +75,23 @@ pub(crate) fn parse_seated(
     sources: &Sources,
     seating: (impl Fn(&str) -> Option<u8>, Option<&Nodes>),
 ) -> Result<Line, ConfigError> {
-    parse(file_name, text, seating, &|name| {
-        let missing =
-            || ConfigError::Unreadable { file: name.into(), error: ErrorKind::NotFound.into() };
-        sources.get(name).cloned().ok_or_else(missing)
+    parse(file_name, text, seating, &|name| source(sources, name))
+}
+
+fn source(sources: &Sources, name: &str) -> Result<String, ConfigError> {
+    let missing =
+        || ConfigError::Unreadable { file: name.into(), error: ErrorKind::NotFound.into() };
+    sources.get(name).cloned().ok_or_else(missing)
+}
+
+/// Only a file that has been refused is searched for more mistakes.
+fn parse_or_review(
+    file_name: &str,
+    text: &str,
+    read: programs::Reader<'_>,
+) -> Result<Line, ConfigError> {
+    parse(file_name, text, (|_| None, None), read).map_err(|first| {
+        review::all(file_name, text, |file| resolve(file, None, read).map(drop)).unwrap_or(first)
     })
 }
 

@@ -43,12 +43,13 @@ pub fn check_that_pairs_have_devices(file: &file::File, line: &Line) -> Checked<
             continue;
         };
         let name = line.name_of(first);
-        require!(
-            !line.behind(first).devices.is_empty(),
-            partner,
-            "{partner} has `partner_of`, but {name} has no devices to share",
-            "give {name} a [[modbus]] table, with `simulate = true` if there is no hardware yet"
-        );
+        if line.behind(first).devices.is_empty() {
+            let problem = format!("{partner} has `partner_of`, but {name} has no devices to share");
+            let remedy = format!(
+                "give {name} a [[modbus]] table, with `simulate = true` if there is no hardware yet"
+            );
+            return Err(super::Mistake::at(partner, problem, remedy).for_want_of(&["gateway"]));
+        }
     }
     Ok(())
 }

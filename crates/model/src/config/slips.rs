@@ -13,7 +13,7 @@ pub fn explain(text: &str, error: toml::de::Error) -> Mistake {
     let offset = error.span().map(|span| span.start).filter(|_| is_of_syntax());
     offset
         .and_then(|offset| slip_near(text, offset, error.message()))
-        .unwrap_or_else(|| error.into())
+        .unwrap_or_else(|| Mistake::Here(error.into()))
 }
 
 fn slip_near(text: &str, offset: usize, complaint: &str) -> Option<Mistake> {

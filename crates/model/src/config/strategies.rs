@@ -57,7 +57,11 @@ fn target(loops: &[Loop], at: usize, name: &Name) -> Checked<Target> {
         _ => {
             let remedy = "give it exactly one of `actuator`, `split` and `cascade`, or name it as other \
                           loops' `master`, or in one loop's `select_low` or `select_high`";
-            Err(Mistake::at(name, format!("{tag} needs one output"), remedy))
+            Err(Mistake::at(name, format!("{tag} needs one output"), remedy).for_want_of(&[
+                "master",
+                "select_low",
+                "select_high",
+            ]))
         }
     }
 }

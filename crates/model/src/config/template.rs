@@ -63,12 +63,12 @@ fn load_list(path: &Path, text: &str) -> Result<Vec<(String, Line)>, ConfigError
         Template::parse(&source).map_err(|it| it.locate(&path.display().to_string(), &source))?;
     let line = |(name, text): (String, String)| match Line::parse_at(&path, &text) {
         Ok(line) => Ok((text, line)),
-        Err(ConfigError::Invalid { file, line, problem, remedy }) => Err(ConfigError::Invalid {
-            file,
-            line,
-            problem: format!("for {name}: {problem}"),
-            remedy,
-        }),
+        Err(ConfigError::Invalid { mut mistakes, has_more }) => {
+            for it in mistakes.iter_mut().filter(|it| Path::new(&it.file) == path) {
+                it.problem.insert_str(0, &format!("for {name}: "));
+            }
+            Err(ConfigError::Invalid { mistakes, has_more })
+        }
         Err(other) => Err(other),
     };
     list.fill(text, &template).map_err(in_list)?.into_iter().map(line).collect()
