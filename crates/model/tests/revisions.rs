@@ -138,7 +138,7 @@ fn a_change_that_a_running_line_cannot_make_is_refused_with_the_way_to_make_it()
         (
             text.replace("name = 'g3'", "partner_of = 'g2', name = 'g3'")
                 .replace(".4', simulate = true", ".4'"),
-            "g3",
+            "remove g3 first",
         ),
         (text.replace("['g1']", "['g3']"), "T-A would move from g1 to g3"),
         (with(&[1, 2, 3], 3), "rack2 would move from g2 to g3"),

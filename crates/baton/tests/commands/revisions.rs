@@ -180,7 +180,7 @@ fn what_cannot_be_applied_changes_nothing() {
     for (file, complaint) in [
         (format!("{good}\n["), "new.toml"),
         (good.replace("line-01", "line-09"), "line-09"),
-        (good.clone() + &copy(200) + &copy(201) + &copy(202), "copies"),
+        (good.clone() + &copy(200) + &copy(201) + &copy(202), "has 6 copies"),
     ] {
         plant.propose(&file);
         site.fails(APPLY, complaint);
