@@ -69,7 +69,8 @@ Of later changes, these were judged by reading alone.
 |---|---|
 | A survivor's setting may give way to one that is saved earlier, if neither write had been answered | Kept. No order was owed yet |
 | A power cut drops what is sent to the node, and the benchmark restarts one line at a time | Kept. It no longer measures a machine whose nodes all start at once |
-| A pair with an unheard gateway starts approximately after *one* copy's restart, and not only after most | Needed if the holder is gone: those two may have signed a lease by themselves. At the holder's own election a running node knows better, so that part is no limit. No story was written for it |
+| A pair with an unheard gateway starts approximately after *one* copy's restart, and not only after most | Needed if the holder is gone: those two may have signed a lease by themselves. But a plain handover within 2 s of a standby's return was approximate too, in 4 tries of 4, though two copies remembered. A claimant now goes by the earliest majority of its promises, and not by the latest promise. The holder's own election was exact in 6 tries. It can still count as a takeover once a voter has taken the ceiling, which was not tried |
+| Two refusals were matched by one word | They name their cause again |
 
 ## Wrong guesses
 

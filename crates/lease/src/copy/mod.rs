@@ -45,7 +45,7 @@ use self::detector::Detector;
 use self::floors::Floors;
 pub use self::handover::HandoverError;
 use self::home::Home;
-use self::quoted::Quoted;
+use self::quoted::{Quoted, Told};
 use self::rivals::Rivals;
 use self::role::{Member, Role};
 use self::stand_in::StandIn;
@@ -96,7 +96,7 @@ pub struct Elector {
     elections: Elections,
     home: Home,
     /// What the promises that we have been given say of the gateways' leases.
-    quoted: Quoted,
+    quoted: Told,
     is_leaving: bool,
     is_drained: bool,
     points_in_touch_at: LocalTime,
@@ -137,7 +137,7 @@ impl Elector {
             queue_watch: QueueWatch::default(),
             elections: Elections::default(),
             home: Home::new(line.homes()),
-            quoted: Quoted::default(),
+            quoted: Told::default(),
             is_leaving: false,
             is_drained: false,
             points_in_touch_at: now.local,
@@ -160,7 +160,7 @@ impl Elector {
         }
         self.out.advance(now.local);
         self.out.wake_at(now.local);
-        let message = self.quoted.take_from(now.local, message, &self.detector, &self.out);
+        let message = self.quoted.take_from(now.local, (from, message), &self.detector, &self.out);
         self.out.hear(now.local, from, &message);
         if let NodeId::Copy(copy) = from {
             self.note_lives(copy, &message);
@@ -344,10 +344,10 @@ impl Elector {
         self.elections.last_driver
     }
 
-    /// No majority's lease from before our last election quotes a later stamp of this gateway's than one issued by
+    /// No majority's lease from before this epoch of ours quotes a later stamp of this gateway's than one issued by
     /// then. It is `None` if there has been no such lease. Only a paired line keeps track.
-    pub fn last_quoted(&self, gateway: GatewayId) -> Option<LocalTime> {
-        self.quoted.of(gateway)
+    pub fn last_quoted(&self, epoch: Epoch, gateway: GatewayId) -> Option<LocalTime> {
+        self.quoted.of(epoch, gateway, self.out.roster.voters)
     }
 
     /// Asks a pair's writer to have itself replaced, once its doses have ended. The request may be lost,

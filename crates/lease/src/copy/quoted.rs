@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{GatewayId, LocalTime, Stamp};
+use baton_model::{CopyId, Epoch, GatewayId, LocalTime, NodeId, Stamp, Voters};
 
 use super::detector::Detector;
 use crate::message::LastQuote;
@@ -64,26 +64,55 @@ impl Quoted {
             plain => plain,
         }
     }
+}
 
-    /// Takes what a voter has added, and leaves the plain promise. Every lease has a signer among any majority's.
+/// What the promises that a claimant has been given say. Every lease has a signer among any majority's, so the
+/// earliest will do, and a voter that has forgotten matters only if it is needed.
+#[derive(Debug, Default)]
+pub(super) struct Told {
+    /// With the newest epoch that each has promised.
+    by_voter: BTreeMap<CopyId, (Epoch, Quoted)>,
+    /// For the leases that no voter has kept track of.
+    pub untracked: Quoted,
+}
+
+impl Told {
+    /// By when every stamp had been issued that a lease from before this epoch quotes.
+    pub fn of(&self, epoch: Epoch, gateway: GatewayId, voters: Voters) -> Option<LocalTime> {
+        let current = self.by_voter.iter().filter(|it| it.1.0 >= epoch);
+        let least =
+            voters.lowest_of_a_majority(current.map(|(&copy, it)| (copy, it.1.of(gateway))));
+        // The voters may have changed since the election.
+        let most = || self.by_voter.values().filter_map(|it| it.1.of(gateway)).max();
+        least.unwrap_or_else(most).max(self.untracked.of(gateway))
+    }
+
+    /// Takes what a voter has added, and leaves the plain promise.
     pub fn take_from(
         &mut self,
         now: LocalTime,
-        message: Message,
+        (from, message): (NodeId, Message),
         detector: &Detector,
         out: &Outbox,
     ) -> Message {
-        let Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes } = message
-        else {
+        let (message, quotes) = match message {
+            Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes } => {
+                (Message::Promise { epoch, signature, rival, leased, tenure }, quotes)
+            }
+            other => (other, Vec::new()),
+        };
+        let (NodeId::Copy(voter), &Message::Promise { epoch, .. }) = (from, &message) else {
             return message;
         };
+        let (newest, known) = self.by_voter.entry(voter).or_default();
+        *newest = epoch.max(*newest);
         for LastQuote { gateway, stamp, age } in quotes {
             // What we have heard ourselves needs no allowance for the voter's clock.
             let by_hearing = stamp.map_or(now, |stamp| detector.issued_by(now, gateway, stamp));
             let told = by_hearing.min(now - out.timing.least_on_another_clock(age));
-            let issued_by = self.of(gateway).map_or(told, |known| known.max(told));
-            self.0.insert(gateway, Newest { issued_by, stamp: None });
+            let issued_by = known.of(gateway).map_or(told, |known| known.max(told));
+            known.0.insert(gateway, Newest { issued_by, stamp: None });
         }
-        Message::Promise { epoch, signature, rival, leased, tenure }
+        message
     }
 }

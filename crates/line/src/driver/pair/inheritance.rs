@@ -112,5 +112,7 @@ fn unleased_for(cx: &Context<'_>, gateway: GatewayId, epoch: Epoch) -> Duration 
         return Duration::ZERO;
     }
     let usable = cx.timing.on_another_clock(oldest_quote_for_a_switch(cx.timing));
-    cx.elector.last_quoted(gateway).map_or(Duration::MAX, |at| cx.now.local - (at + usable))
+    cx.elector
+        .last_quoted(cx.epoch, gateway)
+        .map_or(Duration::MAX, |at| cx.now.local - (at + usable))
 }

@@ -136,3 +136,19 @@ fn a_writer_that_dies_after_its_very_first_command_is_followed_exactly() {
         story.end();
     });
 }
+
+#[test]
+fn a_handover_just_after_a_standbys_restart_is_exact_beside_a_spare_that_has_long_been_dead() {
+    for to in [B, C] {
+        let mut story = Story::of_pairs(Setup { is_paired: true, ..Setup::default() }, QUIET, 0);
+        story.kill(&[story.spare(G1)]);
+        story.wait(10_000);
+        story.restart(&[B]);
+        story.wait(1_700);
+        story.world.hand_over(copy(A), Some(copy(to)));
+        story.within(1_000, |story| story.holder_at(G1) == Some(to));
+        story.wait(1_000);
+        assert_eq!(story.approximate_starts(), 0);
+        story.end();
+    }
+}
