@@ -86,7 +86,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [State travels with the command](decisions/state-travels-with-the-command.md): control is a pure step, and the gateway commits its memory together with its outputs. *Current.*
 - [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
 - [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Partly replaced by [control following the log](decisions/control-follows-the-log.md): all but the deadline.*
-- [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Current.*
+- [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Partly replaced by [pins](decisions/a-halt-pins-its-point.md): which writes lift that stop.*
 - [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Batches on the log](decisions/batches-on-the-log.md): records are bounded books in the log's state, and a state that meets a line which it did not enter recalls its batch and holds. *Current.*
@@ -97,8 +97,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): a sketch of `baton apply`. *Replaced by [applying a revision](decisions/applying-a-revision.md).*
 - [Applying a revision](decisions/applying-a-revision.md): one signed entry, pulled on the lease plane, and each gateway changes over between two scans. *Current.*
 - [Changing a line's members](decisions/changing-the-members.md): newcomers join without a vote, then both sets of voters count, and no node answers for a set that it knows to be old. *Current.*
-- [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Current.*
-- [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Partly replaced by the next: no edit wins.*
+- [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Partly replaced by [which revision a node trusts](decisions/which-revision-a-node-trusts.md): no edit wins.*
 - [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
@@ -113,7 +112,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Two networks](decisions/two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure. *Current.*
 - [Threads](decisions/threads.md): one drive thread owns the lease and never blocks, and all that can be slow runs on others. *Current.*
 - [A status that is true](decisions/a-status-that-is-true.md): health follows the outputs that gateways accept, files are compared by a second digest, and reads share control's clamp. *Current.*
-- [A new plant starts from a backup](decisions/a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it. *Current.*
+- [A new plant starts from a backup](decisions/a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it. *Partly replaced by [changing the members](decisions/changing-the-members.md): its use for changing a line's nodes.*
 - [An hour under load](decisions/an-hour-under-load.md): each gateway waits a random time before it compresses a log, since all doing so together made cycles late. *Current.*
 - [Running a plant from one command](decisions/running-a-plant-from-one-command.md): children die with their parent, a client asks who is alive before it writes, and new disks' marks travel apart from a host's share. *Current.*
 - [All mistakes at once](decisions/all-mistakes-at-once.md): the faulty entry is set aside, and the unchanged checks run again. *Current.*
