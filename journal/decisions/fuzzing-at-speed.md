@@ -58,3 +58,7 @@ The log that `disks` doctors now has an inherited setting. These short runs foun
 | `disks` | 2 | 2,658,450 |
 
 [The guide](../../docs/security.md#checks) has the totals of the full runs. All figures here are from a machine that was shared, and usually had more threads running than cores.
+
+## Later runs
+
+A shorter run found [one bug](../bugs/a-made-up-answer-ends-a-copy.md), which is fixed. For 0.2.0, the new target `programs` found nothing in 2.8 million cases. In an earlier release, `mqtt`, `opc_ua_channel` and `opc_ua_services` found nothing in 147, 30 and 14 million.
