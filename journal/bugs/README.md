@@ -149,7 +149,6 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 - [A new line's pumps are tripped at its first start](a-new-lines-first-start-is-approximate.md)
-- [A start that closely follows a stop is taken back, and one from before it undoes it](a-quick-restart-is-taken-back.md)
 - [A start that closely follows a stop is taken back](a-quick-restart-is-taken-back.md)
 - [A setpoint or a permissive overtakes the halt before it](a-setting-overtakes-a-halt.md)
 - [A stalled drive thread gets a write with another's dates](a-stalled-drive-thread-gets-the-wrong-dates.md)
