@@ -42,7 +42,14 @@ pub struct Credentials {
     dir: PathBuf,
     manifest: Manifest,
     distribute: Option<String>,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Credentials {
+    /// Closing is not enough: a process that another thread is starting shares the file until it runs.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 impl Credentials {
@@ -59,7 +66,7 @@ impl Credentials {
         })?;
         lock.try_lock().context("another command is changing this plant's credentials")?;
         let manifest = Manifest::load(dir)?;
-        let mut credentials = Self { dir: dir.into(), manifest, distribute, _lock: lock };
+        let mut credentials = Self { dir: dir.into(), manifest, distribute, lock };
         credentials.finish_replacing_own_token()?;
         Ok(credentials)
     }
