@@ -68,7 +68,9 @@ impl Judge {
 
     fn has_restarted(&self, node: NodeId, since: Time) -> bool {
         let down = FaultKind::Down(self.name(node));
-        self.records.faults.iter().any(|it| it.what == down && it.until >= since)
+        // Its first start follows no fault.
+        since == Time(0)
+            || self.records.faults.iter().any(|it| it.what == down && it.until >= since)
     }
 
     /// The start of the latest fault that may have kept a gateway from a copy, at some time in that span.
