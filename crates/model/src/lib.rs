@@ -65,7 +65,7 @@ pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
 pub use revision::{
-    Admission, Applied, Declined, Deed, Fate, Membership, Refusal, Renumbering, Revision,
+    Admission, Applied, Declined, Deed, Farewell, Fate, Membership, Refusal, Renumbering, Revision,
     RevisionId, Settlement, Signed, Step, Succession, Transition,
 };
 pub use roster::{Roster, Voters};

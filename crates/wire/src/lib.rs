@@ -40,6 +40,7 @@ pub use liveness::{
 };
 pub use pacer::{Pacer, QueueWatch, Room, Spacer};
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};
+pub use session::claimed_sender;
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
 pub const PROTOCOL_VERSION: u8 = 13;

@@ -36,7 +36,7 @@ pub(crate) fn preamble(sender: NodeId) -> [u8; 2] {
 }
 
 /// Who a datagram claims to be from.
-pub(crate) fn claimed_sender(datagram: &[u8]) -> Result<NodeId, Dropped> {
+pub fn claimed_sender(datagram: &[u8]) -> Result<NodeId, Dropped> {
     match *datagram {
         _ if !(HEADER + TAG..=MAX_DATAGRAM).contains(&datagram.len()) => Err(Dropped::Malformed),
         [PROTOCOL_VERSION, sender @ ..GATEWAY_BIT, ..] => Ok(CopyId(sender).into()),

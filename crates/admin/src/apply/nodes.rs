@@ -200,9 +200,12 @@ impl<'a> NodeChange<'a> {
             .map(key)
             .collect::<Result<BTreeMap<_, _>>>()?;
         let file = (&*self.file.text, &self.file.line);
-        let next = running
+        let mut next = running
             .revision
             .after(step, file, running.logged, |it| (keys[it].0, keys[it].1.into()))?;
+        let mut before = running.revision.line()?;
+        before.identity = running.identity;
+        next.bid_farewell(&before, |text| self.key.sign(text))?;
 
         let agreed = &self.agreed.deed;
         let (had_the_text, has_the_text) =
@@ -267,7 +270,7 @@ fn check_told(line: &str, unheard: &BTreeSet<String>) -> Result<()> {
     let names = Vec::from_iter(unheard.iter().cloned()).join(", ");
     ensure!(
         unheard.is_empty(),
-        "{line} does not hear {names}, which would never learn of this, and could write beside another gateway. Cut it off from its devices for good, and say so with --isolated"
+        "{line} does not hear {names}, which could write beside another gateway until it hears of this. Switch it off, or cut it off from its devices, and say so with --isolated"
     );
     Ok(())
 }

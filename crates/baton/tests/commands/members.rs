@@ -13,13 +13,13 @@ const FILE: &str = "plant/lines/line-01/line.toml";
 const APPLY: &str = "apply plant new.toml --yes";
 
 /// Runs the processes that a plant did not begin with. It stops none, so those that leave must stop by themselves.
-struct Newcomers<'a> {
+pub struct Newcomers<'a> {
     plant: &'a Plant,
     started: Vec<Supervisor>,
 }
 
 impl<'a> Newcomers<'a> {
-    fn of(plant: &'a Plant) -> Self {
+    pub fn of(plant: &'a Plant) -> Self {
         Self { plant, started: Vec::new() }
     }
 
@@ -37,7 +37,7 @@ impl<'a> Newcomers<'a> {
         }
     }
 
-    fn run(&mut self, arguments: &str) -> String {
+    pub fn run(&mut self, arguments: &str) -> String {
         let mut command = self.plant.site.command(arguments);
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         while child.try_wait().unwrap().is_none() {

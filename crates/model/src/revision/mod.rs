@@ -4,6 +4,7 @@
 //! revision, and means nothing without that revision's number. A [`Renumbering`] leads from one's to another's.
 
 mod deed;
+mod farewell;
 mod nodes;
 mod refusal;
 mod renumbering;
@@ -16,6 +17,7 @@ mod transition;
 use serde::{Deserialize, Serialize};
 
 pub use self::deed::{Applied, Deed, Settlement, Signed};
+pub use self::farewell::Farewell;
 pub(crate) use self::nodes::Nodes;
 pub use self::nodes::{Admission, Fate, Membership};
 pub use self::refusal::Refusal;

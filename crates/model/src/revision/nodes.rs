@@ -24,6 +24,8 @@ pub struct Membership {
     /// For each node that the line was not made with.
     pub admissions: BTreeMap<NodeId, Admission>,
     pub(crate) founders: Option<Members>,
+    /// For the latest of those that have left.
+    pub farewells: Vec<super::Farewell>,
 }
 
 /// How a node joined a running line.

@@ -1,5 +1,6 @@
 //! What copies and gateways alike are given to run with: their configuration, keys and directories.
 
+mod departure;
 mod housekeeping;
 mod keys;
 mod options;
@@ -19,6 +20,7 @@ use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 use tokio::sync::watch;
 
+pub(crate) use self::departure::Departure;
 use self::housekeeping::Housekeeping;
 pub use self::housekeeping::Live;
 use self::keys::KeyringNotary;
@@ -39,6 +41,7 @@ pub struct Node {
     pub(crate) key_watch: keys::KeyWatch,
     /// What the revisions that it has taken up mean for this process.
     pub fate: watch::Sender<Fate>,
+    pub(crate) departure: Departure,
     /// The files that the line's nodes share.
     pub line_dir: LineDir,
     /// Its own files.
@@ -82,6 +85,13 @@ impl Node {
         line.keep_only_the_inputs_of(id);
         let line = Arc::new(line);
         let key_watch = keys::KeyWatch::start(&housekeeping, &line_dir, line.clone(), id)?;
+        let fate = watch::Sender::new(Fate::Stays);
+        let departure = Departure::new((&line, id), &data, key_watch.live.clone(), fate.clone());
+        anyhow::ensure!(
+            !departure.is_on_disk(),
+            "this {name} was replaced or removed while it was away from {}; start only what the plant's processes.json now lists",
+            line.name
+        );
         Ok(Self {
             id,
             line,
@@ -89,7 +99,8 @@ impl Node {
             applied,
             keys: key_watch.live.clone(),
             key_watch,
-            fate: watch::Sender::new(Fate::Stays),
+            fate,
+            departure,
             line_dir,
             dir,
             housekeeping,

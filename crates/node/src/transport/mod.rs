@@ -1,6 +1,7 @@
 //! One plane's port, and for the point plane a second, quiet one that wakes nobody. Each is on every network of the node.
 
 mod counters;
+mod farewells;
 mod flood_filter;
 mod outlets;
 mod payload;
@@ -14,16 +15,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::{BootId, Line, LocalTime, Network, NodeId, Sockets};
+use baton_model::{BootId, Farewell, Line, LocalTime, Network, NodeId, Sockets};
 use baton_os::{datagrams, ports, random};
 use baton_wire::{
-    Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane, is_greeting,
+    Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane, claimed_sender, is_greeting,
 };
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::counters::{Traffic, TrafficMetrics};
+use self::farewells::Farewells;
 use self::flood_filter::FloodFilter;
 use self::outlets::{Outlets, Route};
 pub use self::payload::{Buckets, Payload, Port, Running, Telemetry};
@@ -56,6 +58,7 @@ pub struct Transport {
     plane: Plane,
     traffic: Arc<Traffic>,
     flood_filter: FloodFilter,
+    farewells: Farewells,
     heard: BTreeMap<NodeId, LocalTime>,
     is_drained: bool,
 }
@@ -89,6 +92,7 @@ impl Transport {
             plane,
             traffic: Arc::new(traffic.of(plane)),
             flood_filter,
+            farewells: Farewells::new(node.departure.clone()),
             heard: BTreeMap::new(),
             is_drained: true,
         })
@@ -217,9 +221,15 @@ impl Transport {
         bytes: &mut [u8],
     ) -> Option<(NodeId, M)> {
         self.traffic.count_received(network, bytes.len());
+        if bytes.starts_with(Farewell::PURPOSE) {
+            self.farewells.hear(now, bytes);
+            self.flood_filter.handle_rubbish(now);
+            return None;
+        }
         let opened = self.endpoint.receive(now, network, bytes);
         if let Err(why) = opened {
             self.traffic.count_dropped(why);
+            self.bid_farewell(now, bytes);
         }
         // Anyone can repeat a greeting. The nodes' own are few, and pass the filter in any case.
         if opened.is_err() || is_greeting(bytes) {
@@ -229,6 +239,19 @@ impl Transport {
         let (from, message) = opened.ok()?.filter(|it| self.line.roster().has(it.0))?;
         self.heard.insert(from, now);
         Some((from, message))
+    }
+
+    /// What we cannot open may be from a node that has left. The answer goes only to where that one was.
+    fn bid_farewell(&mut self, now: LocalTime, datagram: &[u8]) {
+        let (Plane::Lease, Ok(seat)) = (self.plane, claimed_sender(datagram)) else { return };
+        for farewell in self.farewells.answers(now, &self.line, seat) {
+            self.outlets.route(seat, farewell.address).transmit(&farewell.signed, &self.traffic);
+        }
+    }
+
+    /// Whether we have been told that the line has gone on without us.
+    pub fn has_left(&self) -> bool {
+        self.farewells.has_left
     }
 
     fn flush(&mut self) {

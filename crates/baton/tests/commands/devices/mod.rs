@@ -2,6 +2,7 @@
 
 mod doses;
 mod doubt;
+mod replaced;
 mod starts;
 mod watchdogs;
 

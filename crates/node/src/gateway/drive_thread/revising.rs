@@ -146,7 +146,7 @@ impl DriveThread {
     }
 
     pub(super) fn trust_the_map(&mut self) {
-        if self.revising.doubt.take().is_some() {
+        if !self.transport.has_left() && self.revising.doubt.take().is_some() {
             self.io.trust_the_map(&self.node).expect("the system has room for the devices");
         }
     }
