@@ -4,7 +4,7 @@
 //! majority has won, and any two majorities share a voter. So the era after all that a majority has promised is above
 //! everything that an earlier life obeyed. Its start is the gateway's *floor*.
 
-use baton_model::{BootId, Copies, CopyId, Epoch, GatewayId, Stamp};
+use baton_model::{BootId, Copies, CopyId, Epoch, GatewayId, Gateways, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Statement;
@@ -37,6 +37,8 @@ pub struct Recollection {
     pub lapsed: Epoch,
     /// The number of the newest voters that it knew.
     pub voters: u32,
+    /// The gateways that it knew of. One that has forgotten any must not be driven, and so become a witness.
+    pub gateways: Gateways,
 }
 
 impl Statement for Recollection {

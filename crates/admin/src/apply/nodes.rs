@@ -75,10 +75,13 @@ impl<'a> NodeChange<'a> {
         let mut since = Instant::now();
         loop {
             let progress = match Running::of(&self.line).await {
-                Ok(running) => {
-                    self.catch_up_with(&running)?;
-                    self.take_step(running).await
-                }
+                Ok(running) => match running.check_introduced(self.dir, self.are_isolated).await {
+                    Ok(()) => {
+                        self.catch_up_with(&running)?;
+                        self.take_step(running).await
+                    }
+                    Err(error) => Err(error),
+                },
                 Err(_) => Err(anyhow::anyhow!("no majority of its copies is serving")),
             };
             match progress {
@@ -233,6 +236,28 @@ impl<'a> NodeChange<'a> {
 }
 
 impl Running {
+    /// A further gateway gets its key only once an older one knows of it. A starting copy takes the word of every
+    /// gateway that it and they know of, and that must not leave out one which may have obeyed a later epoch.
+    pub async fn check_introduced(&self, dir: &Path, are_isolated: bool) -> Result<()> {
+        let deed = self.newest.as_ref().filter(|_| self.revision.lists_its_nodes());
+        let Some(deed) = deed.filter(|_| !are_isolated) else { return Ok(()) };
+        let (line, manifest) = (self.revision.line()?, Manifest::load(dir)?);
+        let is_listed = |name| manifest.nodes().any(|it| it.line == line.name && it.id == name);
+        let (older, unlisted): (Vec<_>, Vec<_>) =
+            gateways_of(&line).partition(|&it| is_listed(line.name_of(it)));
+        if older.is_empty() || unlisted.is_empty() {
+            return Ok(());
+        }
+        // A successor needs no introduction, since its seat gives no word to anyone who has missed it.
+        let before = deed.replaces.line()?.roster();
+        let further = unlisted.into_iter().filter(|&it| !before.has(it));
+        let joined = further.filter_map(|it| line.membership.joined(it)).max();
+        let runs = self.copy.revisions().await?.nodes;
+        let older = BTreeSet::from_iter(older.into_iter().map(|it| line.name_of(it).to_owned()));
+        let is_known = older.iter().any(|it| runs.get(it).copied().flatten() >= joined);
+        if is_known { Ok(()) } else { check_told(&line.name, &older) }
+    }
+
     /// The gateways that would not hear that a file makes them stop or restart.
     pub(super) fn untold(&self, file: &LineFile) -> Result<BTreeSet<String>> {
         let steps = self.revision.steps_to(&file.text, &file.line, self.is_driven)?;
@@ -259,10 +284,17 @@ impl Proposal {
     }
 }
 
+/// Those that have not been told to stop.
+fn gateways_of(line: &Line) -> impl Iterator<Item = NodeId> {
+    let all = line.roster().gateway_ids().map(NodeId::from);
+    all.filter(|it| !line.membership.dismissed.contains(it))
+}
+
 fn unheard(line: &Line, next: &Line, heard: &BTreeSet<String>) -> BTreeSet<String> {
-    let told = line.roster().gateway_ids().map(NodeId::from).filter(|it| {
-        !line.membership.dismissed.contains(it) && line.fate_in(next, *it) != Fate::Stays
-    });
+    let would_all_miss_one = !next.roster().gateways.without(line.roster().gateways).is_empty()
+        && !gateways_of(line).any(|it| heard.contains(line.name_of(it)));
+    let told =
+        gateways_of(line).filter(|&it| would_all_miss_one || line.fate_in(next, it) != Fate::Stays);
     told.map(|it| line.name_of(it).to_owned()).filter(|it| !heard.contains(it)).collect()
 }
 
@@ -270,7 +302,7 @@ fn check_told(line: &str, unheard: &BTreeSet<String>) -> Result<()> {
     let names = Vec::from_iter(unheard.iter().cloned()).join(", ");
     ensure!(
         unheard.is_empty(),
-        "{line} does not hear {names}, which could write beside another gateway until it hears of this. Switch it off, or cut it off from its devices, and say so with --isolated"
+        "{line} does not hear {names}, which would go on as if the gateways had not changed. Bring it back, or switch it off and say so with --isolated"
     );
     Ok(())
 }

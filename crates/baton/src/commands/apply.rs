@@ -51,7 +51,7 @@ pub struct Manner {
     /// End as soon as new nodes must be started. Start them, and run the command again
     #[arg(long)]
     no_wait: bool,
-    /// Every gateway that is to leave, move or change partners, and is not heard, has been cut off from its devices
+    /// Every gateway that should hear of this change, and is out of reach, has been switched off
     #[arg(long)]
     isolated: bool,
     /// Who `baton revisions` is to name [default: $USER]

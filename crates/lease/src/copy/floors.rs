@@ -169,6 +169,7 @@ impl Elector {
             past,
             lapsed: floors.lapsed_by(now, &self.out.timing),
             voters: self.out.roster.voters.number,
+            gateways: self.out.roster.gateways,
         };
         let answer = FloorAnswer { body, signature: self.out.sign(&body) };
         floors.answers.insert(gateway, answer);

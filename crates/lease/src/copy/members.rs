@@ -34,6 +34,8 @@ impl Elector {
         }
         if before != roster.voters {
             self.count_by_other_voters();
+        } else if old.roster().gateways != roster.gateways {
+            self.floors.forget_answers();
         }
         self.out.wake_at(now.local);
     }

@@ -183,7 +183,8 @@ impl Gate {
         let Recollection { gateway, life, copy, token, .. } = answer.body;
         let is_wanted = (gateway, life) == (self.me, self.out.boot)
             && inquiry.lacks().contains(copy)
-            && answer.body.voters <= inquiry.roster.voters.number;
+            && answer.body.voters <= inquiry.roster.voters.number
+            && answer.body.gateways.without(self.out.roster.gateways).is_empty();
         if !is_wanted || !answer.is_genuine(&*self.out.notary) {
             return;
         }

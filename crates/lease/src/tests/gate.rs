@@ -12,6 +12,7 @@ fn starting(saved_fence: Option<Epoch>) -> Gate {
 fn recollection(copy: CopyId, promised: Epoch) -> Recollection {
     Recollection {
         voters: 0,
+        gateways: line().roster().gateways,
         gateway: G1,
         life: OURS,
         copy,
@@ -176,4 +177,14 @@ fn a_fence_opens_an_era_only_on_a_date_that_is_fresh_and_follows_our_word_to_a_s
     assert!(!opens(gate, LATER, None) && !opens(gate, LATER, Some(0)));
     gate.handle_message(at(LATER + 5), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
     assert!(!opens(gate, LATER + 9, Some(LATER)) && opens(gate, LATER + 9, Some(LATER + 6)));
+}
+
+#[test]
+fn a_starting_gateway_takes_no_floor_from_copies_that_know_of_one_more_gateway() {
+    let floors = [2, 3].map(baton_model::Gateways::first).map(|gateways| {
+        let answers =
+            [A, B, C].map(|it| Recollection { gateways, ..recollection(it, Epoch::NONE) });
+        floor_after(&mut starting(Some(Epoch::NONE)), LATER, &answers)
+    });
+    assert_eq!(floors, [Some(Epoch::NONE), None]);
 }

@@ -93,9 +93,12 @@ impl Rollout<'_> {
                 print::remark(format!("{name}: revision {number} is saved"));
                 proposal.write_files(self.dir, self.manifest, file, &self.key)
             }
-            Work::Finish(running) => running
-                .write_files(self.dir, self.manifest, file)
-                .and_then(|()| running.write_nodes(self.dir).map(drop)),
+            Work::Finish(running) => {
+                running.check_introduced(self.dir, self.are_isolated).await?;
+                running
+                    .write_files(self.dir, self.manifest, file)
+                    .and_then(|()| running.write_nodes(self.dir).map(drop))
+            }
         };
         if let Err(error) = written {
             print::warning(format!("the plant's own file of {name} is out of date: {error:#}"));
