@@ -61,11 +61,39 @@ All six lay outside the model, and five were about gateways.
 |---|---|
 | If `b` died after the plan was made, moving `c` made `a` and `b` the voters, and the line was dark for good | The copy refuses such a joint revision |
 | A last gateway that died in the joint step could not be replaced, since the final step needs one | Gateways may change within that step |
-| A replaced gateway that was away wrote beside its successor; so did one that missed getting a partner | `--isolated`. **Still open:** the copies could tell it when it returns, but have dropped its key |
+| A replaced gateway that was away wrote beside its successor; so did one that missed getting a partner | `--isolated`, and [a farewell](#a-node-that-was-away-when-it-left) when it returns |
 | An arbiter with old files signed a token without a new gateway | A petition names every gateway that the survivor knows of |
-| A copy that restarted on an old revision took two gateways' word for that of all three | A word names the gateways that its sender knows of. **Still open:** if the two have missed the third as well |
+| A copy that restarted on an old revision took two gateways' word for that of all three | A word names the gateways that its sender knows of, and [one of the two knows](#a-gateway-that-the-others-have-missed) |
 
 The simulator's `Members` hazard changes only copies. Changes of gateways are tested with real processes alone.
+
+## A node that was away when it left
+
+Its peers have dropped its key, so it opens no session and is given no revision. A repaired machine's gateway therefore took the copies for dead, and wrote its safe state beside its successor.
+
+The revision that forgets a node now carries a *farewell*: the line's identity, the seat and the revision in which the node joined, signed by the plant's key. Later revisions keep the last 200.
+Any node that cannot open a datagram from that seat sends the farewell, unsealed, to the address that the old node had, at most every 20 ms. So a starting gateway's first greeting is answered in one round trip, well within the half lease for which it doubts its map. It stops, and keeps the farewell on disk so as not to start again.
+
+| Option | Why not |
+|---|---|
+| Keep the old key, and hand out the revision in a session | A gateway's successor has its seat, so there would be two links to one seat. A rotation would end it, and a stolen machine could read every later revision |
+| A copy signs the notice | One stolen copy could stop every gateway for good, and the old node knows no key from after a rotation |
+| A starting gateway writes nothing until it hears a copy | One whose copies are dead owes its devices the safe state. That case remains as a limit |
+
+## A gateway that the others have missed
+
+A starting copy may vote on the word of *every* gateway. If it had lost its revision, and all the older gateways had missed a newcomer, no node in reach knew that one was left out. Nothing that the copy could ask would show that, so the history must not arise:
+
+- A further gateway gets its key only once an older one runs the revision that admits it, or a person says that they are all off. `baton apply` sees to that, since only it has the key. A successor needs no such wait, since its seat gives no word to those who have missed it.
+- A starting gateway takes no floor from a copy that knows of a gateway which it does not. It gives its word only once it has obeyed, so a restart does not lose what it knew. This is rule 4, for gateways.
+
+Both only refuse, and neither is in the model. Each has a test of its own, but no test plays the whole history.
+The other way was to take the gateways' word only with a current log. That would end the vote of a copy whose log cannot catch up, which is what the word is for.
+
+## What remains
+
+- A joint step cannot go back, even where the absent copies are too few to have finished it. The log needs both majorities to save the revision that would say so, so it takes a protocol of its own.
+- A gateway is built as single or paired when it starts, so a change of partners restarts it.
 
 ## Options that were not built
 

@@ -7,15 +7,19 @@ use std::time::Duration;
 use baton_admin::manifest::ProcessId;
 use baton_admin::supervisor::Supervisor;
 
-use crate::harness::{Plant, RECIPE, Remote, Site, copy_tree, eventually, text};
+use crate::harness::{Plant, RECIPE, Remote, Site, block_on, copy_tree, eventually, text};
 
 const FILE: &str = "plant/lines/line-01/line.toml";
 const APPLY: &str = "apply plant new.toml --yes";
+/// What follows the table of a third gateway.
+const UNIT: &str = "simulate = true\n\n[[unit]]\nname = 'X'\ngateways = ['g3']\nsensors = [{ name = 'T', span = [0, 100] }]\n\
+    points = [{ name = 'P', span = [0, 100], initial = 4 }]\nactuators = [{ name = 'V', safe = 0, follows = 'P' }]\n\
+    calculations = [{ name = 'C', value = '2 * P', span = [0, 200] }]\n";
 
 /// Runs the processes that a plant did not begin with. It stops none, so those that leave must stop by themselves.
 pub struct Newcomers<'a> {
     plant: &'a Plant,
-    started: Vec<Supervisor>,
+    pub started: Vec<Supervisor>,
 }
 
 impl<'a> Newcomers<'a> {
@@ -230,13 +234,10 @@ fn a_change_of_copies_is_finished_by_running_it_again_after_a_blackout_at_each_s
 fn a_gateway_comes_and_goes_with_its_unit_and_costs_the_others_no_cycle() {
     let plant = Plant::start_at(Site::alone(), "");
     let mut newcomers = Newcomers::of(&plant);
-    let unit = "simulate = true\n\n[[unit]]\nname = 'X'\ngateways = ['g3']\nsensors = [{ name = 'T', span = [0, 100] }]\n\
-                points = [{ name = 'P', span = [0, 100], initial = 4 }]\nactuators = [{ name = 'V', safe = 0, follows = 'P' }]\n\
-                calculations = [{ name = 'C', value = '2 * P', span = [0, 200] }]\n";
     let first = plant.text();
     plant.assert_undisturbed_by(|| {
         for host in [20, 21] {
-            newcomers.apply(&(first.clone() + &plant.table("gateway", "g3", host) + unit));
+            newcomers.apply(&(first.clone() + &plant.table("gateway", "g3", host) + UNIT));
             plant.assert_is_healthy_with("a b c g1 g2 g3");
             plant.site.ok(&format!("set X-P={host}"));
             eventually(|| {
@@ -308,4 +309,57 @@ fn no_change_begins_that_rests_on_a_dead_copy_or_leaves_a_gateway_untold() {
         plant.site.fails(APPLY, complaint);
         assert!(!plant.site.path("plant/lines/line-01/revision").exists());
     }
+}
+
+#[test]
+fn no_gateway_joins_while_every_older_one_would_miss_that() {
+    let plant = Plant::start("");
+    plant.kill(&["g1", "g2"]);
+    plant.site.wait_for_health("no_output");
+    std::thread::sleep(Duration::from_secs(1));
+    let file = plant.text() + &plant.table("gateway", "g3", 20) + UNIT;
+    fs::write(plant.site.path("new.toml"), file).unwrap();
+    plant.site.fails(&format!("{APPLY} --no-wait"), "does not hear g1, g2");
+    assert!(!plant.site.path("plant/lines/line-01/revision").exists());
+
+    plant.restart(&["g1"]);
+    let before = plant.cycles("g1").len();
+    eventually(|| (plant.cycles("g1").len() > before).then_some(()).ok_or("g1's cycles".into()));
+    Newcomers::of(&plant).run(APPLY);
+    assert!(plant.text().contains("g3"));
+}
+
+#[test]
+fn a_change_of_copies_can_be_taken_back_by_most_of_the_old_voters() {
+    let plant = Plant::start("");
+    fs::write(plant.site.path("old.toml"), plant.text()).unwrap();
+    fs::write(plant.site.path("new.toml"), plant.moved(&plant.text(), "c", 20)).unwrap();
+    plant.site.spawn(APPLY).wait_for("line-01: count a majority of a, b too");
+    eventually(|| {
+        let nodes = block_on(plant.client("a").revisions()).unwrap().nodes;
+        nodes.values().all(|&it| it == Some(2)).then_some(()).ok_or(format!("{nodes:?}"))
+    });
+    plant.kill(&["b"]);
+    plant.site.wait_for_health("no_output");
+    baton_known::still_fails("a-change-of-copies-cannot-go-back", "is not taken back", || {
+        let output = plant.site.output("apply plant old.toml --yes");
+        assert!(output.status.success(), "it is not taken back: {}", text(output.stderr));
+    });
+}
+
+#[test]
+fn a_gateway_gains_a_partner_and_loses_no_cycle() {
+    let plant = Plant::start("--paired");
+    let (mut newcomers, paired) = (Newcomers::of(&plant), plant.text());
+    newcomers.apply(&without(&paired, "g1b"));
+    plant.site.wait_for_health("healthy");
+    let from = baton_lab::clock::now();
+    newcomers.apply(&paired);
+    plant.site.wait_for_health("healthy");
+    let report = baton_audit::audit_paths(&[plant.site.path("plant")], &Default::default());
+    let report = report.unwrap();
+    baton_known::still_fails("a-change-of-partners-pauses-a-section", "cycles were lost", || {
+        let gaps = Vec::from_iter(report.lines[0].gaps.iter().filter(|it| it.until > from));
+        assert!(gaps.is_empty(), "cycles were lost: {gaps:?}");
+    });
 }

@@ -34,7 +34,12 @@ impl Farewells {
     }
 
     /// The answers to a datagram from this seat that we could not open.
-    pub fn answers<'a>(&mut self, now: LocalTime, line: &'a Line, seat: NodeId) -> Vec<&'a Farewell> {
+    pub fn answers<'a>(
+        &mut self,
+        now: LocalTime,
+        line: &'a Line,
+        seat: NodeId,
+    ) -> Vec<&'a Farewell> {
         let all = &line.membership.farewells;
         if all.is_empty() || !is_due(now, self.next_answer.entry(seat).or_default()) {
             return Vec::new();

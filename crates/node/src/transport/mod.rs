@@ -18,7 +18,8 @@ use anyhow::Result;
 use baton_model::{BootId, Farewell, Line, LocalTime, Network, NodeId, Sockets};
 use baton_os::{datagrams, ports, random};
 use baton_wire::{
-    Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane, claimed_sender, is_greeting,
+    Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane,
+    claimed_sender, is_greeting,
 };
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;

@@ -4,11 +4,12 @@ use super::*;
 use crate::harness::copy_tree;
 use crate::members::Newcomers;
 
-fn assert_that_it_stops_and_troubles_no_device(kind: &str, node: &str, is_rotated: bool) {
-    let rig = Rig::idle();
+/// Moves a node that has died, and keeps its machine's files under `old`.
+fn replace<'a>(rig: &'a Rig, node: &str) -> Newcomers<'a> {
     let (site, mut newcomers) = (&rig.plant.site, Newcomers::of(&rig.plant));
     rig.plant.kill(&[node]);
     let line = "plant/lines/line-01";
+    fs::create_dir_all(site.path(&format!("old/{line}"))).unwrap();
     copy_tree(&site.path(&format!("{line}/{node}")), &site.path(&format!("old/{line}/{node}")));
     for file in fs::read_dir(site.path(line)).unwrap().flatten().filter(|it| it.path().is_file()) {
         fs::copy(file.path(), site.path(&format!("old/{line}")).join(file.file_name())).unwrap();
@@ -19,12 +20,18 @@ fn assert_that_it_stops_and_troubles_no_device(kind: &str, node: &str, is_rotate
     fs::write(site.path("new.toml"), moved).unwrap();
     newcomers.run("apply plant new.toml --yes --isolated");
     site.wait_for_health("healthy");
+    newcomers
+}
+
+fn assert_that_it_stops_and_troubles_no_device(kind: &str, node: &str, is_rotated: bool) {
+    let rig = Rig::idle();
+    let (site, newcomers) = (&rig.plant.site, replace(&rig, node));
     if is_rotated {
         site.ok("rotate");
     }
     rig.start_pump();
 
-    let boot = format!("{kind} old/{line}/{node}");
+    let boot = format!("{kind} old/plant/lines/line-01/{node}");
     let repaired = site.spawn(&boot);
     let stat = format!("/proc/{}/stat", repaired.pid());
     eventually(|| {
@@ -50,4 +57,17 @@ fn a_replaced_gateway_that_boots_again_after_a_rotation_stops_and_leaves_the_pum
 #[test]
 fn a_replaced_copy_that_boots_again_is_told_so_and_stops() {
     assert_that_it_stops_and_troubles_no_device("copy", "c", false);
+}
+
+// Limit: a-replaced-gateway-hears-nobody
+#[test]
+fn a_replaced_gateway_that_reaches_its_devices_and_no_node_writes_its_safe_state() {
+    let rig = Rig::idle();
+    let newcomers = replace(&rig, "g1");
+    rig.start_pump();
+    newcomers.started[0].kill(&id("g1")).unwrap();
+    rig.plant.kill(&["a", "b", "c"]);
+    assert_eq!(rig.rack.state().value(PUMP), 10_000);
+    let _repaired = rig.plant.site.spawn("gateway old/plant/lines/line-01/g1");
+    rig.wait_for_output(PUMP, 0);
 }
