@@ -27,6 +27,8 @@ const QUEUED: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Width {
     score: u8,
+    /// How often in a row it has been found wide, though it was not quick.
+    slow_but_wide: u8,
     /// Whether the last trial was over sooner than any on a narrow link, and no answer since has taken that long.
     is_quick: bool,
     /// Whether one has since, and no trial has ended yet.
@@ -62,6 +64,8 @@ impl Width {
         if !self.is_in_doubt() {
             self.has_news = self.score > 0 && !self.is_narrow();
             (self.measured, self.hurried.0) = (Some(self.score > 0), 0);
+            let may_jitter = self.score == 0 && !self.is_quick;
+            self.slow_but_wide = if may_jitter { self.slow_but_wide.saturating_add(1) } else { 0 };
         }
     }
 
@@ -86,8 +90,10 @@ impl Width {
         is_due
     }
 
+    /// Jitter that lasts would pass any few trials in the end, so a link that may have it must pass more.
     fn is_in_doubt(self) -> bool {
-        (1..TO_BE_SURE).contains(&self.score)
+        let needed = if self.slow_but_wide >= TO_BE_SURE { MOST } else { TO_BE_SURE };
+        (1..needed).contains(&self.score)
     }
 
     /// Only this is passed on, or a rumour could outlive the link.
@@ -101,5 +107,25 @@ impl Width {
 
     pub fn is_narrow(self) -> bool {
         self.measured.max(self.heard).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many trials must look narrow, after ten that took so long and did not.
+    fn trials_needed_after(took_ms: u64) -> Option<u8> {
+        let (mut width, at) = (Width::default(), LocalTime::default());
+        (0..10).for_each(|_| width.note_trial(Duration::from_millis(took_ms), Some(at), at, at));
+        (1..10).find(|_| {
+            width.note(true);
+            width.is_narrow()
+        })
+    }
+
+    #[test]
+    fn a_link_that_has_long_been_slow_but_wide_must_pass_more_trials_to_count_as_narrow() {
+        assert_eq!([1, 20].map(trials_needed_after), [Some(3), Some(5)]);
     }
 }
