@@ -50,7 +50,7 @@ impl Recall {
         }
     }
 
-    /// A source that asks us has ended its silence, so its answer need not wait for our next round.
+    /// A source that asks us for our memory or our vote has ended its silence, so its answer need not wait for our next round.
     pub fn hear_question(&self, now: Now, source: CopyId, out: &mut Outbox) {
         if !self.is_silent(now) && self.answer_of(source).is_none() {
             out.send(source, Message::Recall { asker: out.boot });

@@ -489,7 +489,7 @@ impl Elector {
             | Message::Withdraw(_)
             | Message::Renew { .. } => {
                 if is_about_to_vote {
-                    self.answer_early(now.local, from, message);
+                    self.answer_early(now, from, message);
                 } else if may_vote {
                     self.answer_as_voter(now, from, message);
                 }
@@ -512,7 +512,12 @@ impl Elector {
     }
 
     /// Backs a candidate and its claim, though we cannot vote yet, and keeps its request for when we can.
-    fn answer_early(&mut self, now: LocalTime, from: CopyId, message: Message) {
+    fn answer_early(
+        &mut self,
+        clocks @ Now { local: now, .. }: Now,
+        from: CopyId,
+        message: Message,
+    ) {
         match message {
             Message::PreVote(PreVote { attempt, .. }) => self.back_early(now, from, attempt),
             Message::Claim(epoch, ..) => {
@@ -528,6 +533,7 @@ impl Elector {
             Message::Renew { .. } => {
                 let starting = self.role.starting_mut().expect("it is about to vote");
                 starting.early_request = Some((from, message));
+                starting.recall.hear_question(clocks, from, &mut self.out);
             }
             _ => {}
         }
