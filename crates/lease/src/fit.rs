@@ -18,7 +18,7 @@ impl Message {
             | Self::NewTenure(_)
             | Self::Ping(_)
             | Self::Pong(_)
-            | Self::Witness(_)
+            | Self::Witness { .. }
             | Self::LongProbe(..)
             | Self::AtHome
             | Self::Yield
@@ -87,7 +87,7 @@ impl Message {
             | Self::NewTenure(_)
             | Self::Ping(_)
             | Self::Pong(_)
-            | Self::Witness(_)
+            | Self::Witness { .. }
             | Self::LongProbe(..)
             | Self::AtHome
             | Self::Yield

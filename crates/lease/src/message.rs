@@ -99,8 +99,9 @@ pub enum Message {
     LongEcho(Stamp, BootId, Padding),
 
     /// A starting copy asks a gateway for its word on the newest epoch, at this time on the copy's clock.
-    Witness(Stamp),
-    /// It will obey no epoch above this report's fence on a stamp that it has issued so far.
+    /// It has signed no lease since it `began` to start.
+    Witness { asked: Stamp, began: Stamp },
+    /// It will obey no epoch above this report's fence on a stamp from before that start's first question.
     /// It names the gateways that it knows of.
     Word(Stamp, Report, Gateways),
 

@@ -73,10 +73,11 @@ impl Witnesses {
         let due: Gateways = out.roster.gateway_ids().filter(is_due).collect();
         if !due.is_empty() && out.fires(now, &mut self.next_probe, detector.retry(now)) {
             for gateway in due.iter() {
-                // Each new word would bar the first lease of a takeover that is under way.
-                let is_first = matches!(self.words[gateway.index()], Word::Unheard);
-                let question = if is_first { Message::Witness } else { Message::Probe };
-                out.send(gateway, question(out.stamp(now)));
+                let question = match self.words[gateway.index()] {
+                    Word::Unheard => Message::Witness { asked: out.stamp(now), began: self.began },
+                    _ => Message::Probe(out.stamp(now)),
+                };
+                out.send(gateway, question);
             }
         }
     }

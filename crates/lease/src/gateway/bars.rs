@@ -4,27 +4,33 @@
 //! take our fence for the newest, so we never obey that lease. Its holder need only ask for another.
 //! Nor do we enter a later era on a claim that it may have backed, since a token could follow us there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_model::{CopyId, Epoch, Stamp};
+
+/// To forget one costs only a needless bar.
+const STARTS_KEPT: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Bars {
     /// When we last gave our word for each fence.
     given: BTreeMap<Epoch, Stamp>,
-    /// Each copy's newest question.
-    asked: BTreeMap<CopyId, Stamp>,
+    /// Each copy's starts that have had our word. Lives have no order, so several are kept.
+    answered: BTreeMap<CopyId, VecDeque<Stamp>>,
 }
 
 impl Bars {
-    /// Whether a later question of that copy's has been answered. Each answer bars the claims under way, so
-    /// a queue that gives up old questions for seconds would keep every holder out for as long.
-    pub fn is_overtaken(&mut self, copy: CopyId, asked: Stamp) -> bool {
-        let newest = self.asked.entry(copy).or_insert(asked);
-        let is_overtaken = asked.precedes(*newest);
-        *newest = if is_overtaken { *newest } else { asked };
-        is_overtaken
+    /// Whether this is the first question that we answer of the start that `began` then. Only that needs a bar, since all
+    /// that the copy has forgotten is older. Each bar stops the claims under way, and a queue may give up old questions for seconds.
+    pub fn is_first_of(&mut self, copy: CopyId, began: Stamp) -> bool {
+        let starts = self.answered.entry(copy).or_default();
+        let is_first = !starts.contains(&began);
+        if is_first {
+            starts.push_front(began);
+            starts.truncate(STARTS_KEPT);
+        }
+        is_first
     }
 
     /// We give our word for this fence. One that is a `lease` old bars nothing that has not expired.

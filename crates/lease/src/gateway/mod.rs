@@ -167,11 +167,11 @@ impl Gate {
             (NodeId::Copy(_), Message::Probe(asked)) => {
                 self.out.send(from, Message::Echo(asked, self.report(now.local)));
             }
-            (NodeId::Copy(copy), Message::Witness(asked))
-                if self.bars.is_overtaken(copy, asked) => {}
-            (NodeId::Copy(_), Message::Witness(asked)) => {
+            (NodeId::Copy(copy), Message::Witness { asked, began }) => {
                 let report = self.report(now.local);
-                self.bars.add(report.quote.stamp, report.quote.fence, self.out.timing.lease);
+                if self.bars.is_first_of(copy, began) {
+                    self.bars.add(report.quote.stamp, report.quote.fence, self.out.timing.lease);
+                }
                 self.out.send(from, Message::Word(asked, report, self.out.roster.gateways));
             }
             (NodeId::Copy(_), Message::LongProbe(asked, padding)) => {

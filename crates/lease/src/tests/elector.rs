@@ -47,7 +47,7 @@ impl Copy {
                     Message::Recall { .. }
                     | Message::Ceiling { .. }
                     | Message::Probe(_)
-                    | Message::Witness(_)
+                    | Message::Witness { .. }
                     | Message::Ping(_),
                 ) => {}
                 Effect::Send(to, message) if to == from => said = Some(message),

@@ -64,14 +64,34 @@ fn a_command_is_obeyed_once_and_in_order() {
     );
 }
 
+/// A starting copy's, with both times in milliseconds of that life.
+fn question(life: BootId, began: u64, asked: u64) -> Message {
+    let [began, asked] = [began, asked].map(|millis| Stamp::new(life, at(millis).local));
+    Message::Witness { asked, began }
+}
+
+#[test]
+fn the_questions_of_a_copys_last_life_bar_a_successor_only_once() {
+    let (gate, later) = (&mut at_work(), epoch(2, B));
+    let last_life = BootId(THEIRS.0 + 1);
+    gate.handle_message(at(LATER), C.into(), question(THEIRS, 0, 0));
+    gate.handle_message(at(LATER + 10), C.into(), question(last_life, 0, 0));
+    gate.handle_message(at(LATER + 30), C.into(), question(THEIRS, 0, 50));
+    gate.handle_message(at(LATER + 40), C.into(), question(last_life, 0, 50));
+    assert_eq!(admit(gate, LATER + 50, &proof(later, 1, LATER + 5)), Err(Rejection::NotCovered));
+
+    let certificate = signed(lease(later, quote(OURS, LATER + 20, Epoch::NONE)), &[A, B]);
+    assert!(admit(gate, LATER + 50, &Proof { certificate, ..proof(later, 1, LATER + 20) }).is_ok());
+}
+
 #[test]
 fn its_word_to_a_starting_copy_bars_the_leases_of_later_epochs_that_are_on_their_way() {
     let (gate, later) = (&mut at_work(), epoch(2, B));
     assert!(admit(gate, LATER, &proof(epoch(1, A), 1, LATER)).is_ok());
-    gate.handle_message(at(LATER + 5), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
+    gate.handle_message(at(LATER + 5), C.into(), question(THEIRS, 0, 0));
     assert!(admit(gate, LATER + 6, &proof(epoch(1, A), 2, LATER)).is_ok());
     gate.handle_message(at(LATER + 7), B.into(), Message::Fence(signed(later, &[B, C]), None));
-    gate.handle_message(at(LATER + 8), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
+    gate.handle_message(at(LATER + 8), C.into(), question(THEIRS, 1, 1));
     assert_eq!(admit(gate, LATER + 9, &proof(later, 1, LATER)), Err(Rejection::NotCovered));
 
     let certificate = signed(lease(later, quote(OURS, LATER + 6, Epoch::NONE)), &[A, B]);
@@ -175,7 +195,7 @@ fn a_fence_opens_an_era_only_on_a_date_that_is_fresh_and_follows_our_word_to_a_s
         gate.report(at(millis).local).quote.fence == SECOND_ERA
     };
     assert!(!opens(gate, LATER, None) && !opens(gate, LATER, Some(0)));
-    gate.handle_message(at(LATER + 5), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
+    gate.handle_message(at(LATER + 5), C.into(), question(THEIRS, 0, 0));
     assert!(!opens(gate, LATER + 9, Some(LATER)) && opens(gate, LATER + 9, Some(LATER + 6)));
 }
 
