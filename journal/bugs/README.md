@@ -166,6 +166,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## An epoch falls, or output is late
 
+- [A last life's questions bar every claim](a-last-lifes-questions-bar-every-claim.md)
 - [A sound disk passes for an old one](a-sound-disk-passes-for-an-old-one.md)
 - [The log stalls on a real line](the-log-stalls-on-a-real-line.md)
 - [A large copy starts too late](a-large-copy-starts-too-late.md)

@@ -1,6 +1,6 @@
 # What other draws found in takeovers
 
-**Showed.** Each of the first five `STORY_DRAWS` failed between one and seven stories. We traced every datagram of each failure.
+**Showed.** Each of the first five `STORY_DRAWS` failed between one and seven stories, of thirteen in all. We traced every datagram of each failure.
 
 | Showed | Cause | Fix |
 |---|---|---|
@@ -18,6 +18,29 @@ The third had a copy forge its own write, which comes to nothing if that copy le
 **Test.** Those stories, `no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway` and `a_void_vote_brings_a_new_request_only_if_that_could_be_won`.
 
 **Cost.** A copy that is out of touch, and alone could drive, waits 400 ms longer. A state that has lost a piece may go several times.
+
+## Beside a restarting standby
+
+With the default draws, 3 runs of 120 were once late, at 2,004, 2,011 and 2,126 ms, where the story allows 2. Each had lost a third of a second or more on the one link between the two living copies, which is [the limit](loss-after-a-waited-lease.md).
+But the starting copy repeated its question only every 50 ms, while the claimant's requests came three times as often. It now asks again at each of those.
+Over 1,200 runs the median went from 1,588 ms to 1,577, p90 from 1,710 to 1,676, and p99 from 1,876 to 1,858. One run was late before, and two after: long spells are as they were.
+
+## Which draws were run
+
+The aim was every story with each `STORY_DRAWS` from 1 to 16. **That was not reached:** a draw takes about twenty minutes of one core, and the code changed meanwhile. No draw but the default was run whole on the finished code.
+
+| Code | Stories | Draws | Failed |
+|---|---|---|---|
+| 4a47a471, before this work | All 875 | 1 to 4, and parts of 5 and 6 | 3, 7, 1 and 5 stories, and 2 in half of draw 5 |
+| 04dafd5f, with [one pacer](../decisions/one-pacer.md) | The 847 quick ones of 915 | 11 to 16 | The forged write (12, 13, 16) and the slow fetch (13, 16) |
+| 188c9dcc, built just before its commit | Those two and six others | 2, 3, 7, 13, 16 | None |
+| The same | 19 slow ones | 1 to 6 | Dense faults (3): [a sound disk passed for an old one](a-sound-disk-passes-for-an-old-one.md) |
+| 82e7bcd8 | Dense faults | 3, and 7 to 16 | 8 and 11: [between two tokens](a-survivor-forgets-what-it-inherited.md#between-two-tokens), mended in 492c9be2 |
+| 82e7bcd8 | 12 slow ones of bad networks and late takeovers | 1 to 6 | The busy network (6): [jitter passed for a narrow link](../decisions/one-pacer.md#the-measure), since mended. And the one below (3) |
+| 82e7bcd8 | The quick ones | 9 and 10 | None |
+
+**Not mended.** With draw 3, `a_gateway_that_dies_during_a_takeover_on_a_saturated_network_leaves_the_others_in_time` took 2,113 ms in seed 24.
+The dead gateway's lease was waited out, and for the next third of a second the new holder got nothing that another gateway sent. That is the same limit, but this story allows no late run in 400, so some draws fail it.
 
 ## When the log's leader dies
 

@@ -40,6 +40,9 @@ Distance and a busy host delay all three alike. Jitter should pass one trial in 
 We long took the distance from the switch's figures for slowness. In fact `OwnLink` comes all at once, and again whenever another fault of the network heals. Of 18 queues, one began while the copies knew the link for narrow.
 The presumption gained nothing, and on the lossy network it let 7 useless standbys of 48 be elected, so it was taken out. `SlowLink` was not run on the code before.
 
+**Three trials were too few under lasting jitter,** which by that estimate passes them once in 8,000. With `STORY_DRAWS=6`, in one of 90 minutes on the busy network, a copy told the line that it was narrow.
+The holder then left a lost command unrepeated, and was replaced for nothing. A link that has three times been found slow but wide must now pass five, which should be 400 times rarer. We did not measure that rate. A quick link that narrows still needs three.
+
 ## Each other change
 
 | Change | Gain |
