@@ -16,6 +16,12 @@ fn line(network: Conditions, setup: Setup, seed: u64) -> Story {
     story.wait(3_000);
     story.inject(Fault::Network(network));
     story.wait(3_000 + seed * 37 % 300);
+    // Loss alone moves a line now and then, and a fault must not strike a holder that has just been replaced.
+    story.within(2_000, |story| {
+        let is_later =
+            |it: &_| matches!(it, baton_lease::Event::Elected(epoch, _) if *epoch > story.epoch());
+        story.reports(is_later).is_empty()
+    });
     story
 }
 
