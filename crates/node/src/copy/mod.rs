@@ -4,6 +4,7 @@ mod change_log;
 mod drive_thread;
 mod last_look;
 mod line_files;
+mod ping_rounds;
 mod plant_directory;
 mod point_log;
 mod point_thread;
@@ -99,6 +100,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         applied: node.applied.clone(),
         file: node.file.clone(),
         links,
+        ping_rounds: ping_rounds::PingRounds::of(&node.line),
         transport,
         read_at: now.local,
         clock,
