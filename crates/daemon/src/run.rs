@@ -73,7 +73,6 @@ pub fn run_gateway(options: NodeOptions) -> Result<()> {
 /// Makes the calling thread the node's point thread, until `main` returns.
 fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) -> Result<()> {
     abort_on_panic();
-    memory::map_code_in_huge_pages();
     let stderr = Spool::new("diagnostics", io::stderr())?;
     let diagnostics =
         tracing_subscriber::fmt().with_writer(Arc::new(stderr.clone())).with_target(false);

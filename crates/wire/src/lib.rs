@@ -36,7 +36,7 @@ pub use likeness::Likeness;
 pub use link::LinkState;
 pub use liveness::{
     HEARTBEAT, Health, Heartbeat, LEAST_PATIENCE, LEAST_TIMEOUT, Latenesses, LinkTable,
-    MOST_PATIENCE, PATIENCE_MEMORY, Padding, PeerLink, TRY_EVERY,
+    MOST_PATIENCE, PATIENCE_MEMORY, Padding, PeerLink,
 };
 pub use pacer::{Pacer, QueueWatch, Room, Spacer};
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};

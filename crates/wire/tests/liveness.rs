@@ -144,13 +144,3 @@ fn a_silent_peer_is_blocked_within_two_seconds_and_gets_only_one_long_datagram()
     assert_eq!(Vec::from_iter(table.blocked(at(2_000))), [A]);
     assert_eq!((full + beat(&mut table, 2_000..60_000, |_| false), table.narrow().count()), (1, 0));
 }
-
-#[test]
-fn gathered_heartbeats_go_together_but_not_to_a_peer_that_owes_an_answer() {
-    let mut table = LinkTable::<CopyId>::with_heartbeats(at(1_000), [A, B, CopyId(2)]);
-    table.link_mut(B).note_use(at(1_100));
-    table.link_mut(CopyId(2)).note_question(at(1_150));
-    table.gather_heartbeats(at(1_200));
-    let asked = table.poll_heartbeats(at(1_200), BootId(1));
-    assert_eq!(Vec::from_iter(asked.into_iter().map(|(peer, _)| peer)), [A, B]);
-}

@@ -4,7 +4,6 @@ mod change_log;
 mod drive_thread;
 mod last_look;
 mod line_files;
-mod ping_rounds;
 mod plant_directory;
 mod point_log;
 mod point_thread;
@@ -100,7 +99,6 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         applied: node.applied.clone(),
         file: node.file.clone(),
         links,
-        ping_rounds: ping_rounds::PingRounds::of(&node.line),
         transport,
         read_at: now.local,
         clock,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_api::State;
 use baton_lease::Status;
 use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now, Revision, Signed};
-use baton_os::clock::{SystemClock, time_of_day};
+use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
 use baton_wire::LinkTable;
@@ -16,7 +16,6 @@ use tokio::sync::oneshot;
 use super::change_log::RecordHealth;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
-use super::ping_rounds::PingRounds;
 use super::point_log::PointLog;
 use super::report::{Adapters, Files, History, Impairment, Metrics, events};
 use super::revising::Prepared;
@@ -42,7 +41,6 @@ pub struct PointThread {
     pub transport: Transport,
     /// For each port of each other node.
     pub links: LinkTable<(NodeId, Port)>,
-    pub ping_rounds: PingRounds,
     pub boot: BootId,
     /// When the sockets were last read.
     pub read_at: LocalTime,
@@ -95,7 +93,7 @@ impl PointThread {
                 }
             }
         }
-        let next_pings = self.send_pings(now.local);
+        self.send_pings(now.local);
         self.send_presence(now.local);
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);
@@ -114,20 +112,14 @@ impl PointThread {
         if self.log.set_awaited(self.replica.awaits_save()) {
             return Duration::ZERO;
         }
-        let deadline = self.replica.deadline().min(next_pings);
-        self.to_drive.limit(self.transport.patience(self.clock.now().local, deadline))
+        self.to_drive
+            .limit(self.transport.patience(self.clock.now().local, self.replica.deadline()))
     }
 
-    /// Returns when the next round begins.
-    fn send_pings(&mut self, now: LocalTime) -> LocalTime {
-        let wall = time_of_day();
-        if self.ping_rounds.begins(wall) {
-            self.links.gather_heartbeats(now);
-        }
+    fn send_pings(&mut self, now: LocalTime) {
         for ((node, port), heartbeat) in self.links.poll_heartbeats(now, self.boot) {
             self.transport.send_to(now, node, port, &Payload::Ping(port, heartbeat));
         }
-        now + self.ping_rounds.until_next(wall)
     }
 
     fn send_presence(&mut self, now: LocalTime) {

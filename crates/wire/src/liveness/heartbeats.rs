@@ -13,7 +13,7 @@ use super::{HEARTBEAT, LinkTable, PeerLink};
 use crate::pacer::Width;
 
 /// A link that is only kept ready is tried this often. Each try wakes both ends, for 60 lines.
-pub const TRY_EVERY: Duration = HEARTBEAT.saturating_mul(2);
+const TRY_EVERY: Duration = HEARTBEAT.saturating_mul(2);
 /// An answer is missed after a timeout, but nothing hurries this one, so not before this.
 const LEAST_MISSED: Duration = Duration::from_millis(150);
 /// The link is then tried this often...
@@ -160,13 +160,6 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
             heartbeats.extend(self.hurry_a_trial(now, short).into_iter().flatten());
         }
         heartbeats
-    }
-
-    /// Makes a heartbeat due now on every link that owes no answer, unless the network has no room for that.
-    pub fn gather_heartbeats(&mut self, now: LocalTime) {
-        let has_room = !self.is_narrow();
-        let sound = self.links.values_mut().filter(|it| has_room && it.late_since().is_none());
-        sound.for_each(|link| link.asked_at = link.asked_at.min(Some(now - TRY_EVERY)));
     }
 
     /// One out of turn, if the width is in doubt and no other is on its way.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use baton_model::{LocalTime, NodeId};
 
 use self::heartbeats::FullSize;
-pub use self::heartbeats::{Heartbeat, Padding, TRY_EVERY};
+pub use self::heartbeats::{Heartbeat, Padding};
 use crate::pacer::Width;
 
 /// A healthy peer answers in a millisecond, but its scheduler may not.
