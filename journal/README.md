@@ -158,8 +158,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Reading the product as a newcomer](decisions/reading-the-product.md): work each thing out in one place, and hold the modules in layers by a test. *Current.*
 - [Folders, crates and words](decisions/the-house.md): `crates/` is what a plant runs and `checks/` what tests it, and private words gave way to plain ones, which it lists. *Current.*
 - [Trying it as a newcomer](decisions/trying-it-as-a-newcomer.md): an operator's tools are a crate apart from the lab, and one page defines the words that users meet. *Current.*
-- [A quicker first build](decisions/a-quicker-first-build.md): `release` does without link-time optimisation, and the package has the profile `dist`. *Current.*
+- [A quicker first build](decisions/a-quicker-first-build.md): `release` does without link-time optimisation, and the package has the profile `dist`. *Its choice against link-time optimisation is replaced by [what an idle line costs](decisions/what-an-idle-line-costs.md).*
 - [What sixty lines cost](decisions/what-sixty-lines-cost.md): calls between crates skip the table, blocks are smaller, and the relay has a worker for every two cores. *Current.*
+- [What an idle line costs](decisions/what-an-idle-line-costs.md): `release` has thin link-time optimisation, the package is trained on running plants, and a device's sensors are kept as runs. Pings and signatures stay. *Current.*
 - [Checks that were changed](decisions/checks-that-were-changed.md): a second reader judges each fault test that was edited after it failed. *Current.*
 - [A second reading of the checks that changed](decisions/a-second-reading-of-changed-checks.md): eleven checks got back what they had lost, and those still weaker are listed. *Current.*
 - [The last check of 0.2.0](decisions/the-last-check-of-0-2.md): no overlap, falling epoch, lost write or repeated dose; three promises are broken, and a very large line is sometimes late. *Current.*
