@@ -37,10 +37,14 @@ The aim was every story with each `STORY_DRAWS` from 1 to 16. **That was not rea
 | The same | 19 slow ones | 1 to 6 | Dense faults (3): [a sound disk passed for an old one](a-sound-disk-passes-for-an-old-one.md) |
 | 82e7bcd8 | Dense faults | 3, and 7 to 16 | 8 and 11: [between two tokens](a-survivor-forgets-what-it-inherited.md#between-two-tokens), mended in 492c9be2 |
 | 82e7bcd8 | 12 slow ones of bad networks and late takeovers | 1 to 6 | The busy network (6): [jitter passed for a narrow link](../decisions/one-pacer.md#the-measure), since mended. And the one below (3) |
-| 82e7bcd8 | The quick ones | 9 and 10 | None |
+| 82e7bcd8 | The quick ones | 1 to 10 | A recipe travelled twice (5): see below |
 
 **Not mended.** With draw 3, `a_gateway_that_dies_during_a_takeover_on_a_saturated_network_leaves_the_others_in_time` took 2,113 ms in seed 24.
 The dead gateway's lease was waited out, and for the next third of a second the new holder got nothing that another gateway sent. That is the same limit, but this story allows no late run in 400, so some draws fail it.
+
+With draw 5, `a_recipe_is_saved_on_every_named_network_and_goes_to_each_copy_about_once` sent 54,809 bytes for each copy, where it allows 48,000.
+The holder had the entry without its recipe, and fetched that from the leader. The writer, which knew nothing of this, began to send it 0.1 s after the leader did, and neither stopped.
+This is the known issue `a-recipe-can-travel-twice`.
 
 ## When the log's leader dies
 

@@ -68,21 +68,36 @@ impl Story {
     }
 }
 
+fn assert_that_a_recipe_goes_about_once(name: &str, network: Conditions, seed: u64) {
+    let mut story = line(network, seed);
+    story.wait(3_000);
+    let usual = story.world.take_traffic(Plane::Points).bytes;
+    let write = story.write_recipe_at(B, RECIPE);
+    let took = story.time_to_save(write).unwrap_or_else(|| panic!("{name}, seed {seed}"));
+    story.world.run_for(ms(3_000) - took);
+    assert!(story.all_show(write), "{name}, seed {seed}");
+    let extra = story.world.take_traffic(Plane::Points).bytes - usual;
+    let each = extra / (story.copies().len() - 1);
+    assert!(each < 2 * RECIPE * VALUE_BYTES, "{name}, seed {seed}: {each} bytes for each copy");
+    story.end();
+}
+
 #[test]
 fn a_recipe_is_saved_on_every_named_network_and_goes_to_each_copy_about_once() {
     for ((name, network), seed) in named_networks().into_iter().cycle().zip(0..48) {
-        let mut story = line(network, seed);
-        story.wait(3_000);
-        let usual = story.world.take_traffic(Plane::Points).bytes;
-        let write = story.write_recipe_at(B, RECIPE);
-        let took = story.time_to_save(write).unwrap_or_else(|| panic!("{name}, seed {seed}"));
-        story.world.run_for(ms(3_000) - took);
-        assert!(story.all_show(write), "{name}, seed {seed}");
-        let extra = story.world.take_traffic(Plane::Points).bytes - usual;
-        let each = extra / (story.copies().len() - 1);
-        assert!(each < 2 * RECIPE * VALUE_BYTES, "{name}, seed {seed}: {each} bytes for each copy");
-        story.end();
+        assert_that_a_recipe_goes_about_once(name, network, seed);
     }
+}
+
+/// It is rare, so this searches until the first such run.
+#[test]
+fn a_recipe_never_goes_to_the_holder_from_two_copies() {
+    baton_known::still_fails("a-recipe-can-travel-twice", "bytes for each copy", || {
+        for seed in 0..3_000 {
+            let network = Conditions::congested(HEALTHY_RATE);
+            assert_that_a_recipe_goes_about_once("congested", network, seed * 3);
+        }
+    });
 }
 
 #[test]
