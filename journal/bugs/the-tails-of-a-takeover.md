@@ -10,6 +10,7 @@
 | A gateway was dark for over 0.9 s after a long spell, in 24 runs of 400 | Its lease had run out. While the holder renewed that, a rival took the line | Such a command begins the complaints afresh, once. 5 of 400 |
 | A state took 0.9 s to arrive, and a long probe 0.6 | Each of several losses in a row cost a round trip to find out | After one loss, pieces go again in place of polls, and two probes are kept on their way. The p99 for a lost gateway on the saturated network went from 1,748 ms to 1,722, which may be chance |
 | A copy took over a second to fetch a batch | It kept to a source that it reached only by a detour, though nothing had come from that one | Only a source that has begun to answer comes before a direct one |
+| Under that stream of recipes, 1 takeover of 1,200 still took 2,164 ms | The new holder's catch-up had begun before its election, and crept behind shorter messages. The question that would have given it precedence went only every 0.3 s, and one was lost | A copy that comes to drive during a fetch repeats it at the usual pace. That run takes 1,688 ms, and the worst 1,741. The p99 hardly moves, from 1,417 to 1,406. Newer recipes for the holder can still pass its catch-up |
 | Displays converged late after congestion | With no commands, the gateways held them back for 2 s of the 3 | They do for 1.2 s, unless the network is narrow |
 
 Three stories were wrong. One waited for a copy to win an election that it always tied, since both copies canvassed in step. In another, a meter's noise alone could move its valve by more than a bump.

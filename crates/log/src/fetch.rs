@@ -34,6 +34,8 @@ struct Asking {
     /// When we began, or last had a piece from it.
     advanced_at: LocalTime,
     has_begun: bool,
+    /// Whether we drove when we began.
+    was_holder: bool,
     repeat: Repeat,
 }
 
@@ -62,26 +64,28 @@ impl Fetcher {
         let (tip, advanced_at) = (node.history.tip(), node.now());
         self.asking.take_if(|it| wanted != Some((it.source, it.for_view)));
         let Some((source, for_view)) = wanted else { return };
+        let is_holder = node.holder == Some(node.me.copy);
         let asking = self.asking.get_or_insert(Asking {
             source,
             for_view,
             tip,
             advanced_at,
             has_begun: false,
+            was_holder: is_holder,
             repeat: Repeat::default(),
         });
         if std::mem::replace(&mut asking.tip, tip) != tip {
             asking.advanced_at = advanced_at;
         }
-        // The transport sees to the rest of an answer that has begun.
+        // The transport sees to the rest of an answer that has begun. But the source must hear if output now waits for it.
+        let is_in_hand = asking.has_begun && (asking.was_holder || !is_holder);
         let timeout =
-            node.peers.timeout(source) + if asking.has_begun { CYCLE * 2 } else { Duration::ZERO };
+            node.peers.timeout(source) + if is_in_hand { CYCLE * 2 } else { Duration::ZERO };
         if asking.repeat.poll(&node.timer, timeout).is_some() {
             // Only that copy can let us join, and the wait for a stall begins anew whenever we lose it.
             let is_cut = for_view.is_some_and(|it| !node.is_in(it))
                 && node.peers.links().lateness(source) >= STALLED_AFTER;
-            let (held, is_holder) =
-                (node.large.newest(node.now()), node.holder == Some(node.me.copy));
+            let held = node.large.newest(node.now());
             node.peers.ask(
                 source,
                 Body::Fetch(Fetch {
