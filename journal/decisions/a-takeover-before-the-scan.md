@@ -68,6 +68,22 @@ The simulated lossy gap is then 144 / 175, with 100.00% on time. If a delay of 2
 
 The healthy p99 is that of a patience at its ceiling. We took the cause to be the benchmark's own storms, of sixty deaths or starts at once, and lowered the factor from 4 + 600 / n.
 
+## Where it ended
+
+The same benchmark, again in single runs with clean audits and no needless takeover. They did not take turns with the earlier version, whose figures are at the top.
+
+| Network | On time, % | Gap: median / p99 / worst | The machine's and the relay's lateness, ms |
+|---|---|---|---|
+| Healthy | 100 | 112 / 209 / 251 | 58 |
+| Lossy, with a recipe in flight | 100 | 176 / 327 / 332 | 3, 16 |
+| ...holding repeats back once a command is 20 ms late (not kept: within the noise) | 100 | 165 / 302 / 303 | 6, 14 |
+| ...and with slow elections, and the first hold (not kept) | 99.4 | 184 / 262 / 300 | 6, 31 |
+| Congested, with a recipe in flight | 23 | 706 / 966 / 1,046 | 3, 11 |
+
+**Every aim for a p99 is missed on real lines,** and the healthy median of 105 was met only in the first form's run.
+In this healthy run the host withheld cores for 71 s in all. Its gaps over 172 ms were all in the round of stalls, and were not traced. So the lower factor has shown no gain.
+A lossy kill takes 211 ms at the median and a power cut 159, and we do not know why. Needless takeovers have been counted for under two healthy line-hours.
+
 ## The congested network
 
 The aim of 400 / 800 is **missed.** With exponential delays of mean 30 ms, the slowest of four round trips takes about 105 ms.
