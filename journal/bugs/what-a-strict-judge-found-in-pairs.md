@@ -32,3 +32,7 @@ The rule that a command which was cut short brings another scan has moved from `
 A simulated command reaches all of a device's registers at one instant, so a fence cannot tear it. That a real one is finished is still tested only over Modbus.
 
 In 11,000 simulated switches during doses, none ran twice, and none that was short or long was `done`. 410 were done.
+
+**Seed 351: the judge asked too much.** A writer was cut off 38 ms before an approximate first step reached it. It obeyed, and 0.7 s later its partner started approximately again, with the alarm.
+The holder hears the same if that step never arrives, and then the partner owes the alarm. So the judge allows a second start, but only at the partner, straight after the first, and if a fault hid the writer as it obeyed.
+`a_partner_announces_an_approximate_start_that_the_writer_may_never_have_made` places both histories. To go on from the unconfirmed step, and announce that, would save one step and no alarm. It was not built.

@@ -13,11 +13,17 @@ pub(super) struct Written {
     pub t: Time,
     pub epoch: Epoch,
     pub by: GatewayId,
+    pub is_approximate: bool,
 }
 
 impl Judge {
     pub(super) fn pair_may_forget(&self, last: Written, next: Written) -> bool {
         let (writer, spare) = (last.by, self.line.partner(last.by).expect("it is of a pair"));
+        // The holder cannot tell this from a start that never arrived, which the partner must make and announce.
+        let is_untold = last.is_approximate && self.unheard_since(writer, last.t, last.t).is_some();
+        if is_untold && next.by == spare {
+            return true;
+        }
         let timing = &self.line.timing;
         // A gateway can be commanded for a lease after it was last heard, and a starting node is silent for as long.
         // Two clocks must agree that this ended before the last command.

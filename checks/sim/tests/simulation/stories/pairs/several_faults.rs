@@ -137,6 +137,34 @@ fn a_writer_that_dies_after_its_very_first_command_is_followed_exactly() {
     });
 }
 
+/// The holder hears the same of a writer that died before that start came, and of one that made it unheard.
+#[test]
+fn a_partner_announces_an_approximate_start_that_the_writer_may_never_have_made() {
+    let after_a_blackout = || {
+        let network = Conditions { latency: ms(30), ..QUIET };
+        let mut story = Story::of_pairs(Setup { gateways: 1, ..paired() }, network, 0);
+        let all = story.inject_at(&story.nodes(), Fault::PowerCut);
+        story.heal(all);
+        story.forget();
+        story
+    };
+    let mut rehearsal = after_a_blackout();
+    rehearsal.within(9_000, |story| story.approximate_starts() == 1);
+    let (arrives, writer) = rehearsal.writes(G1).next_back().unwrap();
+    for is_made in [false, true] {
+        let mut story = after_a_blackout();
+        story.wait((arrives - story.since).as_millis() as u64 - 10);
+        match is_made {
+            true => story.cut(&[writer], &story.all_but(&[writer])),
+            false => story.inject(Fault::PowerCut(writer)),
+        };
+        story.wait(4_000);
+        assert_ne!(story.writer(G1), writer);
+        assert_eq!(story.approximate_starts(), 1 + usize::from(is_made));
+        story.end();
+    }
+}
+
 #[test]
 fn a_handover_just_after_a_standbys_restart_is_exact_beside_a_spare_that_has_long_been_dead() {
     for to in [B, C] {
