@@ -36,3 +36,7 @@ In 11,000 simulated switches during doses, none ran twice, and none that was sho
 **Seed 351: the judge asked too much.** A writer was cut off 38 ms before an approximate first step reached it. It obeyed, and 0.7 s later its partner started approximately again, with the alarm.
 The holder hears the same if that step never arrives, and then the partner owes the alarm. So the judge allows a second start, but only at the partner, straight after the first, and if a fault hid the writer as it obeyed.
 `a_partner_announces_an_approximate_start_that_the_writer_may_never_have_made` places both histories. To go on from the unconfirmed step, and announce that, would save one step and no alarm. It was not built.
+
+**Seed 366: a straggler ended the holder's state.** In the 25 ms of a switch came a beacon of the old writer's from two lives before, over 4 s late. It doubted every epoch, so the holder dropped its state, and the partner started approximately.
+A paired gateway's doubts now count only once it is ready. A straggler from a life that was ready and in doubt could still do this, since lives have no order. That is read from the code, and has not been seen.
+The first guess was that the beacon had only displaced a receipt. Remembering that did not mend the seed.

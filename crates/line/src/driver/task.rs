@@ -228,7 +228,10 @@ impl Task {
         if report.ready && report.start != Start::Driven {
             self.start = self.life.zip(Some(report.start));
         }
-        let ended = self.lineage.take_if(|lineage| !lineage.outlasts(report, rival));
+        // It may be a straggler from an earlier life, and a state that is dropped during a switch is not fetched again.
+        // A present life tells its doubts again once it is ready.
+        let can_wait = self.is_paired && !report.ready;
+        let ended = self.lineage.take_if(|lineage| !can_wait && !lineage.outlasts(report, rival));
         let may_be_wanted = |it: &Lineage| {
             let is_token = it.epoch.is_token() || report.quote.fence.is_token();
             report.start != Start::Driven && !report.start.doubts(it.epoch) && !is_token
