@@ -38,7 +38,7 @@ The three cases that [were left](a-halt-pins-its-point.md#what-remains) are all 
 
 | Known issue | What a fix needs |
 |---|---|
-| `a-repeated-stop-is-carried-out-again` | The state must keep a stop's key by either route, and control's reply must bring it to the log |
+| `a-repeated-stop-is-carried-out-again` | The state must keep a stop's key by either route, and control's reply must bring it to the log. [That is built, and narrows it](a-halt-keeps-its-key.md) |
 | `a-blind-write-keeps-a-wrong-date` | The log must keep a write's age, so that it can be counted back from the gateway's next stamp |
 
 ## The limits

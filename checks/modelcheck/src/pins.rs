@@ -30,6 +30,10 @@ pub enum Rule {
     ReplyReleases,
     /// A holder that has its key does not take it.
     KnownKeyIsNotTaken,
+    /// Nor does one whose section has taken it by either route, and then a later write.
+    StateKeepsKey,
+    /// The reply brings its key to the log, so that no repeat is saved over a later write.
+    ReplyBearsKey,
 }
 
 /// What can happen.
@@ -68,6 +72,8 @@ pub struct State {
     position: u8,
     is_halted: bool,
     is_pinned: bool,
+    /// Whether a step has taken the halt's own entry as the newest write, or has ended its pin.
+    keeps_key: bool,
     /// The position that control's reply had seen.
     reply: Option<u8>,
     given: Set,
@@ -109,7 +115,7 @@ impl Pins {
         state.is_pinned &= !(has_key && self.keeps(Rule::KeyReleases));
         state.position = state.applied;
         match state.log[usize::from(state.applied) - 1]? {
-            Entry::Halt => state.is_halted = true,
+            Entry::Halt => (state.is_halted, state.keeps_key) = (true, true),
             Entry::Reply => {
                 state.is_halted = true;
                 state.is_pinned &= !self.keeps(Rule::ReplyReleases);
@@ -128,6 +134,7 @@ impl Pins {
                 seen.reach(LIFTED_BY_POSITION, was_pinned && !is_dated && !state.is_halted);
             }
         }
+        state.keeps_key |= was_pinned && !state.is_pinned && !has_key;
         Some(())
     }
 }
@@ -157,13 +164,19 @@ impl Specification for Pins {
             }
             Step::SaveHalt => {
                 require(!state.has(Entry::Halt, state.length()))?;
+                let is_lifted = state.has(Entry::Reply, state.length())
+                    && matches!(state.log.iter().flatten().last(), Some(Entry::Lift(..)));
+                require(!(is_lifted && self.keeps(Rule::ReplyBearsKey)))?;
+                seen.check(Guarantee::LaterWriteWins, !is_lifted);
                 state.append(Entry::Halt)?;
             }
             Step::GoRound => {
                 let has_key = state.has(Entry::Halt, state.applied);
                 require(!(state.is_pinned || has_key && self.keeps(Rule::KnownKeyIsNotTaken)))?;
+                let is_spent = state.keeps_key && !state.is_halted;
+                require(!(is_spent && self.keeps(Rule::StateKeepsKey)))?;
                 let was_lifted = state.has(Entry::Halt, state.position) && !state.is_halted;
-                seen.check(Guarantee::LaterWriteWins, !(has_key && was_lifted));
+                seen.check(Guarantee::LaterWriteWins, !(is_spent || has_key && was_lifted));
                 (state.is_halted, state.is_pinned) = (true, self.keeps(Rule::HaltPins));
                 (state.given_before, state.saved_before) = (state.given, state.saved);
             }

@@ -17,4 +17,6 @@ common::each_rule_is_needed! {
     without_a_release_by_its_key: KeyReleases keeps LaterWriteWins in POINT;
     without_a_release_by_the_reply: ReplyReleases keeps LaterWriteWins in POINT;
     without_a_look_for_its_key: KnownKeyIsNotTaken keeps LaterWriteWins in POINT;
+    without_its_key_in_the_state: StateKeepsKey keeps LaterWriteWins in POINT;
+    without_its_key_in_the_reply: ReplyBearsKey keeps LaterWriteWins in POINT;
 }

@@ -3,6 +3,8 @@
 //! Such a halt is a survivor's, or could not be saved. The log may still bring writes from before it, and cannot refuse
 //! them. So the halt *pins* its point: until the log shows the halt's own entry, only a write that is dated later counts.
 //! From that entry on, positions decide again.
+//!
+//! A point also keeps the key of its last halt by either route, for a holder whose log lacks that key and who meets a repeat.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +34,9 @@ struct Pin {
     is_survivors: Cell<bool>,
     /// That halt's key, for as long as it holds the point's value.
     key: Cell<u64>,
+    /// The key of the last halt that came in its turn or has been released, and when the section took it.
+    last_key: Cell<u64>,
+    last_at: Cell<Millis>,
 }
 
 impl Pins {
@@ -46,6 +51,8 @@ impl Pins {
                 at: layout.cell(),
                 is_survivors: layout.cell(),
                 key: layout.cell(),
+                last_key: layout.cell(),
+                last_at: layout.cell(),
             });
         }
         halts.retain(|point| pins.contains_key(&point));
@@ -57,6 +64,12 @@ impl Pins {
         let keys = self.pins.iter().map(|(&point, pin)| (point, state.get(pin.key)));
         keys.filter(|it| it.1 != 0)
             .map(|(point, key)| (point, (key != NO_KEY).then_some(KeyId(key))))
+    }
+
+    /// The key of the halt that pins this point, if just one does.
+    pub fn key(&self, state: &State, point: PointId) -> Option<KeyId> {
+        let key = state.get(self.pins.get(&point)?.key);
+        (key != 0 && key != NO_KEY).then_some(KeyId(key))
     }
 
     /// The time that a write which comes by this route must be known to follow, or zero.
@@ -96,6 +109,26 @@ impl Pins {
         }
     }
 
+    /// The section takes this change of a point from the log's entry with this key.
+    pub fn note_key(&self, scan: &mut Scan<'_>, point: PointId, [from, to]: [f64; 2], key: KeyId) {
+        if let Some(pin) = self.pins.get(&point).filter(|_| self.halts.halts(point, from, to)) {
+            scan.set(pin.last_key, key.0);
+            scan.set(pin.last_at, scan.now);
+        }
+    }
+
+    /// When the section took the halt with this key, if that is the last of some point whose `value` has left it since.
+    pub fn lifted(
+        &self,
+        state: &State,
+        key: KeyId,
+        value: impl Fn(PointId) -> Option<f64>,
+    ) -> Option<Millis> {
+        let is_lifted = |point| value(point).is_some_and(|it| !self.halts.halts(point, it, it));
+        let mut pins = self.pins.iter().filter(|it| state.get(it.1.last_key) == key.0);
+        Some(state.get(pins.find(|it| is_lifted(*it.0))?.1.last_at)).filter(|&at| at != 0)
+    }
+
     /// The log has the client's own entry, perhaps from long ago, and has judged every order by that.
     pub fn forget(&self, scan: &mut Scan<'_>, point: PointId, value: f64) {
         let halted_at = self.bar(&scan.next.state, point, Route::Log);
@@ -109,7 +142,12 @@ impl Pins {
 
     /// The date stays, since an order from before it may still be on its way to the log.
     pub fn release(&self, scan: &mut Scan<'_>, point: PointId) {
-        self.pins.get(&point).into_iter().for_each(|pin| scan.set(pin.key, 0));
+        let Some(pin) = self.pins.get(&point) else { return };
+        if let Some(key) = self.key(&scan.next.state, point) {
+            scan.set(pin.last_key, key.0);
+            scan.set(pin.last_at, scan.get(pin.at));
+        }
+        scan.set(pin.key, 0);
     }
 
     fn halted_by(&self, point: PointId, value: f64) -> impl Iterator<Item = &Pin> {

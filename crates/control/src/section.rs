@@ -9,8 +9,8 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use baton_model::{
-    ActuatorId, Append, BootId, GatewayId, Issued, Line, LocalTime, LogPosition, PointId, ROUNDING,
-    Stamp, Timing, Writer,
+    ActuatorId, Append, BootId, GatewayId, Issued, KeyId, Line, LocalTime, LogPosition, PointId,
+    ROUNDING, Stamp, Timing, Writer,
 };
 
 use self::relief::Relief;
@@ -332,6 +332,17 @@ impl Section {
         (lost_at != 0).then(|| Duration::from_millis(now.saturating_sub(lost_at)))
     }
 
+    /// The key of the unsaved halt that holds this point, if just one does.
+    pub fn pinned_by(&self, state: &State, point: PointId) -> Option<KeyId> {
+        self.pins.key(state, point)
+    }
+
+    /// How long before `state` the section took the halt with this key, if a repeat would undo a later write.
+    pub fn since_halt(&self, state: &State, key: KeyId) -> Option<Duration> {
+        let at = self.pins.lifted(state, key, |point| self.read(state, point))?;
+        Some(Duration::from_millis(state.get(self.header.clock).saturating_sub(at)))
+    }
+
     pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
         let Source::Setting(slot) = self.signal_of(point)?.source else { return None };
         Some(slot.index)
@@ -492,6 +503,9 @@ impl Section {
                 .set(&mut scan.next.state, Held { author: Author::Control, serial, ..held });
         }
         self.pins.note(scan, point, [held.value, value], route);
+        if let (Route::Log, Some(key)) = (route, offer.key) {
+            self.pins.note_key(scan, point, [held.value, value], key);
+        }
         let issued = self.issued(scan, setting.issued().filter(|_| is_later));
         let turn = (setting.position, setting.serial);
         scan.written.insert(index, Written { issued, turn, since: repeats.unwrap_or(turn) });

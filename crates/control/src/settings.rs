@@ -25,6 +25,8 @@ pub struct Offer {
     pub setting: Setting,
     /// How it has come.
     pub route: Route,
+    /// The key of its entry, if that is committed and may be a halt.
+    pub key: Option<KeyId>,
     /// The first write that it only repeats, if the section has missed that one too.
     pub(crate) repeats: Option<Turn>,
     /// Its [reckoned](Issued::reckoned) dates.
@@ -79,6 +81,7 @@ impl Offer {
             index: section.index_of(point)?,
             setting,
             route: Route::Unsaved(key),
+            key: None,
             reckoned: Vec::new(),
             repeats: None,
         })
@@ -163,7 +166,7 @@ impl Settings {
             let reckoned =
                 self.reckoned.get(&slot.index).filter(|_| setting.position <= self.through);
             let reckoned = reckoned.cloned().unwrap_or_default();
-            Some(Offer { index: slot.index, setting, route, repeats, reckoned })
+            Some(Offer { index: slot.index, setting, route, key: None, repeats, reckoned })
         };
         section.settings.iter().filter_map(offer).collect()
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, Append, CopyId, Epoch, Outcome, Stamp, bounded};
+use baton_model::{ActionId, Append, CopyId, Epoch, KeyId, Outcome, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,8 @@ pub enum Operation {
     Append(Append),
     /// Raises the lease's [ceiling](crate::Status::ceiling) to this.
     RaiseCeiling(Epoch),
+    /// A [`Self::Reply`] that saves clients' halts of these registers, which had these keys.
+    KeyedReply(Box<Reply>, Vec<(Register, KeyId)>),
 }
 
 /// One write that a survivor took without a majority.
@@ -207,6 +209,7 @@ impl Operation {
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
 
             Self::Reply(reply) => Box::new(reply.values.iter().map(|it| it.register)),
+            Self::KeyedReply(reply, _) => Box::new(reply.values.iter().map(|it| it.register)),
             Self::Revise(revise) => Box::new(revise.registers()),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),

@@ -74,6 +74,8 @@ pub struct Reply {
     pub number: (Epoch, u64),
     /// For each point whose orders one of those makes void, as a trip does: the date from which they count again.
     pub cutoffs: BTreeMap<PointId, Issued>,
+    /// For each of those that is a client's unsaved halt, its key.
+    pub keys: BTreeMap<PointId, KeyId>,
     /// The points and their values, each with its serial if it is a survivor's.
     pub values: Vec<(PointId, f64, Serial)>,
 }

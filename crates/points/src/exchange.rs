@@ -149,7 +149,8 @@ impl Request {
                     .filter_map(|it| Some((transition.streamed(it.0)?, it.1)))
                     .collect();
             }
-            Self::Save(Reply { cutoffs, values, .. }) => {
+            Self::Save(Reply { cutoffs, keys, values, .. }) => {
+                *keys = ids.keys(std::mem::take(keys));
                 *cutoffs = ids.keys(std::mem::take(cutoffs));
                 *values =
                     values.iter().filter_map(|it| Some((ids.point(it.0)?, it.1, it.2))).collect();

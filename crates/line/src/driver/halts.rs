@@ -1,4 +1,4 @@
-//! A halt that cannot be saved goes straight to the holder, unless the holder's log has it under its key.
+//! A halt that cannot be saved goes straight to the holder, unless the holder's log or state has it under its key.
 //!
 //! One that the network has held up must not undo what its client has written since. So the holder first answers with
 //! a stamp, and the client's copy echoes that only while its client still waits. The stamp lapses when a client's
@@ -11,7 +11,7 @@ use baton_control::{Offer, Placed};
 use baton_model::{
     CopyId, GatewayId, KeyId, Line, LocalTime, PointId, Roster, Stamp, Writer, Writes,
 };
-use baton_points::{Halt, SavedKeys};
+use baton_points::{Halt, KEY_HONOURED, SavedKeys};
 
 use super::lineage::Named;
 use super::task::Task;
@@ -152,12 +152,20 @@ impl Taking {
     pub fn offers(&self, gateway: GatewayId, task: &Task) -> Vec<Offer> {
         let is_due = |it: &&Asked| it.awaited.as_ref().is_some_and(|it| it.contains(&gateway));
         let due = self.open.iter().filter(is_due).filter(|it| self.index_of(it.key).is_none());
-        due.flat_map(|asked| {
-            asked.values.iter().filter_map(|(&point, &value)| {
-                Offer::unsaved(&task.section, task.own_id(point)?, value, asked.key)
+        due.filter(|it| !has_taken(task, it.key))
+            .flat_map(|asked| {
+                asked.values.iter().filter_map(|(&point, &value)| {
+                    Offer::unsaved(&task.section, task.own_id(point)?, value, asked.key)
+                })
             })
-        })
-        .collect()
+            .collect()
+    }
+
+    /// By index, the keys of the entries that a gateway's state has yet to take. A blank one cannot tell their age.
+    pub fn untaken_keys(&self, task: &Task) -> BTreeMap<u64, KeyId> {
+        let taken = task.parent().and_then(|state| task.section.position(state));
+        let is_untaken = |it: &(u64, KeyId)| taken.is_some_and(|taken| it.0 > taken.index);
+        self.saved.iter().rev().copied().take_while(is_untaken).collect()
     }
 
     /// The halts that a gateway's state has from outside the log, and that our log now has too.
@@ -178,4 +186,11 @@ impl Taking {
             }
         }
     }
+}
+
+/// Whether a gateway has had this key's halt, and a later write. Once the log may have forgotten the key, a halt that
+/// bears it may be a new one, and must get through.
+fn has_taken(task: &Task, key: KeyId) -> bool {
+    let age = task.parent().and_then(|state| task.section.since_halt(state, key));
+    age.is_some_and(|age| age < KEY_HONOURED)
 }

@@ -678,6 +678,7 @@ impl Driver {
             unsettled,
             unsaved_halts: self.taking.offers(gateway, task),
             placed: self.taking.placed(task),
+            keys: self.taking.untaken_keys(task),
             lacks_settings: self.lacks_settings(now, epoch, task),
             is_refreshed: self.currency.refreshed >= epoch,
             is_confirmed: self.currency.is_confirmed(now, epoch),
@@ -693,7 +694,9 @@ impl Driver {
         let voided = values.iter().flat_map(|&(point, value, _)| halts.voids(point, value));
         let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
         let seen = section.position(state).unwrap_or_default();
-        let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, values };
+        let keys =
+            values.iter().filter_map(|it| Some((it.0, section.pinned_by(state, it.0)?))).collect();
+        let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, keys, values };
         let lines = reporter.lines(now, section.unsaved_lines(state, self.time_of_day));
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.missed(section, state));

@@ -3,14 +3,15 @@
 mod relief;
 mod revision;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Aged, Offer, Placed, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, Epoch, Forces, GatewayId, Halts, Line, LocalTime, OpenBooks, PointId, Stamp,
-    Timing,
+    BootId, CopyId, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime, OpenBooks, PointId,
+    Stamp, Timing,
 };
 
 pub(super) use self::revision::Successor;
@@ -117,6 +118,8 @@ pub(super) struct Context {
     pub unsettled: Vec<PointId>,
     pub unsaved_halts: Vec<Offer>,
     pub placed: Vec<Placed>,
+    /// The keys of saved halts, by the index of their entries.
+    pub keys: BTreeMap<u64, KeyId>,
     pub forces: Forces,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
@@ -589,6 +592,9 @@ impl Task {
             unsettled: context.unsettled,
             forces: context.forces,
         };
+        for offer in &mut step.offers {
+            offer.key = context.keys.get(&offer.setting.position.index).copied();
+        }
         step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.writer.into(), epoch);

@@ -7,6 +7,7 @@ use baton_model::Signed;
 use serde::{Deserialize, Serialize};
 
 use super::books::Books;
+use super::keys::RepliedHalts;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
@@ -14,6 +15,7 @@ pub(super) struct Annex {
     /// The newest, with its number.
     pub revision: Option<(u64, Arc<Signed>)>,
     pub books: Books,
+    pub replied_halts: RepliedHalts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -27,11 +29,15 @@ enum Stored {
 #[derive(Serialize, Deserialize)]
 enum Part {
     Books(Books),
+    RepliedHalts(RepliedHalts),
 }
 
 impl From<Annex> for Stored {
-    fn from(Annex { revision, books }: Annex) -> Self {
-        let parts = [(books != Books::default()).then_some(Part::Books(books))];
+    fn from(Annex { revision, books, replied_halts }: Annex) -> Self {
+        let parts = [
+            (books != Books::default()).then_some(Part::Books(books)),
+            (!replied_halts.is_empty()).then_some(Part::RepliedHalts(replied_halts)),
+        ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
             parts => Self::WithParts(revision, parts),
@@ -50,6 +56,7 @@ impl From<Stored> for Annex {
         for part in parts {
             match part {
                 Part::Books(books) => annex.books = books,
+                Part::RepliedHalts(halts) => annex.replied_halts = halts,
             }
         }
         annex

@@ -279,7 +279,7 @@ impl State {
 
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> usize {
-        (self.cells.len() + self.orders.len()) * 40
+        (self.cells.len() + self.orders.len() + self.annex.replied_halts.len()) * 40
             + (self.keys.len() + self.actions.len()) * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
             + self.annex.books.weight()
@@ -431,6 +431,10 @@ impl State {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?
             }
             Operation::Reply(reply) => self.reply(reply, change),
+            Operation::KeyedReply(reply, keys) => {
+                self.reply(reply, change);
+                self.note_replied_halts(keys, change);
+            }
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Declare(names) => {
                 names.iter().for_each(|name| _ = self.declare(name, Cell::default()));

@@ -5,7 +5,7 @@ use std::fs;
 use std::time::Duration;
 
 use baton_model::{
-    ActionId, Append, BookLine, BootId, CopyId, Cut, Domain, Epoch, Identity, Issued, Line,
+    ActionId, Append, BookLine, BootId, CopyId, Cut, Domain, Epoch, Identity, Issued, KeyId, Line,
     LocalTime, Outcome, Signed, Stamp,
 };
 
@@ -39,6 +39,8 @@ fn operations(view: View) -> Vec<Operation> {
         bounds: vec![(bounds, vec![Register(2)])],
     };
     let lines = vec![BookLine { number: 22, unix_ms: 23, body: [24].into() }];
+    let values = vec![Replied { register: X, value: 0.0, serial: None, voids: Vec::new() }];
+    let halt = Reply { seen: Position { view, index: 13 }, number: (Epoch(25), 26), values };
     vec![
         Operation::Declare(vec!["y".into()]),
         Operation::Write { values: vec![(X, 1.5)], conditions: vec![(X, Version(1, 2, 3, 4))] },
@@ -57,6 +59,7 @@ fn operations(view: View) -> Vec<Operation> {
         Operation::Revise(revise.into()),
         Operation::Append(Append { book: "b".into(), lines, keep_from: Some(22) }),
         Operation::RaiseCeiling(Epoch(24)),
+        Operation::KeyedReply(halt.into(), vec![(X, KeyId(27))]),
     ]
 }
 

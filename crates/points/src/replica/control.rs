@@ -167,7 +167,7 @@ fn applied(cx: &Context, effects: &[Effect]) -> Vec<(PointId, Setting)> {
 
 /// Control asks again until it sees its replies among the settings, so none is followed up.
 pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, reply: Reply) {
-    let Reply { seen, number, cutoffs, mut values } = reply;
+    let Reply { seen, number, cutoffs, keys, mut values } = reply;
     values.retain(|&(point, value, _)| {
         let checked = writes::check(&cx.line, &[(point, value)]);
         checked.map_err(|error| cx.effects.report(Event::SaveRefused(error))).is_ok()
@@ -178,6 +178,8 @@ pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, reply: Reply) {
             continue;
         }
         let register = |point| cx.registers.of(Purpose::Point(point));
+        let key = |&(point, ..): &(_, _, _)| Some((register(point)?, *keys.get(&point)?));
+        let keys = Vec::from_iter(values.iter().filter_map(key));
         let values = values.iter().filter_map(|&(point, value, serial)| {
             let serial = (serial != Serial::default()).then_some((serial.token, serial.count));
             let voids = cx
@@ -188,6 +190,11 @@ pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, reply: Reply) {
             Some(Replied { register: register(point)?, value, serial, voids })
         });
         let reply = baton_log::Reply { seen: seen.into(), number, values: values.collect() };
-        _ = cx.log.submit(cx.now, Operation::Reply(reply).into(), cx.now.local + LONGEST_WAIT);
+        let operation = if keys.is_empty() {
+            Operation::Reply(reply)
+        } else {
+            Operation::KeyedReply(reply.into(), keys)
+        };
+        _ = cx.log.submit(cx.now, operation.into(), cx.now.local + LONGEST_WAIT);
     }
 }

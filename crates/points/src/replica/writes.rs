@@ -22,6 +22,8 @@ type Stamps = [Option<(Stamp, Duration)>];
 pub(super) struct Writes {
     /// The clients', by the log's.
     tickets: BTreeMap<baton_log::Ticket, Ticket>,
+    /// The repeats of halts that control has saved, each with the answer that it gets once the log has confirmed it.
+    repeats: BTreeMap<Ticket, Written>,
     pub dated: Dated,
 }
 
@@ -37,6 +39,12 @@ impl Writes {
         if let Some(first) = first.filter(|it| cx.is_surviving() || !it.is_repeat) {
             let (answer, ticket) = (written(accepted(cx, Ok(first))?), cx.ticket());
             cx.effects.push(Effect::Written(ticket, Ok(answer)));
+            return Ok(ticket);
+        }
+        if let Some(first) = replied_verdict(cx, &write).filter(|&it| Some(it) == first) {
+            let confirm = Operation::Confirm(Vec::new()).into();
+            let ticket = self.submit(cx, confirm, write.deadline)?;
+            self.repeats.insert(ticket, written(first));
             return Ok(ticket);
         }
         // A repeat changes nothing, however late it is.
@@ -77,7 +85,8 @@ impl Writes {
 
     fn answer(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Written, Error>) {
         self.dated.close(ticket);
-        cx.effects.push(Effect::Written(ticket, result));
+        let first = self.repeats.remove(&ticket);
+        cx.effects.push(Effect::Written(ticket, result.map(|it| first.unwrap_or(it))));
     }
 
     /// A write of this point may have come through another copy.
@@ -163,7 +172,19 @@ fn written(Verdict { position, is_repeat, .. }: Verdict) -> Written {
 }
 
 pub(super) fn first_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
-    cx.log.state().verdict_under(write.key.as_ref()?)
+    cx.log.state().verdict_under(write.key.as_ref()?).or_else(|| replied_verdict(cx, write))
+}
+
+/// If control has saved all of this write, and it would now undo a later one. Until then it may land, with its note.
+fn replied_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
+    let key = write.key.as_ref()?;
+    let replied = |&(point, value): &(_, _)| {
+        cx.log.state().replied_under(key, cx.registers.of(Purpose::Point(point))?, value)
+    };
+    let positions: Vec<_> = write.values.iter().map(replied).collect::<Option<_>>()?;
+    let position = positions.into_iter().max_by_key(|it| it.index)?;
+    let is_lifted = write.values.iter().any(|&(point, value)| cx.cell(point).value != value);
+    is_lifted.then_some(Verdict { position, refusal: None, is_repeat: true })
 }
 
 /// The log's answer, with a refusal as an error.

@@ -11,6 +11,7 @@ use super::*;
 fn reply(points: &[PointId]) -> Request {
     let values = points.iter().map(|&point| (point, 9.0, Serial::default())).collect();
     Request::Save(Reply {
+        keys: [].into(),
         seen: Default::default(),
         number: Default::default(),
         cutoffs: Default::default(),

@@ -143,15 +143,11 @@ fn a_takeover_and_a_stop_that_was_just_saved_go_through_with_no_leader_and_every
     }
 }
 
-#[track_caller]
-fn still_stops_again(mut story: Story, at: NodeId) {
-    assert!(runs(&mut story));
-    under_one_key(&mut story, at, STOP);
+fn runs_after_a_repeat(story: &mut Story, at: NodeId) -> bool {
+    assert!(runs(story));
+    under_one_key(story, at, STOP);
     story.wait(500);
-    let runs = runs(&mut story);
-    baton_known::still_fails("a-repeated-stop-is-carried-out-again", "stopped again", || {
-        assert!(runs, "the motor was stopped again");
-    });
+    runs(story)
 }
 
 #[test]
@@ -164,11 +160,57 @@ fn a_keyed_stop_that_only_control_has_saved_is_not_carried_out_again() {
     story.wait(1_000);
     assert!(answer_to(&mut story, A, &[START]).saved().is_some());
     story.wait(500);
-    still_stops_again(story, A);
+    assert!(runs_after_a_repeat(&mut story, A), "the motor was stopped again");
+    story.restart(&[B]);
+    story.wait(15_000);
+    assert!(under_one_key(&mut story, B, STOP).saved().is_some());
+    assert!(runs_after_a_repeat(&mut story, B), "the key was forgotten");
+}
+
+/// C is cut off from the log, and has passed on a keyed stop. The motor has been started since.
+fn started_after_an_unsaved_stop() -> Story {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    story.part(&[C], &[A, B]);
+    assert_eq!(under_one_key(&mut story, C, STOP), Answer::Failed(Error::HaltedUnsaved));
+    story.wait(500);
+    assert!(answer_to(&mut story, A, &[START]).saved().is_some());
+    story.within(500, runs);
+    story
 }
 
 #[test]
-fn a_keyed_stop_is_not_carried_out_again_by_a_successor_that_lacks_its_entry() {
+fn an_unsaved_stop_that_is_repeated_round_the_log_is_not_carried_out_again() {
+    assert!(runs_after_a_repeat(&mut started_after_an_unsaved_stop(), C));
+}
+
+#[test]
+fn an_unsaved_stop_is_not_carried_out_again_after_another_stop_and_start() {
+    let mut story = started_after_an_unsaved_stop();
+    for order in [STOP, START] {
+        assert!(answer_to(&mut story, A, &[order]).saved().is_some());
+        story.wait(500);
+    }
+    still_stops_again(story);
+}
+
+#[test]
+fn an_unsaved_stop_is_not_carried_out_again_round_the_log_after_ten_seconds() {
+    let mut story = started_after_an_unsaved_stop();
+    story.wait(10_000);
+    still_stops_again(story);
+}
+
+#[track_caller]
+fn still_stops_again(mut story: Story) {
+    let runs = runs_after_a_repeat(&mut story, C);
+    baton_known::still_fails("a-repeated-stop-is-carried-out-again", "stopped again", || {
+        assert!(runs, "the motor was stopped again");
+    });
+}
+
+/// C holds the line, and its log lacks a keyed stop and the start that followed.
+fn held_by_a_successor_that_lacks_a_stop() -> Story {
     let mut story = running();
     story.plane = Some(Plane::Points);
     story.part(&[C], &[A, B]);
@@ -178,5 +220,13 @@ fn a_keyed_stop_is_not_carried_out_again_by_a_successor_that_lacks_its_entry() {
     story.within(500, runs);
     story.world.hand_over(copy(A), Some(copy(C)));
     story.within(2_000, |story| story.holder() == Some(C));
-    still_stops_again(story, C);
+    story
+}
+
+#[test]
+fn a_keyed_stop_is_not_carried_out_again_by_a_successor_that_lacks_its_entry() {
+    let mut story = held_by_a_successor_that_lacks_a_stop();
+    assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
+    assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
+    assert!(!runs(&mut story), "another stop must get through");
 }
