@@ -60,7 +60,7 @@ impl<'a> Newcomers<'a> {
     }
 
     /// Every listed process stops at once, and starts again.
-    fn black_out(&mut self) {
+    pub fn black_out(&mut self) {
         self.plant.supervisor.stop_all(Duration::ZERO);
         self.started = vec![Supervisor::new(
             self.plant.site.manifest(),

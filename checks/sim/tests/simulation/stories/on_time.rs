@@ -101,3 +101,20 @@ fn a_takeover_on_a_network_that_loses_a_tenth_costs_no_cycle() {
         story.end();
     });
 }
+
+#[test]
+fn a_holder_that_dies_with_its_answer_to_the_lookout_on_the_way_is_still_replaced() {
+    over_seeds(20, |phase| {
+        let mut story = young_line(Healthy, phase);
+        story.until(Path::CommandReady);
+        story.wait(60);
+        let slow = story.clog(&[A], &[G1]);
+        story.wait(7);
+        story.inject(Fault::PowerCut(A));
+        story.wait(phase * 3);
+        story.heal(slow);
+        story.wait(1_000);
+        assert!(story.longest_wait_at(G1) < A_CYCLE_LOST, "{phase}: {:?}", story.gap());
+        story.end();
+    });
+}

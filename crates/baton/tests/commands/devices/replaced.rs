@@ -71,3 +71,17 @@ fn a_replaced_gateway_that_reaches_its_devices_and_no_node_writes_its_safe_state
     let _repaired = rig.plant.site.spawn("gateway old/plant/lines/line-01/g1");
     rig.wait_for_output(PUMP, 0);
 }
+
+#[test]
+fn a_farewell_does_not_stop_the_node_that_a_rollback_puts_at_the_same_address() {
+    for (kind, node) in [("gateway", "g1"), ("copy", "c")] {
+        let rig = Rig::idle();
+        let (site, mut newcomers) = (&rig.plant.site, replace(&rig, node));
+        site.spawn(&format!("{kind} old/plant/lines/line-01/{node}"))
+            .wait_for("taken off its line");
+        newcomers.run("rollback --yes");
+        site.wait_for_health("healthy");
+        newcomers.black_out();
+        site.wait_for_health("healthy");
+    }
+}
