@@ -40,3 +40,5 @@ The holder hears the same if that step never arrives, and then the partner owes 
 **Seed 366: a straggler ended the holder's state.** In the 25 ms of a switch came a beacon of the old writer's from two lives before, over 4 s late. It doubted every epoch, so the holder dropped its state, and the partner started approximately.
 A paired gateway's doubts now count only once it is ready. A straggler from a life that was ready and in doubt could still do this, since lives have no order. That is read from the code, and has not been seen.
 The first guess was that the beacon had only displaced a receipt. Remembering that did not mend the seed.
+
+**Seeds 2075 and 2164 are open,** as the known issue `a-pair-can-start-approximately`. They are the two failures among seeds 1600 to 2199, and neither was traced. Seed 1446 failed so on an earlier build, and we do not know why it passes now.

@@ -118,6 +118,8 @@ A paired line gains when its holder fails. A switch of writers is as it was. A l
 
 ## What failed, and wrong guesses
 
+The trials' code is in the history, with none of its changes taken: c346a4c9 for the congested network, and 103669e9 for the lossy one.
+
 - **The first lossy result was 174 ms, and not 118.** A successor repeats its first command unasked, and the gateway timed that as an answer 35 ms late. So each takeover made the next minute's cautious. A reminder now names no sending.
 - **A look spent the scan's repeats.** A writer that was cut off for 100 ms had none left when its link came back, and lost a cycle. A story of pairs caught it.
 - **Quick repeats hide loss.** The gateway took a network for lossless unless a whole cycle went missing, and then held its repeats back as it would behind a queue.

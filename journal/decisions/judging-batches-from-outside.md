@@ -36,3 +36,8 @@ No step was repeated, skipped or overcharged by a scan, and none of 19,728 lines
 - **A force can end early.** One of 2.5 s, asked for at a copy that had been cut off for 0.5 s, was over 1.95 s after the request.
 - **A wrong guess of the check's:** that a step is `starting` only once. Eleven batches broke that rule. A step that is held while it starts has moved nothing, goes back to `idle`, and takes its tare anew.
   The rule now gives a step's whole life as a pattern, which allows just that.
+
+## Three mistakes that `check` passed
+
+A step that left out its amount was complete at once, so the batch lacked that ingredient. A phase that never set `Done`, or that assigned to `State`, hung. `check` now refuses all three.
+An input may still be left out if its initial value is not 0. The first thing that this rule refused was the example's own cooling step, which had left out its time on purpose, and now says `Seconds = 0`.
