@@ -25,12 +25,18 @@ pub fn cautious_timeout(cycle: Duration) -> Duration {
     detection_cycle(cycle) * 4 / 25
 }
 
-/// The least timeout on a link that calls for this patience, if that is known yet. On a machine with twice
-/// as much work as cores, no holder was late for two of the shortest.
-pub fn least_timeout(patience: Option<Duration>, cycle: Duration) -> Duration {
-    let cautious = cautious_timeout(cycle);
-    patience.map_or(cautious, |it| (it / QUIET_TIMEOUTS).max(ms(5)).min(cautious))
+/// Nothing is asked again sooner than this. On sixty lines with cores to spare, no holder was late by two of these.
+pub const QUICKEST: Duration = ms(3);
+
+/// The least timeout for a holder that has been so `late` in so many `answers`. Its patience must outlast the worst
+/// of an hour, and the fewer the answers, the further that lies beyond them: ten times after 10 s, and five after a minute.
+pub fn least_timeout(late: Duration, answers: u32, cycle: Duration) -> Duration {
+    let patience = late.max(ms(1)) * (4 + 600 / answers.max(1));
+    (patience / QUIET_TIMEOUTS).max(QUICKEST).min(cautious_timeout(cycle))
 }
+
+/// The lookout asks after the holder this long before each scan. That is time to be sure, and to replace it.
+pub const LOOK_AHEAD: Duration = ms(35);
 
 /// Whether a network with this timeout loses and delays next to nothing.
 pub fn is_quiet(timeout: Duration, cycle: Duration) -> bool {
@@ -50,6 +56,9 @@ pub const MOST_REPEATS: u32 = 10;
 pub const NUDGE_AFTER_TRIES: u32 = 2;
 /// ...this often, because losses there come in bursts that are shorter than the timeout.
 pub const NUDGES_PER_CYCLE: u32 = 3;
+/// On a quick network that loses, it is nudged as soon as its answer is missed, so many times for a scan.
+/// If a tenth is lost, all fail for one scan in 10,000.
+pub const QUICK_NUDGES: u32 = 6;
 
 /// A gateway complains, though its commands come, when less of its lease is left than this: half the
 /// least that it has in health, after a renewal's interval, a retry, and two cycles for the stamp.
