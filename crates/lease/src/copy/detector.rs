@@ -410,7 +410,7 @@ impl Detector {
             let cautious = figures::cautious_timeout(self.timing.cycle);
             return (self.round_trip * 2).max(figures::QUICKEST).min(cautious);
         }
-        (self.response_timeout(now) / figures::RETRIES_PER_TIMEOUT)
+        (self.response_timeout(now) / ({ static K: std::sync::OnceLock<u32> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var("K_RETRIES").map_or(3, |v| v.parse().unwrap())) }))
             .max(figures::cautious_timeout(self.timing.cycle))
             .min(self.timing.retry)
     }
@@ -437,7 +437,7 @@ impl Detector {
         let (gateways, cycle) = (reach.len() as u32, self.timing.cycle);
         let patience =
             figures::holders_patience(self.slowest_timeout(now), self.round_trip, gateways, cycle);
-        let patience = if is_early { patience * 2 / 3 } else { patience };
+        let patience = if is_early { patience * ({ static K: std::sync::OnceLock<u32> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var("K_EARLY").map_or(8, |v| v.parse().unwrap())) }) / 12 } else { patience };
         let lateness = |heard: &Heard, span: Duration| match self.is_covered(now, heard) {
             true => Duration::ZERO,
             false => heard.lateness_after(span.max(self.queued)),
