@@ -91,7 +91,7 @@ impl Pair {
             || now - self.scanned_at >= longest + ours.age
             || cx.elector.permit(now, ours.report.quote.gateway).is_none()
                 && ours.report.quote.fence <= cx.epoch
-                && now - self.leased_at >= cx.timing.max_input_age
+                && (now - self.leased_at).max(ours.age) >= cx.timing.max_input_age
     }
 
     /// Control hears of lost actuators only once the spare has failed too, or is down.

@@ -31,6 +31,18 @@ fn a_holder_that_dies_at_any_moment_of_a_switch_loses_no_state() {
 }
 
 #[test]
+fn a_holder_that_has_waited_out_a_frozen_writers_lease_waits_no_longer_for_that_writer() {
+    let mut story = line(0);
+    let writer = story.writer(G2);
+    story.respawn(story.spare(G1));
+    story.until(Path::ElectedOutranked);
+    story.inject(Fault::Stall(writer, None));
+    story.wait(3_000);
+    assert!(story.gap_at_devices() < ms(2_000), "{:?}", story.gap_at_devices());
+    story.end();
+}
+
+#[test]
 fn a_takeover_is_exact_beside_a_partner_that_has_long_been_dead() {
     for blow in [Blow::WriterKilled, Blow::WriterFrozen] {
         let mut story = line(0);
