@@ -25,12 +25,23 @@ pub fn cautious_timeout(cycle: Duration) -> Duration {
     detection_cycle(cycle) * 4 / 25
 }
 
-/// The least timeout on a link that calls for this patience, if that is known yet. On a machine with twice
-/// as much work as cores, no holder was late for two of the shortest.
-pub fn least_timeout(patience: Option<Duration>, cycle: Duration) -> Duration {
-    let cautious = cautious_timeout(cycle);
-    patience.map_or(cautious, |it| (it / QUIET_TIMEOUTS).max(ms(5)).min(cautious))
+/// Nothing is asked again sooner than this. On sixty lines with cores to spare, no holder was late by two of these.
+pub const QUICKEST: Duration = ms(3);
+
+/// The least timeout for a holder that has been so `late` in so many `answers`. Its patience must outlast the worst
+/// of an hour, and the fewer the answers, the further that lies beyond them: seven times after 10 s, and three in the end.
+pub fn least_timeout(late: Duration, answers: u32, cycle: Duration) -> Duration {
+    let patience = late.max(ms(1)) * (3 + 400 / answers.max(1));
+    (patience / QUIET_TIMEOUTS).max(QUICKEST).min(cautious_timeout(cycle))
 }
+
+/// Where datagrams are lost it is at least this. A nudge repairs a loss, and a complaint goes to every copy.
+pub fn lossy_timeout(cycle: Duration) -> Duration {
+    cautious_timeout(cycle) / 2
+}
+
+/// The lookout asks after the holder this long before each scan. That is time to be sure, and to replace it.
+pub const LOOK_AHEAD: Duration = ms(35);
 
 /// Whether a network with this timeout loses and delays next to nothing.
 pub fn is_quiet(timeout: Duration, cycle: Duration) -> bool {
@@ -50,6 +61,9 @@ pub const MOST_REPEATS: u32 = 10;
 pub const NUDGE_AFTER_TRIES: u32 = 2;
 /// ...this often, because losses there come in bursts that are shorter than the timeout.
 pub const NUDGES_PER_CYCLE: u32 = 3;
+/// On a quick network that loses, it is nudged as soon as its answer is missed, so many times for a scan.
+/// More would come too late for its cycle to be on time, and sixty lines that fail together all send them.
+pub const QUICK_NUDGES: u32 = 4;
 
 /// A gateway complains, though its commands come, when less of its lease is left than this: half the
 /// least that it has in health, after a renewal's interval, a retry, and two cycles for the stamp.
@@ -121,7 +135,7 @@ pub const HEAD_START_CYCLES: u32 = 1;
 /// A copy that has missed so many renewals is absent, and has no turn.
 pub const ABSENT_RENEWALS: u32 = 3;
 /// A takeover's questions are repeated this often, since one loss must not cost a whole timeout.
-pub const RETRIES_PER_TIMEOUT: u32 = 3;
+pub const RETRIES_PER_TIMEOUT: u32 = 5;
 /// Until its first lease it repeats so many requests: one that has some votes is the nearest to done.
 pub const FIRST_REQUESTS: usize = 2;
 /// It acts this far ahead of a grant's end, for the hops that remain and the losses on them.

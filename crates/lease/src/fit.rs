@@ -21,6 +21,8 @@ impl Message {
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::AtHome
+            | Self::Look
+            | Self::Present
             | Self::Yield
             | Self::Drain(_)
             | Self::LongEcho(..) => true,
@@ -90,6 +92,8 @@ impl Message {
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::AtHome
+            | Self::Look
+            | Self::Present
             | Self::Yield
             | Self::Drain(_)
             | Self::LongEcho(..) => Epoch::NONE,

@@ -124,6 +124,11 @@ pub enum Message {
     Drain(bool),
     /// A gateway has raised this fence, and shows it only once a write in flight has ended.
     HiddenFence(Quote),
+
+    /// A gateway asks the holder, between two scans, whether it is still there.
+    Look,
+    /// It is, and has a lease.
+    Present,
 }
 
 /// Why a copy is invited to take the line.

@@ -36,6 +36,8 @@ pub(super) struct Detector {
     pub queued: Duration,
     /// The same, whether one stands or not.
     pub round_trip: Duration,
+    /// For how long none of our probes has been answered. Loss spares some of them, and a queue none.
+    pub unanswered: Duration,
     pub is_narrow: bool,
 }
 
@@ -120,6 +122,7 @@ impl Detector {
             missed_report_at: None,
             queued: Duration::ZERO,
             round_trip: Duration::ZERO,
+            unanswered: Duration::ZERO,
             is_narrow: false,
         }
     }
@@ -406,9 +409,22 @@ impl Detector {
 
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
+        if self.is_quiet(now) && self.is_lossy(now) && self.may_yet_save_the_cycle(now) {
+            let cautious = figures::cautious_timeout(self.timing.cycle);
+            return (self.round_trip * 2)
+                .max(self.unanswered * 2)
+                .max(baton_wire::LEAST_TIMEOUT)
+                .min(cautious);
+        }
         (self.response_timeout(now) / figures::RETRIES_PER_TIMEOUT)
             .max(figures::cautious_timeout(self.timing.cycle))
             .min(self.timing.retry)
+    }
+
+    fn may_yet_save_the_cycle(&self, now: LocalTime) -> bool {
+        let missed = self.timing.cycle + figures::detection_cycle(self.timing.cycle);
+        let waits = self.ready(now).filter_map(|it| Some(it.uncommanded_for? + (now - it.at)));
+        waits.max().is_some_and(|longest| longest < missed)
     }
 
     /// Why the line should change hands, if it should, or soon may.

@@ -159,6 +159,10 @@ impl Elector {
             return;
         }
         self.out.advance(now.local);
+        // It comes in every cycle and changes nothing, so it is worth no step.
+        if matches!(message, Message::Look) && self.leased_epoch(now.local).is_some() {
+            return self.out.send(from, Message::Present);
+        }
         self.out.wake_at(now.local);
         let message = self.quoted.take_from(now.local, message, &self.detector, &self.out);
         self.out.hear(now.local, from, &message);

@@ -38,6 +38,7 @@ impl Elector {
         let (is_quiet, is_lossy) = (self.detector.is_quiet(now), self.detector.is_lossy(now));
         let round_trip = self.round_trip(now).min(figures::LONGEST_QUEUE);
         self.detector.round_trip = round_trip;
+        self.detector.unanswered = self.out.probed_at.map(|at| now - at).unwrap_or_default();
         // A gateway allows for twice its round trip.
         self.queue_watch.note(now, self.round_trip(now).max(self.longest_in_flight / 2));
         let cycle = self.out.timing.cycle;

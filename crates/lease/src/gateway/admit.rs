@@ -16,8 +16,8 @@ pub struct Proof {
     pub cycle: u64,
     /// The stamp of the scan from which it was computed.
     pub scan: Stamp,
-    /// The stamp of the sending of that scan which it answers.
-    pub sending: Stamp,
+    /// The stamp of the first sending of that scan which it answers. A reminder answers none.
+    pub sending: Option<Stamp>,
     /// A stamp of the gateway's that the holder heard at least a lease ago. It ends a wait for a survivor.
     pub aged: Option<Stamp>,
 }
@@ -82,7 +82,7 @@ impl Gate {
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
         let admission = self.check_cycle(now.local, proof)?;
         // The first command of a window has waited for an election, and says nothing of the network.
-        if let Some(took) = proof.sending.age(self.out.boot, now.local)
+        if let Some(took) = proof.sending.and_then(|it| it.age(self.out.boot, now.local))
             && self.window.is_some()
         {
             self.pulse.measure(now.local, now.local - took);

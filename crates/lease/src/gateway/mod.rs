@@ -5,6 +5,7 @@ mod alibi;
 mod bars;
 mod cosign;
 mod handback;
+mod lookout;
 mod pulse;
 mod spare;
 mod start;
@@ -17,6 +18,7 @@ pub use self::admit::{Admission, Proof, Rejection};
 use self::bars::Bars;
 use self::cosign::HeldToken;
 use self::handback::Handback;
+use self::lookout::Look;
 use self::pulse::Pulse;
 use self::spare::Tended;
 use self::start::Inquiry;
@@ -58,6 +60,7 @@ pub struct Gate {
     handback: Option<Handback>,
     bars: Bars,
     pulse: Pulse,
+    look: Look,
     /// The latest scan, until its command comes.
     unanswered: Option<Stamp>,
     /// Whether the copies should have a report before the next scan.
@@ -120,6 +123,7 @@ impl Gate {
             handback: Some(Handback::new(siblings, Stamp::new(boot, now.local))),
             bars: Bars::default(),
             pulse: Pulse::new(line.timing.cycle),
+            look: Look::None,
             unanswered: None,
             owes_news: false,
         }
@@ -164,6 +168,7 @@ impl Gate {
             {
                 self.pulse.doubt(now.local)
             }
+            (_, Message::Present) => self.handle_present(from),
             (NodeId::Copy(_), Message::Probe(asked)) => {
                 self.out.send(from, Message::Echo(asked, self.report(now.local)));
             }
@@ -239,6 +244,7 @@ impl Gate {
     pub fn handle_scan(&mut self, now: Now) -> Stamp {
         self.expire(now.local);
         let stamp = self.out.stamp(now.local);
+        self.plan_look(now.local);
         if self.is_ready() {
             self.unanswered = Some(stamp);
             let is_spare = self.since_heartbeat(now.local).is_some()
@@ -252,12 +258,11 @@ impl Gate {
     /// Does what is due. Returns who should be sent a report now.
     pub fn handle_timeout(&mut self, now: Now) -> Option<Audience> {
         self.expire(now.local);
+        self.look_if_due(now.local);
         let repeats = self.pulse.repeats(now.local);
-        if repeats
-            && self.unanswered.is_some()
-            && self.window.is_some()
-            && self.pulse.is_surprised()
-        {
+        let is_ours =
+            self.unanswered.is_some() && self.window.is_some() || self.look == Look::Unanswered;
+        if repeats && is_ours && self.pulse.is_surprised() {
             for sibling in self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me) {
                 self.out.send(sibling, Message::Doubt(self.fence));
             }
@@ -286,6 +291,11 @@ impl Gate {
     /// Whether the copies have found the network [narrow](baton_wire::LinkTable::is_narrow).
     pub fn network_is_narrow(&self) -> bool {
         self.out.links.is_narrow()
+    }
+
+    /// Whether the link to the holder answers at once, unless it loses the question or the answer, as it lately has.
+    pub fn link_is_quick_and_lossy(&self) -> bool {
+        self.pulse.is_quick_and_lossy()
     }
 
     /// Whether the latest scan still waits for its command.
@@ -359,8 +369,12 @@ impl Gate {
     fn raise_fence(&mut self, epoch: Epoch) {
         if epoch > self.fence {
             self.close_window(Closure::Fenced);
-            self.fence = epoch;
+            (self.fence, self.look) = (epoch, Look::None);
             self.pulse.fenced();
+            if self.unanswered.is_none() {
+                // Its owner has nothing to answer until the next scan.
+                self.pulse.relieve(false);
+            }
             self.out.save(epoch);
         }
     }
@@ -391,6 +405,9 @@ impl Gate {
         self.out.deadline = now.local + self.out.timing.lease;
         self.continue_start(now);
         let news = self.owes_news.then_some(now.local);
+        if let Look::Due(at) = self.look {
+            self.out.wake_at(at);
+        }
         let expiry = self.window.map(|window| window.until);
         for time in
             [news, expiry, self.pulse.next_repeat(), self.pulse.next_nudge()].into_iter().flatten()

@@ -44,7 +44,7 @@ fn at_work() -> Gate {
 fn proof(epoch: Epoch, cycle: u64, millis: u64) -> Proof {
     let certificate = signed(lease(epoch, quote(OURS, LATER, Epoch::NONE)), &[A, B]);
     let scan = Stamp::new(OURS, at(millis).local);
-    Proof { certificate, cycle, scan, sending: scan, aged: None }
+    Proof { certificate, cycle, scan, sending: Some(scan), aged: None }
 }
 
 fn admit(gate: &mut Gate, millis: u64, proof: &Proof) -> Result<Admission, Rejection> {

@@ -62,6 +62,8 @@ pub(super) struct Task {
     /// Whether that sending of the scan has been looked at, and whether it has had its command.
     is_followed: bool,
     is_answered: bool,
+    /// The first of its sendings that came since our last answer. To name that shows our own delay, and no loss.
+    first_sending: Option<Stamp>,
     reminded_at: LocalTime,
     /// The last command that was sent, and when.
     sent: Option<(StateId, LocalTime)>,
@@ -149,6 +151,7 @@ impl Task {
             inputs_wanted_at: LocalTime::default(),
             is_followed: true,
             is_answered: true,
+            first_sending: None,
             reminded_at: LocalTime::default(),
             sent: None,
             lease_shows_token: false,
@@ -175,6 +178,13 @@ impl Task {
         self.clock_bound.check(scan.report.quote.stamp, now, timing);
         self.note_in_flight_for(now, scan.in_flight_for);
         if !self.scan.as_ref().is_some_and(|(newest, _)| scan.is_behind(newest)) {
+            let is_owed = !self.is_answered
+                && self
+                    .scan
+                    .as_ref()
+                    .is_some_and(|(last, _)| last.sample.taken == scan.sample.taken);
+            self.first_sending =
+                self.first_sending.filter(|_| is_owed).or(Some(scan.report.quote.stamp));
             (self.scan, self.is_followed, self.is_answered) = (Some((scan, now)), false, false);
         }
     }
@@ -506,7 +516,12 @@ impl Task {
         };
         let most_holds = if self.lineage.is_none() { MOST_HOLDS_FOR_A_STATE } else { MOST_HOLDS };
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= most_holds)?;
+        // The state is about to come. A hold would end the gateway's repeats, which the command after it may need.
+        if self.lineage.is_none() && last.holds == 1 {
+            return None;
+        }
         self.is_answered = true;
+        let sending = self.first_sending.take();
         let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.steps_in_flight() > 1);
         let patch = last.computed.as_ref().map(|it| &it.patch).filter(|_| is_piling_up);
         let spacing = SPACING_PER_BYTE * patch.map_or(0, |patch| patch.bytes() as u32);
@@ -516,7 +531,6 @@ impl Task {
         }
         self.sent = Some((last.id, now));
         let certificate = certificate.clone();
-        let sending = scan.report.quote.stamp;
         let proof = Proof { certificate, cycle: last.id.cycle, scan: last.scan, sending, aged };
         Some(Command { proof, cause, computed: last.computed.clone() })
     }

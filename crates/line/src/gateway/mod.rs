@@ -3,6 +3,7 @@
 mod actuators;
 mod dose;
 mod doubt;
+mod handing_over;
 mod history;
 mod inputs;
 mod leeway;
@@ -36,6 +37,7 @@ use baton_points::{ACTION_RETENTION, Refill};
 use self::actuators::Actuators;
 use self::dose::Ended;
 pub use self::doubt::MapDoubt;
+use self::handing_over::Advance;
 use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
@@ -54,7 +56,7 @@ use self::scan_timer::ScanTimer;
 use self::states::States;
 use self::timekeepers::Testimony;
 use self::verdicts::{Verdicts, ending};
-use crate::transfer::{self, Snapshot, Transfers};
+use crate::transfer::{Snapshot, Transfers};
 use crate::{Command, Message, Scan, StateId};
 
 /// Something that a gateway needs done. The order matters: a record is logged before its move.
@@ -118,6 +120,7 @@ pub struct Gateway {
     states: States,
     upcoming: Upcoming,
     transfers: Transfers,
+    advance: Option<Advance>,
     actuators: Actuators,
     verdicts: Verdicts,
     refilling: Option<Refilling>,
@@ -158,6 +161,7 @@ impl Gateway {
             upcoming: Upcoming::default(),
             section,
             transfers: Transfers::new(boot),
+            advance: None,
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
             refilling: None,
@@ -228,6 +232,7 @@ impl Gateway {
         self.pair.iter_mut().for_each(Pair::note_scan);
         self.claim_the_sensors(now.local);
         self.round_trip.is_measured_narrow = self.gate.network_is_narrow();
+        self.round_trip.is_quick_and_lossy = self.gate.link_is_quick_and_lossy();
         self.round_trip.note_scan(*self.scanned.insert(self.gate.handle_scan(now)));
         self.leeway.look(now.local, &self.round_trip, &self.line.timing);
         self.catch_up(now.local);
@@ -271,6 +276,9 @@ impl Gateway {
             (NodeId::Copy(copy), Message::Heartbeat(it)) => self.handle_heartbeat(now, copy, *it),
             (NodeId::Copy(copy), Message::Check(sent)) => self.handle_check(now.local, copy, sent),
             (_, Message::Lease(message)) => {
+                if let (NodeId::Copy(candidate), lease::Message::LongProbe(..)) = (from, &message) {
+                    self.hand_over_in_advance(now.local, candidate);
+                }
                 let is_fence = matches!(message, lease::Message::Fence(..));
                 let fence = self.fence(now.local);
                 self.gate.handle_message(now, from, message);
@@ -499,18 +507,6 @@ impl Gateway {
             // Orders and doses are to bear our stamps from now on.
             self.tell_all_copies(clocks);
         }
-    }
-
-    /// Sends a state to the owner of the fence.
-    fn hand_over(&mut self, now: LocalTime, id: StateId) {
-        let Report { quote: Quote { fence, .. }, response_timeout, .. } = self.gate.report(now);
-        let is_lossy = self.round_trip.in_flight_for().is_zero();
-        let is_far = self.round_trip.last_two().0 >= self.line.timing.cycle;
-        let outlook = transfer::outlook(response_timeout, is_lossy, is_far);
-        if let Some(snapshot) = self.states.snapshot(id) {
-            self.transfers.send(now, (fence.owner().into(), fence), id, outlook, snapshot);
-        }
-        self.send_packets(now);
     }
 
     fn send_packets(&mut self, now: LocalTime) {

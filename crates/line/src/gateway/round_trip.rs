@@ -27,6 +27,8 @@ const QUEUED_CYCLES: u32 = 3;
 pub(super) struct RoundTrip {
     cycle: Duration,
     pub is_measured_narrow: bool,
+    /// There the repeats make up for every loss within its cycle, so that no missing command shows one.
+    pub is_quick_and_lossy: bool,
     /// The newest command, and the stamp of its scan.
     newest: Option<(StateId, Stamp)>,
     /// How old the last two new commands' scans were. One alone may have waited for a repeat.
@@ -44,6 +46,7 @@ impl RoundTrip {
         Self {
             cycle,
             is_measured_narrow: false,
+            is_quick_and_lossy: false,
             newest: None,
             ages,
             commands_since_a_loss,
@@ -99,7 +102,9 @@ impl RoundTrip {
     /// For how long a repeat would be needless. It is zero where repeats are worth their bytes.
     pub fn in_flight_for(&self) -> Duration {
         let (round_trip, _) = self.last_two();
-        if self.is_measured_narrow || self.commands_since_a_loss >= LOSSLESS_COMMANDS {
+        let is_lossless =
+            self.commands_since_a_loss >= LOSSLESS_COMMANDS && !self.is_quick_and_lossy;
+        if self.is_measured_narrow || is_lossless {
             // No command times a takeover's own queue, so on a narrow link one is taken to be forming.
             let is_forming = self.is_narrow() && self.unanswered > Some(self.cycle / 2);
             (round_trip * GROWTH).max(if is_forming { self.cycle * 3 / 2 } else { Duration::ZERO })

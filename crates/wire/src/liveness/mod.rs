@@ -99,16 +99,16 @@ impl Latenesses {
 
     /// How late the next may be before it is given up.
     pub fn patience(&self, now: LocalTime) -> Duration {
-        self.bare_patience(now).max(LEAST_PATIENCE)
+        (self.usual_worst(now) * PATIENCE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }
 
-    /// The same without its floor.
-    pub fn bare_patience(&self, now: LocalTime) -> Duration {
+    /// The longest lateness that is no accident. It is zero if that is about a millisecond or less.
+    pub fn usual_worst(&self, now: LocalTime) -> Duration {
         let mut longest = Longest::default();
         for &(_, spell) in self.spells.iter().filter(|&&(at, _)| now - at < PATIENCE_MEMORY) {
             longest.admit(spell);
         }
-        (longest.0[0] * PATIENCE_FACTOR).min(MOST_PATIENCE)
+        longest.0[0]
     }
 }
 

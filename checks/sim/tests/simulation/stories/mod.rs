@@ -46,6 +46,7 @@ mod old_ids;
 mod old_images;
 mod old_inputs;
 mod old_readings;
+mod on_time;
 mod orders;
 mod outages;
 mod overtaking;

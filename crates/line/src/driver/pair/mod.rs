@@ -358,7 +358,7 @@ impl Pair {
             certificate: certificate.clone(),
             cycle: 0,
             scan: answers,
-            sending: answers,
+            sending: None,
             aged: cx.elector.aged_stamp(*id),
         });
         let heartbeat =
