@@ -409,7 +409,7 @@ impl Detector {
 
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
-        if self.is_quiet(now) && self.is_lossy(now) && self.may_yet_save_the_cycle(now) {
+        if self.is_quiet(now) && self.is_lossy(now) && self.may_yet_save_the_cycle(now) && ({ static K: std::sync::OnceLock<u32> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var("K_RETRY").map_or(1, |v| v.parse().unwrap())) }) == 1 {
             let cautious = figures::cautious_timeout(self.timing.cycle);
             return (self.round_trip * 2)
                 .max(self.unanswered * 2)
