@@ -43,7 +43,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Current.*
 - [Draining a machine](decisions/draining-a-machine.md): a drained node gives its work away once and then goes last, until it restarts. *Current.*
 - [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
-- [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Current.*
+- [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by the earlier rule: it was taken back, since batches were held after single faults.*
 
 ## What is true
 

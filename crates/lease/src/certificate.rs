@@ -84,26 +84,7 @@ impl Statement for Lease {
     const PURPOSE: &str = "baton lease 1";
 }
 
-/// Orders the leases of a line, whatever any clock's rate. A later lease has a higher name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LeaseId {
-    epoch: Epoch,
-    asked: u64,
-}
-
-impl LeaseId {
-    /// Stands for a lease that may be later than any other.
-    pub(crate) const UNKNOWN: Self = Self { epoch: Epoch(u64::MAX), asked: u64::MAX };
-}
-
 impl Lease {
-    /// Its name.
-    pub fn id(&self) -> LeaseId {
-        let start = Stamp::new(self.asked.boot(), Default::default());
-        let asked = self.asked.since(start).expect("they are of one life");
-        LeaseId { epoch: self.epoch, asked: asked.as_micros() as u64 }
-    }
-
     /// What it quotes of a gateway.
     pub fn quote_of(&self, gateway: GatewayId) -> Option<&Quote> {
         self.quotes.iter().find(|quote| quote.gateway == gateway)

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::figures;
 use crate::floor::{FloorAnswer, FloorQuestion};
 use crate::grants::{Release, Remainder};
-use crate::{Certificate, Lease, LeaseId, PairReport, Quote, Signature, Tenure, Token, TokenError};
+use crate::{Certificate, Lease, PairReport, Quote, Signature, Tenure, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,8 +150,6 @@ pub struct LastQuote {
     pub gateway: GatewayId,
     /// The stamp, if the voter knows it.
     pub stamp: Option<Stamp>,
-    /// No later lease that the voter has signed quotes a newer stamp. It is `None` if the voter has forgotten.
-    pub lease: Option<LeaseId>,
     /// It was issued at least so long ago, on the voter's clock.
     #[serde(with = "baton_model::bounded::nanos")]
     pub age: Duration,

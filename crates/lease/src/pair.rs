@@ -6,8 +6,6 @@
 use baton_model::{Duty, Epoch, Stamp, Unreached};
 use serde::{Deserialize, Serialize};
 
-use crate::LeaseId;
-
 /// A stretch of an epoch in which one gateway of a pair may write. A later one has a higher number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Turn {
@@ -68,6 +66,4 @@ pub struct Obeyed {
     pub at: Stamp,
     /// Whether that was under a token which left the partner out.
     pub is_alone: bool,
-    /// Its lease, if that could no longer let the partner begin a turn.
-    pub sole_lease: Option<LeaseId>,
 }

@@ -57,7 +57,7 @@ use self::term::Term;
 use self::voter::Voter;
 use crate::message::{Occasion, PreVote};
 use crate::outbox::Outbox;
-use crate::{Certificate, Effect, Lease, LeaseId, Message, Notary, Report, TokenError};
+use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
 
 /// How lately its point plane must have been heard for a copy to relieve a holder, and for how long a
 /// holder's must have been silent for it to ask.
@@ -351,12 +351,7 @@ impl Elector {
     /// No majority's lease from before this epoch of ours quotes a later stamp of this gateway's than one issued by
     /// then. It is `None` if there has been no such lease. Only a paired line keeps track.
     pub fn last_quoted(&self, epoch: Epoch, gateway: GatewayId) -> Option<LocalTime> {
-        self.quoted.of(epoch, gateway, self.out.roster.voters, |it| it.issued_by)
-    }
-
-    /// The same by order, which needs no clock: none that is later than this lease quotes the gateway afresh.
-    pub fn last_quoted_in(&self, epoch: Epoch, gateway: GatewayId) -> Option<LeaseId> {
-        self.quoted.of(epoch, gateway, self.out.roster.voters, |it| it.lease)
+        self.quoted.of(epoch, gateway, self.out.roster.voters)
     }
 
     /// Asks a pair's writer to have itself replaced, once its doses have ended. The request may be lost,

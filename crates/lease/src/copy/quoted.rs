@@ -8,17 +8,15 @@ use baton_model::{CopyId, Epoch, GatewayId, LocalTime, NodeId, Stamp, Voters};
 use super::detector::Detector;
 use crate::message::LastQuote;
 use crate::outbox::Outbox;
-use crate::{Lease, LeaseId, Message};
+use crate::{Lease, Message};
 
 #[derive(Debug, Default)]
 pub(super) struct Quoted(BTreeMap<GatewayId, Newest>);
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Newest {
+struct Newest {
     /// Every stamp that was quoted had been issued by then.
-    pub issued_by: LocalTime,
-    /// No later lease has quoted a new one.
-    pub lease: LeaseId,
+    issued_by: LocalTime,
     /// The last of them, if we are sure which that is.
     stamp: Option<Stamp>,
 }
@@ -27,19 +25,15 @@ impl Quoted {
     /// For a voter that has forgotten what it signed until then.
     pub fn of_all(then: LocalTime, out: &Outbox) -> Self {
         let gateways = out.roster.gateway_ids().filter(|_| out.has_pairs);
-        let forgotten = Newest { issued_by: then, lease: LeaseId::UNKNOWN, stamp: None };
-        Self(gateways.map(|it| (it, forgotten)).collect())
+        Self(gateways.map(|it| (it, Newest { issued_by: then, stamp: None })).collect())
     }
 
-    /// What we have forgotten came before the first lease that we are asked for since.
-    fn bound_forgotten(&mut self, lease: &Lease) {
-        let forgotten = self.0.values_mut().filter(|it| it.lease == LeaseId::UNKNOWN);
-        forgotten.for_each(|it| it.lease = lease.id());
+    pub fn of(&self, gateway: GatewayId) -> Option<LocalTime> {
+        Some(self.0.get(&gateway)?.issued_by)
     }
 
     /// We have signed this lease.
     pub fn note(&mut self, now: LocalTime, lease: &Lease, detector: &Detector) {
-        self.bound_forgotten(lease);
         for &crate::Quote { gateway, stamp, .. } in &lease.quotes {
             let last = self.0.get(&gateway).copied();
             let same_life = last.and_then(|it| it.stamp).filter(|it| it.boot() == stamp.boot());
@@ -51,8 +45,7 @@ impl Quoted {
             let mut heard = detector.audible(now).map(|it| it.report.quote.stamp.boot());
             let is_last = same_life.is_some() || heard.any(|life| life == stamp.boot());
             let issued_by = last.map_or(issued_by, |last| last.issued_by.max(issued_by));
-            let lease = last.map_or(lease.id(), |last| last.lease.max(lease.id()));
-            self.0.insert(gateway, Newest { issued_by, lease, stamp: is_last.then_some(stamp) });
+            self.0.insert(gateway, Newest { issued_by, stamp: is_last.then_some(stamp) });
         }
     }
 
@@ -61,7 +54,6 @@ impl Quoted {
         let told = |(&gateway, it): (_, &Newest)| LastQuote {
             gateway,
             stamp: it.stamp,
-            lease: Some(it.lease).filter(|&it| it != LeaseId::UNKNOWN),
             age: now - it.issued_by,
         };
         match promise {
@@ -85,20 +77,14 @@ pub(super) struct Told {
 }
 
 impl Told {
-    /// A `bound` on every stamp that a lease from before this epoch quotes.
-    pub fn of<T: Ord>(
-        &self,
-        epoch: Epoch,
-        gateway: GatewayId,
-        voters: Voters,
-        bound: fn(&Newest) -> T,
-    ) -> Option<T> {
-        let of = |quoted: &Quoted| quoted.0.get(&gateway).map(bound);
+    /// By when every stamp had been issued that a lease from before this epoch quotes.
+    pub fn of(&self, epoch: Epoch, gateway: GatewayId, voters: Voters) -> Option<LocalTime> {
         let current = self.by_voter.iter().filter(|it| it.1.0 >= epoch);
-        let least = voters.lowest_of_a_majority(current.map(|(&copy, it)| (copy, of(&it.1))));
+        let least =
+            voters.lowest_of_a_majority(current.map(|(&copy, it)| (copy, it.1.of(gateway))));
         // The voters may have changed since the election.
-        let most = || self.by_voter.values().filter_map(|it| of(&it.1)).max();
-        least.unwrap_or_else(most).max(of(&self.untracked))
+        let most = || self.by_voter.values().filter_map(|it| it.1.of(gateway)).max();
+        least.unwrap_or_else(most).max(self.untracked.of(gateway))
     }
 
     /// Takes what a voter has added, and leaves the plain promise.
@@ -109,9 +95,6 @@ impl Told {
         detector: &Detector,
         out: &Outbox,
     ) -> Message {
-        if let Message::Renew { lease, .. } = &message {
-            self.untracked.bound_forgotten(lease);
-        }
         let (message, quotes) = match message {
             Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes } => {
                 (Message::Promise { epoch, signature, rival, leased, tenure }, quotes)
@@ -122,17 +105,13 @@ impl Told {
             return message;
         };
         let (newest, known) = self.by_voter.entry(voter).or_default();
-        let is_newer = epoch > *newest;
         *newest = epoch.max(*newest);
-        for LastQuote { gateway, stamp, lease, age } in quotes {
+        for LastQuote { gateway, stamp, age } in quotes {
             // What we have heard ourselves needs no allowance for the voter's clock.
             let by_hearing = stamp.map_or(now, |stamp| detector.issued_by(now, gateway, stamp));
             let told = by_hearing.min(now - out.timing.least_on_another_clock(age));
-            let (last, lease) = (known.0.get(&gateway), lease.unwrap_or(LeaseId::UNKNOWN));
-            let issued_by = last.map_or(told, |last| last.issued_by.max(told));
-            // A voter that had forgotten at an earlier election may know again.
-            let lease = last.filter(|_| !is_newer).map_or(lease, |last| last.lease.max(lease));
-            known.0.insert(gateway, Newest { issued_by, lease, stamp: None });
+            let issued_by = known.of(gateway).map_or(told, |known| known.max(told));
+            known.0.insert(gateway, Newest { issued_by, stamp: None });
         }
         message
     }

@@ -92,9 +92,7 @@ impl Pair {
             let lived = Duration::from_millis(it.report.quote.stamp.millis());
             it.age + cx.timing.least_on_another_clock(lived)
         });
-        // The order of the leases must agree with the copies' clocks, of which a fast one makes any lease look old.
-        let may_be_leased_since = cx.elector.last_quoted_in(cx.epoch, gateway) > last.sole_lease;
-        if may_be_leased_since || may_hide_a_token(cx, gateway, epoch, least_age) {
+        if may_hide_a_token(cx, gateway, epoch, least_age) {
             return lived.unwrap_or_default();
         }
         unleased_for(cx, gateway, epoch).max(lived.unwrap_or_default())

@@ -6,7 +6,7 @@ mod showing;
 
 use std::time::Duration;
 
-use baton_lease::{Lease, LeaseId, Obeyed, PairReport, Rejection, Turn};
+use baton_lease::{Obeyed, PairReport, Rejection, Turn};
 use baton_model::{CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp, Unreached};
 
 use self::doses::Doses;
@@ -46,8 +46,6 @@ pub(super) struct Pair {
     obeyed: Option<Obeyed>,
     permit_ends: LocalTime,
     spare: Spare,
-    /// The partner's stamp in the last command's lease, and when we first saw it.
-    partners_quote: Option<(Stamp, LocalTime)>,
     /// The receipt that is owed once the devices have settled.
     receipt: Option<(CopyId, Stamp)>,
     too_late: u8,
@@ -75,7 +73,6 @@ impl Pair {
             obeyed: None,
             permit_ends: now,
             spare: Spare::Unable,
-            partners_quote: None,
             receipt: None,
             too_late: 0,
             reach: Reach::default(),
@@ -270,21 +267,13 @@ impl Gateway {
     }
 
     /// A computed command is being obeyed. It `is_alone` under a token that has left the partner out.
-    pub(super) fn take_permit(
-        &mut self,
-        now: Now,
-        state: StateId,
-        permit: Permit,
-        is_alone: bool,
-        sole_lease: Option<LeaseId>,
-    ) {
+    pub(super) fn take_permit(&mut self, now: Now, state: StateId, permit: Permit, is_alone: bool) {
         let (at, window) = (self.gate.report(now.local).quote.stamp, self.gate.open_until());
         let Some(pair) = &mut self.pair else { return };
         let ends = now.local + permit.until.since(at).expect("the permit is for this life");
         pair.permit_ends = ends.min(window.expect("a command opens a window"));
         pair.turn = Turn { epoch: state.epoch, number: permit.turn };
-        (pair.obeyed, pair.spare) =
-            (Some(Obeyed { state, at, is_alone, sole_lease }), permit.spare);
+        (pair.obeyed, pair.spare) = (Some(Obeyed { state, at, is_alone }), permit.spare);
         pair.driven_at = Some(now.local);
         pair.is_yielding &= permit.spare != Spare::Unable;
         if !pair.is_writer() {
@@ -294,16 +283,6 @@ impl Gateway {
         self.actuators.cover_doses(pair.permit_ends);
         self.effects.push_back(GatewayEffect::Turn(pair.turn));
         self.take_up(Duty::Writer);
-    }
-
-    /// Returns the name of a command's lease, if it has no stamp of the partner's that is young enough for a switch.
-    pub(super) fn note_lease(&mut self, now: LocalTime, lease: &Lease) -> Option<LeaseId> {
-        let (pair, timing) = (self.pair.as_mut()?, &self.line.timing);
-        let Some(quote) = lease.quote_of(pair.partner) else { return Some(lease.id()) };
-        pair.partners_quote.take_if(|it| it.0 != quote.stamp);
-        let (_, seen_at) = *pair.partners_quote.get_or_insert((quote.stamp, now));
-        let usable = timing.on_another_clock(oldest_quote_for_a_switch(timing));
-        (now - seen_at >= usable).then(|| lease.id())
     }
 
     pub(super) fn is_alone_under(&self, command: &Command) -> bool {
