@@ -25,7 +25,7 @@ The bad networks kept their 8 s for lack of time: whether a minute changes their
 
 ## The comparison
 
-2d06194f against a8ef3ef6, in [three turns](../../results/runs.csv). All 24 audits were clean, no write failed, and no takeover was needless.
+2d06194f against a8ef3ef6, in [three turns](../../results/before-the-log.csv). All 24 audits were clean, no write failed, and no takeover was needless.
 Some small fixes came later, to doses, tokens and programs, and were not measured. Figures are of the median run, unless they are called the longest.
 
 | 0.1.0, and 0.2.0 | Healthy | 10% loss | Congested |

@@ -8,7 +8,7 @@ Later fixes to the log and to pairs were not measured, nor was any change's own 
 
 ## The log
 
-All 18 audits of [the three turns](../../results/runs.csv) were clean, and no ordinary write failed. Figures are in the order of the turns.
+All 18 audits of [the three turns](../../results/before-quick-takeovers.csv) were clean, and no ordinary write failed. Figures are in the order of the turns.
 
 | | 0.1.0 | a22704c0 | Aim | Verdict |
 |---|---|---|---|---|
