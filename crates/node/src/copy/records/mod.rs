@@ -151,11 +151,12 @@ mod tests {
         assert_eq!((remark, write), (stored, None));
 
         let force: Force =
-            postcard::from_bytes(&[1, 2, 1, b's', 3, 0, 0, 128, 63, 4, 5, 1, b'a', 6, 7]).unwrap();
-        let Force { id, key, value, span_ms, unix_ms, phase, .. } = force;
+            postcard::from_bytes(&[1, 2, 1, b's', 3, 0, 0, 128, 63, 4, 8, 5, 1, b'a', 6, 7])
+                .unwrap();
+        let Force { id, key, value, unheard_ms, span_ms, unix_ms, phase, .. } = force;
         assert_eq!(
-            (id, key.0, value, span_ms, unix_ms, phase),
-            (1, 3, 1.0, 5, 6, ForcePhase::Revised)
+            (id, key.0, value, unheard_ms, span_ms, unix_ms, phase),
+            (1, 3, 1.0, 8, 5, 6, ForcePhase::Revised)
         );
     }
 }
