@@ -5,7 +5,7 @@ The 2,000 seeds of the tests had passed, and are too few to meet these.
 
 | Seed | What the audit said | Known issue |
 |---|---|---|
-| 9026576 | The survivor b has `T1-RCP0002` = 48, after 254 | `a-survivors-reading-can-go-back` |
+| 9026576 | The survivor b has `T1-RCP0002` = 48, after 254 | None: [the audit was wrong](the-audit-remembers-what-a-disk-lost.md) |
 | 9000649 | Output returned 5.0 s after a majority could drive, where 2 s are promised | `rare-storms-are-late` |
 | 9000863 | The same, 3.6 s | The same |
 | 9013601 | The same, 2.6 s | The same |

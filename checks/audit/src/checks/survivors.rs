@@ -14,9 +14,12 @@ pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Ve
     for read in reads {
         for reading in read.points.iter().filter(|reading| reading.origin == Origin::Written) {
             let shown_at = reading.value.map(|value| {
-                *first_shown
-                    .entry((&read.call.copy, &reading.point, value.to_bits()))
-                    .or_insert(read.call.ended)
+                let (copy, now) = (&read.call.copy, read.call.ended);
+                let at = first_shown.entry((copy, &reading.point, value.to_bits())).or_insert(now);
+                if verdicts.conditions.was_damaged(copy, *at, now) {
+                    *at = now;
+                }
+                *at
             });
             let before = last.insert((&read.call.copy, &reading.point), (read, reading));
             let before = before.filter(|(earlier, _)| earlier.call.ended < read.call.begun);
@@ -29,7 +32,7 @@ pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Ve
     }
 }
 
-/// With the reading comes when its copy first gave that saved value.
+/// With the reading comes when its copy first gave that saved value, from its present disk.
 fn keeps_what_it_showed(
     read: &Read,
     (reading, shown_at): (&Reading, Option<Time>),

@@ -51,3 +51,24 @@ fn its_own_write_may_give_way_to_one_that_was_saved_later() {
     }
     story.keeps(G6);
 }
+
+/// Copy a shows 2 twice, takes 3 as a survivor, and then has only 2 again.
+fn giving_way_to_what_it_had_shown() -> Story {
+    let mut story = Story::watched(9_000);
+    story.drive("a", 1, 0..9_000).write(100..110, Saved, &[("p", 2.0, "v2")]);
+    story.read("a", 200..201, &[("p", 2.0, "v2")]).read("a", 300..301, &[("p", 2.0, "v2")]);
+    story.write(400..410, Unsaved, &[("p", 3.0, "")]);
+    for (span, unsaved) in [(500..501, Some(3.0)), (700..701, None)] {
+        story.read("a", span, &[("p", 2.0, "v2")]);
+        story.but(|read| (read.state, read.points[0].unsaved) = (State::Survivor, unsaved));
+    }
+    story
+}
+
+#[test]
+fn a_survivors_write_may_give_way_to_one_that_it_showed_only_if_it_has_lost_its_disk_since() {
+    let lost = || FaultKind::DiskLost("a".into());
+    giving_way_to_what_it_had_shown().breaks(&[G6]);
+    giving_way_to_what_it_had_shown().fault(250..251, lost()).breaks(&[G6]);
+    giving_way_to_what_it_had_shown().fault(350..351, lost()).keeps(G6);
+}

@@ -72,3 +72,40 @@ fn a_second_survivors_version_is_above_the_first_ones_though_its_log_is_shorter(
     assert!(first.0 < second.0);
     story.end();
 }
+
+/// C shows a saved write that no gateway gets, and restarts. As a survivor it writes the same point. Says whether that wins.
+fn replaces_what_it_once_showed(restart: fn(&mut Story)) -> bool {
+    let mut story = Story::steady(Setup::default(), 0);
+    let point = story.recipe(0);
+    story.part(&[A, B, C], &[G1, G2]);
+    let saved = written(&mut story, C, &[point]);
+    story.within(100, |story| story.shown_at(C) == saved.1);
+    story.wait(100);
+    story.kill(&[A, B]);
+    restart(&mut story);
+    story.reconnect();
+    story.make_survivor(C);
+    let ours = written(&mut story, C, &[point]);
+    story.start_all();
+    // The audit judges each of these readings.
+    for _ in 0..500 {
+        story.wait(10);
+        story.shown_at(C);
+    }
+    let last = [A, B, C].map(|at| shown(&mut story, at, point));
+    assert!(last == [ours; 3] || last == [saved; 3], "{last:?}");
+    assert_eq!(story.times(Path::WriteConflict) > 0, last[0] == saved);
+    story.end();
+    last[0] == ours
+}
+
+#[test]
+fn a_restarted_survivors_write_replaces_one_that_only_its_disk_remembers() {
+    assert!(replaces_what_it_once_showed(|story| story.restart(&[C])));
+}
+
+/// The two that were away might as well have saved it after the survivor's.
+#[test]
+fn a_survivors_write_gives_way_to_one_that_it_showed_and_then_lost_with_its_disk() {
+    assert!(!replaces_what_it_once_showed(|story| story.restart_with(C, Damage::Empty)));
+}
