@@ -39,6 +39,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Old images after a blackout](decisions/old-images-after-a-blackout.md): gateways save how far each copy's log has come, so that an old image is found out. *Current.*
 - [Why the lease is not kept in etcd](decisions/why-not-etcd.md): the lease protocol is our own, because a gateway cannot check etcd's lease, and its defaults break the 2 s promise. *Current.*
 - [A fence and a write in flight](decisions/a-fence-and-a-write-in-flight.md): a gateway shows a new fence only once its Modbus writes have settled, and the safe state needs no permit. *Current.*
+- [Modbus RTU under the same link](decisions/modbus-rtu.md): only the wire differs, and a unit that has missed an answer rests for a timeout. *Current.*
 - [Gateways in pairs](decisions/gateways-in-pairs.md): the holder chooses which of two gateways writes, by short permits, so that a switch needs no election. *Current.*
 - [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Current.*
 - [Draining a machine](decisions/draining-a-machine.md): a drained node gives its work away once and then goes last, until it restarts. *Current.*

@@ -1,6 +1,7 @@
 """The tank of docs/modbus.md, as a pymodbus device that prints each write as a line of JSON.
 
     python modbus_tank.py ADDRESS PORT
+    python modbus_tank.py SERIAL_PORT BAUD
 
 It starts in balance, with its heater at 37%. If its heartbeat stands still for five seconds, its
 watchdog turns the heater and the pump off. SIGUSR1 makes it refuse writes to its heater, or take them again.
@@ -14,7 +15,7 @@ import sys
 import time
 
 from pymodbus.constants import ExcCodes
-from pymodbus.server import ModbusTcpServer
+from pymodbus.server import ModbusSerialServer, ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
 READ_COILS, READ_DISCRETE, READ_HOLDING, READ_INPUT, WRITE_COILS = 1, 2, 3, 4, 15
@@ -72,7 +73,11 @@ async def main(address, port):
     holding = [SimData(at, datatype=DataType.REGISTERS) for at in (0, HEARTBEAT)]
     inputs = [SimData(0, count=5, datatype=DataType.REGISTERS)]
     device = SimDevice(1, simdata=(coils, discrete, holding, inputs), action=tank.access)
-    await ModbusTcpServer(device, address=(address, int(port))).serve_forever(background=True)
+    if "/" in address:
+        server = ModbusSerialServer(device, port=address, baudrate=int(port))
+    else:
+        server = ModbusTcpServer(device, address=(address, int(port)))
+    await server.serve_forever(background=True)
     record(listening=True)
     await tank.run()
 

@@ -34,7 +34,11 @@ static DEVICE: LazyLock<Device> = LazyLock::new(|| {
     Device {
         inputs: (0..).map(PointId).zip(inputs.map(channel)).collect(),
         outputs: (0..).zip(outputs.map(channel)).collect(),
-        ..Device::new("rack", ([127, 0, 0, 1], 502).into(), Duration::from_secs(60))
+        ..Device::new(
+            "rack",
+            std::net::SocketAddr::from(([127, 0, 0, 1], 502)),
+            Duration::from_secs(60),
+        )
     }
 });
 

@@ -242,7 +242,8 @@ impl Process {
         let copies = line.each_copy().map(|c| (Kind::Copy, &c.name, c.lease, Some(c)));
         let gateways = line.each_gateway().map(|g| (Kind::Gateway, &g.name, g.lease, None));
         let racks = line.each_gateway().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
-        let racks = racks.map(|rack| (Kind::Device, &rack.name, rack.sockets(), None));
+        let racks =
+            racks.filter_map(|rack| Some((Kind::Device, &rack.name, rack.sockets()?, None)));
         let processes = copies.chain(gateways).chain(racks).map(|(kind, id, socket, copy)| {
             let host = line.node_named(id).map(|node| line.host_of(node).to_owned());
             let gateway = line.each_gateway().find(|gateway| gateway.name == *id);

@@ -24,6 +24,7 @@ mod network;
 mod owner;
 mod pair_warnings;
 mod pairs;
+mod place;
 mod precision;
 mod revision;
 mod roster;

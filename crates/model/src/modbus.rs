@@ -1,13 +1,14 @@
-//! Where a gateway's sensors and actuators are, on devices that speak Modbus TCP.
+//! Where a gateway's sensors and actuators are, on devices that speak Modbus.
 
 use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::place::{Bus, Parity, Place};
 pub use crate::sensors::{Run, Sensors};
 use crate::{Line, NodeId, PointId, Sockets};
 
@@ -32,7 +33,7 @@ pub struct Device {
     /// Its name in diagnostics.
     pub name: String,
     /// Where it listens.
-    pub address: SocketAddr,
+    pub address: Place,
     /// Its address on a second network, which the second gateway of a pair uses.
     pub second_address: Option<IpAddr>,
     /// The unit identifier in each request.
@@ -78,6 +79,9 @@ pub struct Manners {
     pub connect_pause: Duration,
     /// The wait between an answer and the next request.
     pub request_pause: Duration,
+    /// The settings of its serial port, if it is on one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bus: Option<Bus>,
 }
 
 /// Where one value is kept, and how.
@@ -176,10 +180,10 @@ impl Line {
 
 impl Device {
     /// Unit 1 of a server that keeps to the standard, with no channels yet.
-    pub fn new(name: &str, address: SocketAddr, timeout: Duration) -> Self {
+    pub fn new(name: &str, address: impl Into<Place>, timeout: Duration) -> Self {
         Self {
             name: name.into(),
-            address,
+            address: address.into(),
             second_address: None,
             unit_id: 1,
             network: None,
@@ -191,6 +195,7 @@ impl Device {
                 has_single_writes: false,
                 connect_pause: Duration::ZERO,
                 request_pause: Duration::ZERO,
+                bus: None,
             },
             heartbeat: None,
             watchdog: None,
@@ -204,14 +209,22 @@ impl Device {
         }
     }
 
-    /// Where it listens, on each network.
-    pub fn sockets(&self) -> Sockets {
-        Sockets::new(self.address, self.second_address)
+    /// Where it listens, on each network, unless it is on a serial bus.
+    pub fn sockets(&self) -> Option<Sockets> {
+        let Place::Tcp(first) = self.address else { return None };
+        Some(Sockets::new(first, self.second_address))
+    }
+
+    /// Its sockets, or its serial port.
+    pub fn places(&self) -> impl Iterator<Item = Place> + use<> {
+        let second = self.sockets().and_then(|it| it.all().nth(1));
+        [self.address.clone()].into_iter().chain(second.map(Place::Tcp))
     }
 
     /// The device as the second gateway of a pair reaches it.
     pub fn for_a_partner(mut self) -> Self {
-        self.address.set_ip(self.second_address.take().unwrap_or(self.address.ip()));
+        self.address = self.places().last().expect("it has one or two");
+        self.second_address = None;
         self
     }
 

@@ -93,7 +93,7 @@ impl Line {
     }
 
     fn one_network(&self, device: &Device) -> Option<String> {
-        (self.has_two_networks() && device.sockets().on(Network::Second).is_none()).then(|| {
+        (self.has_two_networks() && device.sockets()?.on(Network::Second).is_none()).then(|| {
             format!(
                 "{} has one `address`, so both partners would lose it with that network; \
                  give it one on each",

@@ -3,23 +3,35 @@
 //! Each line has a holder of its own, and neither one's fence stops the other. Even a line that only
 //! reads would feed the watchdog that guards the other's outputs.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
-use crate::modbus::Device;
+use crate::modbus::{Device, Place};
 use crate::{GatewayId, Line};
 
 /// Why two lines cannot run side by side.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "{ours} and {theirs} are both unit {unit_id} at {address}, so two holders would drive it; give \
-     one its own `address`, `port` or `unit_id`, or, if their gateways reach different devices \
-     there, give each another `network`, such as the name of its line"
-)]
+#[error("{ours} and {theirs} are both {}", self.clash())]
 pub struct SharedDevice {
     ours: String,
     theirs: String,
-    address: SocketAddr,
+    address: Place,
     unit_id: u8,
+}
+
+impl SharedDevice {
+    fn clash(&self) -> String {
+        let Self { address, unit_id, .. } = self;
+        match address {
+            Place::Tcp(_) => format!(
+                "unit {unit_id} at {address}, so two holders would drive it; give one its own \
+                 `address`, `port` or `unit_id`, or, if their gateways reach different devices \
+                 there, give each another `network`, such as the name of its line"
+            ),
+            Place::Serial(_) => format!(
+                "on {address}, and a serial bus takes one master; give each line a port of its own"
+            ),
+        }
+    }
 }
 
 /// A device, and the host from which it is reached.
@@ -45,7 +57,7 @@ impl Line {
         Err(SharedDevice {
             ours: format!("{} of {}", ours.name, self.name),
             theirs: format!("{} of {}", theirs.name, other.name),
-            address: ours.address,
+            address: ours.address.clone(),
             unit_id: ours.unit_id,
         })
     }
@@ -79,16 +91,17 @@ impl Line {
 impl Reached<'_> {
     fn clashes_with(self, other: Self) -> bool {
         let (ours, theirs) = (self.device, other.device);
-        ours.sockets().all().any(|one| theirs.sockets().all().any(|other| one == other))
-            && ours.may_be_unit_of(theirs)
-            && (ours.is_written() || theirs.is_written())
+        let is_contested =
+            ours.may_be_unit_of(theirs) && (ours.is_written() || theirs.is_written());
+        ours.places().any(|one| theirs.places().any(|other| one == other))
+            && (is_contested || ours.manners.bus.is_some())
             && !self.is_on_another_network_than(other)
     }
 
     /// One host reaches one device at an address, whatever the files say.
     fn is_on_another_network_than(self, other: Self) -> bool {
         let networks = self.device.network.as_ref().zip(other.device.network.as_ref());
-        let is_on_own_host = self.device.address.ip().is_loopback() && !self.from.is_loopback();
+        let is_on_own_host = self.device.address.is_local() && !self.from.is_loopback();
         self.from != other.from
             && (is_on_own_host || networks.is_some_and(|(ours, theirs)| ours != theirs))
     }

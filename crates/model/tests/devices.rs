@@ -151,3 +151,37 @@ fn a_manuals_numbers_and_channels_that_overlap_get_a_warning() {
         assert!(matches!(&warnings[..], [only] if only.contains(words)), "{warnings:?}");
     }
 }
+
+const ON_TCP: &str = "address = \"127.21.0.5\"\nport = 5020";
+
+#[test]
+fn requests_on_a_serial_bus_are_kept_to_half_their_timeout() {
+    let line = edited(ON_TCP, "serial = { port = '/dev/ttyS9', baud = 9600 }").unwrap();
+    assert_eq!(line.gateways[0].devices[0].manners.most_registers, 33);
+}
+
+#[test]
+fn a_serial_device_that_could_not_work_is_refused() {
+    let bus = "serial = { port = '/dev/ttyS9' }";
+    let second = "[[modbus]]\nname = 'x'\ngateway = 'g1'";
+    for (to, words) in [
+        ("", "needs either `address` or `serial`"),
+        (&format!("{ON_TCP}\n{bus}"), "needs either `address` or `serial`"),
+        ("serial = { port = 'COM3' }", "not the full path"),
+        ("serial = { port = '/dev/ttyS9', stop_bits = 3 }", "use 1 or 2"),
+        ("serial = { port = '/dev/ttyS9', parity = 'E' }", "even"),
+        ("serial = { port = '/dev/ttyS9', baud = 1200 }", "over half of 200 ms"),
+        (&format!("{bus}\nunit_id = 0"), "units are 1 to 247"),
+        (&format!("{bus}\nreads_at_once = 2"), "only for Modbus TCP"),
+        (&format!("{bus}\n{second}\n{bus}"), "two devices are unit 1"),
+        (
+            &format!(
+                "{bus}\n{second}\nunit_id = 2\nserial = {{ port = '/dev/ttyS9', baud = 9600 }}"
+            ),
+            "different settings",
+        ),
+    ] {
+        let message = edited(ON_TCP, to).expect_err(to).to_string();
+        assert!(message.contains(words), "{message}");
+    }
+}

@@ -70,8 +70,20 @@ fn an_address_may_be_used_again_on_another_network_or_on_another_hosts_loopback(
 fn a_glance_at_a_file_finds_a_device_however_its_address_is_spelt() {
     let finds = |address: &str| {
         let text = format!("[[modbus]]\naddress = \"{address}\"");
-        baton_model::has_device_at(&text, &["10.0.0.1:502".parse().unwrap()])
+        baton_model::has_device_at(
+            &text,
+            &[baton_model::modbus::Place::Tcp("10.0.0.1:502".parse().unwrap())],
+        )
     };
     assert!(["10.0.0.1", "::FFFF:a00:1", r"10.0.0.\u0031"].into_iter().all(finds));
     assert!(!finds("10.0.0.12"));
+}
+
+#[test]
+fn a_serial_port_belongs_to_one_line_of_its_host_even_if_it_is_only_read() {
+    let on = |subnet, unit| {
+        line(subnet, &format!("serial = {{ port = '/dev/ttyS9' }}\nunit_id = {unit}"))
+    };
+    assert!(clash(&on(1, 1), &on(1, 2)));
+    assert!(!clash(&on(1, 1), &on(2, 1)));
 }

@@ -54,7 +54,12 @@ fn start(dir: &Path) -> Result<Arc<Mutex<Simulated>>> {
     })?;
 
     let bind = |at| TcpListener::bind(at).with_context(|| format!("cannot listen at {at}"));
-    let listeners = device.sockets().all().map(bind).collect::<Result<Vec<_>>>()?;
+    let listeners = device
+        .sockets()
+        .expect("no simulated rack is serial")
+        .all()
+        .map(bind)
+        .collect::<Result<Vec<_>>>()?;
     let log = Log::start(line_dir.node(&name).log(), &line, section, device);
     let rack = Simulated::new(
         &line,

@@ -99,7 +99,7 @@ pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> 
         let of_copies = of_copies.chain(line.each_copy().filter_map(|c| Some(c.opcua?.sockets())));
         let of_gateways = line.each_gateway().flat_map(|g| [g.lease, g.points, g.quiet]);
         let racks = line.each_gateway().flat_map(|g| &g.devices).filter(|it| it.is_simulated);
-        let of_gateways = of_gateways.chain(racks.map(|rack| rack.sockets()));
+        let of_gateways = of_gateways.chain(racks.filter_map(|rack| rack.sockets()));
         for socket in of_copies.chain(of_gateways).flat_map(Sockets::all) {
             if let Some(other) = sockets.insert(socket, name) {
                 bail!("{other} and {name} both use {socket}: give one another address or port");

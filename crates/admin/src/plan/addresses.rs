@@ -37,8 +37,10 @@ fn outputs(line: &Line) -> BTreeMap<(String, impl Ord + use<>), Leaving> {
                 let bit = channel.bit.map(|bit| format!(" bit {bit}")).unwrap_or_default();
                 let address =
                     format!("{:?} {}{bit}", channel.table, channel.address).to_lowercase();
-                let key =
-                    (actuator.name.clone(), (device.address, device.unit_id, address.clone()));
+                let key = (
+                    actuator.name.clone(),
+                    (device.address.clone(), device.unit_id, address.clone()),
+                );
                 let (device, safe) = (device.name.clone(), Some(actuator.when_retired()));
                 all.insert(key, Leaving { device, address, actuator: actuator.name.clone(), safe });
             }

@@ -1,6 +1,7 @@
 //! The line of `docs/modbus.md`, against a pymodbus device that records what it is told.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use baton_audit::LogEvent;
@@ -68,6 +69,31 @@ fn wait_for_quality(site: &Site, point: &str, wanted: &str) {
 #[test]
 fn a_loop_closes_through_a_real_device_and_survives_its_holder() {
     let (plant, device) = tank();
+    close_the_loop_through_a_takeover(plant, device);
+}
+
+#[test]
+fn a_loop_closes_over_a_serial_port_that_is_plugged_in_late() {
+    let site = Site::new();
+    let [ours, theirs] = ["ours", "theirs"].map(|end| site.path(end).display().to_string());
+    let serial = guide::blocks(GUIDE, "toml").nth(1).unwrap().replace("/dev/ttyUSB0", &ours);
+    let on_tcp = format!("address = \"{}\"\nport = 5020", site.address(5));
+    fs::write(site.path("tank.toml"), guide::line_file(GUIDE, &site).replace(&on_tcp, &serial))
+        .unwrap();
+    site.ok("init plant --from tank.toml");
+    let plant = Plant::run_until(site, r#""driven":true"#);
+    assert_faulty(&plant, "is silent");
+
+    let ends = [&ours, &theirs].map(|end| format!("pty,rawer,link={end}"));
+    let cable = plant
+        .site
+        .background(Command::new("socat").args(["-d", "-d", "-lf/dev/stdout"]).args(ends));
+    cable.wait_for("starting data transfer");
+    let device = plant.site.background(peer("python").args([DEVICE, &theirs, "9600"]));
+    close_the_loop_through_a_takeover(plant, device);
+}
+
+fn close_the_loop_through_a_takeover(plant: Plant, device: Running) {
     let site = &plant.site;
     wait_for_writes(&device, 10);
     assert!(heater(&device).iter().all(|value| (value - BALANCE).abs() < 0.1), "a bump at start");

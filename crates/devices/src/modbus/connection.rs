@@ -32,6 +32,8 @@ pub struct Connection {
     /// The device's one timer, which is free between requests.
     pub timer: Timer,
     unanswered: u32,
+    /// A serial port cannot be reset, so an answer that has not come may do so until then.
+    rests_until: Deadline,
     /// Whether the device itself has answered since this was last cleared.
     pub has_answered: bool,
 }
@@ -61,7 +63,14 @@ pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32
 
 impl Connection {
     pub fn new(device: Arc<Device>, server: Arc<Server>) -> io::Result<Self> {
-        Ok(Self { device, server, timer: Timer::new()?, unanswered: 0, has_answered: false })
+        Ok(Self {
+            device,
+            server,
+            timer: Timer::new()?,
+            unanswered: 0,
+            rests_until: moment(),
+            has_answered: false,
+        })
     }
 
     /// Goes on with the last revision's TCP connection if it can, and says whether it does.
@@ -168,6 +177,7 @@ impl Connection {
         permit: Option<Deadline>,
         mut may_leave: impl FnMut() -> bool,
     ) -> Result<Option<Vec<Answer<Response>>>> {
+        wait_until(self.rests_until, &mut self.timer).await;
         let mut probe = None;
         if let Some(next) =
             self.server.next_probe.as_ref().filter(|_| self.unanswered >= MOST_UNANSWERED)
@@ -185,6 +195,9 @@ impl Connection {
             (self.unanswered, self.has_answered) = (0, true);
         } else {
             self.unanswered = self.unanswered.saturating_add(1);
+            if self.device.manners.bus.is_some() {
+                self.rests_until = deadline_in(self.device.timeout);
+            }
             let took = since(sent).min(self.device.timeout);
             probe.into_iter().for_each(|mut next| *next = deadline_in(took * REST_AFTER_PROBE));
         }

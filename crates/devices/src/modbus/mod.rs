@@ -1,4 +1,4 @@
-//! Real I/O, over Modbus TCP.
+//! Real I/O, over Modbus TCP and RTU.
 //!
 //! The `modbus` thread has a [`Link`] for each device. The drive thread leaves it orders and picks
 //! up its reports through a [`Mailbox`], and never waits for it.
@@ -16,6 +16,7 @@ mod refusals;
 mod remote;
 mod retired;
 mod revision;
+mod serial;
 mod server;
 mod stream;
 #[cfg(test)]
@@ -177,7 +178,7 @@ impl Modbus {
         on_end: impl FnOnce() + Send + 'static,
     ) -> Result<()> {
         let mut devices = self.devices.iter().map(|device| &device.config);
-        let stays = devices.find(|it| (it.address, it.unit_id) == (left.address, left.unit_id));
+        let stays = devices.find(|it| (&it.address, it.unit_id) == (&left.address, left.unit_id));
         let device = stays.cloned().unwrap_or_else(|| Arc::new(left.device()));
         let _timers_are_its_own = self.runtime.enter();
         let mut connection = Connection::new(device.clone(), self.servers.of(&device))?;

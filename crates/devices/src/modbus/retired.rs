@@ -4,13 +4,12 @@
 //! each is given its safe value once, which takes no lease.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use baton_model::modbus::{Channel, Device, Format, Manners, Table};
+use baton_model::modbus::{Channel, Device, Format, Manners, Place, Table};
 use baton_model::{DeviceFault, GatewayId, Line, Timing, words};
 use baton_os::clock::{moment, since};
 use serde::{Deserialize, Serialize};
@@ -26,7 +25,7 @@ const TRY_FOR_HOLDS: u32 = 2;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DrivenDevice {
     name: String,
-    pub(super) address: SocketAddr,
+    pub(super) address: Place,
     pub(super) unit_id: u8,
     network: Option<String>,
     timeout: Duration,
@@ -53,7 +52,7 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
     };
     let driven = |device: &Device| DrivenDevice {
         name: device.name.clone(),
-        address: device.address,
+        address: device.address.clone(),
         unit_id: device.unit_id,
         network: device.network.clone(),
         timeout: device.timeout,
@@ -103,7 +102,7 @@ impl DrivenDevice {
             network: self.network.clone(),
             manners: self.manners,
             outputs: self.outputs.iter().map(channel).enumerate().collect(),
-            ..Device::new(&self.name, self.address, self.timeout)
+            ..Device::new(&self.name, self.address.clone(), self.timeout)
         }
     }
 }

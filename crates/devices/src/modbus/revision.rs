@@ -79,7 +79,7 @@ impl Modbus {
 /// One unit may be listed twice, under two names.
 fn take_predecessor(old: &mut Vec<Remote>, new: &Device) -> Option<Remote> {
     let is_its_unit = |at: &usize| {
-        (old[*at].config.address, old[*at].config.unit_id) == (new.address, new.unit_id)
+        (&old[*at].config.address, old[*at].config.unit_id) == (&new.address, new.unit_id)
     };
     let at =
         (0..old.len()).filter(is_its_unit).min_by_key(|&at| old[at].config.name != new.name)?;

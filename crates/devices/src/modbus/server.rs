@@ -1,25 +1,26 @@
-//! The TCP connection to one address, on which its units take turns.
+//! The TCP connection to one address, or one serial port, on which its units take turns.
 //!
 //! A serial bridge has one bus, and often takes one connection. A request holds the connection from
 //! its sending to its answer, and any failure resets it, since a late answer would be taken for the next one's.
 
 use std::io::ErrorKind;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use baton_model::Deadline;
-use baton_model::modbus::Device;
+use baton_model::modbus::{Bus, Device, Place};
 use baton_os::clock::{deadline_in, left_until, moment};
 use baton_os::threads::Timer;
 use baton_os::tripwire::Tripwire;
 use tokio::sync::Mutex;
-use tokio_modbus::client::{Client, Context, tcp};
+use tokio_modbus::client::{Client, Context, rtu, tcp};
 use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
+use super::serial::Port;
 use super::stream::{Shared, Stream, connect};
 use super::together;
 
@@ -34,8 +35,8 @@ pub struct Server {
     pub wire: Mutex<Wire>,
     /// If it has several units: when one that has stopped answering may next hold up the others.
     pub next_probe: Option<Mutex<Deadline>>,
-    /// Whom its wire calls from, and its two pauses.
-    manners: (Option<IpAddr>, Duration, Duration),
+    /// Whom its wire calls from, its two pauses, and its bus.
+    manners: (Option<IpAddr>, Duration, Duration, Option<Bus>),
 }
 
 /// The gateway, as far as its connections differ from another's.
@@ -47,7 +48,9 @@ pub struct Caller {
 
 pub struct Wire {
     caller: Caller,
-    address: SocketAddr,
+    address: Place,
+    bus: Option<Bus>,
+    port: Port,
     connect_pause: Duration,
     request_pause: Duration,
     open: Option<Open>,
@@ -69,7 +72,7 @@ struct Open {
 
 /// A gateway's servers, by the devices that they serve.
 pub struct Servers {
-    shared: Vec<(SocketAddr, Arc<Server>)>,
+    shared: Vec<(Place, Arc<Server>)>,
     caller: Caller,
 }
 
@@ -77,9 +80,10 @@ impl Servers {
     pub fn new(devices: &[Arc<Device>], caller: Caller) -> Self {
         let mut sharing: Vec<_> =
             devices.iter().map(|it| &**it).filter(|it| !it.manners.has_own_connection).collect();
-        sharing.sort_by_key(|device| device.address);
+        sharing.sort_by_key(|device| &device.address);
         let groups = sharing.chunk_by(|one, other| one.address == other.address);
-        let shared = groups.map(|units| (units[0].address, Server::new(units, caller))).collect();
+        let shared =
+            groups.map(|units| (units[0].address.clone(), Server::new(units, caller))).collect();
         Self { shared, caller }
     }
 
@@ -94,7 +98,7 @@ impl Servers {
     }
 
     pub fn of(&self, device: &Device) -> Arc<Server> {
-        let at = self.shared.binary_search_by_key(&device.address, |&(address, _)| address);
+        let at = self.shared.binary_search_by_key(&&device.address, |(address, _)| address);
         let shared = at.ok().filter(|_| !device.manners.has_own_connection);
         shared.map_or_else(|| Server::new(&[device], self.caller), |at| self.shared[at].1.clone())
     }
@@ -104,11 +108,18 @@ impl Server {
     /// `units` have one address.
     pub fn new(units: &[&Device], caller: Caller) -> Arc<Self> {
         let manners = units.iter().map(|unit| unit.manners);
+        let bus = units[0].manners.bus;
         let wire = Wire {
             caller,
-            address: units[0].address,
+            address: units[0].address.clone(),
+            bus,
+            port: Port::default(),
             connect_pause: manners.clone().map(|it| it.connect_pause).max().unwrap_or_default(),
-            request_pause: manners.map(|it| it.request_pause).max().unwrap_or_default(),
+            request_pause: manners
+                .map(|it| it.request_pause)
+                .chain(bus.map(Bus::silence))
+                .max()
+                .unwrap_or_default(),
             open: None,
             free_at: moment(),
             answers: 0,
@@ -116,7 +127,7 @@ impl Server {
             most_answers: None,
         };
         let next_probe = (units.len() > 1).then(|| Mutex::new(moment()));
-        let manners = (caller.address, wire.connect_pause, wire.request_pause);
+        let manners = (caller.address, wire.connect_pause, wire.request_pause, bus);
         Arc::new(Self { wire: Mutex::new(wire), next_probe, manners })
     }
 
@@ -130,11 +141,19 @@ impl Wire {
     /// Connects if need be, and returns when a request can leave at once.
     pub async fn prepare(&mut self, timeout: Duration, timer: &mut Timer) -> Result<()> {
         wait_until(self.free_at, timer).await;
-        if self.open.is_none() {
-            let stream = connect(self.caller.address, self.address, timeout, timer).await?;
-            let tripwire = self.caller.is_paired.then(|| Tripwire::new(stream.as_fd()));
-            self.attach(stream, tripwire.transpose()?);
-            wait_until(deadline_in(self.connect_pause), timer).await;
+        match (&self.address, self.bus) {
+            (Place::Serial(path), Some(bus)) => {
+                let stream = self.port.cleared(path, bus)?;
+                self.open =
+                    Some(Open { client: rtu::attach(stream.clone()), stream, tripwire: None });
+            }
+            (&Place::Tcp(socket), _) if self.open.is_none() => {
+                let stream = connect(self.caller.address, socket, timeout, timer).await?;
+                let tripwire = self.caller.is_paired.then(|| Tripwire::new(stream.as_fd()));
+                self.attach(stream, tripwire.transpose()?);
+                wait_until(deadline_in(self.connect_pause), timer).await;
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -207,7 +226,7 @@ impl Wire {
     }
 
     fn note_hang_up(&mut self) {
-        let Self { address, answers, .. } = *self;
+        let Self { ref address, answers, .. } = *self;
         if answers > 0 && self.closed_after.replace(answers) == Some(answers) {
             self.most_answers = Some(answers);
             tracing::info!(

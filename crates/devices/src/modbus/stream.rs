@@ -13,7 +13,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 
-/// A TCP connection, or a fuzzer's stand-in for one.
+/// A TCP connection, a serial port, or a fuzzer's stand-in.
 pub trait Stream: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static> Stream for T {}
@@ -54,7 +54,7 @@ fn is_local(device: SocketAddr) -> bool {
 ///
 /// Its end is an error, since the library would give whatever `errno` an earlier call has left behind.
 #[derive(Clone, Debug)]
-pub struct Shared(Arc<Mutex<dyn Stream>>);
+pub struct Shared(pub Arc<Mutex<dyn Stream>>);
 
 impl Shared {
     pub fn new(stream: impl Stream) -> Self {

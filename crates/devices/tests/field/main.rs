@@ -5,6 +5,7 @@ mod numbers;
 mod options;
 mod outputs;
 mod paired;
+mod serial;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -67,8 +67,8 @@ pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<(
     if ours.is_empty() {
         return Ok(());
     }
-    let sockets = Vec::from_iter(ours.iter().flat_map(|it| it.sockets().all()));
-    let may_clash = |text: &str| has_device_at(text, &sockets);
+    let places = Vec::from_iter(ours.iter().flat_map(|it| it.places()));
+    let may_clash = |text: &str| has_device_at(text, &places);
     let lines = fs::read_dir(dir.plant().lines()).into_iter().flatten().flatten();
     let paths =
         lines.map(|it| LineDir::new(it.path()).config()).filter(|path| *path != dir.config());

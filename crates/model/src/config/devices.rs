@@ -11,9 +11,9 @@ use super::error::{Checked, Mistake, require};
 use super::file::{self, File, Name};
 use super::names::{self, Pattern};
 use super::nodes::Addresses;
-use super::{channels, paired_devices, scope};
+use super::{channels, paired_devices, scope, serial};
 use crate::modbus::{
-    Channel, Device, GOOD_FOR, MOST_REGISTERS, Manners, Sensors, TURN_REGISTERS, Table,
+    Channel, Device, GOOD_FOR, MOST_REGISTERS, Manners, Place, Sensors, TURN_REGISTERS, Table,
 };
 use crate::{GatewayId, Line, PointId, PointKind, Sockets, Timing};
 
@@ -24,9 +24,16 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
     let mut taken = Taken::default();
     for table in &file.modbus {
         let gateway = scope::gateway(line, &table.gateway)?;
-        let device = taken.device(table, gateway, line)?;
+        let mut device = taken.device(table, gateway, line)?;
+        serial::fit(table, &mut device, gateway, line)?;
         if let Some(other) = line.device_shared_with(gateway, &device) {
             let (one, other) = (&device.name, &other.name);
+            require!(
+                table.serial.is_none(),
+                &table.name,
+                "{other} and {one} are on one serial bus, which takes one master",
+                "put both under one gateway"
+            );
             let problem =
                 format!("{other} and {one} may be one device, as units 0 and 255 stand for any");
             let remedy = "give each its true `unit_id`, or put both under one gateway";
@@ -58,18 +65,22 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
 }
 
 /// Whether a device in the text of a line's file listens at one of these, at a fraction of the work of checking it.
-pub fn has_device_at(text: &str, wanted: &[SocketAddr]) -> bool {
+pub fn has_device_at(text: &str, wanted: &[Place]) -> bool {
     #[derive(Default, Deserialize)]
     struct Devices {
         modbus: Vec<Server>,
     }
     #[derive(Deserialize)]
     struct Server {
-        address: Addresses,
+        address: Option<Addresses>,
         port: Option<NonZeroU16>,
+        serial: Option<file::Serial>,
     }
     // An IPv4 address has one spelling, but for escapes and its IPv6 form.
-    let is_spelt = |it: &SocketAddr| it.is_ipv6() || text.contains(&it.ip().to_string());
+    let is_spelt = |it: &Place| match it {
+        Place::Tcp(it) => it.is_ipv6() || text.contains(&it.ip().to_string()),
+        Place::Serial(path) => text.contains(&**path),
+    };
     if !wanted.iter().any(is_spelt)
         && !text.contains('\\')
         && !text.to_ascii_lowercase().contains(":ffff:")
@@ -77,9 +88,17 @@ pub fn has_device_at(text: &str, wanted: &[SocketAddr]) -> bool {
         return false;
     }
     let Devices { modbus } = toml::from_str(text).unwrap_or_default();
-    let mut all =
-        modbus.into_iter().flat_map(|Server { address, port }| sockets(address, port).all());
+    let mut all = modbus.iter().flat_map(|it| places(it.address, it.port, it.serial.as_ref()));
     all.any(|it| wanted.contains(&it))
+}
+
+fn places(
+    addresses: Option<Addresses>,
+    port: Option<NonZeroU16>,
+    serial: Option<&file::Serial>,
+) -> Vec<Place> {
+    let sockets = addresses.into_iter().flat_map(|it| sockets(it, port).all().map(Place::Tcp));
+    sockets.chain(serial.map(|it| Place::Serial(it.port.get_ref().as_str().into()))).collect()
 }
 
 /// An IPv4 address can be written as an IPv6 one, and is still the same device.
@@ -96,18 +115,29 @@ struct Taken {
     /// By gateway and position.
     actuators: BTreeSet<(GatewayId, usize)>,
     /// A server that two gateways could write would be behind neither one's fence.
-    servers: BTreeSet<(SocketAddr, u8)>,
+    /// Each host has serial ports of its own, so those go by their gateways.
+    servers: BTreeSet<(Option<GatewayId>, Place, u8)>,
 }
 
 impl Taken {
     fn device(&mut self, table: &file::Device, gateway: GatewayId, line: &Line) -> Checked<Device> {
         let (at, name) = (&table.name, names::plain(&table.name)?);
         require!(self.names.insert(name.into()), at, "two devices are `{name}`", "rename one");
-        let sockets = sockets(table.address, table.port);
+        require!(
+            table.address.is_some() != table.serial.is_some(),
+            at,
+            "{name} needs either `address` or `serial`",
+            "give it an IP address for Modbus TCP, or a serial port for Modbus RTU"
+        );
+        let places = places(table.address, table.port, table.serial.as_ref());
         let unit_id = table.unit_id.unwrap_or(UNIT_ID);
-        for address in sockets.all() {
+        for address in &places {
             require!(
-                self.servers.insert((address, unit_id)),
+                self.servers.insert((
+                    table.serial.as_ref().and(Some(gateway)),
+                    address.clone(),
+                    unit_id
+                )),
                 at,
                 "two devices are unit {unit_id} at {address}",
                 "join their tables, under one gateway"
@@ -117,13 +147,13 @@ impl Taken {
         Ok(Device {
             read_by_control: Vec::new(),
             name: name.into(),
-            address: sockets.first(),
-            second_address: sockets.second_address(),
+            address: places[0].clone(),
+            second_address: table.address.and_then(|it| sockets(it, table.port).second_address()),
             unit_id,
             network: table.network.clone(),
             timeout,
             poll,
-            manners: manners(table),
+            manners: manners(table)?,
             heartbeat: table.heartbeat,
             watchdog: table.watchdog_ms.map(millis),
             turn: table.turn,
@@ -266,8 +296,8 @@ fn longest_timeout(timing: &Timing) -> Duration {
     room.min(timing.cycle * 4).min(timing.max_input_age)
 }
 
-fn manners(table: &file::Device) -> Manners {
-    Manners {
+fn manners(table: &file::Device) -> Checked<Manners> {
+    Ok(Manners {
         has_own_connection: table.own_connection,
         most_registers: table
             .most_registers
@@ -275,7 +305,8 @@ fn manners(table: &file::Device) -> Manners {
         has_single_writes: table.single_writes,
         connect_pause: Duration::from_millis(table.connect_pause_ms.into()),
         request_pause: Duration::from_millis(table.request_pause_ms.into()),
-    }
+        bus: serial::bus(table)?,
+    })
 }
 
 /// A quicker one could trip between the gateway's last look at the outputs and its write.
@@ -336,7 +367,7 @@ fn check_neighbours(
             Err(Mistake::at(
                 &table.name,
                 problem,
-                "lower its timeout_ms, or give it `own_connection = true`",
+                "lower its timeout_ms, or give it `own_connection = true` or a serial port of its own",
             ))
         },
     )

@@ -6,7 +6,7 @@ use std::num::{NonZeroU8, NonZeroU16, NonZeroU32};
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
 
-use crate::modbus::{Format, Order, Table};
+use crate::modbus::{Format, Order, Parity, Table};
 use crate::strict::{self, Pair};
 use crate::{ClientCertificates, Command, Mode, Priority, Restart, Takeover};
 
@@ -119,7 +119,8 @@ tables! {
     Device {
         name: Name,
         gateway: Name,
-        address: super::nodes::Addresses,
+        address: Option<super::nodes::Addresses>,
+        serial: Option<Serial>,
         port: Option<NonZeroU16>,
         unit_id: Option<u8>,
         network: Option<String>,
@@ -140,6 +141,13 @@ tables! {
         #[serde(default)] simulate: bool,
         #[serde(default)] inputs: Vec<Channel>,
         #[serde(default)] outputs: Vec<Channel>,
+    }
+
+    Serial {
+        port: Name,
+        baud: Option<NonZeroU32>,
+        #[serde(default)] parity: Parity,
+        stop_bits: Option<u8>,
     }
 
     Channel {

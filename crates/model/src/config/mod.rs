@@ -25,6 +25,7 @@ mod pairs;
 mod programs;
 mod review;
 mod scope;
+mod serial;
 mod simulation;
 mod slips;
 mod strategies;

@@ -1,16 +1,15 @@
 //! A part of a line with names in place of its ids, so that two revisions' can be compared.
 
 use std::fmt::Debug;
-use std::net::SocketAddr;
 
-use crate::modbus::Channel;
+use crate::modbus::{Channel, Place};
 use crate::{Line, PointId};
 
 impl Line {
     /// The server and the unit from which a sensor is read, and how, unless it is simulated.
-    pub fn channel_of(&self, sensor: PointId) -> Option<(SocketAddr, u8, Channel)> {
+    pub fn channel_of(&self, sensor: PointId) -> Option<(Place, u8, Channel)> {
         self.gateways.iter().flat_map(|it| &it.devices).find_map(|device| {
-            Some((device.address, device.unit_id, device.inputs.channel(sensor)?))
+            Some((device.address.clone(), device.unit_id, device.inputs.channel(sensor)?))
         })
     }
 

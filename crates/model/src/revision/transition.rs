@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use crate::modbus::Channel;
+use crate::modbus::{Channel, Place};
 use crate::{ActuatorId, GatewayId, Line, NodeId, PointId, Renumbering};
 
 /// Two revisions of a line, and how their ids correspond.
@@ -77,9 +76,9 @@ impl fmt::Debug for Transition {
 }
 
 /// By position.
-fn terminals(line: &Line, section: GatewayId) -> BTreeMap<usize, (SocketAddr, u8, &Channel)> {
+fn terminals(line: &Line, section: GatewayId) -> BTreeMap<usize, (&Place, u8, &Channel)> {
     let outputs = line.gateways[section.index()].devices.iter().flat_map(|device| {
-        device.outputs.iter().map(|(at, channel)| (*at, (device.address, device.unit_id, channel)))
+        device.outputs.iter().map(|(at, channel)| (*at, (&device.address, device.unit_id, channel)))
     });
     outputs.collect()
 }
