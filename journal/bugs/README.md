@@ -360,3 +360,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Slips that the new language took in silence](slips-that-the-new-language-took-in-silence.md)
 - [Four storms on paired lines](four-storms-on-paired-lines.md)
 - [What a strict judge found in pairs, and why a flapping link slowed a switch](what-a-strict-judge-found-in-pairs.md)
+- [A restarted copy waits for one that is heard, but of no use](a-restarted-copy-waits-for-a-useless-one.md)

@@ -12,3 +12,5 @@ The 2,000 seeds of the tests had passed, and are too few to meet these.
 | 9010821 | The same, 2.3 s | The same |
 
 Replay them at that commit, since any change of traffic shifts their draws.
+
+The four late ones have since been [traced and mended](a-restarted-copy-waits-for-a-useless-one.md).

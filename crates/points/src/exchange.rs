@@ -57,7 +57,7 @@ pub enum Notice {
     /// Whether the log now has an open view, whose leader this copy hears.
     HasLeader(bool),
     /// Catching up is held up by copies that have fallen silent, though a majority of disks look sound,
-    /// or by slow disks. The copy may lend its vote meanwhile.
+    /// or is slow. The copy may lend its vote meanwhile.
     HeldUp,
     /// The point plane is running and level with a majority, so settings are current. It says so at every tick.
     InTouch,

@@ -88,13 +88,6 @@ fn a_successor_that_goes_deaf_as_it_is_elected_is_replaced_in_time_on_a_line_tha
 }
 
 #[test]
-fn output_is_in_time_in_the_four_storms_that_a_long_search_found() {
-    baton_known::still_fails("rare-storms-are-late", "accepted no computed command", || {
-        run_all([9_000_649, 9_000_863, 9_010_821, 9_013_601].into_iter(), Hazard::ALL);
-    });
-}
-
-#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../../failed-seeds.txt").lines();
     let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());

@@ -46,6 +46,11 @@ impl Peers {
         (peer.spoke_at, peer.heard_at) = (Some(now), peer.heard_at.max(is_for_us.then_some(now)));
     }
 
+    /// Whether the life of that copy which we know has addressed this life of ours.
+    pub fn knows_us(&self, copy: CopyId) -> bool {
+        self.peers[copy.index()].heard_at.is_some()
+    }
+
     /// When a copy last came into reach.
     pub fn last_arrival(&self) -> LocalTime {
         self.arrived_at

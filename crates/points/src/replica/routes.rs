@@ -3,7 +3,7 @@
 use std::{iter, mem};
 
 use baton_log::{Cell, Change, Operation};
-use baton_model::{CopyId, GatewayId};
+use baton_model::{BootId, CopyId, GatewayId};
 
 use super::reseeds::Reseed;
 use super::{Replica, control, writes};
@@ -32,18 +32,26 @@ impl Replica {
 
     pub(super) fn hear_copy(&mut self, from: CopyId, message: Message) {
         let is_for_us = message.to == Some(self.cx.boot);
-        if self.cx.link.meet(from.into(), message.from) {
-            self.cx.peers.meet(self.cx.now.local, from);
-            self.opening.begin_pacing(self.cx.now.local);
-            self.send_heartbeat(from, true);
+        // What is meant for our last life is older than anything that the copy has said to this one.
+        let is_straggler = !is_for_us && message.to.is_some() && self.cx.peers.knows_us(from);
+        if !is_straggler {
+            self.note_life(from, message.from, is_for_us);
         }
-        self.cx.peers.hear(self.cx.now.local, from, is_for_us);
         for part in message.parts.into_iter().filter(|it| is_for_us || matches!(it, Part::Log(_))) {
             self.take_from_copy(from, part);
         }
         if self.cx.link.take_headway(from) {
             self.cx.log.note_headway(self.cx.now, from);
         }
+    }
+
+    fn note_life(&mut self, of: CopyId, life: BootId, is_for_us: bool) {
+        if self.cx.link.meet(of.into(), life) {
+            self.cx.peers.meet(self.cx.now.local, of);
+            self.opening.begin_pacing(self.cx.now.local);
+            self.send_heartbeat(of, true);
+        }
+        self.cx.peers.hear(self.cx.now.local, of, is_for_us);
     }
 
     fn take_from_copy(&mut self, from: CopyId, part: Part) {

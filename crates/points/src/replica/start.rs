@@ -94,8 +94,10 @@ impl Start {
         // A holder that has just died stays in reach for longer than it is waited for.
         self.would_guess = is_bare && may_guess && !has_witnesses_among(cx, self.present(cx));
         self.was_stuck |= self.would_guess && has_witnesses(cx);
-        let are_disks_slow = has_witnesses(cx) && cx.uptime() >= lease / 2;
-        if (is_bare || are_disks_slow) && !std::mem::replace(&mut self.has_said_held_up, true) {
+        // A copy that is heard may be of no more use than an absent one, as when its disk hangs.
+        let is_slow =
+            cx.uptime() >= lease / 2 && (has_witnesses(cx) || disks_look_sound(cx, reports));
+        if (is_bare || is_slow) && !std::mem::replace(&mut self.has_said_held_up, true) {
             cx.effects.notify(Notice::HeldUp);
         }
     }

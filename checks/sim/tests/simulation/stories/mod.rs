@@ -32,6 +32,7 @@ mod forces;
 mod forgetting;
 mod freed_entries;
 mod half_working_links;
+mod held_up_starts;
 mod holder_histories;
 mod holders;
 mod interrupted_reseeds;
