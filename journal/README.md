@@ -91,7 +91,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Partly replaced by [control following the log](decisions/control-follows-the-log.md): all but the deadline.*
 - [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Partly replaced by [pins](decisions/a-halt-pins-its-point.md): which writes lift that stop.*
 - [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Current.*
-- [A halt keeps its key](decisions/a-halt-keeps-its-key.md): control's state and its reply keep the key of each point's last halt, so that a repeat undoes no later write. *Current.*
+- [A halt keeps its key](decisions/a-halt-keeps-its-key.md): control's state and its reply keep the key of each point's last halt, so that a repeat undoes no later write. *Replaced by the next.*
+- [A halt spends its key](decisions/a-halt-spends-its-key.md): a section keeps the keys of its last 64 halts and tells the log of the unsaved ones, and the log itself refuses a repeat that would undo a later write. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Batches on the log](decisions/batches-on-the-log.md): records are bounded books in the log's state, and a state that meets a line which it did not enter recalls its batch and holds. *Current.*
 - [Batches, with a record in points](decisions/batches-in-points.md): a batch changes only by a line of its record, and a phase moves nothing until that is saved. *Partly replaced by [batches on the log](decisions/batches-on-the-log.md): the ring of points, and the timed recall.*

@@ -34,6 +34,12 @@ pub enum Rule {
     StateKeepsKey,
     /// The reply brings its key to the log, so that no repeat is saved over a later write.
     ReplyBearsKey,
+    /// A step keeps the key of every halt that it passes, and not only of the newest write.
+    HiddenKeyIsKept,
+    /// If a later write ends the pin first, control tells the log of the key alone.
+    LiftedKeyIsTold,
+    /// But never while the pin holds, since the halt may yet be lost with the state.
+    PinnedKeyIsNotTold,
 }
 
 /// What can happen.
@@ -55,6 +61,10 @@ pub enum Step {
     Reply,
     /// That arrives.
     LandReply,
+    /// Control's word of the key alone reaches the log.
+    Tell,
+    /// The section starts again from the holder's log.
+    LoseState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -74,6 +84,16 @@ pub struct State {
     is_pinned: bool,
     /// Whether a step has taken the halt's own entry as the newest write, or has ended its pin.
     keeps_key: bool,
+    /// Whether the state has passed that entry, and whether a later write has ended the pin.
+    has_passed_entry: bool,
+    was_lifted: bool,
+    /// The latter, in any state that the section has had.
+    has_ever_lifted: bool,
+    /// Whether the last pin went with its state, which nothing can prevent.
+    was_lost: bool,
+    /// Whether control has yet to tell the log of the key alone, and whether it has.
+    owes_key: bool,
+    is_told: bool,
     /// The position that control's reply had seen.
     reply: Option<u8>,
     given: Set,
@@ -113,6 +133,8 @@ impl Pins {
         require(state.applied > state.position)?;
         let (was_pinned, has_key) = (state.is_pinned, state.has(Entry::Halt, state.applied));
         state.is_pinned &= !(has_key && self.keeps(Rule::KeyReleases));
+        state.has_passed_entry |= has_key && !state.has(Entry::Halt, state.position);
+        state.keeps_key |= state.has_passed_entry && self.keeps(Rule::HiddenKeyIsKept);
         state.position = state.applied;
         match state.log[usize::from(state.applied) - 1]? {
             Entry::Halt => (state.is_halted, state.keeps_key) = (true, true),
@@ -126,7 +148,7 @@ impl Pins {
                 let is_later = is_dated && !state.given_before.contains(lift);
                 state.is_pinned &= !(is_later && self.keeps(Rule::LaterDateLifts));
                 state.is_halted = state.is_pinned;
-                let is_earlier = state.saved_before.contains(lift) && !has_key;
+                let is_earlier = state.saved_before.contains(lift) && !has_key && !state.was_lost;
                 let is_earlier = is_earlier && !state.has(Entry::Reply, state.applied);
                 seen.check(Guarantee::HaltStands, state.is_halted || !is_earlier);
                 seen.check(Guarantee::LaterWriteWins, !(state.is_halted && (is_later || has_key)));
@@ -135,6 +157,10 @@ impl Pins {
             }
         }
         state.keeps_key |= was_pinned && !state.is_pinned && !has_key;
+        if was_pinned && !state.is_halted && !has_key {
+            (state.was_lifted, state.owes_key) = (true, self.keeps(Rule::LiftedKeyIsTold));
+            state.has_ever_lifted = true;
+        }
         Some(())
     }
 }
@@ -151,7 +177,10 @@ impl Specification for Pins {
         use Step::*;
         let lifts = (0..LIFTS).flat_map(|it| [Give(it), Save(it, true), Save(it, false)]);
         let holders = (0..=ENTRIES as u8).map(Hold);
-        lifts.chain(holders).chain([SaveHalt, GoRound, Take, Reply, LandReply]).collect()
+        lifts
+            .chain(holders)
+            .chain([SaveHalt, GoRound, Take, Reply, LandReply, Tell, LoseState])
+            .collect()
     }
 
     fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
@@ -164,10 +193,21 @@ impl Specification for Pins {
             }
             Step::SaveHalt => {
                 require(!state.has(Entry::Halt, state.length()))?;
-                let is_lifted = state.has(Entry::Reply, state.length())
-                    && matches!(state.log.iter().flatten().last(), Some(Entry::Lift(..)));
+                let ends_lifted =
+                    matches!(state.log.iter().flatten().last(), Some(Entry::Lift(..)));
+                if ends_lifted && state.is_told {
+                    // The refusal says that a later write has replaced the halt.
+                    seen.check(
+                        Guarantee::HaltStands,
+                        state.saved != state.saved_before || state.has_ever_lifted,
+                    );
+                    return Some(());
+                }
+                let is_lifted = ends_lifted && state.has(Entry::Reply, state.length());
                 require(!(is_lifted && self.keeps(Rule::ReplyBearsKey)))?;
-                seen.check(Guarantee::LaterWriteWins, !is_lifted);
+                // The log cannot know better while control's word is on its way.
+                let is_known = is_lifted || ends_lifted && state.was_lifted && !state.owes_key;
+                seen.check(Guarantee::LaterWriteWins, !is_known);
                 state.append(Entry::Halt)?;
             }
             Step::GoRound => {
@@ -176,13 +216,30 @@ impl Specification for Pins {
                 let is_spent = state.keeps_key && !state.is_halted;
                 require(!(is_spent && self.keeps(Rule::StateKeepsKey)))?;
                 let was_lifted = state.has(Entry::Halt, state.position) && !state.is_halted;
-                seen.check(Guarantee::LaterWriteWins, !(is_spent || has_key && was_lifted));
+                seen.check(
+                    Guarantee::LaterWriteWins,
+                    !(is_spent || (has_key || state.has_passed_entry) && was_lifted),
+                );
                 (state.is_halted, state.is_pinned) = (true, self.keeps(Rule::HaltPins));
                 (state.given_before, state.saved_before) = (state.given, state.saved);
+                state.was_lost = false;
             }
             Step::Hold(applied) => {
                 require(applied <= state.length())?;
                 state.applied = applied;
+            }
+            Step::Tell => {
+                require(
+                    state.owes_key || state.is_pinned && !self.keeps(Rule::PinnedKeyIsNotTold),
+                )?;
+                (state.owes_key, state.is_told) = (false, true);
+            }
+            Step::LoseState => {
+                state.was_lost = true;
+                let newest = state.log[..state.applied.into()].last().copied().flatten();
+                state.is_halted = matches!(newest, Some(Entry::Halt | Entry::Reply));
+                (state.position, state.is_pinned, state.keeps_key) = (state.applied, false, false);
+                (state.has_passed_entry, state.was_lifted, state.owes_key) = (false, false, false);
             }
             Step::Take => self.take_entries(state, seen)?,
             Step::Reply => state.reply = Some(state.is_pinned.then_some(state.position)?),

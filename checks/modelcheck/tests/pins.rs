@@ -19,4 +19,7 @@ common::each_rule_is_needed! {
     without_a_look_for_its_key: KnownKeyIsNotTaken keeps LaterWriteWins in POINT;
     without_its_key_in_the_state: StateKeepsKey keeps LaterWriteWins in POINT;
     without_its_key_in_the_reply: ReplyBearsKey keeps LaterWriteWins in POINT;
+    without_the_key_of_a_hidden_halt: HiddenKeyIsKept keeps LaterWriteWins in POINT;
+    without_word_of_a_lifted_key: LiftedKeyIsTold keeps LaterWriteWins in POINT;
+    with_word_of_a_key_that_still_pins: PinnedKeyIsNotTold keeps HaltStands in POINT;
 }

@@ -201,6 +201,7 @@ impl<'a> Trial<'a> {
             is_confirmed: true,
             unsettled: Vec::new(),
             placed: Vec::new(),
+            keys: Vec::new(),
             forces: Default::default(),
         }
     }

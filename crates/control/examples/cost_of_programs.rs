@@ -81,6 +81,7 @@ impl Gateway {
             through: Some(Default::default()),
             unsettled: Vec::new(),
             placed: Vec::new(),
+            keys: Vec::new(),
             forces: Default::default(),
         };
         let began = Instant::now();

@@ -181,7 +181,7 @@ impl Journal {
             entries.flat_map(|it| self.ring.slot(it.sequence).into_iter().zip(it.encode()));
         let values = values.map(|(point, value)| (point, value, Serial::default())).collect();
         Reply {
-            keys: BTreeMap::new(),
+            keys: Vec::new(),
             seen: self.through,
             number: (epoch, self.last_sequence),
             cutoffs: BTreeMap::new(),

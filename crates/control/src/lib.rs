@@ -27,6 +27,7 @@ mod program;
 mod scan;
 mod section;
 mod settings;
+mod spent;
 mod split;
 mod state;
 mod station;

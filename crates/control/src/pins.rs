@@ -4,15 +4,16 @@
 //! them. So the halt *pins* its point: until the log shows the halt's own entry, only a write that is dated later counts.
 //! From that entry on, positions decide again.
 //!
-//! A point also keeps the key of its last halt by either route, for a holder whose log lacks that key and who meets a repeat.
+//! A key that leaves its pin is [spent](crate::spent).
 
 use std::collections::BTreeMap;
 
-use baton_model::{Halts, KeyId, PointId};
+use baton_model::{Halts, KeyId, PointId, fingerprint_of_bytes};
 
 use crate::carry::Scope;
 use crate::layout::Layout;
 use crate::scan::{Millis, Scan};
+use crate::spent::{MOST_SPENT, SpentKeys};
 use crate::state::Cell;
 use crate::{Route, State};
 
@@ -24,6 +25,9 @@ const NO_KEY: u64 = u64::MAX;
 pub struct Pins {
     halts: Halts,
     pins: BTreeMap<PointId, Pin>,
+    /// Those points, by their tags.
+    tagged: BTreeMap<u64, PointId>,
+    pub spent: SpentKeys,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -34,14 +38,15 @@ struct Pin {
     is_survivors: Cell<bool>,
     /// That halt's key, for as long as it holds the point's value.
     key: Cell<u64>,
-    /// The key of the last halt that came in its turn or has been released, and when the section took it.
-    last_key: Cell<u64>,
-    last_at: Cell<Millis>,
+    /// [When](SpentKeys::now) that key came.
+    keyed_at: [Cell<u64>; 2],
+    /// Stands for its point's name, which no revision changes. It is never zero.
+    tag: u64,
 }
 
 impl Pins {
-    /// Call this once every block has its slots.
-    pub fn new(layout: &mut Layout<'_>) -> Self {
+    /// Call this once every block has its slots. `position` has the state's index in the log.
+    pub fn new(layout: &mut Layout<'_>, position: Cell<u64>) -> Self {
         let mut halts = Halts::new(layout.line);
         let points = layout.settings.iter().flat_map(|it| halts.ever_halted_by(it.0));
         let mut pins = BTreeMap::new();
@@ -51,12 +56,13 @@ impl Pins {
                 at: layout.cell(),
                 is_survivors: layout.cell(),
                 key: layout.cell(),
-                last_key: layout.cell(),
-                last_at: layout.cell(),
+                keyed_at: [layout.cell(), layout.cell()],
+                tag: fingerprint_of_bytes(layout.line.catalog.point(point).name.as_bytes()) | 1,
             });
         }
         halts.retain(|point| pins.contains_key(&point));
-        Self { halts, pins }
+        let spent = SpentKeys::new(layout, position, if pins.is_empty() { 0 } else { MOST_SPENT });
+        Self { halts, tagged: pins.iter().map(|it| (it.1.tag, *it.0)).collect(), pins, spent }
     }
 
     /// The points that are pinned in `state`, each with its halt's key if it has one.
@@ -66,10 +72,19 @@ impl Pins {
             .map(|(point, key)| (point, (key != NO_KEY).then_some(KeyId(key))))
     }
 
-    /// The key of the halt that pins this point, if just one does.
-    pub fn key(&self, state: &State, point: PointId) -> Option<KeyId> {
-        let key = state.get(self.pins.get(&point)?.key);
-        (key != 0 && key != NO_KEY).then_some(KeyId(key))
+    /// The unsaved halts that the log may be told of, beside a reply for some points. A halt that still pins its point
+    /// must be saved with its key, or a repeat would be passed over though the halt was lost with the state.
+    pub fn keys(&self, state: &State, replied: &[PointId]) -> Vec<(PointId, KeyId)> {
+        let key_of = |point| self.pins.get(&point).map_or(0, |pin| state.get(pin.key));
+        let spent = self.spent.all(state).filter_map(|it| Some((*self.tagged.get(&it.1)?, it.0)));
+        let spent = spent.filter(|it| key_of(it.0) == 0 || replied.contains(&it.0));
+        let held = replied.iter().map(|&point| (point, KeyId(key_of(point))));
+        held.filter(|it| ![0, NO_KEY].contains(&it.1.0)).chain(spent).collect()
+    }
+
+    /// Whether a client's write of this value may be a halt.
+    pub fn may_halt(&self, point: PointId, value: f64) -> bool {
+        self.halts.halts(point, value, value)
     }
 
     /// The time that a write which comes by this route must be known to follow, or zero.
@@ -95,38 +110,20 @@ impl Pins {
         let key = match route {
             Route::Unsaved(key) => key.0,
             Route::Survivor if self.halts.halts(point, from, to) => NO_KEY,
-            Route::Survivor | Route::Log | Route::Ahead => return self.release(scan, point),
+            Route::Survivor | Route::Log | Route::Ahead => {
+                return self.replace_key(scan, pin, 0, pin.tag);
+            }
         };
         match scan.get(pin.key) {
-            0 => scan.set(pin.key, key),
+            0 => self.replace_key(scan, pin, key, 0),
             last if last == key && key != NO_KEY => return,
             // The entry of one halt says nothing of another's place.
-            _ => scan.set(pin.key, NO_KEY),
+            _ => [key, NO_KEY].into_iter().for_each(|it| self.replace_key(scan, pin, it, pin.tag)),
         }
         for pin in self.halted_by(point, to) {
             scan.set(pin.at, scan.now);
             scan.set(pin.is_survivors, route == Route::Survivor);
         }
-    }
-
-    /// The section takes this change of a point from the log's entry with this key.
-    pub fn note_key(&self, scan: &mut Scan<'_>, point: PointId, [from, to]: [f64; 2], key: KeyId) {
-        if let Some(pin) = self.pins.get(&point).filter(|_| self.halts.halts(point, from, to)) {
-            scan.set(pin.last_key, key.0);
-            scan.set(pin.last_at, scan.now);
-        }
-    }
-
-    /// When the section took the halt with this key, if that is the last of some point whose `value` has left it since.
-    pub fn lifted(
-        &self,
-        state: &State,
-        key: KeyId,
-        value: impl Fn(PointId) -> Option<f64>,
-    ) -> Option<Millis> {
-        let is_lifted = |point| value(point).is_some_and(|it| !self.halts.halts(point, it, it));
-        let mut pins = self.pins.iter().filter(|it| state.get(it.1.last_key) == key.0);
-        Some(state.get(pins.find(|it| is_lifted(*it.0))?.1.last_at)).filter(|&at| at != 0)
     }
 
     /// The log has the client's own entry, perhaps from long ago, and has judged every order by that.
@@ -137,17 +134,22 @@ impl Pins {
                 scan.set(pin.at, 0);
             }
         }
-        self.release(scan, point);
+        self.pins.get(&point).into_iter().for_each(|pin| self.replace_key(scan, pin, 0, 0));
     }
 
     /// The date stays, since an order from before it may still be on its way to the log.
     pub fn release(&self, scan: &mut Scan<'_>, point: PointId) {
-        let Some(pin) = self.pins.get(&point) else { return };
-        if let Some(key) = self.key(&scan.next.state, point) {
-            scan.set(pin.last_key, key.0);
-            scan.set(pin.last_at, scan.get(pin.at));
+        self.pins.get(&point).into_iter().for_each(|pin| self.replace_key(scan, pin, 0, pin.tag));
+    }
+
+    fn replace_key(&self, scan: &mut Scan<'_>, pin: &Pin, next: u64, tag: u64) {
+        let key = scan.get(pin.key);
+        if key != 0 && key != NO_KEY {
+            self.spent.add(scan, KeyId(key), tag, pin.keyed_at.map(|it| scan.get(it)));
         }
-        scan.set(pin.key, 0);
+        let at = if next == 0 { [0; 2] } else { self.spent.now(scan) };
+        pin.keyed_at.into_iter().zip(at).for_each(|(cell, word)| scan.set(cell, word));
+        scan.set(pin.key, next);
     }
 
     fn halted_by(&self, point: PointId, value: f64) -> impl Iterator<Item = &Pin> {

@@ -126,11 +126,11 @@ impl Section {
             relief,
             is_paired: line.partner(gateway).is_some(),
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
-            header,
             blocks,
             other_alarms: AlarmQueue::new(others, layout),
             orders: actuators.map(|id| layout.cell_of(Scope::Actuator(id))).collect(),
-            pins: Pins::new(layout),
+            pins: Pins::new(layout, header.index),
+            header,
             forces: Forces::new(layout),
             words: layout.words as usize,
             ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
@@ -153,7 +153,10 @@ impl Section {
         self.take_remote(&mut scan);
         step.placed.iter().for_each(|&placed| self.take_placed(&mut scan, placed));
         step.offers.iter().for_each(|offer| self.take_offer(&mut scan, offer));
+        let now = self.pins.spent.now(&scan);
+        step.keys.iter().for_each(|&key| self.pins.spent.add(&mut scan, key, 0, now));
         self.note_position(&mut scan);
+        self.pins.spent.expire(&mut scan);
         self.note_confirmation(&mut scan);
         // A gateway that has restarted cannot say how long it was off. A pair's change of writer takes no such time.
         let has_lost_time = scan.is_new_life && (!self.is_paired || scan.gap > self.timing.hold);
@@ -332,15 +335,14 @@ impl Section {
         (lost_at != 0).then(|| Duration::from_millis(now.saturating_sub(lost_at)))
     }
 
-    /// The key of the unsaved halt that holds this point, if just one does.
-    pub fn pinned_by(&self, state: &State, point: PointId) -> Option<KeyId> {
-        self.pins.key(state, point)
+    /// The unsaved halts that the log may be told of, beside a reply for these points.
+    pub fn unsaved_keys(&self, state: &State, replied: &[PointId]) -> Vec<(PointId, KeyId)> {
+        self.pins.keys(state, replied)
     }
 
-    /// How long before `state` the section took the halt with this key, if a repeat would undo a later write.
-    pub fn since_halt(&self, state: &State, key: KeyId) -> Option<Duration> {
-        let at = self.pins.lifted(state, key, |point| self.read(state, point))?;
-        Some(Duration::from_millis(state.get(self.header.clock).saturating_sub(at)))
+    /// Whether `state` has taken the halt with this key, so that a repeat could only undo a later write.
+    pub fn has_spent(&self, state: &State, key: KeyId) -> bool {
+        self.pins.spent.all(state).any(|it| it.0 == key)
     }
 
     pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
@@ -503,9 +505,6 @@ impl Section {
                 .set(&mut scan.next.state, Held { author: Author::Control, serial, ..held });
         }
         self.pins.note(scan, point, [held.value, value], route);
-        if let (Route::Log, Some(key)) = (route, offer.key) {
-            self.pins.note_key(scan, point, [held.value, value], key);
-        }
         let issued = self.issued(scan, setting.issued().filter(|_| is_later));
         let turn = (setting.position, setting.serial);
         scan.written.insert(index, Written { issued, turn, since: repeats.unwrap_or(turn) });

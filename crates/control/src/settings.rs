@@ -3,7 +3,7 @@
 //! A section runs on the settings in its state, which are those of the log up to the state's position, and its own
 //! replies. This is where a holder finds what the state lacks of the log, and what the log lacks of the state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{
     Alarm, Catalog, Halts, Issued, KeyId, LogPosition, PointId, Serial, Setting, Writer, Writes,
@@ -11,6 +11,7 @@ use baton_model::{
 
 use crate::layout::{Author, Slot};
 use crate::scan::Turn;
+use crate::spent::MOST_SPENT;
 use crate::{AlarmState, Section, State};
 
 /// How many writes of one value in a row are remembered, before the last.
@@ -25,8 +26,6 @@ pub struct Offer {
     pub setting: Setting,
     /// How it has come.
     pub route: Route,
-    /// The key of its entry, if that is committed and may be a halt.
-    pub key: Option<KeyId>,
     /// The first write that it only repeats, if the section has missed that one too.
     pub(crate) repeats: Option<Turn>,
     /// Its [reckoned](Issued::reckoned) dates.
@@ -65,6 +64,8 @@ pub struct Settings {
     repeated: BTreeMap<u32, Vec<Turn>>,
     /// The reckoned dates of those last writes.
     reckoned: BTreeMap<u32, Vec<Issued>>,
+    /// The indices of the last entries that may be halts.
+    halts: BTreeSet<u64>,
     /// What a survivor runs on beyond those, and the last entry that it holds.
     alone: Option<(LogPosition, BTreeMap<u32, Setting>)>,
     /// Whether any survivor has had time to save its writes. Those that the log still lacks then give way to it.
@@ -81,7 +82,6 @@ impl Offer {
             index: section.index_of(point)?,
             setting,
             route: Route::Unsaved(key),
-            key: None,
             reckoned: Vec::new(),
             repeats: None,
         })
@@ -96,6 +96,7 @@ impl Settings {
             saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
             reckoned: BTreeMap::new(),
+            halts: BTreeSet::new(),
             alone: None,
             is_complete: false,
             is_surviving: false,
@@ -108,7 +109,12 @@ impl Settings {
         for (index, setting) in used_by(section, catalog, writes) {
             self.note_repeat(index, setting);
             self.saved[index as usize] = Some(setting.into());
-            _ = match writes.reckoned.get(&section.settings[index as usize].0) {
+            let point = section.settings[index as usize].0;
+            if setting.writer != Writer::Control && section.pins.may_halt(point, setting.value) {
+                self.halts.insert(setting.position.index);
+                (self.halts.len() > MOST_SPENT).then(|| self.halts.pop_first());
+            }
+            _ = match writes.reckoned.get(&point) {
                 Some(dates) => self.reckoned.insert(index, dates.clone()),
                 None => self.reckoned.remove(&index),
             };
@@ -166,9 +172,15 @@ impl Settings {
             let reckoned =
                 self.reckoned.get(&slot.index).filter(|_| setting.position <= self.through);
             let reckoned = reckoned.cloned().unwrap_or_default();
-            Some(Offer { index: slot.index, setting, route, key: None, repeats, reckoned })
+            Some(Offer { index: slot.index, setting, route, repeats, reckoned })
         };
         section.settings.iter().filter_map(offer).collect()
+    }
+
+    /// The indices of the halts that `state` has yet to take. A blank one cannot tell their age.
+    pub fn untaken_halts(&self, section: &Section, state: &State) -> impl Iterator<Item = u64> {
+        let taken = self.through(section, state).and(section.position(state));
+        taken.into_iter().flat_map(|it| self.halts.range(it.index.saturating_add(1)..)).copied()
     }
 
     /// The halts in `state` that have gone round the log, and that it now holds. `index_of` finds a key's entry.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Forces, LogPosition, Loops, OpenBooks, PointId, Stamp};
+use baton_model::{Forces, KeyId, LogPosition, Loops, OpenBooks, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Offer, Placed, State};
@@ -145,6 +145,8 @@ pub struct Step {
     pub offers: Vec<Offer>,
     /// The halts that have gone round the log, and whose entries are among those.
     pub placed: Vec<Placed>,
+    /// The keys of the saved halts that it passes, even if a later write hides them.
+    pub keys: Vec<KeyId>,
     /// How far those cover the log. It is `None` if the step leaves entries for later.
     pub through: Option<LogPosition>,
     /// What the log has of each unit's present or last batch.

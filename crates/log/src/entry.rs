@@ -94,8 +94,10 @@ pub enum Operation {
     Append(Append),
     /// Raises the lease's [ceiling](crate::Status::ceiling) to this.
     RaiseCeiling(Epoch),
-    /// A [`Self::Reply`] that saves clients' halts of these registers, which had these keys.
+    /// Only on older disks. It counts as a [`Self::Reply`], since the entries after it were not judged by its keys.
     KeyedReply(Box<Reply>, Vec<(Register, KeyId)>),
+    /// A [`Self::Reply`], with the keys under which control has carried out clients' halts of these registers.
+    Spend(Box<Reply>, Vec<(Register, KeyId)>),
 }
 
 /// One write that a survivor took without a majority.
@@ -209,7 +211,9 @@ impl Operation {
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
 
             Self::Reply(reply) => Box::new(reply.values.iter().map(|it| it.register)),
-            Self::KeyedReply(reply, _) => Box::new(reply.values.iter().map(|it| it.register)),
+            Self::KeyedReply(reply, keys) | Self::Spend(reply, keys) => Box::new(
+                reply.values.iter().map(|it| it.register).chain(keys.iter().map(|it| it.0)),
+            ),
             Self::Revise(revise) => Box::new(revise.registers()),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),

@@ -55,8 +55,8 @@ pub use quorum::{InSync, Trust};
 pub use replica::{Replica, Status};
 pub use state::{
     ALL_BOOKS_BYTES, BOOK_BYTES, Book, Bounds, Cell, Change, KEY_HONOURED, Ledger, LogTime,
-    MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied, Reply, Revise, State,
-    Terms, UsedIds, Verdict,
+    MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied, Reply, Revise, Spent,
+    State, Terms, UsedIds, Verdict,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
 pub use writes::{LONGEST_KEY, LONGEST_WAIT};

@@ -32,6 +32,15 @@ pub struct Serial {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyId(pub u64);
 
+impl KeyId {
+    /// A key is honoured for at least this long, whatever the rate of writes.
+    pub const LEAST_HONOURED: Duration = Duration::from_secs(10);
+    /// And for this long, while it is among the [newest](Self::MOST_KEPT).
+    pub const USUALLY_HONOURED: Duration = Duration::from_secs(3_600);
+    /// How many keys count as the newest.
+    pub const MOST_KEPT: usize = 16_384;
+}
+
 /// Who wrote a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Writer {
@@ -74,8 +83,8 @@ pub struct Reply {
     pub number: (Epoch, u64),
     /// For each point whose orders one of those makes void, as a trip does: the date from which they count again.
     pub cutoffs: BTreeMap<PointId, Issued>,
-    /// For each of those that is a client's unsaved halt, its key.
-    pub keys: BTreeMap<PointId, KeyId>,
+    /// The keys of clients' unsaved halts. Each point is among the values, or has been written again since.
+    pub keys: Vec<(PointId, KeyId)>,
     /// The points and their values, each with its serial if it is a survivor's.
     pub values: Vec<(PointId, f64, Serial)>,
 }

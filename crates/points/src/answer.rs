@@ -173,6 +173,12 @@ pub enum Error {
          take effect"
     )]
     HaltedUnsaved,
+    /// Control has carried out this write's halt of this point, under the same key, and a later write has lifted it.
+    #[error(
+        "this stop was carried out when it was first sent, and the point has been written since; nothing was \
+         changed. Use a new key if you want the write now"
+    )]
+    Spent(PointId),
     /// It was sent to no leader before its deadline.
     #[error("no leader could take this in time; nothing was changed")]
     TooLate,

@@ -1,5 +1,6 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use baton_model::{
@@ -77,6 +78,8 @@ pub enum Notice {
     Halts(Vec<Halt>),
     /// Tells which halts have an entry. It comes before the settings that those entries bring.
     Keys(SavedKeys),
+    /// These are now all the unsaved halts of which the log knows that they have been carried out.
+    Spent(BTreeSet<(PointId, KeyId)>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.

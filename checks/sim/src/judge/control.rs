@@ -434,6 +434,7 @@ mod tests {
                 is_confirmed: true,
                 unsettled: Vec::new(),
                 placed: Vec::new(),
+                keys: Vec::new(),
                 forces: Default::default(),
             };
             let id = StateId { epoch, cycle };

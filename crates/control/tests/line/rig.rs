@@ -429,6 +429,7 @@ impl Rig {
             is_confirmed: true,
             unsettled: Vec::new(),
             placed: Vec::new(),
+            keys: Vec::new(),
             forces: self.forces.as_slice().into(),
         }
     }

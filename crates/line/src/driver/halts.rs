@@ -4,14 +4,14 @@
 //! a stamp, and the client's copy echoes that only while its client still waits. The stamp lapses when a client's
 //! write of those points reaches the holder.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_control::{Offer, Placed};
 use baton_model::{
     CopyId, GatewayId, KeyId, Line, LocalTime, PointId, Roster, Stamp, Writer, Writes,
 };
-use baton_points::{Halt, KEY_HONOURED, SavedKeys};
+use baton_points::{Halt, SavedKeys};
 
 use super::lineage::Named;
 use super::task::Task;
@@ -75,6 +75,8 @@ pub(super) struct Taking {
     open: Vec<Asked>,
     /// The halts that the log has, each with the index of its entry, oldest first.
     saved: VecDeque<(u64, KeyId)>,
+    /// Those that it has only heard of from control.
+    pub spent: BTreeSet<(PointId, KeyId)>,
 }
 
 #[derive(Debug)]
@@ -148,11 +150,24 @@ impl Taking {
         self.saved.iter().rfind(|it| it.1 == key).map(|it| it.0)
     }
 
+    /// Whether the log has this halt, or has heard that it was carried out.
+    pub fn is_logged(&self, point: PointId, key: KeyId) -> bool {
+        self.spent.contains(&(point, key)) || self.index_of(key).is_some()
+    }
+
+    /// A section takes all its points of one halt in one step, so any of them speaks for the rest.
+    fn is_repeat(&self, task: &Task, Asked { key, values, .. }: &Asked) -> bool {
+        let is_ours = |&point: &PointId| task.own_id(point).is_some_and(|it| task.section.uses(it));
+        self.index_of(*key).is_some()
+            || values.keys().any(|point| is_ours(point) && self.spent.contains(&(*point, *key)))
+            || task.parent().is_some_and(|state| task.section.has_spent(state, *key))
+    }
+
     /// What a gateway's next step is to take. A halt that has an entry comes in its turn, or has come.
     pub fn offers(&self, gateway: GatewayId, task: &Task) -> Vec<Offer> {
         let is_due = |it: &&Asked| it.awaited.as_ref().is_some_and(|it| it.contains(&gateway));
-        let due = self.open.iter().filter(is_due).filter(|it| self.index_of(it.key).is_none());
-        due.filter(|it| !has_taken(task, it.key))
+        let due = self.open.iter().filter(is_due);
+        due.filter(|it| !self.is_repeat(task, it))
             .flat_map(|asked| {
                 asked.values.iter().filter_map(|(&point, &value)| {
                     Offer::unsaved(&task.section, task.own_id(point)?, value, asked.key)
@@ -161,11 +176,16 @@ impl Taking {
             .collect()
     }
 
-    /// By index, the keys of the entries that a gateway's state has yet to take. A blank one cannot tell their age.
-    pub fn untaken_keys(&self, task: &Task) -> BTreeMap<u64, KeyId> {
-        let taken = task.parent().and_then(|state| task.section.position(state));
-        let is_untaken = |it: &(u64, KeyId)| taken.is_some_and(|taken| it.0 > taken.index);
-        self.saved.iter().rev().copied().take_while(is_untaken).collect()
+    /// The keys of the saved halts that a gateway's state has yet to take.
+    pub fn untaken_keys(&self, task: &Task) -> Vec<KeyId> {
+        let untaken = |state| task.settings.untaken_halts(&task.section, state);
+        let place = |index| self.saved.binary_search_by_key(&index, |it| it.0).ok();
+        task.parent()
+            .into_iter()
+            .flat_map(untaken)
+            .filter_map(place)
+            .map(|at| self.saved[at].1)
+            .collect()
     }
 
     /// The halts that a gateway's state has from outside the log, and that our log now has too.
@@ -186,11 +206,4 @@ impl Taking {
             }
         }
     }
-}
-
-/// Whether a gateway has had this key's halt, and a later write. Once the log may have forgotten the key, a halt that
-/// bears it may be a new one, and must get through.
-fn has_taken(task: &Task, key: KeyId) -> bool {
-    let age = task.parent().and_then(|state| task.section.since_halt(state, key));
-    age.is_some_and(|age| age < KEY_HONOURED)
 }

@@ -305,6 +305,7 @@ impl Driver {
             }
             Notice::Halts(halts) => self.asking.replace(halts),
             Notice::Keys(keys) => self.taking.note_keys(keys),
+            Notice::Spent(keys) => self.taking.spent = keys,
             Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
                 self.journal.iter_mut().for_each(Journal::resume);
                 self.currency.note_refreshed(now.local, epoch);
@@ -688,14 +689,19 @@ impl Driver {
 
     /// Tells the point plane what a committed state shows, and what it has replied.
     fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
-        let Task { section, settings, reporter, halts, .. } = &mut self.tasks[gateway.index()];
+        let Task { section, settings, reporter, halts, successor, .. } =
+            &mut self.tasks[gateway.index()];
         let Named { id: Some(id), state, .. } = committed else { return };
         let values = reporter.replies(now, settings.unsaved(section, state, halts));
         let voided = values.iter().flat_map(|&(point, value, _)| halts.voids(point, value));
         let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
         let seen = section.position(state).unwrap_or_default();
-        let keys =
-            values.iter().filter_map(|it| Some((it.0, section.pinned_by(state, it.0)?))).collect();
+        let mut keys = section.unsaved_keys(state, &Vec::from_iter(values.iter().map(|it| it.0)));
+        let newest = |id| successor.as_ref().map_or(Some(id), |it| it.transition.ids.point(id));
+        keys.retain(|&(point, key)| {
+            newest(point).is_some_and(|it| !self.taking.is_logged(it, key))
+        });
+        let keys = reporter.keys(now, keys, !values.is_empty());
         let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, keys, values };
         let lines = reporter.lines(now, section.unsaved_lines(state, self.time_of_day));
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
@@ -715,7 +721,7 @@ impl Driver {
         if let Some(settings) = missed {
             self.request_for(gateway, Request::InUse(Writes::new(seen, settings)));
         }
-        if !reply.values.is_empty() {
+        if !reply.values.is_empty() || !reply.keys.is_empty() {
             self.request_for(gateway, Request::Save(reply));
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::{Section, State};
-use baton_model::{Append, LocalTime, PointId, Serial};
+use baton_model::{Append, KeyId, LocalTime, PointId, Serial};
 
 /// How long a reply may go unsaved before it is made again.
 pub(super) const REPEAT_AFTER: Duration = Duration::from_secs(2);
@@ -17,6 +17,8 @@ pub(super) struct Reporter {
     /// What was unsaved in the last committed state.
     replied: Vec<(PointId, f64, Serial)>,
     repeats_at: LocalTime,
+    /// The keys that we last told of, and when to do so again.
+    keys: (Vec<(PointId, KeyId)>, LocalTime),
     /// By book: the last line that we have asked to have saved, and when to ask again.
     appended: BTreeMap<String, (Option<u64>, LocalTime)>,
 }
@@ -49,6 +51,20 @@ impl Reporter {
             is_due
         });
         unsaved
+    }
+
+    /// The keys that the log lacks, if they can go with a reply, have changed, or have waited for long.
+    pub fn keys(
+        &mut self,
+        now: LocalTime,
+        keys: Vec<(PointId, KeyId)>,
+        has_reply: bool,
+    ) -> Vec<(PointId, KeyId)> {
+        if !has_reply && keys == self.keys.0 && now < self.keys.1 {
+            return Vec::new();
+        }
+        self.keys = (keys.clone(), now + REPEAT_AFTER);
+        keys
     }
 
     /// Those of the `unsaved` values that are new, and now and then all.

@@ -3,7 +3,6 @@
 mod relief;
 mod revision;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -118,8 +117,7 @@ pub(super) struct Context {
     pub unsettled: Vec<PointId>,
     pub unsaved_halts: Vec<Offer>,
     pub placed: Vec<Placed>,
-    /// The keys of saved halts, by the index of their entries.
-    pub keys: BTreeMap<u64, KeyId>,
+    pub keys: Vec<KeyId>,
     pub forces: Forces,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
@@ -587,14 +585,12 @@ impl Task {
             remote: context.remote,
             offers: self.settings.offers(&self.section, &parent.state),
             placed: context.placed,
+            keys: context.keys,
             through: self.settings.through(&self.section, &parent.state),
             is_confirmed: context.is_confirmed,
             unsettled: context.unsettled,
             forces: context.forces,
         };
-        for offer in &mut step.offers {
-            offer.key = context.keys.get(&offer.setting.position.index).copied();
-        }
         step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.writer.into(), epoch);
@@ -626,7 +622,7 @@ impl Task {
             return None;
         }
         staging::keep_halts(&mut step.offers, &self.halts, &self.section, &parent.state);
-        (step.through, step.placed) = (None, Vec::new());
+        (step.through, step.placed, step.keys) = (None, Vec::new(), Vec::new());
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
         step.is_confirmed &= has_advanced
             || !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();

@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
-use baton_model::Signed;
+use baton_model::{KeyId, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::books::Books;
-use super::keys::RepliedHalts;
+use super::spent::SpentKeys;
+use crate::{Position, Register};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
@@ -15,7 +16,7 @@ pub(super) struct Annex {
     /// The newest, with its number.
     pub revision: Option<(u64, Arc<Signed>)>,
     pub books: Books,
-    pub replied_halts: RepliedHalts,
+    pub spent: SpentKeys,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -29,14 +30,16 @@ enum Stored {
 #[derive(Serialize, Deserialize)]
 enum Part {
     Books(Books),
-    RepliedHalts(RepliedHalts),
+    /// Only read, and dropped, like the keys of [the entries that made it](crate::Operation::KeyedReply).
+    RepliedHalts(Vec<(Register, KeyId, f64, Position, u64)>),
+    Spent(SpentKeys),
 }
 
 impl From<Annex> for Stored {
-    fn from(Annex { revision, books, replied_halts }: Annex) -> Self {
+    fn from(Annex { revision, books, spent }: Annex) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
-            (!replied_halts.is_empty()).then_some(Part::RepliedHalts(replied_halts)),
+            (spent.len() > 0).then_some(Part::Spent(spent)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -56,7 +59,8 @@ impl From<Stored> for Annex {
         for part in parts {
             match part {
                 Part::Books(books) => annex.books = books,
-                Part::RepliedHalts(halts) => annex.replied_halts = halts,
+                Part::RepliedHalts(_) => {}
+                Part::Spent(spent) => annex.spent = spent,
             }
         }
         annex

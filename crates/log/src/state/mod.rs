@@ -10,6 +10,7 @@ mod notes;
 mod orders;
 mod recent;
 mod revisions;
+mod spent;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -33,6 +34,7 @@ use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
 use self::recent::Recent;
 pub use self::revisions::{Bounds, Revise};
+pub use self::spent::Spent;
 use self::writers::Writers;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
 use crate::{
@@ -129,6 +131,9 @@ pub enum Refusal {
     /// A book has another line under one of these numbers.
     #[error("the record has other lines in the place of these; nothing was changed")]
     Contradicted,
+    /// Control has carried out its halt of this register, which has been written again since.
+    #[error("this write's stop was carried out before, and has been lifted; nothing was changed")]
+    Spent(Register),
 }
 
 /// What one entry changed.
@@ -279,7 +284,7 @@ impl State {
 
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> usize {
-        (self.cells.len() + self.orders.len() + self.annex.replied_halts.len()) * 40
+        (self.cells.len() + self.orders.len() + self.annex.spent.len()) * 40
             + (self.keys.len() + self.actions.len()) * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
             + self.annex.books.weight()
@@ -319,6 +324,7 @@ impl State {
         (self.mark, self.time) = (mark, entry.time);
         let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
         self.keys.expire(entry.time);
+        self.expire_spent();
         self.gap.expire(expired(RETENTION));
         self.actions.expire(expired(RETENTION), 0);
         let mut change = Change {
@@ -394,7 +400,9 @@ impl State {
         if key.is_some() && self.keys.is_full() {
             return Verdict { refusal: Some(Refusal::TooManyKeys), ..fresh };
         }
-        let verdict = match self.perform_noted(operation, note.as_deref(), change) {
+        let unspent = self.check_unspent(request);
+        let result = unspent.and_then(|()| self.perform_noted(operation, note.as_deref(), change));
+        let verdict = match result {
             Ok(()) => {
                 let is_repeat = matches!(operation, Operation::Act(..)) && change.action.is_none();
                 Verdict { is_repeat, ..fresh }
@@ -431,9 +439,10 @@ impl State {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?
             }
             Operation::Reply(reply) => self.reply(reply, change),
-            Operation::KeyedReply(reply, keys) => {
+            Operation::KeyedReply(reply, _) => self.reply(reply, change),
+            Operation::Spend(reply, keys) => {
                 self.reply(reply, change);
-                self.note_replied_halts(keys, change);
+                self.spend(reply, keys);
             }
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Declare(names) => {

@@ -59,7 +59,8 @@ fn operations(view: View) -> Vec<Operation> {
         Operation::Revise(revise.into()),
         Operation::Append(Append { book: "b".into(), lines, keep_from: Some(22) }),
         Operation::RaiseCeiling(Epoch(24)),
-        Operation::KeyedReply(halt.into(), vec![(X, KeyId(27))]),
+        Operation::KeyedReply(halt.clone().into(), vec![(X, KeyId(27))]),
+        Operation::Spend(halt.into(), vec![(X, KeyId(28)), (Y, KeyId(29))]),
     ]
 }
 
@@ -145,6 +146,15 @@ fn format_8_is_written_and_read_as_it_always_was() {
     let (_, found) = open(MemoryDisk::holding(&written));
     assert_eq!((found.label, Some(found.state())), (image.label, image.snapshot.as_deref()));
     assert_eq!(found.position().index, 2 * image.committed);
+}
+
+#[test]
+fn format_8_from_before_spent_keys_still_opens() {
+    let (_, found) = open(MemoryDisk::holding(include_bytes!("format-8-keyed-replies.bin")));
+    let state = found.state();
+    assert_eq!((state.mark().index(), found.position().index), (15, 30));
+    assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
+    assert_eq!((found.loss(), &found.unsaved[..]), (Some(Loss::Old), &[merge()][..]));
 }
 
 /// One more variant changes no byte of the sample, and is still more than an earlier release can read.

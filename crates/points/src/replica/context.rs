@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_log::{Cell, Options};
+use baton_log::{Cell, Options, Spent};
 use baton_model::{
-    BootId, CopyId, Halts, Line, LocalTime, LogPosition, Now, PointId, PointKind, Restart, Roster,
-    Setting, Writer,
+    BootId, CopyId, Halts, KeyId, Line, LocalTime, LogPosition, Now, PointId, PointKind, Restart,
+    Roster, Setting, Writer,
 };
 
 use super::chores::Chores;
@@ -122,6 +122,10 @@ impl Context {
             Some((self.written_point(name)?, setting))
         });
         written.collect()
+    }
+
+    pub fn spent(&self, key: KeyId, point: PointId) -> Option<Spent> {
+        self.log.state().spent(key, self.registers.of(Purpose::Point(point))?)
     }
 
     pub fn written_point(&self, name: &str) -> Option<PointId> {

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use baton_log::{Effect, LONGEST_WAIT, Operation, Replied};
+use baton_log::{Effect, LONGEST_WAIT, Operation, Register, Replied};
 use baton_model::{
-    Copies, Epoch, LocalTime, LogPosition, PointId, Reply, Serial, Setting, Writer, Writes,
+    Copies, Epoch, KeyId, LocalTime, LogPosition, PointId, Reply, Serial, Setting, Writer, Writes,
 };
 
 use super::books::Told;
@@ -23,6 +23,8 @@ pub(super) struct Control {
     through: LogPosition,
     /// The entries whose keys it has, oldest first.
     keyed: VecDeque<u64>,
+    /// The oldest and the newest of the spent keys that it has.
+    spent: [Option<(KeyId, Register)>; 2],
     books: Told,
     /// What it is told once a survey has ended that began no sooner than this.
     refresh: Option<(Epoch, LocalTime)>,
@@ -40,6 +42,7 @@ impl Control {
             told,
             through: LogPosition::default(),
             keyed: VecDeque::new(),
+            spent: [None; 2],
             books: Told::default(),
             refresh: None,
             level_at: None,
@@ -63,6 +66,7 @@ impl Control {
         let through = LogPosition::from(Position { view, ..log.committed });
         if !settings.is_empty() || through != self.through {
             self.tell_keys(cx, &settings, is_replaced);
+            self.tell_spent(cx, is_replaced);
             self.through = through;
             self.forces.follow(cx);
             cx.effects.notify(Notice::Settings(self.writes(cx, settings)));
@@ -89,6 +93,15 @@ impl Control {
         }
     }
 
+    fn tell_spent(&mut self, cx: &mut Context, is_renumbered: bool) {
+        let spent = || cx.log.state().spent_keys();
+        let ends = [spent().next(), spent().next_back()];
+        if std::mem::replace(&mut self.spent, ends) != ends || is_renumbered && ends != [None; 2] {
+            let spent = spent().filter_map(|it| Some((cx.registers.point(it.1)?, it.0))).collect();
+            cx.effects.notify(Notice::Spent(spent));
+        }
+    }
+
     fn writes(&self, cx: &Context, settings: Vec<(PointId, Setting)>) -> Writes {
         let special = settings.iter().filter(|it| !cx.halts.is_plain(it.0));
         let reckoned = special.filter_map(|&(point, _)| {
@@ -104,6 +117,7 @@ impl Control {
         let settings = self.changed(cx);
         settings.iter().for_each(|&(point, _)| self.told.set(point, cx.cell(point).version));
         cx.effects.notify(Notice::Revised(self.writes(cx, settings)));
+        self.tell_spent(cx, true);
     }
 
     fn changed(&self, cx: &Context) -> Vec<(PointId, Setting)> {
@@ -172,14 +186,15 @@ pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, reply: Reply) {
         let checked = writes::check(&cx.line, &[(point, value)]);
         checked.map_err(|error| cx.effects.report(Event::SaveRefused(error))).is_ok()
     });
-    for values in values.chunks(MAX_BATCH) {
-        if cx.is_surviving() {
-            survivor.reply(cx, values);
-            continue;
-        }
+    if cx.is_surviving() {
+        return values.chunks(MAX_BATCH).for_each(|values| survivor.reply(cx, values));
+    }
+    let chunk_of = |point| values.iter().position(|it| it.0 == point).unwrap_or(0) / MAX_BATCH;
+    let only_keys = (values.is_empty() && !keys.is_empty()).then_some(&[][..]);
+    for (chunk, values) in values.chunks(MAX_BATCH).chain(only_keys).enumerate() {
         let register = |point| cx.registers.of(Purpose::Point(point));
-        let key = |&(point, ..): &(_, _, _)| Some((register(point)?, *keys.get(&point)?));
-        let keys = Vec::from_iter(values.iter().filter_map(key));
+        let keys = keys.iter().filter(|it| chunk_of(it.0) == chunk);
+        let keys = Vec::from_iter(keys.filter_map(|it| Some((register(it.0)?, it.1))));
         let values = values.iter().filter_map(|&(point, value, serial)| {
             let serial = (serial != Serial::default()).then_some((serial.token, serial.count));
             let voids = cx
@@ -193,7 +208,7 @@ pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, reply: Reply) {
         let operation = if keys.is_empty() {
             Operation::Reply(reply)
         } else {
-            Operation::KeyedReply(reply.into(), keys)
+            Operation::Spend(reply.into(), keys)
         };
         _ = cx.log.submit(cx.now, operation.into(), cx.now.local + LONGEST_WAIT);
     }

@@ -30,6 +30,11 @@ impl Effects {
         })
     }
 
+    /// Takes back one of those.
+    pub fn withhold(&mut self, ticket: Ticket) {
+        self.queue.retain(|it| !matches!(it, Effect::Written(of, _) if *of == ticket));
+    }
+
     pub fn poll(&mut self) -> Option<Effect> {
         self.queue.pop_front()
     }

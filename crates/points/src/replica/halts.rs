@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_log::Refusal;
 use baton_model::{LocalTime, PointId, Stamp, Transition, fingerprint_of_bytes};
 
 use super::context::Context;
@@ -40,7 +41,9 @@ fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
     if write.values.iter().all(|it| cx.halts.is_plain(it.0)) {
         return Vec::new();
     }
-    let is_plain = write.conditions.is_empty() && writes::first_verdict(cx, write).is_none();
+    let first = writes::first_verdict(cx, write);
+    let is_open = first.is_none_or(|it| matches!(it.refusal, Some(Refusal::Spent(_))));
+    let is_plain = write.conditions.is_empty() && is_open;
     let mut values = BTreeMap::from_iter(write.values.iter().copied().filter(|_| is_plain));
     if !values.iter().all(|(&point, &value)| cx.halts.halts(point, cx.cell(point).value, value)) {
         values.retain(|&point, value| cx.halts.stops(point, *value));
@@ -104,9 +107,29 @@ impl Halts {
         }
     }
 
+    /// The log refuses a repeat whole if one of its halts is spent. Any other has yet to get through.
+    fn keep_unspent(&mut self, cx: &mut Context) {
+        let answers = cx.effects.answers().filter_map(|it| Some((it.0, it.1.err()?)));
+        for (ticket, error) in Vec::from_iter(answers.filter(|it| matches!(it.1, Error::Spent(_))))
+        {
+            let Some(Open { halt, due, refusal: refusal @ None, .. }) = self.open.get_mut(&ticket)
+            else {
+                continue;
+            };
+            halt.values.retain(|it| cx.spent(halt.key, it.0).is_none());
+            if halt.values.is_empty() {
+                self.open.remove(&ticket);
+            } else {
+                (*due, *refusal) = (cx.now.local, Some(error));
+                cx.effects.withhold(ticket);
+            }
+        }
+    }
+
     /// Puts right the answers that are about to be given, and tells the driving side whose clients still wait.
     pub fn advance(&mut self, cx: &mut Context) {
         let now = cx.now.local;
+        self.keep_unspent(cx);
         for (&ticket, open) in &self.open {
             let refusal = open.refusal.filter(|_| open.is_done || now - open.due >= PATIENCE);
             refusal

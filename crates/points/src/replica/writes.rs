@@ -22,8 +22,8 @@ type Stamps = [Option<(Stamp, Duration)>];
 pub(super) struct Writes {
     /// The clients', by the log's.
     tickets: BTreeMap<baton_log::Ticket, Ticket>,
-    /// The repeats of halts that control has saved, each with the answer that it gets once the log has confirmed it.
-    repeats: BTreeMap<Ticket, Written>,
+    /// Those that may be the repeats of halts which control has saved.
+    keyed: BTreeMap<Ticket, Write>,
     pub dated: Dated,
 }
 
@@ -39,12 +39,6 @@ impl Writes {
         if let Some(first) = first.filter(|it| cx.is_surviving() || !it.is_repeat) {
             let (answer, ticket) = (written(accepted(cx, Ok(first))?), cx.ticket());
             cx.effects.push(Effect::Written(ticket, Ok(answer)));
-            return Ok(ticket);
-        }
-        if let Some(first) = replied_verdict(cx, &write).filter(|&it| Some(it) == first) {
-            let confirm = Operation::Confirm(Vec::new()).into();
-            let ticket = self.submit(cx, confirm, write.deadline)?;
-            self.repeats.insert(ticket, written(first));
             return Ok(ticket);
         }
         // A repeat changes nothing, however late it is.
@@ -85,8 +79,9 @@ impl Writes {
 
     fn answer(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Written, Error>) {
         self.dated.close(ticket);
-        let first = self.repeats.remove(&ticket);
-        cx.effects.push(Effect::Written(ticket, result.map(|it| first.unwrap_or(it))));
+        let write = self.keyed.remove(&ticket).filter(|_| matches!(result, Err(Error::Spent(_))));
+        let first = write.and_then(|it| replied_verdict(cx, &it));
+        cx.effects.push(Effect::Written(ticket, first.map_or(result, |it| Ok(written(it)))));
     }
 
     /// A write of this point may have come through another copy.
@@ -101,6 +96,9 @@ impl Writes {
         write: Write,
         heard: &Stamps,
     ) -> Result<Ticket, Error> {
+        let may_be_halts =
+            write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
+        let kept = may_be_halts.then(|| write.clone());
         let Write { values, key, conditions, deadline, sent, note } = write;
         let mut values = BTreeMap::from_iter(values);
         if !are_plain(cx, &values) {
@@ -117,11 +115,11 @@ impl Writes {
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
         let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, heard)?;
         let since = sent.map(|_| cx.log.state().mark().index());
-        self.submit(
-            cx,
-            Request { key, note, since, revision: Some(cx.revisions.settled()), operation },
-            deadline,
-        )
+        let request =
+            Request { key, note, since, revision: Some(cx.revisions.settled()), operation };
+        let ticket = self.submit(cx, request, deadline)?;
+        self.keyed.extend(kept.map(|it| (ticket, it)));
+        Ok(ticket)
     }
 
     pub fn confirm(&mut self, cx: &mut Context, points: &[PointId]) -> Result<Ticket, Error> {
@@ -172,14 +170,19 @@ fn written(Verdict { position, is_repeat, .. }: Verdict) -> Written {
 }
 
 pub(super) fn first_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
-    cx.log.state().verdict_under(write.key.as_ref()?).or_else(|| replied_verdict(cx, write))
+    match cx.log.state().verdict_under(write.key.as_ref()?) {
+        first @ (None | Some(Verdict { refusal: Some(Refusal::Spent(_)), .. })) => {
+            replied_verdict(cx, write).or(first)
+        }
+        first => first,
+    }
 }
 
 /// If control has saved all of this write, and it would now undo a later one. Until then it may land, with its note.
 fn replied_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
-    let key = write.key.as_ref()?;
+    let key = cx.log.state().spent_keys().next().and(write.key.as_ref())?.id();
     let replied = |&(point, value): &(_, _)| {
-        cx.log.state().replied_under(key, cx.registers.of(Purpose::Point(point))?, value)
+        cx.spent(key, point)?.saved.filter(|it| it.0 == value).map(|it| it.1)
     };
     let positions: Vec<_> = write.values.iter().map(replied).collect::<Option<_>>()?;
     let position = positions.into_iter().max_by_key(|it| it.index)?;
@@ -200,6 +203,9 @@ pub(super) fn accepted(
         }
         Some(Refusal::Halted(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Halted)
+        }
+        Some(Refusal::Spent(register)) => {
+            cx.registers.point(register).map_or(Error::CatchingUp, Error::Spent)
         }
         Some(Refusal::Undeclared(_)) => Error::CatchingUp,
         Some(Refusal::Revised) => Error::Revised,

@@ -1,7 +1,7 @@
 //! While a line drives, a halt gets through even if it cannot be saved.
 
 use baton_points::{Error, Write};
-use baton_sim::{Answer, MOTOR};
+use baton_sim::{Answer, CallId, FaultId, MOTOR};
 
 use super::*;
 
@@ -27,11 +27,19 @@ pub(super) fn answer_to(story: &mut Story, at: NodeId, values: &[(&str, f64)]) -
     story.await_answer(write)
 }
 
-pub(super) fn under_one_key(story: &mut Story, at: NodeId, (point, value): (&str, f64)) -> Answer {
-    let key = Some(baton_log::Key { name: "stop-1".into(), digest: 0 });
-    let (values, terms) = ([(story.world.point(point), value)], Write { key, ..Write::default() });
-    let write = story.world.write_values_on(copy(at), &values, terms);
+pub(super) fn under_one_key(story: &mut Story, at: NodeId, value: (&str, f64)) -> Answer {
+    batch_under_one_key(story, at, &[value])
+}
+
+fn batch_under_one_key(story: &mut Story, at: NodeId, values: &[(&str, f64)]) -> Answer {
+    let write = begin_under_one_key(story, at, values);
     story.await_answer(write)
+}
+
+fn begin_under_one_key(story: &mut Story, at: NodeId, values: &[(&str, f64)]) -> CallId {
+    let key = Some(baton_log::Key { name: "stop-1".into(), digest: 0 });
+    let values = Vec::from_iter(values.iter().map(|it| (story.world.point(it.0), it.1)));
+    story.world.write_values_on(copy(at), &values, Write { key, ..Write::default() })
 }
 
 #[test]
@@ -191,22 +199,16 @@ fn an_unsaved_stop_is_not_carried_out_again_after_another_stop_and_start() {
         assert!(answer_to(&mut story, A, &[order]).saved().is_some());
         story.wait(500);
     }
-    still_stops_again(story);
+    assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
+    assert!(runs_after_a_repeat(&mut story, B), "the repeat was saved");
 }
 
 #[test]
 fn an_unsaved_stop_is_not_carried_out_again_round_the_log_after_ten_seconds() {
     let mut story = started_after_an_unsaved_stop();
     story.wait(10_000);
-    still_stops_again(story);
-}
-
-#[track_caller]
-fn still_stops_again(mut story: Story) {
-    let runs = runs_after_a_repeat(&mut story, C);
-    baton_known::still_fails("a-repeated-stop-is-carried-out-again", "stopped again", || {
-        assert!(runs, "the motor was stopped again");
-    });
+    assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
+    assert!(runs_after_a_repeat(&mut story, B), "the repeat was saved");
 }
 
 /// C holds the line, and its log lacks a keyed stop and the start that followed.
@@ -229,4 +231,121 @@ fn a_keyed_stop_is_not_carried_out_again_by_a_successor_that_lacks_its_entry() {
     assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
     assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
     assert!(!runs(&mut story), "another stop must get through");
+}
+
+#[test]
+fn a_successor_knows_a_keyed_stop_that_its_section_took_in_one_step_with_the_next_start() {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    story.part(&[C], &[A, B]);
+    story.wait(500);
+    story.plane = Some(Plane::Lease);
+    let queue = story.clog(&[G1], &[A]);
+    assert!(under_one_key(&mut story, A, STOP).saved().is_some());
+    assert!(answer_to(&mut story, A, &[START]).saved().is_some());
+    story.heal(queue);
+    story.wait(300);
+    story.world.hand_over(copy(A), Some(copy(C)));
+    story.within(2_000, |story| story.holder() == Some(C));
+    assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
+}
+
+/// C is cut off from the log, and has passed on the stops of this keyed batch.
+fn stopped_round_the_log(batch: &[(&str, f64)]) -> (Story, Vec<FaultId>) {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    let cut = story.part(&[C], &[A, B]);
+    assert_eq!(batch_under_one_key(&mut story, C, batch), Answer::Failed(Error::HaltedUnsaved));
+    (story, cut)
+}
+
+fn spent(story: &Story) -> Answer {
+    Answer::Failed(Error::Spent(story.world.point(STOP.0)))
+}
+
+fn start_again(story: &mut Story) {
+    assert!(answer_to(story, B, &[START]).saved().is_some());
+    story.within(500, runs);
+}
+
+#[test]
+fn a_batch_whose_stop_was_carried_out_and_lifted_is_refused_whole_when_it_is_repeated() {
+    let batch = [STOP, ("T1-FIC.SP", 70.0)];
+    let (mut story, _) = stopped_round_the_log(&batch);
+    start_again(&mut story);
+    let answers = [A, B].map(|at| batch_under_one_key(&mut story, at, &batch));
+    story.wait(500);
+    assert!(runs(&mut story), "the motor was stopped again");
+    assert_eq!(answers, [spent(&story); 2]);
+    assert_ne!(story.value_at(B, "T1-FIC.SP"), Some(70.0));
+}
+
+#[test]
+fn a_repeat_carries_out_just_the_stop_that_had_not_reached_its_gateway() {
+    let (mut story, batch) = (running(), [STOP, ("T2-M.CMD", 0.0)]);
+    story.order(A, &[("T2-M.CMD", 1.0)]);
+    story.plane = Some(Plane::Points);
+    story.part(&[C], &[A, B]);
+    story.wait(1_000);
+    let first = begin_under_one_key(&mut story, C, &batch);
+    story.wait(900);
+    story.plane = None;
+    let cut = story.part(&[G2], &[A, B, C]);
+    story.within(600, |story| !runs(story));
+    story.world.hang_up(copy(C), first);
+    story.wait(300);
+    start_again(&mut story);
+    story.heal(cut);
+    story.wait(2_000);
+    assert_eq!(story.outputs(G2)[MOTOR], 100.0);
+    let answer = batch_under_one_key(&mut story, B, &batch);
+    story.wait(500);
+    assert!(runs(&mut story), "the motor was stopped again");
+    assert_eq!((answer, story.outputs(G2)[MOTOR]), (Answer::Failed(Error::HaltedUnsaved), 0.0));
+}
+
+#[test]
+fn a_stop_that_is_repeated_at_a_copy_which_has_yet_to_apply_the_start_is_answered_as_a_repeat() {
+    let (mut story, cut) = stopped_round_the_log(&[STOP]);
+    start_again(&mut story);
+    let repeat = begin_under_one_key(&mut story, C, &[STOP]);
+    story.wait(10);
+    story.heal(cut);
+    assert!(story.await_answer(repeat).saved().is_some());
+    story.wait(500);
+    assert!(runs(&mut story), "the motor was stopped again");
+}
+
+/// The holder is cut off from the log, and has carried out a keyed stop and so many others. A start is saved after them.
+fn started_unknown_to_the_holder(other_stops: usize) -> (Story, Vec<FaultId>) {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    let cut = story.part(&[A], &[B, C]);
+    let stop = begin_under_one_key(&mut story, A, &[STOP]);
+    (0..other_stops).for_each(|_| _ = story.order(A, &[STOP]));
+    assert_eq!(story.await_answer(stop), Answer::Failed(Error::HaltedUnsaved));
+    assert!(answer_to(&mut story, B, &[START]).saved().is_some());
+    (story, cut)
+}
+
+#[test]
+fn a_stop_that_a_start_replaced_before_control_could_save_it_is_not_carried_out_again() {
+    for other_stops in [0, 3] {
+        let (mut story, cut) = started_unknown_to_the_holder(other_stops);
+        story.heal(cut);
+        story.within(2_000, runs);
+        story.wait(500);
+        assert!(runs_after_a_repeat(&mut story, B), "the motor was stopped again");
+        assert_eq!(under_one_key(&mut story, C, STOP), spent(&story));
+    }
+}
+
+// Limit: a-repeated-stop-passes-for-the-first
+#[test]
+fn a_majority_that_has_not_heard_of_an_unsaved_stop_saves_its_repeat_and_the_motor_stays_stopped() {
+    let (mut story, cut) = started_unknown_to_the_holder(0);
+    assert!(under_one_key(&mut story, B, STOP).saved().is_some());
+    story.heal(cut);
+    story.wait(3_000);
+    assert_eq!((runs(&mut story), story.value_at(A, STOP.0)), (false, Some(0.0)));
 }

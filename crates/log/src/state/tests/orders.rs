@@ -75,16 +75,16 @@ fn a_reply_keeps_a_halts_key_only_if_it_saves_the_value_and_only_as_long_as_any_
     let (mut log, key) = (Log::new(), crate::Key { name: "stop".into(), digest: 0 });
     let keyed = |seen| {
         let Operation::Reply(reply) = reply(seen, 1, 0.0) else { unreachable!() };
-        Operation::KeyedReply(reply.into(), vec![(X, key.id())])
+        Operation::Spend(reply.into(), vec![(X, key.id())])
     };
     let start = log.apply(command(true, 0, &[])).0.position;
     log.apply(keyed(Position::default()));
-    assert_eq!(log.state().replied_under(&key, X, 0.0), None);
+    assert_eq!(log.state().spent(key.id(), X), None);
     let saved = log.apply(keyed(start)).0.position;
     let bytes = postcard::to_extend(&log.state(), Vec::new()).unwrap();
     let stored: State = postcard::from_bytes(&bytes).unwrap();
-    assert_eq!(stored.replied_under(&key, X, 0.0), Some(saved));
+    assert_eq!(stored.spent(key.id(), X).unwrap().saved, Some((0.0, saved)));
     log.time += RETENTION + Duration::from_secs(1);
     log.apply(Operation::Confirm(Vec::new()));
-    assert_eq!(log.state().replied_under(&key, X, 0.0), None);
+    assert_eq!(log.state().spent(key.id(), X), None);
 }

@@ -141,7 +141,7 @@ impl Service {
             Error::NotWritable(id) => {
                 Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
             }
-            Error::Halted(id) => {
+            Error::Halted(id) | Error::Spent(id) => {
                 Refusal::Conflict(format!("{}: {words}", self.line().catalog.point(id).name))
             }
             Error::OutOfRange(id) => {
