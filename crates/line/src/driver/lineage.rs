@@ -143,8 +143,10 @@ impl Lineage {
     /// Whether it may still be of use, after this report of the gateway's.
     pub fn outlasts(&self, report: &Report, rival: Epoch) -> bool {
         let Quote { fence, stamp, .. } = report.quote;
+        // Lives have no order, but fences do. A later life shows its doubts again under the fence that drives it.
+        let may_be_later = stamp.boot() != self.life && fence >= self.epoch;
         (fence <= self.epoch || self.reaches(fence, rival))
-            && (stamp.boot() == self.life || !report.start.doubts(self.epoch))
+            && !(may_be_later && report.start.doubts(self.epoch))
     }
 
     /// Whether it may be of use in this epoch. A gateway with an old disk can have forgotten a
