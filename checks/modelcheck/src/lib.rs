@@ -16,6 +16,7 @@ pub mod ending;
 pub mod eras;
 pub mod halts;
 pub mod handback;
+pub mod inheritance;
 pub mod lease;
 pub mod lineage;
 pub mod log;

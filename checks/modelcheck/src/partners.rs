@@ -1,7 +1,8 @@
 //! A new holder takes a pair's state from the gateways that it hears.
 //!
 //! This model has real time, on true clocks: the product widens each span by the drift. Writers do not overlap,
-//! which `pair` shows, and a gateway that restarts remembers nothing.
+//! which `pair` shows, and a gateway that restarts remembers nothing. The voter knows only a time after which it signed
+//! nothing for a gateway, as one that has restarted does. `inheritance` has voters that know the order of their leases.
 
 use crate::specification::require;
 use crate::{Guarantee, Observer, Specification};

@@ -63,3 +63,26 @@ mod successors {
         without_doubting_a_tokens_leases: DoubtTokens keeps TakeoverChangesNothing in PAIR;
     }
 }
+
+mod successors_without_clocks {
+    use baton_modelcheck::inheritance::{Inheritance, Rule};
+
+    use super::common;
+
+    const PAIR: Inheritance = Inheritance { epochs: 1, leases: 3, restarts: 1, without: None };
+
+    #[test]
+    fn the_order_of_leases_lets_no_old_state_pass_for_the_last() {
+        common::holds(PAIR);
+        common::holds(Inheritance { epochs: 2, leases: 2, ..PAIR });
+    }
+
+    common::each_rule_is_needed! {
+        without_commanding_on_the_newest_lease: UseTheNewestLease keeps TakeoverChangesNothing in PAIR;
+        without_doubting_the_writers_own_lease: DoubtTheSameLease keeps TakeoverChangesNothing in PAIR;
+        without_keeping_the_word_not_to_switch: KeepTheWord keeps TakeoverChangesNothing in PAIR;
+        without_asking_a_majority_what_it_quoted: AskAMajority keeps TakeoverChangesNothing in PAIR;
+        without_doubting_forgotten_leases: DoubtTheForgotten keeps TakeoverChangesNothing in PAIR;
+        without_doubting_a_partners_earlier_lives: DoubtEarlierLives keeps TakeoverChangesNothing in PAIR;
+    }
+}
