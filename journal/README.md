@@ -44,7 +44,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Current.*
 - [Draining a machine](decisions/draining-a-machine.md): a drained node gives its work away once and then goes last, until it restarts. *Current.*
 - [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
-- [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by the earlier rule: it was taken back, since batches were held after single faults.*
+- [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by the next: it was taken back, since batches were held after single faults.*
+- [A silent spare is left out](decisions/a-silent-spare-is-left-out.md): the holder stops quoting it, and pledges not to switch, so the order of leases alone shows that the writer's state is the last. *Current.*
 
 ## What is true
 

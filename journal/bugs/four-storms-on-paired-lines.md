@@ -7,7 +7,7 @@ The dropped command was still among those that may explain a read-back, since th
 The cure is for `Outputs` to forget, whenever a command is sent, those that are later than the lineage's anchor and no longer in flight. With it none of the 48 fails, the seed runs as before up to the bump and then passes, and so does the simulator's whole suite.
 
 **867: an old state passed for exact.** The new holder's clock had run at ten times its rate for a second, so the dead partner's last lease seemed older than the other's state. G9 needs clocks within 10% there, which the simulator's judge does not allow for.
-By hand, the start is approximate at 0 and 10%, and wrongly exact at 900%. It is now a named limit.
+By hand, the start is approximate at 0 and 10%, and wrongly exact at 900%. [The order of the leases](../decisions/a-silent-spare-is-left-out.md) has since mended it.
 
 **152: output was 0.3 s late.** A restarted partner's floor was above the new epoch, so no fence of that epoch could reach it. `Pair::inherit` still took its word to be on its way, and waited the half second.
 By hand, output returns after 2,193 ms over a round trip of 60 ms, and after up to 2,883 ms on the congested network. Simply not to wait might make a start approximate that would have been exact, so that was not tried. This cause is read from the messages, the code and the timing, and no cure has confirmed it.

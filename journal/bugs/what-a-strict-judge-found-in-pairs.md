@@ -41,4 +41,20 @@ The holder hears the same if that step never arrives, and then the partner owes 
 A paired gateway's doubts now count only once it is ready. A straggler from a life that was ready and in doubt could still do this, since lives have no order. That is read from the code, and has not been seen.
 The first guess was that the beacon had only displaced a receipt. Remembering that did not mend the seed.
 
-**Seeds 2075 and 2164 are open,** as the known issue `a-pair-can-start-approximately`. They are the two failures among seeds 1600 to 2199, and neither was traced. Seed 1446 failed so on an earlier build, and we do not know why it passes now.
+## Two more, among seeds 1600 to 2199
+
+These were the known issue `a-pair-can-start-approximately`. Each now has a story in `pairs/memory.rs`, which failed before its cure.
+
+**Seed 2164 was that other straggler.** A deep queue gave up beacons of the writer's last life, which had been ready and in doubt, 4 s late. One came between the writer's freezing and the switch.
+Lives have no order, but fences do: a doubt now counts only from a report whose fence has reached the state's epoch. A later life shows its doubt again under the fence that drives it. Single gateways share the rule.
+
+**Seed 2075: the start was made 5 ms before the election that would have made it exact.** The spare had only ever run under a token, and got its floor just above the returning majority's first epoch.
+[The holder waits for no such gateway](four-storms-on-paired-lines.md), though this one could vouch for the writer's state.
+
+| Cure | Verdict |
+|---|---|
+| Believe the spare's report without a fence | Unsound: a survivor can still switch to it |
+| Choose no writer until the next epoch | A holder that nobody has obeyed lets the others stand first, so by the code this brings back the old half second |
+| Choose the writer and send it heartbeats, but put off its first step | Built. The next election follows at once, and decides again. It waits at most 0.5 s, and only for a partner that has been driven, or is older than the state |
+
+Seed 1446 failed in one of these ways or another on an earlier build, and was never traced.

@@ -34,4 +34,4 @@ The gateways' own clocks must still keep within 10%.
 
 The code is in 2728eef6, and is not in the tree. With it, the story of a hundred batches held two of them for lost memory, on seeds 14 and 18. That story has only one fault at a time, 2.5 to 3.5 s apart. Without it, none is held.
 We did not trace the two, but a voter that has just returned is one of the costs above. The tests with `pair` in their names had all passed, and that story is not among them.
-A held batch after one ordinary fault is worse than a wrong state under clocks at ten times their rate, so `a-fast-clock-hides-a-switch` is open again.
+A held batch after one ordinary fault is worse than a wrong state under clocks at ten times their rate, so `a-fast-clock-hides-a-switch` was open again. [The cause was a handover, and a later rule allows for it](a-silent-spare-is-left-out.md).

@@ -84,7 +84,28 @@ impl Statement for Lease {
     const PURPOSE: &str = "baton lease 1";
 }
 
+/// Orders the leases of a line, whatever any clock's rate. A later lease has a higher name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaseId {
+    epoch: Epoch,
+    asked: u64,
+}
+
+impl LeaseId {
+    /// The lowest name that a later lease could have.
+    pub fn next(self) -> Self {
+        Self { asked: self.asked.saturating_add(1), ..self }
+    }
+}
+
 impl Lease {
+    /// Its name.
+    pub fn id(&self) -> LeaseId {
+        let start = Stamp::new(self.asked.boot(), Default::default());
+        let asked = self.asked.since(start).expect("they are of one life");
+        LeaseId { epoch: self.epoch, asked: asked.as_micros() as u64 }
+    }
+
     /// What it quotes of a gateway.
     pub fn quote_of(&self, gateway: GatewayId) -> Option<&Quote> {
         self.quotes.iter().find(|quote| quote.gateway == gateway)

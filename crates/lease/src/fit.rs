@@ -63,7 +63,7 @@ impl Message {
             Self::PairedPromise { epoch, rival, leased, quotes, .. } => {
                 roster.could_draw(*epoch)
                     && rival.max(leased) <= epoch
-                    && quotes.iter().all(|it| has(roster, it.gateway))
+                    && quotes.known.iter().all(|it| has(roster, it.gateway))
             }
             Self::Vote { epoch, remainders, .. } => {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))

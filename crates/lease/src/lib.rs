@@ -36,8 +36,8 @@ mod recall;
 mod tests;
 mod token;
 
-pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};
-pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
+pub use certificate::{Certificate, Lease, LeaseId, Notary, Quote, Signature, Signer};
+pub use copy::{Cause, Elector, GatewayView, HandoverError, QuotedSince, Readiness, Status};
 pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;

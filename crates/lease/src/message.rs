@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::figures;
 use crate::floor::{FloorAnswer, FloorQuestion};
 use crate::grants::{Release, Remainder};
-use crate::{Certificate, Lease, PairReport, Quote, Signature, Tenure, Token, TokenError};
+use crate::{Certificate, Lease, LeaseId, PairReport, Quote, Signature, Tenure, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,14 +109,14 @@ pub enum Message {
     AtHome,
     /// A copy asks a pair's writer to have itself replaced, between doses.
     Yield,
-    /// A paired line's `Promise`, which also says when its voter last signed for each gateway, if it ever may have.
+    /// A paired line's `Promise`, which also says what its voter last signed for each gateway.
     PairedPromise {
         epoch: Epoch,
         signature: Signature,
         rival: Epoch,
         leased: Epoch,
         tenure: Tenure,
-        quotes: Vec<LastQuote>,
+        quotes: LastQuotes,
     },
 
     /// A copy knows this ceiling to be saved, on this `branch` of the log. One that knows a higher answers with that.
@@ -143,16 +143,25 @@ pub enum Occasion {
     OutOfTouch,
 }
 
-/// The newest of a gateway's stamps for which a voter has signed a lease.
+/// What a voter knows of the leases that it has signed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastQuotes {
+    /// One for each gateway that they quote.
+    pub known: Vec<LastQuote>,
+    /// It has forgotten any that it signed longer ago than this, on its own clock.
+    #[serde(deserialize_with = "baton_model::bounded::optional_span")]
+    pub remembers: Option<Duration>,
+}
+
+/// The last lease that a voter has signed for a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastQuote {
     /// Whose it is.
     pub gateway: GatewayId,
-    /// The stamp, if the voter knows it.
-    pub stamp: Option<Stamp>,
-    /// It was issued at least so long ago, on the voter's clock.
-    #[serde(with = "baton_model::bounded::nanos")]
-    pub age: Duration,
+    /// The lease.
+    pub lease: LeaseId,
+    /// The life of the gateway that it quotes.
+    pub life: BootId,
 }
 
 /// A variant of [`Message`], and what it is about.

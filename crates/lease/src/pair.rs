@@ -6,6 +6,8 @@
 use baton_model::{Duty, Epoch, Stamp, Unreached};
 use serde::{Deserialize, Serialize};
 
+use crate::LeaseId;
+
 /// A stretch of an epoch in which one gateway of a pair may write. A later one has a higher number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Turn {
@@ -64,6 +66,8 @@ pub struct Obeyed {
     pub state: StateId,
     /// When.
     pub at: Stamp,
+    /// No earlier lease than this one can have brought the partner a later command.
+    pub shared_from: LeaseId,
     /// Whether that was under a token which left the partner out.
     pub is_alone: bool,
 }

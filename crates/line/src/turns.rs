@@ -25,6 +25,8 @@ pub struct Permit {
     pub spare: Spare,
     /// Whether the partner has stood down, and has no dose left to close.
     pub is_clear: bool,
+    /// The holder's word that it will not switch to the partner under this command's lease.
+    pub keeps_the_lease: bool,
 }
 
 /// Whether a writer could be replaced.
@@ -76,7 +78,7 @@ pub(crate) fn closing_time(timing: &Timing) -> Duration {
 }
 
 /// A gateway takes over from its partner only on a lease that quotes a younger stamp of its own than this. So
-/// what the partner obeyed in the last of that lease is known to be the latest state.
+/// a lease that a voter has forgotten casts its doubt on the partner's state for less long.
 pub(crate) fn oldest_quote_for_a_switch(timing: &Timing) -> Duration {
     timing.usable_lease() * 3 / 4
 }

@@ -37,19 +37,6 @@ fn pairs_keep_every_promise_and_lose_their_memory_only_as_promised_through_any_s
     assert!(takeovers > summary.runs && approximate_starts > summary.runs / 20, "{summary}");
 }
 
-/// About one storm in 300 does, so some of these will, however the draws move. It stops at the first.
-#[test]
-fn no_storm_among_thousands_makes_a_pair_lose_its_memory_needlessly() {
-    baton_known::still_fails(
-        "a-pair-can-start-approximately",
-        "comes from None, and forgets",
-        || {
-            let summary = search(2_000..5_000, &[Hazard::ALL, &[Hazard::Pairs]].concat(), 4, 1);
-            assert!(summary.failures.is_empty(), "{summary}");
-        },
-    );
-}
-
 /// The holder lost the state between a called spare's scan and its step, which bumped a valve.
 #[test]
 fn a_pairs_approximate_start_begins_from_its_outputs() {

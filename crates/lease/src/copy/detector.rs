@@ -241,17 +241,11 @@ impl Detector {
         by_hearing.map_or(latest, |time| time.min(latest))
     }
 
-    /// By when a quoted stamp had surely been issued.
-    pub fn issued_by(&self, now: LocalTime, gateway: GatewayId, stamp: Stamp) -> LocalTime {
-        let by_hearing = self.last_heard(gateway).and_then(|heard| {
-            let ours = heard.report.quote.stamp;
-            let (ahead, behind) = (stamp.since(ours)?, ours.since(stamp)?);
-            Some(
-                heard.at + self.timing.on_another_clock(ahead)
-                    - self.timing.least_on_another_clock(behind),
-            )
-        });
-        by_hearing.map_or(now, |time| time.min(now))
+    /// Whether a gateway has a partner that has obeyed a later command.
+    pub fn is_relieved(&self, heard: &Heard) -> bool {
+        let last = |heard: &Heard| Some(heard.report.pair?.obeyed?.state);
+        let partner = self.partners[heard.report.quote.gateway.index()];
+        partner.and_then(|it| last(self.last_heard(it)?)) > last(heard)
     }
 
     /// Whether a gateway's complaints are the holder's to answer, with its partner. They are not if that

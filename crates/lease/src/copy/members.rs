@@ -30,7 +30,7 @@ impl Elector {
         }
         if !had_pairs || before != roster.voters {
             // Nobody has kept track of when each gateway was last quoted, or those that have may be leaving.
-            self.quoted.untracked = Quoted::of_all(now.local, &self.out);
+            self.quoted.untracked = Quoted::forgotten_until(now.local);
         }
         if before != roster.voters {
             self.count_by_other_voters();

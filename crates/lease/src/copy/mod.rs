@@ -45,6 +45,7 @@ use self::detector::Detector;
 use self::floors::Floors;
 pub use self::handover::HandoverError;
 use self::home::Home;
+pub use self::quoted::QuotedSince;
 use self::quoted::{Quoted, Told};
 use self::rivals::Rivals;
 use self::role::{Member, Role};
@@ -57,7 +58,7 @@ use self::term::Term;
 use self::voter::Voter;
 use crate::message::{Occasion, PreVote};
 use crate::outbox::Outbox;
-use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
+use crate::{Certificate, Effect, Lease, LeaseId, Message, Notary, Report, TokenError};
 
 /// How lately its point plane must have been heard for a copy to relieve a holder, and for how long a
 /// holder's must have been silent for it to ask.
@@ -164,7 +165,7 @@ impl Elector {
             return self.out.send(from, Message::Present);
         }
         self.out.wake_at(now.local);
-        let message = self.quoted.take_from(now.local, (from, message), &self.detector, &self.out);
+        let message = self.quoted.take_from(now.local, (from, message), &self.out.timing);
         self.out.hear(now.local, from, &message);
         if let NodeId::Copy(copy) = from {
             self.note_lives(copy, &message);
@@ -348,10 +349,15 @@ impl Elector {
         self.elections.last_driver
     }
 
-    /// No majority's lease from before this epoch of ours quotes a later stamp of this gateway's than one issued by
-    /// then. It is `None` if there has been no such lease. Only a paired line keeps track.
-    pub fn last_quoted(&self, epoch: Epoch, gateway: GatewayId) -> Option<LocalTime> {
-        self.quoted.of(epoch, gateway, self.out.roster.voters)
+    /// Whether a majority's lease quotes this gateway, from the `first` on and before this epoch of ours. Only a
+    /// paired line keeps track.
+    pub fn quoted_since(
+        &self,
+        epoch: Epoch,
+        gateway: GatewayId,
+        first: Option<LeaseId>,
+    ) -> QuotedSince {
+        self.quoted.since(epoch, gateway, first, self.out.roster.voters)
     }
 
     /// Asks a pair's writer to have itself replaced, once its doses have ended. The request may be lost,
@@ -532,7 +538,7 @@ impl Elector {
                 let (signature, tenure) = (out.sign(&epoch), out.lives.ours);
                 let (rival, leased) = (epoch, epoch);
                 let promise = Message::Promise { epoch, signature, rival, leased, tenure };
-                out.send(from, Quoted::of_all(now, out).add_to(now, promise));
+                out.send(from, Quoted::forgotten_until(now).add_to(now, promise, out.has_pairs));
             }
             Message::Renew { .. } => {
                 let starting = self.role.starting_mut().expect("it is about to vote");

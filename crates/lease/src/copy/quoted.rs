@@ -1,64 +1,62 @@
-//! When each gateway of a paired line was last quoted in a lease. A successor that cannot hear one gateway of
-//! a pair learns from this whether that can have been commanded after the other.
+//! Which lease last quoted each gateway of a paired line. A successor that cannot hear one gateway of a pair
+//! learns from this whether that can have been commanded after the other.
 
 use std::collections::BTreeMap;
 
-use baton_model::{CopyId, Epoch, GatewayId, LocalTime, NodeId, Stamp, Voters};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, LocalTime, NodeId, Timing, Voters};
 
-use super::detector::Detector;
-use crate::message::LastQuote;
-use crate::outbox::Outbox;
-use crate::{Lease, Message};
+use crate::message::{LastQuote, LastQuotes};
+use crate::{Lease, LeaseId, Message};
 
+/// Whether a gateway has been quoted from some lease on, from the least doubt to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum QuotedSince {
+    /// It has not. This rests on no clock.
+    Never,
+    /// Only if that was before this time, until which a voter has forgotten what it signed.
+    NotAfter(LocalTime),
+    /// A voter has signed this lease, for this life of it.
+    In(LeaseId, BootId),
+}
+
+/// What one voter has signed.
 #[derive(Debug, Default)]
-pub(super) struct Quoted(BTreeMap<GatewayId, Newest>);
-
-#[derive(Clone, Copy, Debug)]
-struct Newest {
-    /// Every stamp that was quoted had been issued by then.
-    issued_by: LocalTime,
-    /// The last of them, if we are sure which that is.
-    stamp: Option<Stamp>,
+pub(super) struct Quoted {
+    last: BTreeMap<GatewayId, (LeaseId, BootId)>,
+    forgotten_until: Option<LocalTime>,
 }
 
 impl Quoted {
-    /// For a voter that has forgotten what it signed until then.
-    pub fn of_all(then: LocalTime, out: &Outbox) -> Self {
-        let gateways = out.roster.gateway_ids().filter(|_| out.has_pairs);
-        Self(gateways.map(|it| (it, Newest { issued_by: then, stamp: None })).collect())
-    }
-
-    pub fn of(&self, gateway: GatewayId) -> Option<LocalTime> {
-        Some(self.0.get(&gateway)?.issued_by)
+    pub fn forgotten_until(then: LocalTime) -> Self {
+        Self { last: BTreeMap::new(), forgotten_until: Some(then) }
     }
 
     /// We have signed this lease.
-    pub fn note(&mut self, now: LocalTime, lease: &Lease, detector: &Detector) {
-        for &crate::Quote { gateway, stamp, .. } in &lease.quotes {
-            let last = self.0.get(&gateway).copied();
-            let same_life = last.and_then(|it| it.stamp).filter(|it| it.boot() == stamp.boot());
-            if same_life.is_some_and(|last| !last.precedes(stamp)) {
-                continue;
-            }
-            let issued_by = detector.issued_by(now, gateway, stamp);
-            // Lives have no order, but one that we hear now is the last.
-            let mut heard = detector.audible(now).map(|it| it.report.quote.stamp.boot());
-            let is_last = same_life.is_some() || heard.any(|life| life == stamp.boot());
-            let issued_by = last.map_or(issued_by, |last| last.issued_by.max(issued_by));
-            self.0.insert(gateway, Newest { issued_by, stamp: is_last.then_some(stamp) });
+    pub fn note(&mut self, lease: &Lease) {
+        lease.quotes.iter().for_each(|it| self.raise(it.gateway, (lease.id(), it.stamp.boot())));
+    }
+
+    fn raise(&mut self, gateway: GatewayId, quote: (LeaseId, BootId)) {
+        let last = self.last.entry(gateway).or_insert(quote);
+        *last = quote.max(*last);
+    }
+
+    fn since(&self, gateway: GatewayId, first: Option<LeaseId>) -> QuotedSince {
+        match self.last.get(&gateway) {
+            Some(&(lease, life)) if Some(lease) >= first => QuotedSince::In(lease, life),
+            _ => self.forgotten_until.map_or(QuotedSince::Never, QuotedSince::NotAfter),
         }
     }
 
-    /// Adds what we know to a promise, if that is anything.
-    pub fn add_to(&self, now: LocalTime, promise: Message) -> Message {
-        let told = |(&gateway, it): (_, &Newest)| LastQuote {
-            gateway,
-            stamp: it.stamp,
-            age: now - it.issued_by,
-        };
+    /// Adds what we know to a promise, on a line that `has_pairs`.
+    pub fn add_to(&self, now: LocalTime, promise: Message, has_pairs: bool) -> Message {
+        let told = |(&gateway, &(lease, life))| LastQuote { gateway, lease, life };
         match promise {
-            Message::Promise { epoch, signature, rival, leased, tenure } if !self.0.is_empty() => {
-                let quotes = self.0.iter().map(told).collect();
+            Message::Promise { epoch, signature, rival, leased, tenure } if has_pairs => {
+                let quotes = LastQuotes {
+                    known: self.last.iter().map(told).collect(),
+                    remembers: self.forgotten_until.map(|then| now - then),
+                };
                 Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes }
             }
             plain => plain,
@@ -67,7 +65,7 @@ impl Quoted {
 }
 
 /// What the promises that a claimant has been given say. Every lease has a signer among any majority's, so the
-/// earliest will do, and a voter that has forgotten matters only if it is needed.
+/// least doubtful will do, and a voter that has forgotten matters only if it is needed.
 #[derive(Debug, Default)]
 pub(super) struct Told {
     /// With the newest epoch that each has promised.
@@ -77,14 +75,20 @@ pub(super) struct Told {
 }
 
 impl Told {
-    /// By when every stamp had been issued that a lease from before this epoch quotes.
-    pub fn of(&self, epoch: Epoch, gateway: GatewayId, voters: Voters) -> Option<LocalTime> {
+    /// Whether a lease from the `first` on, and from before this epoch, quotes a gateway.
+    pub fn since(
+        &self,
+        epoch: Epoch,
+        gateway: GatewayId,
+        first: Option<LeaseId>,
+        voters: Voters,
+    ) -> QuotedSince {
+        let of = |quoted: &Quoted| quoted.since(gateway, first);
         let current = self.by_voter.iter().filter(|it| it.1.0 >= epoch);
-        let least =
-            voters.lowest_of_a_majority(current.map(|(&copy, it)| (copy, it.1.of(gateway))));
+        let least = voters.lowest_of_a_majority(current.map(|(&copy, it)| (copy, of(&it.1))));
         // The voters may have changed since the election.
-        let most = || self.by_voter.values().filter_map(|it| it.1.of(gateway)).max();
-        least.unwrap_or_else(most).max(self.untracked.of(gateway))
+        let most = || self.by_voter.values().map(|it| of(&it.1)).fold(QuotedSince::Never, Ord::max);
+        least.unwrap_or_else(most).max(of(&self.untracked))
     }
 
     /// Takes what a voter has added, and leaves the plain promise.
@@ -92,27 +96,23 @@ impl Told {
         &mut self,
         now: LocalTime,
         (from, message): (NodeId, Message),
-        detector: &Detector,
-        out: &Outbox,
+        timing: &Timing,
     ) -> Message {
         let (message, quotes) = match message {
             Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes } => {
                 (Message::Promise { epoch, signature, rival, leased, tenure }, quotes)
             }
-            other => (other, Vec::new()),
+            other => (other, LastQuotes::default()),
         };
         let (NodeId::Copy(voter), &Message::Promise { epoch, .. }) = (from, &message) else {
             return message;
         };
-        let (newest, known) = self.by_voter.entry(voter).or_default();
+        let (newest, quoted) = self.by_voter.entry(voter).or_default();
         *newest = epoch.max(*newest);
-        for LastQuote { gateway, stamp, age } in quotes {
-            // What we have heard ourselves needs no allowance for the voter's clock.
-            let by_hearing = stamp.map_or(now, |stamp| detector.issued_by(now, gateway, stamp));
-            let told = by_hearing.min(now - out.timing.least_on_another_clock(age));
-            let issued_by = known.of(gateway).map_or(told, |known| known.max(told));
-            known.0.insert(gateway, Newest { issued_by, stamp: None });
-        }
+        quotes.known.iter().for_each(|it| quoted.raise(it.gateway, (it.lease, it.life)));
+        let forgotten_until =
+            quotes.remembers.map(|span| now - timing.least_on_another_clock(span));
+        quoted.forgotten_until = quoted.forgotten_until.max(forgotten_until);
         message
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Each fresh stamp binds the voters for one more lease. If its gateway is dead or deaf, no fence can
 //! release them, and a successor must wait. So a gateway is quoted afresh only while it shows that it
-//! hears us.
+//! hears us. A pair's spare that does not is soon left out altogether, which shows a successor that its partner
+//! was commanded last.
 
 use baton_model::{Gateways, LocalTime};
 
@@ -52,7 +53,11 @@ impl Quoting {
             // With the stamp that we last quoted we can still try it, and prolong no grant.
             let standing = asked.and_then(|lease| lease.quote_of_life(&fresh)).copied();
             let may_live = standing.is_some() || now - heard.at < cycle * figures::MISSED_CYCLES;
-            if may_live && listening.contains(fresh.gateway) { Some(fresh) } else { standing }
+            if may_live && listening.contains(fresh.gateway) {
+                return Some(fresh);
+            }
+            let age = now - heard.at + fresh.stamp.since(standing?.stamp)?;
+            standing.filter(|_| age < out.timing.max_input_age || !detector.is_relieved(heard))
         };
         Some(detector.quotes(now).into_iter().filter_map(quote).collect())
     }

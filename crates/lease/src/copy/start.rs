@@ -69,7 +69,7 @@ impl Elector {
         let voter = self.role.advance(is_certain);
         voter.recall(promised.max(self.signed_before));
         if voter.promised() != Epoch::NONE {
-            voter.quoted = Quoted::of_all(now.local, &self.out);
+            voter.quoted = Quoted::forgotten_until(now.local);
         }
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.floors.begin_voting(voter.promised(), self.out.roster.gateway_ids().collect());

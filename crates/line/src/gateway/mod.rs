@@ -466,6 +466,7 @@ impl Gateway {
     ) {
         let id @ StateId { epoch, cycle } = command.id();
         let (is_alone, was_writer) = (self.is_alone_under(&command), self.is_writer());
+        let lease = command.proof.certificate.body.id();
         let Command { cause, computed, .. } = command;
         // A command that has not seen the safe state would start again what that has stopped.
         let computed = computed.filter(|computed| computed.upsets == self.actuators.upsets());
@@ -486,7 +487,7 @@ impl Gateway {
         computed
             .permit
             .into_iter()
-            .for_each(|permit| self.take_permit(clocks, id, permit, is_alone));
+            .for_each(|permit| self.take_permit(clocks, id, permit, lease, is_alone));
         let is_approximate = computed.is_approximate && self.states.may_begin_anew();
         self.upcoming.is_holder_ready = computed.has_successor;
         self.history_keeper.obeyed(now, epoch, cause);

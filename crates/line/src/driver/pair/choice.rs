@@ -62,7 +62,8 @@ impl Pair {
             Reason::of(is_planned, is_waiting && has_state && ours.pair.has_given_way),
         ];
         let reason = reason.into_iter().fold(Reason::None, Ord::max);
-        if reason == Reason::ToSwitch && has_scanned && !self.lets_another_copy_try(cx) {
+        let is_free = cx.lease_for(self.partners[1 - writer].id) > self.kept_lease;
+        if reason == Reason::ToSwitch && has_scanned && is_free && !self.lets_another_copy_try(cx) {
             self.reach.note_switch(now, ours.pair.unreached);
             self.switch(now, writer);
         } else if reason != Reason::None {

@@ -4,11 +4,13 @@
 //! has restarted, the other's is exact only if the first cannot have been commanded since. Otherwise control
 //! begins again from the saved settings and the outputs, and says so.
 //!
+//! The order of the leases shows that: a holder commands only on its newest, so the first was not commanded since if
+//! none from the other's last on has quoted it. Clocks count only where a restart has wiped out the order.
 //! Times are ages here, since a copy's clock does not reach back beyond its start.
 
 use std::time::Duration;
 
-use baton_lease::{Obeyed, Start};
+use baton_lease::{Obeyed, QuotedSince, Start};
 use baton_model::{Duty, Epoch, GatewayId, LocalTime};
 
 use super::{Context, Heard, Outputs, Pair, Stage};
@@ -50,9 +52,17 @@ impl Pair {
         let lived = now - LocalTime::default();
         self.outputs =
             Outputs::last_written_at(age.filter(|&it| is_exact && it < lived).map(|it| now - it));
-        let was_never_leased = unleased_for(cx, other, Epoch::NONE) == Duration::MAX;
+        let was_never_leased = quoted_since(cx, other, None) == Some(QuotedSince::Never);
         self.is_new =
             heard.pair.is_new && cx.fenced(other).map_or(was_never_leased, |it| it.pair.is_new);
+        // The writer's heartbeats bring our next election at once, and this is then decided again.
+        let may_vouch = |it: Heard| {
+            let was_there = least_age.is_some_and(|age| it.lifetime() > age);
+            it.report.ready && !may_obey(&it) && (it.pair.first_epoch.is_some() || was_there)
+        };
+        if !is_exact && cx.heard(other).is_some_and(may_vouch) {
+            self.put_off_until = self.leased_at + cx.timing.max_input_age;
+        }
         self.writer = Some(writer);
         task.begin_with(self.partners[writer].id);
     }
@@ -88,14 +98,18 @@ impl Pair {
         if has_told_all || last.is_alone && (is_renewal || cx.elector.last_driver() <= epoch) {
             return Duration::MAX;
         }
-        let lived = fenced.map(|it| {
-            let lived = Duration::from_millis(it.report.quote.stamp.millis());
-            it.age + cx.timing.least_on_another_clock(lived)
-        });
-        if may_hide_a_token(cx, gateway, epoch, least_age) {
-            return lived.unwrap_or_default();
+        let quoted = quoted_since(cx, gateway, Some(last));
+        // However old its clock makes this life, another has had a lease since.
+        let was_another = |it: &Heard| matches!(quoted, Some(QuotedSince::In(_, life)) if life != it.report.quote.stamp.boot());
+        let lived = fenced
+            .filter(|it| !was_another(it))
+            .map_or(Duration::ZERO, |it| it.age + cx.timing.least_on_another_clock(it.lifetime()));
+        let usable = cx.timing.on_another_clock(oldest_quote_for_a_switch(cx.timing));
+        match quoted.filter(|_| !may_hide_a_token(cx, gateway, epoch, least_age)) {
+            Some(QuotedSince::Never) => Duration::MAX,
+            Some(QuotedSince::NotAfter(then)) => lived.max(cx.now.local - (then + usable)),
+            Some(QuotedSince::In(..)) | None => lived,
         }
-        unleased_for(cx, gateway, epoch).max(lived.unwrap_or_default())
     }
 }
 
@@ -105,14 +119,10 @@ fn may_hide_a_token(cx: &Context<'_>, gateway: GatewayId, epoch: Epoch, idle: Du
     idle >= cx.timing.lease * TAKEOVER_LEASES && !cx.heard(gateway).is_some_and(is_cleared)
 }
 
-/// For how long no lease of that epoch or a later one has let a gateway begin a turn.
-fn unleased_for(cx: &Context<'_>, gateway: GatewayId, epoch: Epoch) -> Duration {
-    // The voters know nothing of a token's leases, and a survivor has no voters to ask.
-    if cx.epoch.is_token() || epoch.is_token() || cx.elector.newest_token() > epoch {
-        return Duration::ZERO;
-    }
-    let usable = cx.timing.on_another_clock(oldest_quote_for_a_switch(cx.timing));
-    cx.elector
-        .last_quoted(cx.epoch, gateway)
-        .map_or(Duration::MAX, |at| cx.now.local - (at + usable))
+/// What the voters know of a gateway's leases, since its partner obeyed this command or else ever.
+fn quoted_since(cx: &Context<'_>, gateway: GatewayId, last: Option<Obeyed>) -> Option<QuotedSince> {
+    let epoch = last.map_or(Epoch::NONE, |it| it.state.epoch);
+    // They know nothing of a token's, and a survivor has no voters to ask.
+    let has_token = cx.epoch.is_token() || epoch.is_token() || cx.elector.newest_token() > epoch;
+    (!has_token).then(|| cx.elector.quoted_since(cx.epoch, gateway, last.map(|it| it.shared_from)))
 }

@@ -22,7 +22,7 @@ mod watch;
 
 use std::time::Duration;
 
-use baton_lease::{Elector, GatewayView, PairReport, Proof, Report, Turn};
+use baton_lease::{Elector, GatewayView, LeaseId, PairReport, Proof, Report, Turn};
 use baton_model::{Action, BootId, Duty, Epoch, GatewayId, Line, LocalTime, Now, Stamp, Timing};
 
 use self::cache::Cache;
@@ -46,8 +46,12 @@ pub(super) struct Pair {
     stage: Stage,
     /// Unless the writer goes on from its own state: any that it holds up to this one is from an earlier turn.
     outdated: Option<StateId>,
+    /// An approximate start waits so long for an epoch that the partner can obey, which may make it exact.
+    put_off_until: LocalTime,
     /// Whether neither partner has ever been driven.
     is_new: bool,
+    /// The last lease under which we have told a writer that we will not switch.
+    kept_lease: Option<LeaseId>,
     permits: Permits,
     cache: Cache,
     outputs: Outputs,
@@ -109,6 +113,11 @@ impl Heard {
     fn last_state(&self) -> Option<StateId> {
         Some(self.pair.obeyed?.state)
     }
+
+    /// How long the gateway had been running, by its own clock.
+    fn lifetime(&self) -> Duration {
+        Duration::from_millis(self.report.quote.stamp.millis())
+    }
 }
 
 impl Context<'_> {
@@ -120,6 +129,11 @@ impl Context<'_> {
     /// The same, if it shows our epoch, and so all that the gateway did for earlier ones.
     fn fenced(&self, gateway: GatewayId) -> Option<Heard> {
         self.heard(gateway).filter(|heard| heard.report.quote.fence == self.epoch)
+    }
+
+    /// The lease under which a gateway would be commanded now.
+    fn lease_for(&self, gateway: GatewayId) -> Option<LeaseId> {
+        Some(self.elector.permit(self.now.local, gateway)?.body.id())
     }
 
     fn stamp(&self) -> Stamp {
@@ -150,7 +164,9 @@ impl Pair {
             writer: None,
             stage: Stage::Writing,
             outdated: None,
+            put_off_until: LocalTime::default(),
             is_new: false,
+            kept_lease: None,
             permits: Permits::default(),
             cache: Cache::default(),
             outputs: Outputs::default(),
@@ -188,7 +204,8 @@ impl Pair {
         }
         let Some(writer) = self.writer else { return };
         self.advance(cx, writer, task);
-        if self.stage != Stage::Waiting && !self.spare_may_reach_more(cx, writer) {
+        let may_step = self.stage != Stage::Waiting && cx.now.local >= self.put_off_until;
+        if may_step && !self.spare_may_reach_more(cx, writer) {
             self.pass_on_scan(cx, writer, task);
         }
     }
@@ -201,6 +218,7 @@ impl Pair {
         let is_unmade = self.stage == Stage::Relieving
             && self.outdated == Some(StateId { epoch: self.turn.epoch, cycle: 0 });
         self.writer.take_if(|_| is_unmade && self.turn.number == 1);
+        self.put_off_until = cx.now.local;
         self.permits.begin_epoch(self.turn.epoch);
         (self.turn, self.leased_at) = (Turn { epoch: cx.epoch, number: 1 }, cx.now.local);
         (self.unanswered_since, self.unobeyed_since, self.scanned_at) = (None, None, cx.now.local);
@@ -297,7 +315,14 @@ impl Pair {
         }
         let is_clear = spare.is_some_and(|it| it.pair.turn == self.turn && !it.pair.is_dosing);
         let (turn, sent) = (self.turn.number, cx.stamp());
-        Some(Permit { turn, until, sent, spare: self.spare, is_clear })
+        // Our next lease would leave the spare out, but a successor's claim may come first.
+        if cx.heard(self.partners[1 - writer].id).is_none_or(|it| it.age >= cx.timing.max_input_age)
+        {
+            self.kept_lease = self.kept_lease.max(cx.lease_for(task.writer));
+        }
+        let keeps_the_lease =
+            cx.lease_for(task.writer).is_some_and(|it| Some(it) <= self.kept_lease);
+        Some(Permit { turn, until, sent, spare: self.spare, is_clear, keeps_the_lease })
     }
 
     /// What a gateway is to be sent besides commands.
@@ -327,7 +352,7 @@ impl Pair {
         if is_silent && (is_writer || !is_called) {
             return None;
         }
-        let has_scan = if is_writer && self.stage == Stage::Relieving {
+        let has_scan = if is_writer && self.stage == Stage::Relieving && now >= self.put_off_until {
             task.has_scan_of(heard.report.quote.stamp.boot())
         } else {
             scan.as_ref().is_some_and(|&(_, came)| now - came < cx.timing.cycle * 2)

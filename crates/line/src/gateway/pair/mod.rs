@@ -6,7 +6,7 @@ mod showing;
 
 use std::time::Duration;
 
-use baton_lease::{Obeyed, PairReport, Rejection, Turn};
+use baton_lease::{LeaseId, Obeyed, PairReport, Rejection, Turn};
 use baton_model::{CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp, Unreached};
 
 use self::doses::Doses;
@@ -267,13 +267,22 @@ impl Gateway {
     }
 
     /// A computed command is being obeyed. It `is_alone` under a token that has left the partner out.
-    pub(super) fn take_permit(&mut self, now: Now, state: StateId, permit: Permit, is_alone: bool) {
+    pub(super) fn take_permit(
+        &mut self,
+        now: Now,
+        state: StateId,
+        permit: Permit,
+        lease: LeaseId,
+        is_alone: bool,
+    ) {
         let (at, window) = (self.gate.report(now.local).quote.stamp, self.gate.open_until());
         let Some(pair) = &mut self.pair else { return };
         let ends = now.local + permit.until.since(at).expect("the permit is for this life");
         pair.permit_ends = ends.min(window.expect("a command opens a window"));
         pair.turn = Turn { epoch: state.epoch, number: permit.turn };
-        (pair.obeyed, pair.spare) = (Some(Obeyed { state, at, is_alone }), permit.spare);
+        let shared_from = if permit.keeps_the_lease { lease.next() } else { lease };
+        (pair.obeyed, pair.spare) =
+            (Some(Obeyed { state, at, shared_from, is_alone }), permit.spare);
         pair.driven_at = Some(now.local);
         pair.is_yielding &= permit.spare != Spare::Unable;
         if !pair.is_writer() {

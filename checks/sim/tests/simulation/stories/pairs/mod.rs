@@ -3,6 +3,7 @@
 mod doses;
 mod drains;
 mod half_failures;
+mod memory;
 mod several_faults;
 mod successors;
 mod switches;

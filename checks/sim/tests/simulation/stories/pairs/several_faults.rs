@@ -57,9 +57,7 @@ fn a_relieved_writers_state_does_not_pass_for_exact_on_clocks_at_their_margin() 
 #[test]
 fn a_relieved_writers_state_does_not_pass_for_exact_on_clocks_beyond_their_margin() {
     let starts = after_an_unheard_switch(900).approximate_starts();
-    baton_known::still_fails("a-fast-clock-hides-a-switch", "passed for exact", || {
-        assert_eq!(starts, 1, "an old state passed for exact");
-    });
+    assert_eq!(starts, 1, "an old state passed for exact");
 }
 
 #[test]
