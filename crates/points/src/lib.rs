@@ -46,7 +46,7 @@ pub use message::Message;
 pub use positions::KnownPositions;
 pub use publisher::{Publisher, Scanned};
 pub use refill::{Refill, RefillReader};
-pub use replica::{Command, Replica, SaveNumber};
+pub use replica::{Bookmark, Command, Replica, SaveNumber};
 pub use status::{Status, Waiting};
 pub use store::Store;
 

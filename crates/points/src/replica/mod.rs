@@ -17,6 +17,7 @@
 //! | [`link`], [`peers`] | the way to the others, and what they say of themselves |
 
 mod actions;
+mod bookmark;
 mod books;
 mod ceiling;
 mod chores;
@@ -55,6 +56,7 @@ use baton_model::{ActionId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointI
 
 use self::actions::Actions;
 pub use self::actions::Command;
+pub use self::bookmark::Bookmark;
 use self::ceiling::Ceiling;
 use self::context::Context;
 use self::control::Control;

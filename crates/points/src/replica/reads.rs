@@ -26,11 +26,7 @@ impl Replica {
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         let Self { cx, freshness, .. } = self;
         self.opening.check_answering(cx)?;
-        // A survivor is cut off by definition, and hears its gateways as well as ever.
-        let best_streamed = match cx.is_surviving() {
-            true => Quality::Good,
-            false => self.best_at(now.local - freshness.level_at(cx)),
-        };
+        let best_streamed = self.best_streamed(now);
         let current_at = freshness.current_at(cx);
         let doubt = freshness.in_doubt_since().filter(|&since| since < current_at);
         let doubt = doubt.map(|since| (since, self.in_doubt()));
@@ -133,15 +129,28 @@ impl Replica {
         Reading { unsaved, quality, age: Some(age), ..saved }
     }
 
+    /// A survivor is cut off by definition, and hears its gateways as well as ever.
+    pub(super) fn best_streamed(&self, now: Now) -> Quality {
+        match self.cx.is_surviving() {
+            true => Quality::Good,
+            false => self.best_at(now.local - self.freshness.level_at(&self.cx)),
+        }
+    }
+
+    /// Whether a sample of this era and age is saved, and whether it is live.
+    pub(super) fn judge_sample(&self, stream: usize, era: u64, age: Duration) -> (bool, bool) {
+        let is_saved = self.cx.is_caught_up() && self.eras.is_era_saved(stream, era);
+        (is_saved, age < self.cx.line.timing.cycle * STALE_CYCLES)
+    }
+
     fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {
         let sample = self.streams.get(now.local, point);
         let Some((stream, Sample { version, value, age, is_hearsay })) = sample else {
             return Reading::NONE;
         };
         let value = value.is_finite().then(|| baton_model::as_shown(value));
-        let is_live = age < self.cx.line.timing.cycle * STALE_CYCLES;
+        let (is_saved, is_live) = self.judge_sample(stream, version.0, age);
         let mut reading = Reading { age: Some(age), ..Reading::NONE };
-        let is_saved = self.cx.is_caught_up() && self.eras.is_era_saved(stream, version.0);
         let quality = if is_saved && !is_hearsay {
             (reading.value, reading.version) = (value, Some(version));
             if is_live { best } else { Quality::Stale }

@@ -147,6 +147,11 @@ impl Streams {
         held.max_by_key(|(_, sample)| sample.version)
     }
 
+    /// What is shown of each stream.
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.streams.iter().map(|stream| &stream.shown.table)
+    }
+
     fn origin_of(&self, stream: usize, era: u64) -> NodeId {
         match stream < self.gateways {
             true => {

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::carousel::Carousel;
 pub(crate) use self::mirror::Mirror;
-pub(crate) use self::table::{Page, Sample, Table};
+pub(crate) use self::table::{Page, Sample, Seen, Table};
 
 /// What one receipt pays for. It is two cycles, so a healthy line sends most changes twice and
 /// already takes its whole budget. A network that carries it then carries it when sick too.

@@ -1,6 +1,7 @@
 //! One stream's values, and the pages that move them from one table to another.
 
 mod renumber;
+mod sweep;
 
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use baton_model::{LocalTime, PointId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::sweep::Seen;
 use super::{Mark, Run};
 use crate::Version;
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};

@@ -53,3 +53,30 @@ fn a_serving_copy_reports_when_its_position_moves_and_otherwise_once_a_second() 
     let Some(Part::Report { remembered, .. }) = told.last() else { panic!("it told {told:?}") };
     assert_eq!(remembered[A].index, trio.status(A).position);
 }
+
+#[test]
+fn a_reader_of_only_the_changed_points_sees_what_a_reader_of_all_does() {
+    let (mut trio, mut bookmark) = (Trio::serving(), crate::Bookmark::default());
+    let all = Vec::from_iter(trio.line.catalog.ids());
+    let computed = Vec::from_iter(trio.line.catalog.range_of(PointKind::Computed).map(PointId));
+    let (mut seen, mut fewest) = (vec![None; all.len()], usize::MAX);
+    for cycle in 1..150 {
+        // A holder falls silent, and another epoch follows.
+        if !(40..70).contains(&cycle) {
+            let values = vec![(computed[cycle as usize % computed.len()], cycle as f32)];
+            let epoch = Epoch(if cycle < 90 { 8 } else { 16 });
+            trio.request(A, Request::Computed { epoch, gateway: G1, cycle, values });
+        }
+        if cycle % 20 == 0 {
+            trio.save(A, cycle as f64 / 20.0);
+        }
+        trio.run(60);
+        let changed = trio.copies[B].replica.changed_since(trio.now, &mut bookmark).unwrap();
+        let shown = |point| Some(trio.read(B, point)).map(|it| (it.latest(), it.quality));
+        changed.iter().for_each(|&point| seen[point.index()] = shown(point));
+        assert_eq!(seen, Vec::from_iter(all.iter().map(|&point| shown(point))), "in cycle {cycle}");
+        fewest = fewest.min(changed.len());
+    }
+    assert_eq!(fewest, 0);
+    assert!(trio.read(B, computed[0]).value.is_some());
+}
