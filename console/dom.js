@@ -54,3 +54,10 @@ function set(node, name, value) {
   else if (value == null || value === false) node.removeAttribute(name);
   else node.setAttribute(name, value);
 }
+
+/** Has the browser save this text as a file. */
+export function saveFile(download, text, type) {
+  const href = URL.createObjectURL(new Blob([text], { type }));
+  Object.assign(document.createElement("a"), { href, download }).click();
+  URL.revokeObjectURL(href);
+}

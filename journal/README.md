@@ -176,6 +176,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [What the fixes cost](decisions/what-the-fixes-cost.md): keep each fix even where it costs speed. It lists every difference between the four releases numbered 0.1.0. *Partly replaced by [the changelog](../CHANGELOG.md): its use as a guide.*
 - [Alarms that nobody configures](decisions/alarms-that-nobody-configures.md): each copy works them out, and the log remembers when each was raised and who acknowledged it. *Current.*
 - [Records from the log](decisions/records-from-the-log.md): a write's entry carries its author, small ledgers hold the latest, and each copy archives them. *Current.*
+- [History](decisions/history.md): one process beside each copy takes a feed of changes each second, and fetches what it missed from the others. *Current.*
 - [Forces as orders](decisions/forces-as-orders.md): the log keeps one table, and control keeps each force and its end in the state. *Current.*
 - [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
 - [A second reading of members, ceilings and pins](decisions/a-second-reading-of-members-ceilings-and-pins.md): one paused node no longer gives a false alibi, a check is strict again, and three known issues are named. *Current.*

@@ -1,6 +1,7 @@
 // The points that a page shows, streamed from one copy after another, and their recent past.
 
 import { stream } from "./api.js";
+import { Recollection } from "./history.js";
 import { announce, repeat, sleep } from "./tasks.js";
 
 export const KEPT_MS = 15 * 60_000;
@@ -16,6 +17,7 @@ const withLatest = (reading) =>
 
 export class Live {
   #line;
+  #kept;
   #names = [];
   #points = new Map();
   #interruption = new AbortController();
@@ -24,6 +26,7 @@ export class Live {
 
   constructor(line, signal) {
     this.#line = line;
+    this.#kept = new Recollection(line, { most: 120, follows: false });
     signal.addEventListener("abort", () => {
       this.#interruption.abort();
       line.isStalled = false;
@@ -52,6 +55,12 @@ export class Live {
   /** Each change as `[time, value]`, oldest first. The value is null while it was not known. */
   past(name) {
     return this.#points.get(name)?.past ?? [];
+  }
+
+  /** The same, after what the line's history has of the minute before. */
+  lastMinute(name) {
+    this.#kept.want(this.#names, 60_000, null);
+    return this.#kept.before(name, this.past(name));
   }
 
   async #listen() {

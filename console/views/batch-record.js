@@ -1,6 +1,6 @@
 // The record of one batch, newest line first.
 
-import { h } from "../dom.js";
+import { h, saveFile } from "../dom.js";
 import { timeOfDay } from "../format.js";
 import { panel, table } from "./widgets.js";
 
@@ -39,8 +39,5 @@ function row({ unix_ms, kind, step, name, value, text, by }) {
 
 /** @param {BatchRecord} record */
 function save(record) {
-  const href = URL.createObjectURL(new Blob([JSON.stringify(record, null, 2)], { type: "application/json" }));
-  const download = `${record.line_name}-${record.unit}-${record.batch.number}.json`;
-  Object.assign(document.createElement("a"), { href, download }).click();
-  URL.revokeObjectURL(href);
+  saveFile(`${record.line_name}-${record.unit}-${record.batch.number}.json`, JSON.stringify(record, null, 2), "application/json");
 }

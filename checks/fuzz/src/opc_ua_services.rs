@@ -125,6 +125,7 @@ async fn open_adapter() -> Client {
         opcua,
         opcua_of_copies: Vec::from_iter(opcua),
         mqtt: None,
+        history: None,
     };
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
     let point = CatalogPoint {

@@ -1,4 +1,4 @@
-//! What the adapters have in common. An adapter is a program that speaks another protocol for one copy.
+//! What the adapters have in common. An adapter is a program that speaks another protocol for one copy, or keeps its history.
 //!
 //! It is a client of the copy's HTTP API like any other, and has only a viewer's token of its own.
 //! It learns its settings and the catalog from the copy, and keeps next to no state, so ending it is the
@@ -17,15 +17,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use baton_api::client::{CopyClient, Endpoint, Error, Method};
 use baton_api::{
-    AdapterAnswer, AdapterCredentials, AdapterKind, AdapterReport, AdapterSettings,
-    CREDENTIALS_FILE, CopyState,
+    AdapterAnswer, AdapterCredentials, AdapterKind, AdapterListener, AdapterReport,
+    AdapterSettings, CREDENTIALS_FILE, CatalogPoint, CopyState,
 };
 use tokio::sync::watch;
 use tokio::time::{Interval, MissedTickBehavior};
 
 pub use self::catalog::Catalog;
 use self::copy_clock::CopyClock;
-pub use self::program::Program;
+pub use self::program::{Options, Program};
 
 /// A copy answers a report from memory, so one that takes this long is frozen.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ pub struct Adapter {
     pub state: PathBuf,
     /// What the line's file asks of it.
     pub settings: AdapterSettings,
-    /// The line's points.
+    /// The line's points. A history gets them in its feed, and has none here.
     pub catalog: Catalog,
     link: Link,
     stopping: watch::Sender<bool>,
@@ -75,6 +75,18 @@ impl Adapter {
     /// The copy, with the token of one of the adapter's users and no more authority than that.
     pub fn copy_for(&self, token: &str) -> CopyClient {
         CopyClient::new(endpoint(&self.link.credentials), token)
+    }
+
+    /// Another copy of the line, with the adapter's own token.
+    pub fn copy_at(&self, root: String, second_root: Option<String>) -> CopyClient {
+        let own = endpoint(&self.link.credentials);
+        let second = second_root.zip(own.second.as_ref()).map(|(root, own)| (root, own.1));
+        CopyClient::new(Endpoint { root, second, ..own }, &self.link.credentials.token)
+    }
+
+    /// Has the copy told where to bring requests.
+    pub fn listen(&self, listener: AdapterListener) {
+        lock(&self.link.report).listener = Some(listener);
     }
 
     /// Makes a user's client tell the copy where that user is, for its record of changes.
@@ -120,7 +132,8 @@ impl Adapter {
 impl Link {
     fn new(kind: AdapterKind, life: u32, credentials: AdapterCredentials) -> Self {
         let copy = CopyClient::new(endpoint(&credentials), &credentials.token);
-        let report = Mutex::new(AdapterReport { life, ready: false, trouble: None });
+        let report =
+            Mutex::new(AdapterReport { life, ready: false, trouble: None, listener: None });
         Self {
             kind,
             credentials,
@@ -128,6 +141,13 @@ impl Link {
             report,
             copy_state: Mutex::default(),
             copy_clock: Mutex::default(),
+        }
+    }
+
+    async fn points(&self) -> Result<Vec<CatalogPoint>, Error> {
+        match self.kind {
+            AdapterKind::History => Ok(Vec::new()),
+            _ => Ok(self.copy.catalog().await?.points),
         }
     }
 

@@ -23,6 +23,8 @@ use crate::{Adapter, Catalog, Link, read_credentials, ticks};
 
 /// How often an adapter reports to its copy, and so how old the state that it shows may be.
 const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// A history shows no state, and five reports would cost as much as all its work.
+const HISTORY_REPORTS_EVERY: Duration = Duration::from_secs(1);
 const FEED_EVERY: Duration = Duration::from_millis(500);
 /// For an adapter's last words.
 const PARTING: Duration = Duration::from_secs(2);
@@ -39,9 +41,10 @@ pub struct Program {
     pub memory_mib: u64,
 }
 
+/// An adapter's command line.
 #[derive(clap::Parser)]
 #[command(version)]
-struct Options {
+pub struct Options {
     /// The adapter's directory, such as PLANT/adapters/line-01.a.opcua
     dir: PathBuf,
     /// Where it may write, if DIR is read-only [default: DIR]
@@ -67,8 +70,8 @@ impl Program {
     /// It should return only for an error, or after [`Adapter::stopping`].
     pub fn run(self, serve: impl AsyncFn(Arc<Adapter>) -> Result<()>) -> ExitCode {
         let command = Options::command().name(self.kind.program()).about(self.about);
-        let usual = |arg: clap::Arg| arg.required(false).default_value(self.memory_mib.to_string());
-        let matches = command.mut_arg("memory", usual).try_get_matches();
+        let matches =
+            command.mut_arg("memory", |arg| self.with_usual_memory(arg)).try_get_matches();
         let outcome = match matches.and_then(|matches| Options::from_arg_matches(&matches)) {
             Ok(options) => self.keep_open(&options, serve),
             Err(misuse) if misuse.use_stderr() => misuse.exit(),
@@ -87,7 +90,13 @@ impl Program {
         }
     }
 
-    fn keep_open(
+    /// Gives `--memory` its default.
+    pub fn with_usual_memory(&self, arg: clap::Arg) -> clap::Arg {
+        arg.required(false).default_value(self.memory_mib.to_string())
+    }
+
+    /// The same as [`Self::run`], for a program that has read its command line.
+    pub fn keep_open(
         &self,
         options: &Options,
         serve: impl AsyncFn(Arc<Adapter>) -> Result<()>,
@@ -146,14 +155,14 @@ async fn open(
 async fn meet(options: &Options, link: Link) -> Option<(Arc<Adapter>, u32)> {
     let mut complaint = String::new();
     loop {
-        let ask = async { anyhow::Ok((link.report().await?, link.copy.catalog().await?)) };
+        let ask = async { anyhow::Ok((link.report().await?, link.points().await?)) };
         match ask.await {
-            Ok((answer, catalog)) => {
+            Ok((answer, points)) => {
                 let adapter = Adapter {
                     dir: options.dir.clone(),
                     state: options.state.clone().unwrap_or_else(|| options.dir.clone()),
                     settings: answer.settings,
-                    catalog: Catalog::new(catalog.points),
+                    catalog: Catalog::new(points),
                     link,
                     stopping: watch::Sender::new(false),
                 };
@@ -174,13 +183,14 @@ async fn meet(options: &Options, link: Link) -> Option<(Arc<Adapter>, u32)> {
 
 /// Returns when the adapter is out of date. A copy that is only away is waited for.
 async fn keep_reporting(adapter: &Adapter, mut edition: u32) {
-    let mut ticks = ticks(REPORT_EVERY);
+    let is_history = adapter.link.kind == AdapterKind::History;
+    let mut ticks = ticks(if is_history { HISTORY_REPORTS_EVERY } else { REPORT_EVERY });
     loop {
         ticks.tick().await;
         match adapter.link.report().await {
             Ok(answer) if answer.settings != adapter.settings => return,
-            Ok(answer) if answer.catalog != edition => match adapter.copy().catalog().await {
-                Ok(catalog) if catalog.points != adapter.catalog.points => return,
+            Ok(answer) if answer.catalog != edition => match adapter.link.points().await {
+                Ok(points) if points != adapter.catalog.points => return,
                 Ok(_) => edition = answer.catalog,
                 Err(_) => {}
             },

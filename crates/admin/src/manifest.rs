@@ -95,7 +95,7 @@ pub enum Kind {
     Gateway,
     /// A simulated rack, which stands in for a Modbus TCP device.
     Device,
-    /// An adapter, which speaks another protocol for one copy. Control does not need it.
+    /// An adapter, which speaks another protocol for one copy, or keeps its history. Control does not need it.
     #[serde(untagged)]
     Adapter(AdapterKind),
 }
@@ -329,6 +329,9 @@ impl Process {
             Kind::Copy => (run("copy"), node.data(), None),
             Kind::Gateway => (run("gateway"), node.data(), Some(node.log())),
             Kind::Device => (run("device"), node.data(), Some(node.log())),
+            Kind::Adapter(AdapterKind::History) => {
+                (vec![text(binary), "historian".into(), text(&adapter)], adapter.join("data"), None)
+            }
             Kind::Adapter(kind) => {
                 let argv = vec![text(&binary.with_file_name(kind.program())), text(&adapter)];
                 (argv, adapter.join("data"), None)
@@ -357,8 +360,12 @@ impl Process {
 
     /// A command line that someone has added to is theirs to keep right.
     fn is_plain(&self) -> bool {
-        self.argv.len()
-            == if self.is_adapter() { 2 } else { 3 + usize::from(self.joined.is_some()) }
+        let words = match self.kind {
+            Kind::Adapter(AdapterKind::History) => 3,
+            Kind::Adapter(_) => 2,
+            _ => 3 + usize::from(self.joined.is_some()),
+        };
+        self.argv.len() == words
     }
 
     /// The directory of its keys, which in a split plant lies in its host's share.

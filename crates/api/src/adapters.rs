@@ -1,8 +1,8 @@
-//! What a copy and its adapters tell each other. An adapter is a program that speaks another protocol for it.
+//! What a copy and its adapters tell each other. An adapter is a program that speaks another protocol for it, or keeps its history.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
-use baton_model::{Line, Mqtt, OpcUa};
+use baton_model::{Line, Mqtt, OpcUa, Retention};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -13,7 +13,7 @@ pub const RELAYED_HEADER: &str = "baton-relayed";
 /// The file in an adapter's directory that holds its [`AdapterCredentials`].
 pub const CREDENTIALS_FILE: &str = "adapter.json";
 
-/// Which protocol an adapter speaks.
+/// What an adapter does.
 #[derive(
     Clone,
     Copy,
@@ -33,13 +33,21 @@ pub enum AdapterKind {
     Opcua,
     /// It publishes to an MQTT broker.
     Sparkplug,
+    /// It keeps the past of every point.
+    History,
 }
 
 impl AdapterKind {
+    /// Every kind.
+    pub fn each() -> impl Iterator<Item = Self> {
+        <Self as strum::VariantArray>::VARIANTS.iter().copied()
+    }
+
     /// Those that each copy of `line` has.
     pub fn all_of(line: &Line) -> impl Iterator<Item = Self> + use<> {
         let opcua = line.each_copy().any(|copy| copy.opcua.is_some()).then_some(Self::Opcua);
-        opcua.into_iter().chain(line.mqtt.as_ref().map(|_| Self::Sparkplug))
+        let sparkplug = line.mqtt.as_ref().map(|_| Self::Sparkplug);
+        [opcua, sparkplug, line.history.map(|_| Self::History)].into_iter().flatten()
     }
 
     /// The name of the program.
@@ -84,6 +92,20 @@ pub struct AdapterReport {
     pub ready: bool,
     /// What keeps it from its work, such as a broker that does not answer.
     pub trouble: Option<String>,
+    /// Where it takes requests that the copy passes on, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listener: Option<AdapterListener>,
+}
+
+/// Where an adapter takes its copy's requests.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AdapterListener {
+    /// An address and a port. A copy uses it only if it is on loopback.
+    #[schema(value_type = String, example = "127.0.0.1:40000")]
+    pub socket: SocketAddr,
+    /// The bearer token that it wants there.
+    pub secret: String,
 }
 
 /// The copy's answer.
@@ -131,6 +153,9 @@ pub struct AdapterSettings {
     /// Where to publish.
     #[schema(value_type = Option<Object>)]
     pub mqtt: Option<Mqtt>,
+    /// How much history to keep.
+    #[schema(value_type = Option<Object>)]
+    pub history: Option<Retention>,
 }
 
 /// One of a copy's adapters, as the copy sees it.

@@ -251,6 +251,16 @@ pub enum Kind {
     Computed,
 }
 
+impl From<baton_model::PointKind> for Kind {
+    fn from(kind: baton_model::PointKind) -> Self {
+        match kind {
+            baton_model::PointKind::Written => Self::Written,
+            baton_model::PointKind::Computed => Self::Computed,
+            baton_model::PointKind::Measured(_) => Self::Measured,
+        }
+    }
+}
+
 /// One control loop of a catalog.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CatalogLoop {
@@ -344,18 +354,24 @@ impl From<baton_points::Reading> for Reading {
         Self {
             value: reading.value,
             version: reading.version.map(|version| version.to_string()),
-            quality: match reading.quality {
-                baton_points::Quality::Good => Quality::Good,
-                baton_points::Quality::Unconfirmed => Quality::Unconfirmed,
-                baton_points::Quality::Forced => Quality::Forced,
-                baton_points::Quality::Stale => Quality::Stale,
-                baton_points::Quality::Unsaved => Quality::Unsaved,
-                baton_points::Quality::Bad => Quality::Bad,
-            },
+            quality: reading.quality.into(),
             age_ms: reading.age.map(|age| age.as_millis() as u64),
             unsaved: reading.unsaved,
             last_known: reading.last_known,
             forced: reading.forced,
+        }
+    }
+}
+
+impl From<baton_points::Quality> for Quality {
+    fn from(quality: baton_points::Quality) -> Self {
+        match quality {
+            baton_points::Quality::Good => Quality::Good,
+            baton_points::Quality::Unconfirmed => Quality::Unconfirmed,
+            baton_points::Quality::Forced => Quality::Forced,
+            baton_points::Quality::Stale => Quality::Stale,
+            baton_points::Quality::Unsaved => Quality::Unsaved,
+            baton_points::Quality::Bad => Quality::Bad,
         }
     }
 }

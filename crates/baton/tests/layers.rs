@@ -14,7 +14,7 @@ const LAYERS: &[&[&str]] = &[
     &["lease", "points", "control", "devices"],
     &["line", "api"],
     &["files", "sim", "adapter"],
-    &["node", "admin", "migrate", "opcua", "sparkplug", "rack"],
+    &["node", "admin", "migrate", "opcua", "sparkplug", "history", "rack"],
     &["daemon"],
     &["lab", "fuzz"],
     &["baton"],

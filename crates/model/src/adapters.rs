@@ -50,6 +50,15 @@ pub struct Mqtt {
     pub interval: Duration,
 }
 
+/// How much of the line's past each copy's history keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retention {
+    /// Counted as recorded and not by the calendar, so that a wrong clock deletes nothing.
+    pub seconds: u64,
+    /// The most that it takes of its disk.
+    pub bytes: u64,
+}
+
 /// The address of an MQTT broker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Broker {

@@ -46,6 +46,7 @@ impl Line {
             // These move nothing.
             display_rate: _,
             mqtt: _,
+            history: _,
             simulation: _,
         } = self;
         let copies: Vec<_> = copies.iter().map(shared_by_copy).collect();

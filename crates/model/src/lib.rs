@@ -40,7 +40,7 @@ mod timing;
 pub mod words;
 
 pub use action::{Action, ActionId, Cut, Outcome};
-pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa};
+pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa, Retention};
 pub use blocks::{
     Alarm, BatchPoints, BatchState, BatchUnit, Binding, BlockId, Calculation, Command, Comparison,
     Condition, Confirmation, Described, Feedforward, Formula, Given, HoldCause, Input, Journal,

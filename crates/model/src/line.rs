@@ -60,6 +60,8 @@ pub struct Line {
     pub journal: Option<Journal>,
     /// Where its points are published, if anywhere.
     pub mqtt: Option<Mqtt>,
+    /// How much of its past is kept, if any is.
+    pub history: Option<crate::Retention>,
     /// The process behind its gateways, where no real one is.
     pub simulation: Simulation,
 }

@@ -61,6 +61,8 @@ pub struct Options {
     pub opcua: bool,
     /// The URL of the MQTT broker to which the line is published.
     pub mqtt: Option<String>,
+    /// Whether each copy has a history.
+    pub history: bool,
     /// Whether each train runs a program of 15 function blocks, whose points are beyond `points`. It is among [`sources`].
     pub programs: bool,
 }
@@ -84,6 +86,7 @@ impl Default for Options {
             timing: Timing::default(),
             opcua: false,
             mqtt: None,
+            history: false,
             programs: false,
         }
     }
@@ -189,7 +192,8 @@ fn heading(options: &Options) -> String {
 fn adapters(options: &Options) -> String {
     let opcua = options.opcua.then(|| "[opcua]\n\n".to_owned());
     let mqtt = options.mqtt.as_ref().map(|broker| format!("[mqtt]\nbroker = {broker:?}\n\n"));
-    opcua.into_iter().chain(mqtt).collect()
+    let history = options.history.then(|| "[history]\n\n".to_owned());
+    opcua.into_iter().chain(mqtt).chain(history).collect()
 }
 
 fn timing(timing: &Timing) -> String {

@@ -83,7 +83,7 @@ impl Credentials {
         &'a self,
         copy: &'a Process,
     ) -> impl Iterator<Item = (&'a Process, &'a Process, String)> {
-        [AdapterKind::Opcua, AdapterKind::Sparkplug].into_iter().filter_map(move |kind| {
+        AdapterKind::each().filter_map(move |kind| {
             let adapter =
                 self.manifest.process(&ProcessId::new(&copy.line, &kind.name_at(&copy.id)))?;
             Some((copy, adapter, kind.token_name_at(&copy.id)))
@@ -101,11 +101,11 @@ impl Credentials {
                 line.each_copy().find(|it| it.name == copy.id).and_then(|it| Some(it.opcua?.url()));
         }
         for copy in self.manifest.copies(name) {
-            let [opcua, sparkplug] = [AdapterKind::Opcua, AdapterKind::Sparkplug].map(|kind| {
+            let wanted = AdapterKind::each().filter_map(|kind| {
                 let grant = tokens.remove(&kind.token_name_at(&copy.id));
                 AdapterKind::all_of(&line).any(|wanted| wanted == kind).then_some((kind, grant))
             });
-            for (kind, grant) in opcua.into_iter().chain(sparkplug) {
+            for (kind, grant) in wanted.collect::<Vec<_>>() {
                 let adapter = self.adapter_of(copy, kind, binary);
                 tokens.insert(kind.token_name_at(&copy.id), self.furnish(copy, &adapter, grant)?);
                 processes.push(adapter);

@@ -133,6 +133,15 @@ impl LineFile {
         Ok(())
     }
 
+    /// The same line with a history, if its file asks for none.
+    pub fn with_history(self) -> Result<Self, ConfigError> {
+        if self.line.history.is_some() {
+            return Ok(self);
+        }
+        let text = format!("{}\n\n[history]\n", self.text.trim_end());
+        Ok(Self { line: Line::parse_with("", &text, &self.line.sources)?, text, ..self })
+    }
+
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = baton_model::read_text(path)?;
@@ -190,6 +199,7 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
         timing: options.timing(),
         opcua: options.opcua,
         mqtt: options.mqtt.clone(),
+        history: options.history,
         programs: options.programs,
     });
     match Line::parse_with("", &text, &baton_plant::sources()) {

@@ -72,6 +72,10 @@ pub struct PlantOptions {
     #[arg(long)]
     #[serde(default)]
     pub programs: bool,
+    /// Keep the past of every point, beside each copy, as `up` does anyway when it generates one line
+    #[arg(long)]
+    #[serde(default)]
+    pub history: bool,
     /// Serve OPC UA at every copy
     #[arg(long)]
     #[serde(default)]

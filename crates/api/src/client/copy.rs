@@ -303,6 +303,11 @@ impl CopyClient {
         parse(&self.send(method, path, Some(encode(body)?), &[]).await?)
     }
 
+    /// A `POST` that takes JSON, and answers in another format.
+    pub async fn ask_for_bytes(&self, path: &str, body: &impl Serialize) -> Result<Vec<u8>, Error> {
+        self.send(Method::POST, path, Some(encode(body)?), &[]).await
+    }
+
     /// A call that the copy does not begin once we have given it up, however long it was on its way.
     async fn change<T: DeserializeOwned>(
         &self,
@@ -402,7 +407,8 @@ impl CopyClient {
         path: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, Error> {
-        let is_harmless = method.is_idempotent() || ["/v1/read", "/v1/watch"].contains(&path);
+        let is_harmless =
+            method.is_idempotent() || ["/v1/read", "/v1/watch", "/v1/history"].contains(&path);
         let repeat = if is_harmless { Repeat::Harmless } else { Repeat::Never };
         let request =
             |route: &Route| finish(self.with_relayed(route.request(method.clone(), path)));

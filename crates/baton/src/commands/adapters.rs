@@ -30,7 +30,9 @@ pub fn run(Args { dir, distribute, format }: Args) -> Result<ExitCode> {
     let adapters: Vec<_> = credentials.manifest().adapters().collect();
     let row = |adapter: &&Process| format!("{}\t{}", adapter.process_id(), adapter.argv.join(" "));
     let text = match adapters.is_empty() {
-        true => "No line's file has [opcua] or [mqtt], so the plant has no adapters.".into(),
+        true => {
+            "No line's file has [opcua], [mqtt] or [history], so the plant has no adapters.".into()
+        }
         false => print::table("ADAPTER\tCOMMAND", adapters.iter().map(row)),
     };
     if credentials.needs_distributing() {

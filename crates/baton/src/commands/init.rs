@@ -18,7 +18,8 @@ pub struct Args {
     /// Where to write the plant
     dir: PathBuf,
     /// Use line files of your own, and generate none
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["PlantOptions", "hosts"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "hosts")]
+    #[arg(conflicts_with_all = only_for_generated_lines())]
     from: Vec<PathBuf>,
     /// Start those lines with the settings, modes and trips of these backups, one for each line
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "from")]
@@ -56,7 +57,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut manifest = if from.is_empty() {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?
     } else {
-        let mut lines = LineFile::load_all(&from)?;
+        let mut lines = load_lines(&from, &options)?;
         prepare(&mut lines, &backup)?;
         init::init_lines(&dir, &lines, &binary)?
     };
@@ -76,6 +77,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
     format
         .report(&report, format!("Wrote {} to {}.\n{next}", summary(&manifest), dir.display()))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The flags that say what a line's own file would.
+pub fn only_for_generated_lines() -> Vec<clap::Id> {
+    let flags = <PlantOptions as clap::Args>::augment_args(clap::Command::new(""));
+    flags.get_arguments().map(|flag| flag.get_id().clone()).filter(|id| id != "history").collect()
+}
+
+/// The lines of these files, each with a history if the flag asks for that.
+pub fn load_lines(paths: &[PathBuf], options: &PlantOptions) -> Result<Vec<LineFile>> {
+    let flagged = |file: LineFile| Ok(if options.history { file.with_history()? } else { file });
+    LineFile::load_all(paths)?.into_iter().map(flagged).collect()
 }
 
 /// "1 line (3 copies, 4 gateways)".

@@ -23,6 +23,8 @@ mod force;
 mod gateway;
 mod get;
 mod handover;
+mod historian;
+mod history;
 mod init;
 mod line;
 mod load;
@@ -91,6 +93,8 @@ pub enum Command {
     Acknowledge(acknowledge::Args),
     /// List who changed what on a line, with its alarms, takeovers and revisions
     Records(records::Args),
+    /// Print what points read in the past, or export it as CSV
+    History(history::Args),
     /// Force a sensor or an actuator, or bypass an interlock, for a stated time
     Force(force::Args),
     /// Move a line to another copy without a gap
@@ -115,7 +119,7 @@ pub enum Command {
     Rotate(rotate::Args),
     /// Renew the certificates of the plant's authority and of its copies, while it runs
     Renew(renew::Args),
-    /// Give a plant the OPC UA and Sparkplug programs that its lines' files ask for
+    /// Give a plant the OPC UA, Sparkplug and history processes that its lines' files ask for
     Adapters(adapters::Args),
     /// Write a Prometheus configuration, alerts and a Grafana dashboard for a plant
     Monitor(monitor::Args),
@@ -131,6 +135,8 @@ pub enum Command {
     Copy(copy::Args),
     /// Run one gateway, in the foreground
     Gateway(gateway::Args),
+    /// Keep one copy's history, in the foreground
+    Historian(historian::Args),
     /// Run one simulated rack as a Modbus TCP device, in the foreground
     Device(device::Args),
     /// Run a new plant under load and faults, and check every promise
@@ -162,6 +168,7 @@ impl Command {
             Self::Alarms(args) => alarms::run(args),
             Self::Acknowledge(args) => acknowledge::run(args),
             Self::Records(args) => records::run(args),
+            Self::History(args) => history::run(args),
             Self::Force(args) => force::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Switch(args) => switch::run(args),
@@ -182,6 +189,7 @@ impl Command {
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),
             Self::Gateway(args) => gateway::run(args),
+            Self::Historian(args) => historian::run(args),
             Self::Device(args) => device::run(args),
             Self::Drill(args) => drill::run(args),
             Self::Completions(args) => completions::run(args),

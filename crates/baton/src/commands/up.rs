@@ -15,7 +15,7 @@ use std::{env, future, io};
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::client::LineClient;
 use baton_admin::credentials::Credentials;
-use baton_admin::init::LineFile;
+use baton_admin::init::PlantOptions;
 use baton_admin::manifest::{Manifest, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
 use baton_admin::{init, ready};
@@ -27,7 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{interval, sleep, sleep_until, timeout};
 
 use self::follow::{Follower, LOOK_EVERY};
-use super::init::summary;
+use super::init::{load_lines, only_for_generated_lines, summary};
 use crate::block_on;
 use crate::plant_flags::PlantFlags;
 use crate::print::{self, GOOD, styled};
@@ -54,7 +54,7 @@ pub struct Args {
     #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
     dir: PathBuf,
     /// Make the plant of these line files, unless it has been made
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "PlantOptions")]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = only_for_generated_lines())]
     from: Vec<PathBuf>,
     /// Start a node again a second after it ends, as an adapter or a killed gateway of a pair always is [default: leave it down, and say so]
     #[arg(long)]
@@ -81,14 +81,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "{0} is a file, not a plant: if it describes a line, run `baton init plant --from {0}` first",
         dir.display()
     );
-    let lines = LineFile::load_all(&args.from)?;
+    let lines = load_lines(&args.from, &args.flags.options)?;
     if Manifest::exists_in(dir) || args.first_start.is_some() {
         Manifest::load(dir)?;
         args.flags.check_against(dir)?;
         lines.iter().try_for_each(|file| file.check_against(dir))?;
     } else {
+        // Sixty lines' history would fill the disk of someone who only wants to see them run.
+        let options = args.flags.options.clone();
+        let options = PlantOptions { history: options.history || options.lines == 1, ..options };
         match lines.is_empty() {
-            true => init::init(dir, &args.flags.options, &binary)?,
+            true => init::init(dir, &options, &binary)?,
             false => init::init_lines(dir, &lines, &binary)?,
         };
         output.say(format!("Wrote a new plant to {}.", dir.display()));

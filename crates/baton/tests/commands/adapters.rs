@@ -123,7 +123,7 @@ fn an_adapter_has_a_viewers_token_and_only_an_adapter_speaks_for_itself_or_for_o
     let is_forbidden = |error| matches!(error, Error::Refused { status: 403, .. });
     assert!(block_on(adapter.write(&[(RECIPE, 1.0)])).is_err_and(is_forbidden));
 
-    let report = AdapterReport { life: 0, ready: true, trouble: None };
+    let report = AdapterReport { life: 0, ready: true, trouble: None, listener: None };
     let other = CopyClient::new(plant.process("a"), &adapter_token(&plant.site, "b.opcua"));
     for client in [&engineer, &other] {
         let answer = client.call::<Value>(Method::PUT, "/v1/adapters/opcua", &report);

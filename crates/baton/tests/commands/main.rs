@@ -28,6 +28,7 @@ mod guide;
 mod harness;
 mod health;
 mod held_up_changes;
+mod history;
 mod hosts;
 mod late_writes;
 mod linearizability;

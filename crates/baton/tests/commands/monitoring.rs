@@ -82,7 +82,7 @@ fn prometheus_sees_a_takeover_and_has_data_for_every_panel_and_alert() {
 
 #[test]
 fn schemathesis_finds_no_answer_that_the_document_does_not_allow() {
-    let plant = Plant::start("");
+    let plant = Plant::start("--history");
     let document = format!("http://{}/openapi.json", plant.socket("b"));
     let mut run = peer("schemathesis");
     run.args([

@@ -27,7 +27,7 @@ fn ctrl_c_leaves_nothing_running_and_a_second_up_finds_the_saved_setpoints() {
     let site = Site::new();
     let mut first = up(&site, &site.base());
     assert!(first.printed().contains(&site.manifest().console));
-    assert_eq!(site.node_pids().len(), 7);
+    assert_eq!(site.node_pids().len(), 7 + 3, "each copy has a history");
     let line = &site.json("check")["lines"][0];
     assert_eq!([&line["loops"], &line["actuators"], &line["points"]], [300, 400, 50_000]);
     assert_eq!(site.json(&format!("set {RECIPE}=42.5"))["saved"], true);
@@ -94,7 +94,7 @@ fn a_killed_holder_stays_down_and_up_says_so_and_carries_on() {
         _ => Err("a successor".into()),
     });
     site.ok(&format!("set {RECIPE} 7"));
-    assert_eq!((site.value(RECIPE), site.node_pids().len()), (7.0.into(), 4));
+    assert_eq!((site.value(RECIPE), site.node_pids().len()), (7.0.into(), 4 + 3));
     assert!(up.stop(Signal::SIGINT).success());
 }
 

@@ -6,7 +6,7 @@ use std::iter::once;
 
 use axum::body::Body;
 use baton_api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
-use baton_model::{Domain, Line, PointId, PointKind};
+use baton_model::{Domain, Line, PointId};
 use baton_node::copy::Service;
 use serde::Serialize;
 
@@ -38,11 +38,7 @@ fn piece(service: &Service, start: usize, steering: &BTreeSet<PointId>) -> Strin
 
 fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
     let catalog = &service.line().catalog;
-    let kind = match catalog.kind(id) {
-        PointKind::Written => Kind::Written,
-        PointKind::Computed => Kind::Computed,
-        PointKind::Measured(_) => Kind::Measured,
-    };
+    let kind = Kind::from(catalog.kind(id));
     let (name, unit) = (catalog.name(id), catalog.unit(id).to_string());
     let role = (kind == Kind::Written).then(|| service.role_to_write(id));
     let Domain { min, max, is_whole: whole, choices } = catalog.domain(id);

@@ -27,6 +27,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "model/alarms.js" "model/api.js" "model/binding.js" "model/line.js" "model/live.js"
     "model/delivery.js" "model/sight.js"
     "model/orders.js" "model/outcomes.js" "model/plant.js" "model/roles.js" "model/tasks.js"
+    "model/history.js" "views/trend-tools.js"
     "model/typing.js"
     "style/batches.css" "views/batch-record.js" "views/batches.js"
     "model/horn.js" "views/forces.js" "views/plant-alarms.js" "views/records.js"

@@ -8,6 +8,7 @@ mod connections;
 mod console;
 mod fresh;
 mod guard;
+mod history;
 mod listener;
 mod metered;
 mod operator;
@@ -20,7 +21,7 @@ mod sign_in;
 mod terms;
 mod turns;
 
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{Extensions, HeaderMap, Method, StatusCode, Uri};
 use axum::{Router, middleware};
 use baton_api::Problem;
 use baton_node::copy::Service;
@@ -28,6 +29,10 @@ use tower_http::compression::predicate::{NotForContentType, Predicate, SizeAbove
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 pub use self::listener::Listener;
+
+/// Marks an answer that this thread is not to compress, whatever its size.
+#[derive(Clone, Copy)]
+struct Uncompressed;
 
 /// Each layer is cloned and boxed for every request, so there are as few as will do.
 fn router(service: Service) -> Router {
@@ -45,7 +50,11 @@ fn router(service: Service) -> Router {
 /// answers are not worth the processor's time, and a stream of events must not wait in a compressor.
 fn compress_large_answers() -> CompressionLayer<impl Predicate> {
     let is_large = SizeAbove::new(32 << 10).and(NotForContentType::SSE);
-    CompressionLayer::new().quality(CompressionLevel::Fastest).compress_when(is_large)
+    let is_unmarked =
+        |_, _, _: &HeaderMap, marks: &Extensions| marks.get::<Uncompressed>().is_none();
+    CompressionLayer::new()
+        .quality(CompressionLevel::Fastest)
+        .compress_when(is_large.and(is_unmarked))
 }
 
 async fn no_such_path(uri: Uri) -> Problem {

@@ -52,6 +52,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(deliver_token))
         .routes(routes!(adapter))
         .merge(super::batches::documented())
+        .merge(super::history::documented())
         .merge(super::operator::documented())
         .merge(super::records::documented())
         .merge(super::revisions::documented())

@@ -69,6 +69,7 @@ tables! {
         #[serde(default)] simulation: Simulation,
         opcua: Option<OpcUa>,
         mqtt: Option<Mqtt>,
+        history: Option<History>,
         copy: Vec<Node>,
         gateway: Vec<Node>,
         unit: Vec<Unit>,
@@ -95,6 +96,11 @@ tables! {
 
     OpcUa {
         client_certificates: Option<ClientCertificates>,
+    }
+
+    History {
+        keep_hours: Option<NonZeroU32>,
+        disk_mib: Option<NonZeroU32>,
     }
 
     Mqtt {

@@ -15,6 +15,7 @@ mod entries;
 mod error;
 mod families;
 mod file;
+mod history;
 mod loops;
 mod moving;
 mod mqtt;
@@ -137,6 +138,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: programs::Reader<'_>
         sources: programs::sources(file, read)?,
         alarms: Vec::new(),
         journal: None,
+        history: file.history.as_ref().map(history::resolve),
         mqtt: file.mqtt.as_ref().map(mqtt::resolve).transpose()?,
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
     };

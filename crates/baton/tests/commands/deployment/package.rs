@@ -72,8 +72,11 @@ fn systemd_finds_no_fault_in_the_units_and_little_exposure() {
     let drop_ins = root.path().join("etc/systemd/system/baton-.service.d");
     fs::create_dir_all(&drop_ins).unwrap();
     let verify = |unit| analyze(&format!("verify --recursive-errors=no {unit}"));
-    let adapters =
-        ["baton-adapter-opcua@line-01.a.service", "baton-adapter-sparkplug@line-01.a.service"];
+    let adapters = [
+        "baton-adapter-opcua@line-01.a.service",
+        "baton-adapter-sparkplug@line-01.a.service",
+        "baton-adapter-history@line-01.a.service",
+    ];
     for unit in ["baton-copy@line-01.a.service", "baton-gateway@line-01.g1.service"]
         .into_iter()
         .chain(adapters)

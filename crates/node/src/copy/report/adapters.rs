@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_api::{AdapterKind, AdapterReport, AdapterStatus};
+use baton_api::{AdapterKind, AdapterListener, AdapterReport, AdapterStatus};
 use baton_model::{Line, LocalTime};
 
-/// An adapter reports five times a second, and waits two for an answer.
+/// An adapter reports at least once a second, and waits two for an answer.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
 /// An adapter's words go into every status.
 const LONGEST_TROUBLE: usize = 300;
@@ -42,6 +42,15 @@ impl Adapters {
         let is_new = adapter.last.as_ref().is_none_or(|(_, last)| last.life != report.life);
         adapter.starts += u64::from(is_new);
         adapter.last = Some((now, report));
+    }
+
+    /// Where an adapter that is up takes requests. It cannot send us to another host.
+    pub fn listener_of(&self, now: LocalTime, kind: AdapterKind) -> Option<AdapterListener> {
+        let (at, report) = self.0.iter().find(|adapter| adapter.kind == kind)?.last.as_ref()?;
+        report
+            .listener
+            .clone()
+            .filter(|it| now - *at < SILENT_AFTER && it.socket.ip().is_loopback())
     }
 
     pub fn statuses(&self, now: LocalTime) -> Vec<AdapterStatus> {

@@ -34,6 +34,7 @@ impl Service {
             opcua: copy.opcua,
             opcua_of_copies: line.each_copy().filter_map(|copy| copy.opcua).collect(),
             mqtt: line.mqtt.clone(),
+            history: line.history,
         };
         let (copy_state, clock_us) = (thread.copy_state(now), Some(clock.as_micros() as u64));
         let catalog = self.0.life.wrapping_add(line.revision.number as u32);
@@ -47,7 +48,7 @@ impl Service {
         address.parse().ok().filter(|_| self.is_adapter(&adapter, AdapterKind::Opcua))
     }
 
-    fn is_adapter(&self, caller: &Caller, kind: AdapterKind) -> bool {
+    pub(super) fn is_adapter(&self, caller: &Caller, kind: AdapterKind) -> bool {
         caller.name() == kind.token_name_at(self.line().name_of(self.lock().me))
     }
 }

@@ -5,6 +5,7 @@ mod backlog;
 mod batches;
 mod confirm;
 mod forces;
+mod history;
 mod keys;
 mod operator;
 mod orders;
@@ -97,6 +98,7 @@ struct Shared {
     thread: Mutex<PointThread>,
     has_input: Notify,
     backlog: Mutex<Backlog>,
+    fed: Mutex<Option<history::Fed>>,
     survivors_keys: Mutex<SurvivorsKeys>,
 }
 
@@ -121,6 +123,7 @@ impl Service {
                 thread: Mutex::new(thread),
                 has_input: Notify::new(),
                 backlog: Mutex::default(),
+                fed: Mutex::default(),
                 survivors_keys: Mutex::default(),
             }),
             edition,

@@ -1,0 +1,120 @@
+//! The bodies of the calls about the past, and of those by which a history is kept.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Kind, Quality};
+
+/// The content type of the bodies that are not JSON.
+pub const BYTES: &str = "application/octet-stream";
+
+/// A question about the past.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryRequest {
+    /// The names of the points.
+    #[schema(example = json!(["R01-FT101"]))]
+    pub points: Vec<String>,
+    /// The first moment, in Unix time.
+    pub from_ms: u64,
+    /// The last.
+    pub to_ms: u64,
+    /// The most samples to give of each point.
+    #[schema(minimum = 1)]
+    pub max_samples: Option<u64>,
+}
+
+/// Unix time in milliseconds, the value if there was one, and its quality.
+pub type HistorySample = (u64, Option<f64>, Quality);
+
+/// What points read in the past.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    /// For each point its samples, oldest first: `[ms, value, quality]`.
+    #[schema(value_type = BTreeMap<String, Vec<Vec<serde_json::Value>>>)]
+    pub points: BTreeMap<String, Vec<HistorySample>>,
+    /// Present if there were more seconds than samples may be given, so that only the notable ones are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub thinned: bool,
+}
+
+/// A request for a [`Feed`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FeedRequest {
+    /// The `number` of the last feed that the history took.
+    pub after: Option<u64>,
+}
+
+/// What has changed since a history last asked. It travels in postcard's format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feed {
+    /// To be quoted in the next request.
+    pub number: u64,
+    /// The newest epoch that the copy knows.
+    pub epoch: u64,
+    /// The number of the revision that it runs.
+    pub revision: u64,
+    /// Every point, if this feed does not continue the last. Then all of them have changed.
+    pub points: Option<Vec<FeedPoint>>,
+    /// Places in that list, with what a display would now show. Some may be no news.
+    pub changes: Vec<(u32, Option<f64>, Quality)>,
+}
+
+/// What a history must know of a point.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedPoint {
+    /// Its tag.
+    pub name: String,
+    /// Who gives it values.
+    pub kind: Kind,
+    /// The width of its span.
+    pub span: f64,
+}
+
+impl Feed {
+    /// As it is sent.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("it is plain data")
+    }
+
+    /// As it was sent, if these bytes are one.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// What one history asks of another: whatever that one saw better, within these seconds of Unix time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MendRequest {
+    /// The first second.
+    pub from: u32,
+    /// The one after the last.
+    pub until: u32,
+    /// What the asker has, in order.
+    pub known: Vec<Run>,
+    /// Only these, which are sorted. If absent, all.
+    pub points: Option<Vec<String>>,
+}
+
+/// Seconds that were all recorded, and equally well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Run {
+    /// The first, in Unix time.
+    pub from: u32,
+    /// The one after the last.
+    pub until: u32,
+    /// One more than the percentage of the points that were current. A copy that is cut off has few.
+    pub grade: u8,
+}
+
+impl Run {
+    /// Whether each has some seconds, and follows the one before.
+    pub fn are_in_order(runs: &[Self]) -> bool {
+        runs.iter().all(|run| run.from < run.until)
+            && runs.windows(2).all(|pair| pair[0].until <= pair[1].from)
+    }
+}

@@ -1,0 +1,113 @@
+//! `baton history`.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use baton_admin::client::{Catalog, CatalogPoint};
+use baton_api::client::Method;
+use baton_api::{History, HistoryRequest, HistorySample};
+
+use crate::print::{self, Format};
+use crate::target::Target;
+use crate::{block_on, points, spreadsheet};
+
+/// For the largest request that a history takes.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Names, or quoted patterns with * and ?
+    #[arg(value_name = "POINT", required = true)]
+    points: Vec<String>,
+    /// From this long ago, such as 8h, or from a time in UTC, such as 2027-01-08T06:00:00Z
+    #[arg(long, value_name = "WHEN", default_value = "10m", value_parser = moment)]
+    since: u64,
+    /// Until then [default: now]
+    #[arg(long, value_name = "WHEN", value_parser = moment)]
+    until: Option<u64>,
+    /// At most so many samples of each point, which keep its peaks [default: a million in all]
+    #[arg(short = 'n', long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    max_samples: Option<u64>,
+    /// Print CSV, for a spreadsheet
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(
+    Args { points, since, until, max_samples, csv, target, format }: Args,
+) -> Result<ExitCode> {
+    let to_ms = until.map_or_else(|| moment("0s"), Ok)?;
+    ensure!(since <= to_ms, "--since is later than --until: give the earlier time to --since");
+    let (catalog, history) = block_on(async {
+        let line = target.connect().await?.with_timeout(PATIENCE);
+        let catalog = line.catalog().await?;
+        let points = names(&catalog, points)?;
+        let request = HistoryRequest { points, from_ms: since, to_ms, max_samples };
+        let asked = line.any(async |copy| copy.call(Method::POST, "/v1/history", &request).await);
+        let history: History = asked.await?;
+        Ok((catalog, history))
+    })?;
+    let by_name = BTreeMap::from_iter(catalog.points.iter().map(|point| (&point.name, point)));
+    let rows = history.points.iter().flat_map(|(name, samples)| {
+        samples.iter().map(|sample| row(name, by_name.get(name).copied(), sample))
+    });
+    if format.json {
+        format.report(&history, "")?;
+    } else if csv {
+        let guarded = rows.map(|[time, name, value, unit, quality]| {
+            [time, spreadsheet::text(&name), value, spreadsheet::text(&unit), quality]
+        });
+        print::line(spreadsheet::csv(["time", "point", "value", "unit", "quality"], guarded)?)?;
+    } else {
+        print::line(print::table("TIME\tPOINT\tVALUE\t\tQUALITY", rows.map(|it| it.join("\t"))))?;
+    }
+    if history.points.values().all(Vec::is_empty) {
+        print::warning("nothing was recorded at that time");
+    }
+    if history.thinned && max_samples.is_none() {
+        print::warning(
+            "there are too many samples, so these are the peaks: ask for less to get all",
+        );
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A plain name need not be in the catalog, since a point that was removed keeps its past.
+fn names(catalog: &Catalog, given: Vec<String>) -> Result<Vec<String>> {
+    let (patterns, mut names): (Vec<_>, Vec<_>) =
+        given.into_iter().partition(|name| name.contains(['*', '?']));
+    names.extend(points::select(catalog, &patterns)?.into_iter().map(|point| point.name.clone()));
+    Ok(names)
+}
+
+/// A mode or a state has its name in place of a unit.
+fn row(
+    name: &str,
+    point: Option<&CatalogPoint>,
+    &(ms, value, quality): &HistorySample,
+) -> [String; 5] {
+    let choice = point.zip(value).and_then(|(point, value)| point.choices.get(value as usize));
+    let unit = choice.or(point.map(|point| &point.unit)).cloned().unwrap_or_default();
+    let value = value.map(|value| value.to_string()).unwrap_or_default();
+    [print::time(ms), name.into(), value, unit, format!("{quality:?}").to_lowercase()]
+}
+
+/// In milliseconds since 1970.
+fn moment(text: &str) -> Result<u64> {
+    let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    let moment = match text.contains(':') {
+        true => humantime::parse_rfc3339_weak(text).ok().map(since_1970),
+        false => {
+            let age = humantime::parse_duration(text).ok();
+            age.map(|age| since_1970(SystemTime::now()).saturating_sub(age))
+        }
+    };
+    let remedy = "give an age, such as 8h, or a time in UTC, such as 2027-01-08T06:00:00Z";
+    Ok(moment.context(remedy)?.as_millis() as u64)
+}

@@ -1,0 +1,58 @@
+"""An operator looks into the past, in Chromium: `trends.py STORY PLANT`."""
+
+import csv
+import re
+import sys
+import time
+
+from playwright.sync_api import expect
+from rig import Plant, browser, eventually, go
+
+
+def rise(page, place):
+    """How far the sensor's pen climbs, in percent of its pane."""
+    path = page.locator(f'{place} [data-pen="R01-FT305"]').get_attribute("d")
+    depths = [float(y) for y in re.findall(r" ([\d.]+)", path)] or [0]
+    return depths[0] - depths[-1]
+
+
+def export(page):
+    with page.expect_download() as saved:
+        page.get_by_role("button", name="Export CSV").click()
+    with open(saved.value.path(), newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def past(plant):
+    time.sleep(3)
+    plant.baton("set", "R01-FIC305.SP=35")
+    eventually(lambda: abs(plant.value("R01-FT305") - 35) < 0.2, "the flow to settle")
+    holder = plant.wait_until_whole()
+    with browser(plant.manifest["console"]) as page:
+        expect(page.locator(".bar")).to_be_visible()
+        plant.kill(holder, f"{holder}.history")
+        go(page, "line-01/loops/R01-FIC305")
+        eventually(lambda: min(rise(page, ".trend"), rise(page, ".block")) > 40, "the step, which this page never saw")
+        rows = export(page)
+        assert [rows[at]["R01-FIC305.WSP"] for at in (1, -1)] == ["25", "35"], rows
+        assert rows[-1]["R01-FT305 quality"] == "good", rows
+
+        box = page.locator(".trend").bounding_box()
+        page.mouse.move(box["x"] + box["width"] * 0.7, box["y"] + 50)
+        page.mouse.down()
+        page.mouse.move(box["x"] + box["width"] * 0.9, box["y"] + 50)
+        page.mouse.up()
+        expect(page.locator(".trend-tools")).to_contain_text("past")
+        zoomed = export(page)
+        assert 0 < len(zoomed) <= 13 and zoomed[0] in rows, zoomed
+        page.locator(".trend-tools").get_by_role("button", name="Now").click()
+        expect(page.locator(".trend-tools")).not_to_contain_text("past")
+
+        plant.kill(*[name for name in plant.running if name.endswith(".history")])
+        expect(page.locator(".trend-tools")).to_contain_text("no history answers")
+        table = page.evaluate("import('/model/history.js').then((it) => it.asCsv({ '=1+\\x22,': [[0, -1, 'good']] }))")
+        assert [row[1] for row in csv.reader(table.splitlines())] == ["'=1+\",", "-1"], table
+
+
+with Plant(sys.argv[2]) as plant:
+    globals()[sys.argv[1]](plant)

@@ -1,0 +1,115 @@
+//! A few thousand samples of neighbouring series, compressed together without loss.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::code::{Scale, Spelling, damaged, number_of, pack, quality_numbered, unpack};
+use crate::series::{Sample, Second, Series};
+
+/// Added to a quality's number for a sample with no value.
+const NO_VALUE: u8 = 64;
+
+/// What is said once of each series.
+#[derive(Serialize, Deserialize)]
+struct Head {
+    name: Spelling,
+    is_measured: bool,
+    scale: Scale,
+}
+
+#[derive(Default)]
+struct Columns {
+    heads: Vec<Head>,
+    counts: Vec<usize>,
+    /// The seconds since the sample before. A series' first counts from its segment's start.
+    gaps: Vec<Second>,
+    qualities: Vec<u8>,
+    /// Each series' first value, and then how each of its others differs from the one before.
+    firsts: Vec<i64>,
+    steps: Vec<i64>,
+}
+
+pub fn encode(all: &[Series], start: Second) -> Vec<u8> {
+    let (mut columns, mut last_name) = (Columns::default(), "");
+    for Series { name, is_measured, samples } in all {
+        let scale = Scale::exact_for(samples.iter().filter_map(|sample| sample.value));
+        let is_measured = *is_measured;
+        columns.heads.push(Head { name: Spelling::of(name, last_name), is_measured, scale });
+        columns.counts.push(samples.len());
+        columns.push(samples, start, scale);
+        last_name = name;
+    }
+    let Columns { heads, counts, gaps, qualities, firsts, steps } = columns;
+    let packed =
+        [pack(&heads), pack(&counts), pack(&gaps), pack(&qualities), pack(&firsts), pack(&steps)];
+    postcard::to_stdvec(&packed).expect("bytes are plain data")
+}
+
+/// The series that are wanted, in order.
+pub fn decode(
+    bytes: &[u8],
+    start: Second,
+    is_wanted: impl Fn(&str) -> bool,
+) -> io::Result<Vec<Series>> {
+    let packed: [&[u8]; 6] = postcard::from_bytes(bytes).map_err(|_| damaged())?;
+    let columns = Columns {
+        heads: unpack(packed[0])?,
+        counts: unpack(packed[1])?,
+        gaps: unpack(packed[2])?,
+        qualities: unpack(packed[3])?,
+        firsts: unpack(packed[4])?,
+        steps: unpack(packed[5])?,
+    };
+    columns.series(start, is_wanted).ok_or_else(damaged)
+}
+
+impl Columns {
+    fn push(&mut self, samples: &[Sample], mut last_at: Second, scale: Scale) {
+        let mut last_code = None;
+        for &Sample { at, value, quality } in samples {
+            self.qualities.push(number_of(quality) + if value.is_none() { NO_VALUE } else { 0 });
+            self.gaps.push(at - std::mem::replace(&mut last_at, at));
+            let Some(code) = value.map(|value| scale.code(value)) else { continue };
+            match last_code.replace(code) {
+                None => self.firsts.push(code),
+                Some(last) => self.steps.push(code.wrapping_sub(last)),
+            }
+        }
+    }
+
+    fn series(self, start: Second, is_wanted: impl Fn(&str) -> bool) -> Option<Vec<Series>> {
+        let (mut all, mut name) = (Vec::new(), String::new());
+        let mut rows = self.gaps.into_iter().zip(self.qualities);
+        let (mut firsts, mut steps) = (self.firsts.into_iter(), self.steps.into_iter());
+        for (head, count) in self.heads.into_iter().zip(self.counts) {
+            head.name.follow(&mut name)?;
+            let (mut at, mut code, mut samples) = (start, None::<i64>, Vec::new());
+            let is_wanted = is_wanted(&name);
+            for _ in 0..count {
+                let (gap, number) = rows.next()?;
+                at = at.checked_add(gap)?;
+                if number < NO_VALUE {
+                    code = match code {
+                        None => firsts.next(),
+                        Some(last) => Some(last.wrapping_add(steps.next()?)),
+                    };
+                }
+                if is_wanted {
+                    let value =
+                        if number < NO_VALUE { Some(head.scale.value(code?)?) } else { None };
+                    let quality = quality_numbered(number % NO_VALUE)?;
+                    samples.push(Sample { at, value, quality });
+                }
+            }
+            if is_wanted {
+                all.push(Series {
+                    name: name.as_str().into(),
+                    is_measured: head.is_measured,
+                    samples,
+                });
+            }
+        }
+        Some(all)
+    }
+}

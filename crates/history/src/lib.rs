@@ -1,0 +1,84 @@
+//! The history adapter: it keeps the past of every point, beside one copy.
+//!
+//! Each second it asks its copy what has changed (`recorder`), and appends that `frame` to a `journal`. Every ten
+//! minutes the journal becomes a `segment`, which is ordered by point and never changes. The `store` has both kinds.
+//! Whatever it missed, it fetches from the other copies' histories (`mending`). The copy brings it the clients'
+//! requests (`server`, `query`). Sealing, mending and answering are one operation, `merge`.
+
+mod block;
+mod code;
+mod frame;
+mod journal;
+mod layout;
+mod mending;
+mod merge;
+mod query;
+mod recorder;
+mod segment;
+mod series;
+mod server;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+pub use baton_adapter::Options;
+use baton_adapter::{Adapter, Program};
+use baton_api::AdapterKind;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+use self::mending::Peers;
+use self::store::Store;
+
+/// How it runs.
+pub const PROGRAM: Program =
+    Program { kind: AdapterKind::History, about: "Keeps a line's history", memory_mib: 600 };
+
+struct Historian {
+    adapter: Arc<Adapter>,
+    store: Store,
+    peers: Mutex<Peers>,
+    has_recorded: Notify,
+    /// Journals are piling up.
+    is_untidy: Notify,
+}
+
+/// Runs until the adapter is to stop.
+pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
+    let Some(retention) = adapter.settings.history else {
+        tracing::warn!("keeps nothing, since the line's file has no [history]");
+        adapter.stopping().await;
+        return Ok(());
+    };
+    let dir = adapter.state.join("data");
+    let store = spawn_blocking(move || {
+        Store::open(&dir, retention).with_context(|| format!("cannot use {}", dir.display()))
+    });
+    let (store, (peers, has_recorded, is_untidy)) = (store.await??, Default::default());
+    let historian = Arc::new(Historian { adapter, store, peers, has_recorded, is_untidy });
+    tokio::select! {
+        biased;
+        never = recorder::keep_recording(&historian) => match never {},
+        result = server::serve(historian.clone()) => result.context("cannot listen on loopback")?,
+        never = recorder::keep_saving(&historian) => match never {},
+        never = recorder::keep_sealing(&historian) => match never {},
+        never = mending::keep_mending(&historian) => match never {},
+        () = historian.adapter.stopping() => {}
+    }
+    if let Err(error) = blocking(&historian, |historian| historian.store.save(true)).await {
+        tracing::warn!("cannot save its last seconds: {error}");
+    }
+    Ok(())
+}
+
+/// Does what takes long, or waits for the disk, on another thread than the one that keeps the beat.
+async fn blocking<T: Send + 'static>(
+    historian: &Arc<Historian>,
+    work: impl FnOnce(&Historian) -> T + Send + 'static,
+) -> T {
+    let historian = historian.clone();
+    spawn_blocking(move || work(&historian)).await.expect("a panic ends the process")
+}

@@ -1,0 +1,76 @@
+//! Asks the copy each second what has changed, and has the store save and seal that.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_api::{Feed, FeedRequest};
+use baton_model::fingerprint_of_bytes;
+use tokio::time::{sleep, timeout};
+
+use crate::frame::Present;
+use crate::series::{clamped, now, since_1970};
+use crate::{Historian, blocking};
+
+/// A copy answers from memory, so one that takes longer is frozen.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Each line is sampled up to this long before the whole second, so that the lines of one machine do not all ask at once.
+const MOST_LEAD_MS: u64 = 200;
+/// In seconds: the most that is lost when every machine loses power at once.
+const SYNC_EVERY: u64 = 5;
+/// For the same reason as the lead, each wait between two looks at the files is drawn from up to this.
+const LONGEST_UNTIDY_MS: u64 = 120_000;
+
+/// A second that is missed here, because the copy is away or catching up, is mended from the others.
+pub async fn keep_recording(historian: &Historian) -> Infallible {
+    let Historian { adapter, store, has_recorded, .. } = historian;
+    let copy = adapter.copy().clone().with_timeout(PATIENCE);
+    let lead = fingerprint_of_bytes(adapter.settings.line.as_bytes()) % MOST_LEAD_MS;
+    let clock = || since_1970() + Duration::from_millis(lead);
+    let (mut present, mut request) = (Present::default(), FeedRequest { after: None });
+    loop {
+        let answer = copy.ask_for_bytes("/v1/history/feed", &request).await;
+        let second = clock().as_secs();
+        if let Some(feed) = answer.ok().and_then(|bytes| Feed::from_bytes(&bytes)) {
+            request.after = Some(feed.number);
+            let changes = present.take(clamped(second), feed);
+            store.record(clamped(second), &present, changes);
+            has_recorded.notify_one();
+        }
+        // The timer is another clock's, and may ring a little early.
+        while let Some(now) = Some(clock()).filter(|now| now.as_secs() == second) {
+            sleep(Duration::from_secs(second + 1) - now).await;
+        }
+    }
+}
+
+/// Each second is handed to the operating system at once, so a killed process loses none.
+pub async fn keep_saving(historian: &Arc<Historian>) -> Infallible {
+    let mut turn = baton_os::random::number() % SYNC_EVERY;
+    loop {
+        historian.has_recorded.notified().await;
+        turn = (turn + 1) % SYNC_EVERY;
+        let saved = blocking(historian, move |historian| historian.store.save(turn == 0)).await;
+        let mut troubles = historian.store.troubles();
+        troubles.extend(saved.err().map(|error| format!("it cannot save: {error}")));
+        historian.adapter.report((!troubles.is_empty()).then(|| troubles.join("; and ")));
+        if historian.store.closed_journals() > 1 {
+            historian.is_untidy.notify_one();
+        }
+    }
+}
+
+pub async fn keep_sealing(historian: &Arc<Historian>) -> Infallible {
+    loop {
+        let wait = Duration::from_millis(baton_os::random::number() % LONGEST_UNTIDY_MS);
+        drop(timeout(wait, historian.is_untidy.notified()).await);
+        let tidy = |historian: &Historian| {
+            while historian.store.tidy(now())? {}
+            Ok::<_, std::io::Error>(())
+        };
+        if let Err(error) = blocking(historian, tidy).await {
+            tracing::warn!("cannot put its files in order: {error}");
+        }
+        baton_os::memory::release_free_pages();
+    }
+}

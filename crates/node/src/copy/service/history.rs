@@ -1,0 +1,85 @@
+//! What a copy does for its history: it tells it what has changed, and knows where to pass requests on.
+
+use baton_api::{AdapterKind, AdapterListener, Feed, FeedPoint, FeedRequest, Quality};
+use baton_model::{Catalog, PointId, RevisionId};
+use baton_os::random;
+use baton_points::{Bookmark, Reading};
+
+use super::points::open_state;
+use super::{Refusal, Service};
+use crate::access::Caller;
+
+/// What the history has been told.
+pub(super) struct Fed {
+    /// Of the last feed.
+    number: u64,
+    revision: RevisionId,
+    bookmark: Bookmark,
+    /// The points that then showed a force.
+    marked: Vec<PointId>,
+}
+
+impl Service {
+    /// What has changed since the feed that the request names, or everything if that was not our last.
+    pub async fn feed(&self, caller: &Caller, request: FeedRequest) -> Result<Feed, Refusal> {
+        if !self.is_adapter(caller, AdapterKind::History) {
+            return Err(only_for_histories());
+        }
+        self.await_last_look().await;
+        let mut last = self.0.fed.lock().expect("a panic ends the process");
+        let feed = self.look(|thread, now| {
+            let (catalog, revision) = (&thread.line.catalog, thread.line.revision);
+            let fed = last.take().filter(|it| Some(it.number) == request.after);
+            let fed = fed.filter(|it| it.revision == revision).map(|it| (it.bookmark, it.marked));
+            open_state(thread, now)?;
+            let points = fed.is_none().then(|| described(catalog));
+            let (mut bookmark, were_marked) = fed.unwrap_or_default();
+            let marked = Vec::from_iter(thread.marks().into_iter().map(|(point, _)| point));
+            let mut ids = thread.replica.changed_since(now, &mut bookmark)?;
+            ids.extend(were_marked.iter().chain(&marked));
+            let changes = ids.iter().zip(thread.read(now, &ids)?).map(change).collect();
+            let (number, epoch) = (random::number(), thread.status(now).epoch);
+            *last = Some(Fed { number, revision, bookmark, marked });
+            Ok(Feed { number, epoch, revision: revision.number, points, changes })
+        });
+        feed.map_err(|error| self.refusal(error))
+    }
+
+    /// Where this copy's history takes requests.
+    pub fn history_listener(&self) -> Result<AdapterListener, Refusal> {
+        let mut thread = self.lock();
+        if thread.line.history.is_none() {
+            let words = "this line keeps no history; add [history] to its file, and apply that";
+            return Err(Refusal::Conflict(words.into()));
+        }
+        let now = thread.clock.now().local;
+        thread.adapters.listener_of(now, AdapterKind::History).ok_or_else(|| {
+            Refusal::Unavailable("this copy's history is down; ask another copy".into())
+        })
+    }
+
+    /// Refuses any token but that of some copy's history.
+    pub fn require_a_history(&self, caller: &Caller) -> Result<(), Refusal> {
+        let is_its = |copy: &str| AdapterKind::History.token_name_at(copy) == caller.name();
+        let is_one = self.latest().line().each_copy().any(|copy| is_its(&copy.name));
+        if is_one { Ok(()) } else { Err(only_for_histories()) }
+    }
+}
+
+fn only_for_histories() -> Refusal {
+    Refusal::Forbidden("this call is for the line's histories; use /v1/history".into())
+}
+
+/// A point of which we have never heard counts as stale, since another copy may know better.
+fn change((id, reading): (&PointId, Reading)) -> (u32, Option<f64>, Quality) {
+    let quality = reading.age.map_or(Quality::Stale, |_| reading.quality.into());
+    (id.0, reading.forced.or(reading.latest()), quality)
+}
+
+fn described(catalog: &Catalog) -> Vec<FeedPoint> {
+    let point = |id| {
+        let (min, max) = catalog.span(id);
+        FeedPoint { name: catalog.name(id), kind: catalog.kind(id).into(), span: max - min }
+    };
+    catalog.ids().map(point).collect()
+}
