@@ -125,10 +125,11 @@ impl Reference {
     /// How much older than a command's own scan is the oldest of those.
     pub fn reach_back(&self, id: StateId) -> Duration {
         let mut scans: Vec<_> = self.scans_behind(id).map(|sample| sample.taken).collect();
+        let Some(&own) = scans.first() else { return Duration::ZERO };
         // A pair goes on from the last step that an earlier turn was sent, as a restarted gateway does.
         scans.retain(|scan| !self.stood_down.iter().any(|&end| scan.precedes(end)));
-        let in_this_turn = scans.iter().take_while(|scan| scan.boot() == scans[0].boot());
-        in_this_turn.filter_map(|&scan| scans[0].since(scan)).max().unwrap_or_default()
+        let in_this_turn = scans.iter().take_while(|scan| scan.boot() == own.boot());
+        in_this_turn.filter_map(|&scan| own.since(scan)).max().unwrap_or_default()
     }
 
     /// Whether any of those found this actuator's device in reach.
