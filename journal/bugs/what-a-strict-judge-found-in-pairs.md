@@ -58,3 +58,13 @@ Lives have no order, but fences do: a doubt now counts only from a report whose 
 | Choose the writer and send it heartbeats, but put off its first step | Built. The next election follows at once, and decides again. It waits at most 0.5 s, and only for a partner that has been driven, or is older than the state |
 
 Seed 1446 failed in one of these ways or another on an earlier build, and was never traced.
+
+## Three thousand fresh seeds
+
+Of seeds 10,000 to 12,999, three failed, and each did so before those cures too.
+
+| Seed | What happened |
+|--:|---|
+| 10776 | The judge of G10 charged a spare that was dismissed and called again with the age of its partner's steps. It now measures from the command's own scan |
+| 11039 | A reseed's token was below an era that every disk had lost, which is the limit `a-token-can-be-below-a-forgotten-era` |
+| 12873 | As seed 351: the holder gave up a writer that had not confirmed the line's approximate start, and the partner made another 38 ms later. Here it was a congested network that hid the writer. The judge allows for that only on a severe one, and was not changed, so it still accuses this storm |
