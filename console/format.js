@@ -2,10 +2,11 @@
 
 const UNITS = { degC: "°C", degF: "°F" };
 
-/** The name of one of a field's `states`, or else as many decimals as suit its span, so that it keeps its width. */
-export function number(value, { min, max, states }) {
+/** The name of one of a field's `states` or `choices`, or else as many decimals as suit its span, so that it keeps its width. */
+export function number(value, { min, max, states, choices, whole }) {
   if (value == null) return "–";
-  if (states) return states[value];
+  const name = (states ?? choices)?.[value];
+  if (name || whole) return name ?? String(value);
   const decimals = Math.ceil(Math.log10(1000 / (max - min || 1)) + 0.5);
   return value.toFixed(clamp(decimals, 0, 6));
 }

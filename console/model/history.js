@@ -20,7 +20,8 @@ const LEAST_REFRESH_MS = 3000;
  * @type {(line: Line, points: string[], times: Times, most?: number) => Promise<{ points: Samples, thinned?: true } | undefined>}
  */
 export const askHistory = async (line, points, { min, max }, most) => {
-  const body = { points, from_ms: Math.floor(min), to_ms: Math.floor(max), max_samples: most };
+  const recorded = points.filter((name) => !line.isUnrecorded(name));
+  const body = { points: recorded, from_ms: Math.floor(min), to_ms: Math.floor(max), max_samples: most };
   for (const copy of new Set([line.source, ...line.copies])) {
     if (!historyOf(line, copy)?.up) continue;
     const request = { body, patience: PATIENCE_MS };

@@ -109,6 +109,11 @@ export class Line {
     return (this.#catalog ??= await this.get("/v1/catalog", { patience: 30_000 }));
   }
 
+  /** Whether this can be read, but is no point, and so has no history. Only pages that have the catalog show such. */
+  isUnrecorded(tag) {
+    return Boolean(this.#catalog?.actuators.some(({ name }) => name === tag));
+  }
+
   forgetCatalog() {
     this.#catalog = undefined;
   }

@@ -9,7 +9,7 @@ import { sparkline, trend } from "./trend.js";
 import { choice, entry, link, panel, searchBox, table, value } from "./widgets.js";
 
 const MOST_ROWS = 100;
-const KINDS = [["", "All"], ...["measured", "written", "computed"].map((kind) => [kind, words(kind)])];
+const KINDS = [["", "All"], ...["measured", "written", "computed", "actuator"].map((kind) => [kind, words(kind)])];
 
 /** The points in which the alarm journal is kept mean nothing to a person, so they are listed last. */
 const isInternal = ({ name }) => name.startsWith("JOURNAL.");
@@ -21,7 +21,10 @@ export function pointsPage(line, signal) {
   const search = (change) => (found = matches([...points.values()], Object.assign(query, change)));
   persist(signal, () => line.catalog()).then((catalog) => {
     if (!catalog) return;
-    const sorted = catalog.points.sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
+    const actuators = catalog.actuators.map((it) => ({ ...it, kind: "actuator", unit: "%", min: 0, max: 100 }));
+    // A point hides an actuator of its name.
+    const all = new Map([...actuators, ...catalog.points].map((it) => [it.name, it]));
+    const sorted = [...all.values()].sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
     points = new Map(sorted.map((point) => [point.name, { ...point, point: point.name }]));
     search({});
     announce();
@@ -57,7 +60,7 @@ export function pointsPage(line, signal) {
   };
 }
 
-/** Every word must occur in the tag, in any case. `*` and `?` are wildcards. */
+/** Every word must occur in the tag or its description, in any case. `*` and `?` are wildcards. */
 function matches(points, { text, kind }) {
   const pattern = (word) =>
     word
@@ -68,14 +71,15 @@ function matches(points, { text, kind }) {
     .split(/\s+/)
     .filter(Boolean)
     .map((word) => new RegExp(pattern(word), "i"));
-  return points.filter((point) => (!kind || point.kind === kind) && patterns.every((word) => word.test(point.name)));
+  const isIn = ({ name, description = "" }) => (word) => word.test(name) || word.test(description);
+  return points.filter((point) => (!kind || point.kind === kind) && patterns.every(isIn(point)));
 }
 
 function row(line, live, point, isChosen) {
   return h(
     "tr",
     { key: point.name, "aria-current": isChosen && "true" },
-    h("td", h("a", { href: link(line.name, "points", point.name) }, point.name)),
+    h("td", h("a", { href: link(line.name, "points", point.name) }, point.name), " ", h("span.muted", point.description)),
     h("td.muted", point.kind),
     h("td.number", value(live, point)),
     h("td", sparkline(live, [{ field: point, style: "pv" }])),
@@ -88,6 +92,6 @@ function detail(line, live, point) {
     ".stack",
     { key: point.name },
     point.kind === "written" && panel(`Write ${point.name}`, null, entry(line, live, point)),
-    trend(line, live, point.name, [[{ field: point, style: "pv" }]]),
+    trend(line, live, [point.name, point.description].filter(Boolean).join(": "), [[{ field: point, style: "pv" }]]),
   );
 }

@@ -9,7 +9,7 @@ import { choice, flag, panel, searchBox, symbol, table } from "./widgets.js";
 /**
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {{ unix_ms: number, series: string, number: number, kind: string, who?: string, from?: string, subject?: string,
- *   text?: string, priority?: string, more?: number, points?: Record<string, { was: number, value: number }> }} Entry
+ *   text?: string, priority?: string, more?: number, points?: Record<string, { was: number, value: number, words?: string }> }} Entry
  */
 
 const ASK_EVERY_MS = 1000;
@@ -62,7 +62,9 @@ const keyOf = ({ unix_ms, series, number }) => `${unix_ms} ${series} ${number}`;
 function row({ unix_ms, kind, who, from, subject, text, priority, points = {}, more = 0 }) {
   const changes = Object.entries(points).slice(0, POINTS_SHOWN);
   const rest = Object.keys(points).length - changes.length + more;
-  const values = changes.map(([, { was, value }]) => h("div", `${+was.toPrecision(7)} → `, h("b", +value.toPrecision(7))));
+  const values = changes.map(([, { was, value, words }]) =>
+    h("div", `${+was.toPrecision(7)} → `, h("b", +value.toPrecision(7)), words && ` (${words})`),
+  );
   return h(
     "tr",
     { style: "vertical-align:top" },

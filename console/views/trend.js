@@ -85,7 +85,7 @@ function pane(past, pens, times) {
     h(
       ".level",
       { style: `bottom:${percent(value, scale)}%` },
-      h("span", pens[0].field.states?.[value] ?? value.toFixed(decimals)),
+      h("span", namesOf(pens[0].field)?.[value] ?? value.toFixed(decimals)),
     );
   return h(
     ".pane",
@@ -107,8 +107,8 @@ function within(past, times) {
 function scaleFor(past, pens) {
   const values = pens.flatMap(({ field }) => past(field.point).map(([, value]) => value));
   const known = values.filter((value) => value !== null);
-  const { min, max, states } = pens[0].field;
-  if (states) return { min, max, step: 1 };
+  const { min, max } = pens[0].field;
+  if (namesOf(pens[0].field)) return { min, max, step: 1 };
   const [low, high] = known.length ? [Math.min(...known), Math.max(...known)] : [min, max];
   const range = Math.max((high - low) * (known.length ? 1.1 : 1), (max - min) * LEAST_SHARE) || 1;
   const decade = 10 ** Math.floor(Math.log10(range / 4));
@@ -135,3 +135,6 @@ function stroke(past, { field, style }, times, scale) {
   }
   return h("path", { class: style, "data-pen": field.point, d: isDown ? `${d}H100` : d });
 }
+
+/** The names of codes are too long for a scale. */
+const namesOf = ({ states, choices }) => (Array.isArray(states) ? states : choices);

@@ -137,6 +137,8 @@ async fn open_adapter() -> Client {
         max: 100.0,
         whole: false,
         choices: Vec::new(),
+        states: Default::default(),
+        description: String::new(),
         role,
     };
     let adapter = DIR.with(|dir| {

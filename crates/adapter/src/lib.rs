@@ -147,7 +147,7 @@ impl Link {
     async fn points(&self) -> Result<Vec<CatalogPoint>, Error> {
         match self.kind {
             AdapterKind::History => Ok(Vec::new()),
-            _ => Ok(self.copy.catalog().await?.points),
+            _ => Ok(self.copy.catalog().await?.with_readables().points),
         }
     }
 

@@ -205,11 +205,39 @@ pub struct Catalog {
     pub actuators: Vec<CatalogActuator>,
 }
 
+impl Catalog {
+    /// The same, with each actuator among the points too, for a client that reads both. A point of that name hides it.
+    #[must_use]
+    pub fn with_readables(mut self) -> Self {
+        let taken =
+            std::collections::HashSet::<&str>::from_iter(self.points.iter().map(|it| &*it.name));
+        let readable = self.actuators.iter().filter(|it| !taken.contains(&*it.name));
+        let points = Vec::from_iter(readable.map(|it| CatalogPoint {
+            name: it.name.clone(),
+            description: it.description.clone(),
+            kind: Kind::Actuator,
+            unit: "%".into(),
+            min: 0.0,
+            max: 100.0,
+            whole: false,
+            choices: Vec::new(),
+            states: BTreeMap::new(),
+            steers_program: false,
+            role: None,
+        }));
+        self.points.extend(points);
+        self
+    }
+}
+
 /// One point of a catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CatalogPoint {
     /// Its tag.
     pub name: String,
+    /// What people call it.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub description: String,
     /// Who gives it values.
     pub kind: Kind,
     /// Its engineering unit.
@@ -224,6 +252,10 @@ pub struct CatalogPoint {
     /// The name of each of its values from 0, if it stands for a choice.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub choices: Vec<String>,
+    /// The names of its values, if it stands for a code, such as a trip. Some values may have none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub states: BTreeMap<i32, String>,
     /// Whether it is a written point that a program goes by, and may start anything for.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub steers_program: bool,
@@ -233,6 +265,11 @@ pub struct CatalogPoint {
 }
 
 impl CatalogPoint {
+    /// Each of its values that has a name.
+    pub fn names(&self) -> impl Iterator<Item = (i32, &String)> {
+        (0..).zip(&self.choices).chain(self.states.iter().map(|(&value, name)| (value, name)))
+    }
+
     /// The values that it takes.
     pub fn domain(&self) -> Domain<'_, String> {
         Domain { min: self.min, max: self.max, is_whole: self.whole, choices: &self.choices }
@@ -249,6 +286,8 @@ pub enum Kind {
     Measured,
     /// The holder.
     Computed,
+    /// An actuator's gateway. A copy lists those apart, and none among its points.
+    Actuator,
 }
 
 impl From<baton_model::PointKind> for Kind {
@@ -279,6 +318,9 @@ pub struct CatalogLoop {
 pub struct CatalogActuator {
     /// Its tag.
     pub name: String,
+    /// What people call it.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub description: String,
     /// The gateway that reaches it.
     pub gateway: String,
     /// Whether it takes one-shot actions.
@@ -325,7 +367,7 @@ pub struct WatchEvent {
 pub struct Reading {
     /// The value, if this copy can vouch for one. At one copy it never goes backward.
     pub value: Option<f64>,
-    /// Its place in the fixed order. A point's versions sort bytewise.
+    /// Its place in the fixed order. A point's versions sort bytewise. An actuator has none.
     pub version: Option<String>,
     /// How far the value can be trusted.
     pub quality: Quality,

@@ -80,12 +80,15 @@ pub struct Record {
 }
 
 /// One point of a write.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Changed {
     /// The value that it replaced.
     pub was: f64,
     /// The new one.
     pub value: f64,
+    /// Both by their names, if they have any: `auto → manual`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub words: Option<String>,
 }
 
 /// Which records to list. They must meet every field that is given.

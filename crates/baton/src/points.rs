@@ -31,6 +31,11 @@ pub fn select<'a>(catalog: &'a Catalog, patterns: &[String]) -> Result<Vec<&'a C
 }
 
 pub fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
+    if catalog.actuators.iter().any(|it| it.name == wanted) {
+        return anyhow!(
+            "{wanted} is an actuator, and no point: only its present position can be read"
+        );
+    }
     let upper = wanted.to_uppercase();
     let distances = catalog
         .points
@@ -80,9 +85,9 @@ pub fn warn_unless_serving(state: State) {
 }
 
 /// A value with its unit, to the precision that a person can use. A mode or a state has its name too.
-pub fn value(reading: &Reading, CatalogPoint { unit, choices, .. }: &CatalogPoint) -> String {
+pub fn value(reading: &Reading, point @ CatalogPoint { unit, .. }: &CatalogPoint) -> String {
     let Some(value) = reading.latest() else { return "-".into() };
-    if let Some((_, name)) = (0..).zip(choices).find(|&(number, _)| f64::from(number) == value) {
+    if let Some((_, name)) = point.names().find(|&(number, _)| f64::from(number) == value) {
         return format!("{value} ({name})");
     }
     let decimals = if value.abs() < 1.0 { 5 } else { 3 };

@@ -13,6 +13,7 @@ pub mod batch;
 mod blocks;
 mod calculation;
 mod carry;
+pub mod codes;
 mod dynamics;
 mod force;
 mod journal;

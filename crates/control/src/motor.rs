@@ -71,7 +71,7 @@ impl Trip {
         (value != 0.0).then_some(trip)
     }
 
-    fn value(self) -> f64 {
+    pub(crate) fn value(self) -> f64 {
         match self {
             Self::LockedOut => 1.0,
             Self::SafeState => 2.0,

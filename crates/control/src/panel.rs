@@ -280,7 +280,7 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
     }
 }
 
-fn in_words(motor: &Motor, trip: Trip) -> &str {
+pub(crate) fn in_words(motor: &Motor, trip: Trip) -> &str {
     match trip {
         Trip::SafeState => "stopped by the safe state",
         Trip::FoundStopped => "found stopped when its device came back",

@@ -45,6 +45,7 @@ impl Line {
             catch_up_rate: _,
             // These move nothing.
             display_rate: _,
+            descriptions: _,
             mqtt: _,
             history: _,
             simulation: _,

@@ -77,7 +77,7 @@ pub struct Forceable<'a> {
     pub gateway: GatewayId,
     /// What control knows it by.
     pub key: ForceKey,
-    /// The points that show what it, or its block, is doing.
+    /// The [readable](Line::readable) ids that show what it, or its block, is doing.
     pub shown_by: Vec<PointId>,
 }
 
@@ -167,11 +167,12 @@ impl Line {
         let motors = self.motors.iter().filter(|it| it.actuator == id).map(|it| it.state);
         let positions = self.programs.iter().flat_map(|it| &it.positions);
         let positions = positions.filter(|it| it.0 == id).map(|it| it.1);
+        let points = loops.map(|it| it.points.output).chain(motors).chain(positions);
         Some(Forceable {
             kind: ForceKind::Actuator(id),
             gateway: self.actuators[id.index()].gateway,
             key: ForceKey::of_actuator(name),
-            shown_by: loops.map(|it| it.points.output).chain(motors).chain(positions).collect(),
+            shown_by: points.chain([self.id_to_read(id)]).collect(),
         })
     }
 

@@ -26,6 +26,7 @@ mod pair_warnings;
 mod pairs;
 mod place;
 mod precision;
+mod readable;
 mod revision;
 mod roster;
 mod sanity_limit;

@@ -42,6 +42,8 @@ pub struct Line {
     pub actuators: Vec<Actuator>,
     /// Its points.
     pub catalog: Catalog,
+    /// What people call its tags. A gateway keeps none.
+    pub descriptions: crate::Descriptions,
     /// Its control loops.
     pub loops: Vec<Loop>,
     /// Its motors and on/off valves.

@@ -164,6 +164,9 @@ pub enum Order {
 impl Line {
     /// Forgets where the sensors are that `node` never reads. Their channels take megabytes on a large line.
     pub fn keep_only_the_inputs_of(&mut self, node: NodeId) {
+        if matches!(node, NodeId::Gateway(_)) {
+            self.descriptions = Default::default();
+        }
         for section in self.roster().gateway_ids() {
             let readers = [Some(section), self.partner(section)].map(|it| it.map(NodeId::Gateway));
             let crate::GatewayConfig { devices, inputs, .. } = &mut self.gateways[section.index()];

@@ -4,14 +4,15 @@ use baton_api::{Kind, Role};
 use baton_model::PointId;
 use opcua::server::address_space::AccessLevel;
 use opcua::types::{
-    AttributeId, DataTypeId, EUInformation, ExtensionObject, LocalizedText, NodeClass, NodeId,
-    Range, Variant,
+    AttributeId, DataTypeId, EUInformation, EnumValueType, ExtensionObject, LocalizedText,
+    NodeClass, NodeId, Range, Variant,
 };
 
 use crate::TICK;
 use crate::tree::{Node, Tree};
 
 const SCALAR: i32 = -1;
+const ONE_DIMENSION: i32 = 1;
 /// Units are free text here, and so have no code.
 const NO_UNIT_ID: i32 = -1;
 
@@ -28,8 +29,9 @@ pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -
         AttributeId::WriteMask | AttributeId::UserWriteMask => 0_u32.into(),
         AttributeId::EventNotifier if node.class() == NodeClass::Object => 0_u8.into(),
         _ if node.class() != NodeClass::Variable => return None,
-        AttributeId::Value => property(tree, node)?.into(),
+        AttributeId::Value => property(tree, node)?,
         AttributeId::DataType => NodeId::from(data_type(node)).into(),
+        AttributeId::ValueRank if matches!(node, Node::Names(_)) => ONE_DIMENSION.into(),
         AttributeId::ValueRank => SCALAR.into(),
         AttributeId::ArrayDimensions => Variant::Empty,
         AttributeId::AccessLevel => access_level(node, is_written).into(),
@@ -40,27 +42,41 @@ pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -
     })
 }
 
-fn description(tree: &Tree, node: Node) -> &'static str {
+fn description(tree: &Tree, node: Node) -> &str {
     let Node::Point(point) = node else { return "" };
-    match tree.adapter.catalog.point(point).kind {
+    let point = tree.adapter.catalog.point(point);
+    match point.kind {
+        _ if !point.description.is_empty() => &point.description,
+        Kind::Actuator => "actuator",
         Kind::Written => "written",
         Kind::Computed => "computed",
         Kind::Measured => "measured",
     }
 }
 
-fn property(tree: &Tree, node: Node) -> Option<ExtensionObject> {
+fn property(tree: &Tree, node: Node) -> Option<Variant> {
     let catalog = &tree.adapter.catalog;
     match node {
         Node::Range(point) => {
             let (low, high) = (catalog.point(point).min, catalog.point(point).max);
-            Some(ExtensionObject::from_message(Range { low, high }))
+            Some(ExtensionObject::from_message(Range { low, high }).into())
         }
-        Node::Units(point) => Some(ExtensionObject::from_message(EUInformation {
-            unit_id: NO_UNIT_ID,
-            display_name: catalog.point(point).unit.as_str().into(),
-            ..EUInformation::default()
-        })),
+        Node::Units(point) => Some(
+            ExtensionObject::from_message(EUInformation {
+                unit_id: NO_UNIT_ID,
+                display_name: catalog.point(point).unit.as_str().into(),
+                ..EUInformation::default()
+            })
+            .into(),
+        ),
+        Node::Names(point) => {
+            let names = catalog.point(point).names().map(|(value, name)| EnumValueType {
+                value: value.into(),
+                display_name: name.as_str().into(),
+                ..EnumValueType::default()
+            });
+            Some(Vec::from_iter(names.map(ExtensionObject::from_message)).into())
+        }
         _ => None,
     }
 }
@@ -69,6 +85,7 @@ fn data_type(node: Node) -> DataTypeId {
     match node {
         Node::Range(_) => DataTypeId::Range,
         Node::Units(_) => DataTypeId::EUInformation,
+        Node::Names(_) => DataTypeId::EnumValueType,
         _ => DataTypeId::Double,
     }
 }

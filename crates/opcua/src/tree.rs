@@ -6,7 +6,8 @@
 //!     └── R01                  s=/R01
 //!         └── R01-FT101        s=R01-FT101
 //!             ├── EURange      s=R01-FT101/EURange
-//!             └── EngineeringUnits
+//!             ├── EngineeringUnits
+//!             └── EnumValues   if its values have names
 //! ```
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ pub enum Node {
     Point(PointId),
     Range(PointId),
     Units(PointId),
+    Names(PointId),
     FolderType,
     AnalogItemType,
     PropertyType,
@@ -75,6 +77,7 @@ impl Tree {
             Some(("", folder)) => self.folder_named(folder),
             Some((name, "EURange")) => point(name).map(Node::Range),
             Some((name, "EngineeringUnits")) => point(name).map(Node::Units),
+            Some((name, "EnumValues")) => self.names_of(point(name)?),
             Some(_) => None,
         }
     }
@@ -88,7 +91,7 @@ impl Tree {
             Node::Line => "/".into(),
             Node::Folder(_) => format!("/{}", self.name(node).1),
             Node::Point(_) => self.name(node).1.into(),
-            Node::Range(point) | Node::Units(point) => {
+            Node::Range(point) | Node::Units(point) | Node::Names(point) => {
                 format!("{}/{}", self.name(Node::Point(point)).1, self.name(node).1)
             }
         };
@@ -104,6 +107,7 @@ impl Tree {
             Node::Objects => (0, "Objects"),
             Node::Range(_) => (0, "EURange"),
             Node::Units(_) => (0, "EngineeringUnits"),
+            Node::Names(_) => (0, "EnumValues"),
             Node::FolderType => (0, "FolderType"),
             Node::AnalogItemType => (0, "AnalogItemType"),
             Node::PropertyType => (0, "PropertyType"),
@@ -133,9 +137,9 @@ impl Tree {
     /// The same, without going through a folder for the one child that may have this name.
     pub fn references_towards(&self, node: Node, name: &str) -> impl Iterator<Item = Reference> {
         let children = match node {
-            Node::Line => [self.folder_named(name), None],
-            Node::Folder(_) => [self.adapter.catalog.find(name).map(Node::Point), None],
-            _ => [0, 1].map(|at| self.child(node, at)),
+            Node::Line => [self.folder_named(name), None, None],
+            Node::Folder(_) => [self.adapter.catalog.find(name).map(Node::Point), None, None],
+            _ => [0, 1, 2].map(|at| self.child(node, at)),
         };
         let is_ours = move |&child: &Node| self.parent(child) == Some(node);
         self.references_with(node, children.into_iter().flatten().filter(is_ours))
@@ -170,7 +174,10 @@ impl Tree {
             Node::Objects => (at == 0).then_some(Node::Line),
             Node::Line => (at < self.folders.len()).then_some(Node::Folder(at)),
             Node::Folder(folder) => self.folders[folder].1.get(at).copied().map(Node::Point),
-            Node::Point(point) => [Node::Range(point), Node::Units(point)].get(at).copied(),
+            Node::Point(point) => [Node::Range(point), Node::Units(point)]
+                .into_iter()
+                .chain(self.names_of(point))
+                .nth(at),
             _ => None,
         }
     }
@@ -180,9 +187,15 @@ impl Tree {
             Node::Line => Some(Node::Objects),
             Node::Folder(_) => Some(Node::Line),
             Node::Point(_) => self.folder_named(folder_of(self.name(node).1)),
-            Node::Range(point) | Node::Units(point) => Some(Node::Point(point)),
+            Node::Range(point) | Node::Units(point) | Node::Names(point) => {
+                Some(Node::Point(point))
+            }
             _ => None,
         }
+    }
+
+    fn names_of(&self, point: PointId) -> Option<Node> {
+        self.adapter.catalog.point(point).names().next().map(|_| Node::Names(point))
     }
 
     fn folder_named(&self, name: &str) -> Option<Node> {
@@ -194,7 +207,9 @@ impl Node {
     pub fn class(self) -> NodeClass {
         match self {
             Self::Objects | Self::Line | Self::Folder(_) => NodeClass::Object,
-            Self::Point(_) | Self::Range(_) | Self::Units(_) => NodeClass::Variable,
+            Self::Point(_) | Self::Range(_) | Self::Units(_) | Self::Names(_) => {
+                NodeClass::Variable
+            }
             Self::FolderType => NodeClass::ObjectType,
             Self::AnalogItemType | Self::PropertyType => NodeClass::VariableType,
         }
@@ -204,7 +219,7 @@ impl Node {
         match self {
             Self::Objects | Self::Line | Self::Folder(_) => Some(Self::FolderType),
             Self::Point(_) => Some(Self::AnalogItemType),
-            Self::Range(_) | Self::Units(_) => Some(Self::PropertyType),
+            Self::Range(_) | Self::Units(_) | Self::Names(_) => Some(Self::PropertyType),
             _ => None,
         }
     }
@@ -212,7 +227,7 @@ impl Node {
     /// The kind of reference by which it hangs from its parent.
     fn tie(self) -> ReferenceTypeId {
         match self {
-            Self::Range(_) | Self::Units(_) => ReferenceTypeId::HasProperty,
+            Self::Range(_) | Self::Units(_) | Self::Names(_) => ReferenceTypeId::HasProperty,
             _ => ReferenceTypeId::Organizes,
         }
     }

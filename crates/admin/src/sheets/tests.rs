@@ -108,13 +108,16 @@ fn a_sheet_may_have_few_rows_and_columns_and_decimal_commas() {
 }
 
 #[test]
-fn descriptions_reach_nothing_that_a_node_keeps_or_compares() {
+fn descriptions_reach_nothing_that_nodes_compare() {
     let sheet =
         "equipment\tkind\tname\tdescription\nT1\tsensor\tFT\tFeed\nT1\tactuator\tFV\tIts valve";
     let import = imported(LINE, &[sheet], false).unwrap();
     assert_eq!(import.changed, ["T1: sensor FT", "T1: actuator FV"]);
     let [old, new] = [LINE, &import.text].map(|text| Line::parse("", text).unwrap());
-    assert_eq!((old.fingerprint(), format!("{old:?}")), (new.fingerprint(), format!("{new:?}")));
+    assert_eq!(old.fingerprint(), new.fingerprint());
+    assert_eq!(new.description(new.readable("T1-FV").unwrap()), "Its valve");
+    let new = Line { descriptions: old.descriptions.clone(), ..new };
+    assert_eq!(format!("{old:?}"), format!("{new:?}"));
 }
 
 #[test]

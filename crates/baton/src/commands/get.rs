@@ -5,17 +5,15 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
 use baton_admin::client::{Catalog, LineClient, Quality, Reading, Readings};
-use baton_files::layout::PlantDir;
-use baton_model::{Descriptions, read_text};
 
 use crate::last_known::{self, LastKnown};
 use crate::print::{self, Format};
-use crate::target::{Target, plant_dir};
+use crate::target::Target;
 use crate::{block_on, points};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Names, or quoted patterns with * and ? [default: every loop's measurement and setpoint]
+    /// Points and actuators, or quoted patterns with * and ? [default: every loop's measurement and setpoint]
     #[arg(value_name = "POINT")]
     points: Vec<String>,
     /// Show what each copy would drive on as a survivor, even while it is catching up. It may be old
@@ -39,20 +37,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         let (readings, table) = match args.points.as_slice() {
             [] => read_loops(&line, &catalog).await?,
-            patterns => {
-                read_points(&line, &catalog, patterns, &descriptions(&args.target, &line)).await?
-            }
+            patterns => read_points(&line, &catalog.with_readables(), patterns).await?,
         };
         args.format.report(&readings, table)?;
         points::warn_unless_serving(readings.state);
         Ok(ExitCode::SUCCESS)
     })
-}
-
-/// A machine that has only a copy of `processes.json` shows none.
-fn descriptions(target: &Target, line: &LineClient) -> Descriptions {
-    let file = PlantDir::new(plant_dir(target.plant.as_deref())).line(line.name()).config();
-    Descriptions::in_file(&read_text(&file).unwrap_or_default())
 }
 
 /// An operator whose line has no majority still needs to see it, but nothing is then called good.
@@ -77,7 +67,6 @@ async fn read_points(
     line: &LineClient,
     catalog: &Catalog,
     patterns: &[String],
-    descriptions: &Descriptions,
 ) -> Result<(Readings, String)> {
     let selected = points::select(catalog, patterns)?;
     let names: Vec<_> = selected.iter().map(|point| point.name.as_str()).collect();
@@ -87,13 +76,9 @@ async fn read_points(
         let value = points::value(reading, point);
         let (quality, age) = (points::quality(reading), points::age(reading));
         let kind = format!("{:?}", point.kind).to_lowercase();
-        Some(format!(
-            "{}\t{value}\t{kind}\t{quality}\t{age}\t{}",
-            point.name,
-            descriptions.of(&point.name)
-        ))
+        Some(format!("{}\t{value}\t{kind}\t{quality}\t{age}\t{}", point.name, point.description))
     });
-    let is_described = selected.iter().any(|it| !descriptions.of(&it.name).is_empty());
+    let is_described = selected.iter().any(|it| !it.description.is_empty());
     let last = if is_described { "DESCRIPTION" } else { "" };
     let table = print::table(format!("POINT\tVALUE\tKIND\tQUALITY\tAGE\t{last}").trim_end(), rows);
     Ok((readings, table))

@@ -87,8 +87,10 @@ fn rows(record: &Record) -> Vec<String> {
         print::time(*unix_ms),
         who.as_deref().unwrap_or("-").escape_debug()
     );
-    let values =
-        points.iter().map(|(tag, Changed { was, value })| format!("{tag}\t{was} → {value}"));
+    let values = points.iter().map(|(tag, Changed { was, value, words })| {
+        let words = words.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
+        format!("{tag}\t{was} → {value}{words}")
+    });
     let words =
         points.is_empty().then(|| format!("{subject}\t{}", text.replace(char::is_control, " ")));
     let rest = more.map(|more| format!("\tand {more} more"));

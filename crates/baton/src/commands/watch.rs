@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 async fn watch(args: &Args) -> Result<()> {
     let line = args.target.connect().await?;
-    let catalog = line.catalog().await?;
+    let catalog = line.catalog().await?.with_readables();
     let selected = points::select(&catalog, &args.points)?;
     let names = selected.iter().map(|point| point.name.clone()).collect();
     let request = WatchRequest { points: names, every_ms: Some(args.every_ms) };

@@ -2,6 +2,7 @@
 
 mod abandoned_writes;
 mod access;
+mod actuators;
 mod adapters;
 mod arbiter;
 mod backups;

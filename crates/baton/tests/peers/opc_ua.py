@@ -122,6 +122,7 @@ class Screen(dict):
 async def every_point():
     catalog = {entry["name"]: entry for entry in plant.http("b", "/v1/catalog")["points"]}
     assert len(catalog) == 50_000
+    catalog |= {entry["name"]: entry for entry in plant.http("b", "/v1/catalog")["actuators"]}
     async with client("b") as session:
         assert await session.get_namespace_index("urn:baton:line-01") == 2
         line = await session.nodes.objects.get_child("2:line-01")
@@ -139,6 +140,8 @@ async def every_point():
         assert (span.Low, span.High) == (listed["min"], listed["max"])
         assert unit.DisplayName.Text == listed["unit"]
         assert await sensor.get_path(as_string=True) == ["0:Root", *path]
+        modes = await (await session.get_node("ns=2;s=R01-FIC101.MODE").get_child("0:EnumValues")).read_value()
+        assert [(it.Value, it.DisplayName.Text) for it in modes[:2]] == [(0, "manual"), (1, "auto")]
 
         screen = await Screen().watch(session, nodes)
         await eventually(lambda: len(screen) == len(catalog))

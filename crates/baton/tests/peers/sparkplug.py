@@ -117,8 +117,9 @@ async def birth_and_data():
     await start_broker()
     historian = Historian()
     await historian.follows_a_write("b", 42.5)
-    names = [entry["name"] for entry in plant.http("a", "/v1/catalog")["points"]]
-    assert len(names) == 50_000 and sorted(historian.names.values()) == sorted(names)
+    catalog = plant.http("a", "/v1/catalog")
+    names = [entry["name"] for entry in catalog["points"] + catalog["actuators"]]
+    assert len(names) == 50_400 and sorted(historian.names.values()) == sorted(names)
 
     births = len(historian.births)
     historian.ask_for_birth()

@@ -6,7 +6,7 @@ use std::iter::once;
 
 use axum::body::Body;
 use baton_api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
-use baton_model::{Domain, Line, PointId};
+use baton_model::{ActuatorId, Domain, Line, PointId};
 use baton_node::copy::Service;
 use serde::Serialize;
 
@@ -43,7 +43,20 @@ fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
     let role = (kind == Kind::Written).then(|| service.role_to_write(id));
     let Domain { min, max, is_whole: whole, choices } = catalog.domain(id);
     let choices = choices.iter().map(|&name| name.to_owned()).collect();
-    CatalogPoint { name, kind, unit, min, max, whole, choices, steers_program, role }
+    let (description, states) = (service.line().description(id).into(), service.names_of_codes(id));
+    CatalogPoint {
+        name,
+        description,
+        kind,
+        unit,
+        min,
+        max,
+        whole,
+        choices,
+        states,
+        steers_program,
+        role,
+    }
 }
 
 fn loops(line: &Line) -> Vec<CatalogLoop> {
@@ -58,8 +71,9 @@ fn loops(line: &Line) -> Vec<CatalogLoop> {
 }
 
 fn actuators(line: &Line) -> Vec<CatalogActuator> {
-    let entries = line.actuators.iter().map(|actuator| CatalogActuator {
+    let entries = line.actuators.iter().zip(0..).map(|(actuator, id)| CatalogActuator {
         name: actuator.name.clone(),
+        description: line.description(line.id_to_read(ActuatorId(id))).into(),
         gateway: line.name_of(actuator.gateway).to_owned(),
         actions: actuator.actions,
         follows: actuator.follows.map(|id| line.catalog.name(id)),

@@ -205,6 +205,10 @@ impl Actuators {
         self.each.iter().all(|it| it.is_lost)
     }
 
+    pub fn are_lost(&self) -> impl Iterator<Item = bool> {
+        self.each.iter().map(|it| it.is_lost)
+    }
+
     fn lose_doses(&mut self, positions: &BTreeSet<usize>) {
         self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
     }

@@ -250,6 +250,11 @@ impl Gateway {
         self.leeway.is_short() && self.is_writer()
     }
 
+    /// By position, whether each actuator is out of reach, so that nobody knows where it stands.
+    pub fn lost_actuators(&self) -> impl Iterator<Item = bool> {
+        self.actuators.are_lost()
+    }
+
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         // Readings commit it to nothing, so they need not wait for its silence to end.

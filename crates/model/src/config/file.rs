@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU8, NonZeroU16, NonZeroU32};
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
@@ -22,17 +23,17 @@ pub enum Raw {
     Fraction(f64),
 }
 
-/// What people call a tag. It is checked and not kept: clients take it from the line's file.
+/// What people call a tag.
 #[derive(Deserialize)]
 #[serde(try_from = "String")]
-pub struct Description;
+pub struct Description(pub Arc<str>);
 
 impl TryFrom<String> for Description {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let fits = text.chars().count() <= 200 && !text.contains(char::is_control);
-        fits.then_some(Self).ok_or("this description does not fit, expected one line of up to 200 characters, with no tabs")
+        fits.then(|| Self(text.into())).ok_or("this description does not fit, expected one line of up to 200 characters, with no tabs")
     }
 }
 
@@ -188,7 +189,7 @@ tables! {
 
     Point {
         name: Name,
-        #[serde(rename = "description")] _description: Option<Description>,
+        description: Option<Description>,
         #[serde(default)] unit: String,
         span: Pair<Number>,
         initial: Option<Number>,
@@ -196,7 +197,7 @@ tables! {
 
     Sensor {
         name: Name,
-        #[serde(rename = "description")] _description: Option<Description>,
+        description: Option<Description>,
         #[serde(default)] unit: String,
         span: Pair<Number>,
         simulate: Option<Response>,
@@ -204,7 +205,7 @@ tables! {
 
     Actuator {
         name: Name,
-        #[serde(rename = "description")] _description: Option<Description>,
+        description: Option<Description>,
         safe: Safe,
         #[serde(default)] rest: Percent,
         #[serde(default)] actions: bool,
@@ -215,6 +216,7 @@ tables! {
 
     Loop {
         name: Name,
+        description: Option<Description>,
         pv: Name,
         actuator: Option<Name>,
         #[serde(default)] split: Vec<Leg>,
@@ -289,6 +291,7 @@ tables! {
 
     Calculation {
         name: Name,
+        description: Option<Description>,
         value: Option<Spanned<String>>,
         #[serde(default)] median_of: Vec<Spanned<String>>,
         #[serde(default)] two_of_three: Vec<Condition>,

@@ -130,6 +130,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: programs::Reader<'_>
         gateways,
         actuators: Vec::new(),
         catalog: Default::default(),
+        descriptions: Default::default(),
         loops: Vec::new(),
         motors: Vec::new(),
         calculations: Vec::new(),
@@ -154,7 +155,8 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: programs::Reader<'_>
     simulation::check_intended(file, &line)?;
     timing::check_input_age(&line, &file.timing)?;
     timing::check_action_deadline(&line, &file.timing)?;
-    file.mqtt.as_ref().map(|mqtt| mqtt::check_size(mqtt, &line.catalog)).transpose()?;
+    file.mqtt.as_ref().map(|mqtt| mqtt::check_size(mqtt, &line)).transpose()?;
+    line.descriptions = Descriptions::new(&units, &line);
     // Hundreds of processes on one machine may each hold a line.
     line.actuators.shrink_to_fit();
     line.loops.shrink_to_fit();

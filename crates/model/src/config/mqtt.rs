@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::error::{Checked, Mistake, require};
 use super::{file, names};
-use crate::{Broker, Catalog, Mqtt};
+use crate::{Broker, Line, Mqtt};
 
 const USUAL_GROUP: &str = "baton";
 const USUAL_INTERVAL_MS: u32 = 1000;
@@ -12,9 +12,11 @@ const LEAST_INTERVAL_MS: u32 = 100;
 /// The publisher names every point in one request. This leaves room for the rest of that.
 const MOST_NAME_BYTES: usize = (4 << 20) - 64;
 
-pub fn check_size(mqtt: &file::Mqtt, catalog: &Catalog) -> Checked<()> {
+pub fn check_size(mqtt: &file::Mqtt, Line { catalog, actuators, .. }: &Line) -> Checked<()> {
+    let points = catalog.ids().map(|id| catalog.point(id).name);
     // Each is quoted, and has a comma.
-    let bytes: usize = catalog.ids().map(|id| catalog.point(id).name.len() + 3).sum();
+    let bytes: usize =
+        points.chain(actuators.iter().map(|it| &*it.name)).map(|it| it.len() + 3).sum();
     let excess = bytes.saturating_sub(MOST_NAME_BYTES);
     require!(
         excess == 0,

@@ -4,6 +4,7 @@ mod change_log;
 mod drive_thread;
 mod last_look;
 mod line_files;
+mod outputs;
 mod plant_directory;
 mod point_log;
 mod point_thread;
@@ -115,6 +116,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         history: Default::default(),
         files: Files::new(&node.line),
         drained: Default::default(),
+        outputs: Default::default(),
         impairment: Default::default(),
         record_health: Default::default(),
         adapters: Adapters::new(&node.line),

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use super::change_log::RecordHealth;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
+use super::outputs::Outputs;
 use super::point_log::PointLog;
 use super::report::{Adapters, Files, History, Impairment, Metrics, events};
 use super::revising::Prepared;
@@ -59,6 +60,7 @@ pub struct PointThread {
     pub looked_at: LocalTime,
     pub history: History,
     pub files: Files,
+    pub outputs: Outputs,
     /// What each copy, this one too, last said of being drained.
     pub drained: BTreeMap<NodeId, bool>,
     pub impairment: Impairment,
@@ -85,6 +87,10 @@ impl PointThread {
                     self.files.hear(from, digest);
                     self.drained.insert(from, is_drained);
                 }
+                Payload::Outputs(it) => {
+                    self.outputs.hear(&self.line, self.boot, now.local, from, it)
+                }
+                Payload::AskOutputs(_) => {}
                 Payload::Ping(port, heartbeat) => {
                     self.transport.send_to(now.local, from, port, &Payload::Pong(port, heartbeat))
                 }
@@ -95,6 +101,7 @@ impl PointThread {
         }
         self.send_pings(now.local);
         self.send_presence(now.local);
+        self.ask_for_outputs(now.local);
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);
         }
@@ -119,6 +126,12 @@ impl PointThread {
     fn send_pings(&mut self, now: LocalTime) {
         for ((node, port), heartbeat) in self.links.poll_heartbeats(now, self.boot) {
             self.transport.send_to(now, node, port, &Payload::Ping(port, heartbeat));
+        }
+    }
+
+    fn ask_for_outputs(&mut self, now: LocalTime) {
+        for (gateway, question) in self.outputs.poll(&self.line, self.boot, now) {
+            self.transport.send(now, gateway.into(), &Payload::AskOutputs(question));
         }
     }
 

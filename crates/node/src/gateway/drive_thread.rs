@@ -20,6 +20,7 @@ use super::devices::Devices;
 use super::leaving::Leaving;
 use super::log::{self, Log};
 use super::meter::Meter;
+use super::outputs::Outputs;
 use super::point_thread::News;
 use super::siblings::Siblings;
 use super::uncommanded::{Note, uncommanded_for};
@@ -84,7 +85,11 @@ impl DriveThread {
             self.leaving.allow();
             std::thread::sleep(self.node.line.timing.cycle);
             let changed = self.read_sensors(&mut inputs);
-            self.publish(Scanned { changed, needs_room: false, is_hidden: is_paired });
+            // Only a life keeps track of which devices are lost.
+            self.publish(
+                Scanned { changed, needs_room: false, is_hidden: is_paired },
+                std::iter::repeat(true),
+            );
         }
     }
 
@@ -134,7 +139,8 @@ impl DriveThread {
                 })?;
                 self.siblings.ping(self.clock.now().local, &mut self.transport);
                 let is_hidden = !life.gateway.shows_sensors(self.clock.now());
-                self.publish(Scanned { changed, needs_room: life.gateway.needs_room(), is_hidden });
+                let scanned = Scanned { changed, needs_room: life.gateway.needs_room(), is_hidden };
+                self.publish(scanned, life.gateway.lost_actuators());
             }
             // The I/O may have settled, if only because a closing window withdrew its writes.
             self.decide(life, |_, _| {})?;
@@ -217,7 +223,7 @@ impl DriveThread {
     }
 
     /// Ends a scan.
-    fn publish(&mut self, scanned: Scanned) {
+    fn publish(&mut self, scanned: Scanned, are_lost: impl Iterator<Item = bool>) {
         self.node.heartbeat.beat();
         let (now, keys) = (self.clock.now().local, self.transport.editions());
         if let Some(telemetry) = self.meter.report(now, keys, self.siblings.blocked(now)) {
@@ -230,7 +236,10 @@ impl DriveThread {
             }));
             self.telemetry.flush();
         }
-        self.scans.send(News::Scan(scanned));
+        let outputs = self.io.outputs().iter().zip(are_lost);
+        let percent = outputs.map(|(&it, is_lost)| if is_lost { f32::NAN } else { it }).collect();
+        let outputs = Outputs { revision: self.node.line.revision, at: now, percent };
+        self.scans.send(News::Scan(scanned, outputs));
         self.scans.flush();
     }
 }

@@ -7,6 +7,7 @@ mod log;
 mod logged_actions;
 mod logged_latches;
 mod meter;
+mod outputs;
 mod point_thread;
 mod siblings;
 mod simulated;
@@ -57,6 +58,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)
         roster: node.line.roster(),
         telemetry,
         told: None,
+        outputs: Default::default(),
         publisher,
         positions,
         log_probe: log_files::probe_if_apart(&log_dir, &data.path)?,

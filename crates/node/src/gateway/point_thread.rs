@@ -11,12 +11,13 @@ use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::{Publisher, Scanned};
 
+use super::outputs::{Outputs, ShownOutputs};
 use crate::queue;
 use crate::transport::{Payload, Telemetry, Transport};
 
 /// What the drive thread tells of its scans.
 pub enum News {
-    Scan(Scanned),
+    Scan(Scanned, Outputs),
     /// The scans that follow are of a later revision.
     Revised(Arc<Transition>),
 }
@@ -24,11 +25,13 @@ pub enum News {
 impl queue::Merge for News {
     fn merge(&mut self, next: Self) -> Option<Self> {
         match (self, next) {
-            (Self::Scan(ours), Self::Scan(next)) => {
+            (Self::Scan(ours, outputs), Self::Scan(next, later)) => {
                 (ours.needs_room, ours.is_hidden) = (next.needs_room, next.is_hidden);
-                ours.changed
-                    .merge(next.changed)
-                    .map(|changed| Self::Scan(Scanned { changed, ..next }))
+                if let Some(changed) = ours.changed.merge(next.changed) {
+                    return Some(Self::Scan(Scanned { changed, ..next }, later));
+                }
+                *outputs = later;
+                None
             }
             (_, next) => Some(next),
         }
@@ -45,6 +48,7 @@ pub struct PointThread {
     pub telemetry: queue::Receiver<Box<Telemetry>>,
     /// What the copies were last told.
     pub told: Option<Box<Telemetry>>,
+    pub outputs: ShownOutputs,
     pub waker: Waker,
 }
 
@@ -61,12 +65,24 @@ impl PointThread {
                         let pong = Payload::Pong(port, heartbeat);
                         self.transport.send_to(clock.now().local, from, port, &pong);
                     }
-                    Payload::Telemetry(_) | Payload::Presence(..) | Payload::Pong(..) => {}
+                    Payload::AskOutputs(question) => {
+                        let now = clock.now().local;
+                        if let Some(answer) = self.outputs.answer(now, question) {
+                            self.transport.post(now, from, &Payload::Outputs(answer));
+                        }
+                    }
+                    Payload::Outputs(_)
+                    | Payload::Telemetry(_)
+                    | Payload::Presence(..)
+                    | Payload::Pong(..) => {}
                 }
             }
             for news in self.scans.drain() {
                 match news {
-                    News::Scan(scan) => self.publisher.handle_scan(clock.now(), &scan),
+                    News::Scan(scan, outputs) => {
+                        self.publisher.handle_scan(clock.now(), &scan);
+                        self.outputs.take(&scan, outputs);
+                    }
                     News::Revised(transition) => {
                         self.publisher.handle_revision(&transition);
                         self.transport.handle_revised(transition.new.clone());

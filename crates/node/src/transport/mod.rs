@@ -4,6 +4,7 @@ mod counters;
 mod farewells;
 mod flood_filter;
 mod outlets;
+pub mod outputs;
 mod payload;
 mod precedence;
 mod senders;

@@ -19,6 +19,9 @@ pub enum Payload {
     Pong(Port, Heartbeat),
     /// From a copy to the others: what it runs, and whether it is drained.
     Presence(Running, bool),
+    /// From a copy to a gateway: where do its actuators stand?
+    AskOutputs(super::outputs::Question),
+    Outputs(super::outputs::Answer),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.

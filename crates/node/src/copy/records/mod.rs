@@ -82,7 +82,10 @@ pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) 
     if let Some(Replacement { version, values, more }) = replacement {
         let values = values.into_iter().filter_map(|(register, was, value)| {
             let point = replica.point_in(register)?;
-            Some((point, Changed { was: was.unwrap_or(line.catalog.initial(point)), value }))
+            let was = was.unwrap_or(line.catalog.initial(point));
+            let [old, new] = [was, value].map(|it| baton_control::codes::name(line, point, it));
+            let words = old.zip(new).map(|(old, new)| format!("{old} → {new}"));
+            Some((point, Changed { was, value, words }))
         });
         let mut values: BTreeMap<PointId, _> = values.collect();
         // The copy added those, and not the client.

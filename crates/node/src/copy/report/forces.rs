@@ -6,9 +6,14 @@ use baton_points::{Error, Quality, Reading};
 use crate::copy::point_thread::PointThread;
 
 impl PointThread {
-    /// Reads points, with the marks of the forces that stand.
+    /// Reads points and actuators, with the marks of the forces that stand.
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         let mut readings = self.replica.read(now, points)?;
+        for (&id, reading) in points.iter().zip(&mut readings) {
+            if let Some(output) = self.outputs.read(&self.line, self.boot, now.local, id) {
+                *reading = output;
+            }
+        }
         for (marked, forced) in self.marks() {
             for (_, reading) in points.iter().zip(&mut readings).filter(|it| *it.0 == marked) {
                 // To be out of date is the worse news, and so is an output that is not known.

@@ -34,7 +34,9 @@ impl Service {
             open_state(thread, now)?;
             let points = fed.is_none().then(|| described(catalog));
             let (mut bookmark, were_marked) = fed.unwrap_or_default();
-            let marked = Vec::from_iter(thread.marks().into_iter().map(|(point, _)| point));
+            let marked = thread.marks().into_iter().map(|(id, _)| id);
+            // A forced actuator is marked too, and is no point.
+            let marked = Vec::from_iter(marked.filter(|id| id.index() < catalog.len()));
             let mut ids = thread.replica.changed_since(now, &mut bookmark)?;
             ids.extend(were_marked.iter().chain(&marked));
             let changes = ids.iter().zip(thread.read(now, &ids)?).map(change).collect();

@@ -86,6 +86,11 @@ impl Service {
         }
     }
 
+    /// By value, if this point stands for a code.
+    pub fn names_of_codes(&self, point: PointId) -> BTreeMap<i32, String> {
+        baton_control::codes::names(self.line(), point)
+    }
+
     /// Who has held the line.
     pub fn holders(&self) -> Vec<Tenure> {
         self.look(tenures)

@@ -27,6 +27,7 @@ impl Service {
             service = self.latest();
             (names, ids) = service.find_each(names)?;
         }
+        service.await_outputs(&ids).await;
         self.await_last_look().await;
         self.await_own_disk().await;
         if !service.is_latest() {
@@ -52,7 +53,7 @@ impl Service {
         // A name can be repeated many more times than the line has points.
         names.sort_unstable();
         names.dedup();
-        let ids = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        let ids = names.iter().map(|name| self.find_readable(name)).collect::<Result<_, _>>()?;
         Ok((names, ids))
     }
 
@@ -63,6 +64,24 @@ impl Service {
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
         self.look(|thread, now| Ok((open_state(thread, now)?, thread.read(now, points)?)))
             .map_err(|error| self.refusal(error))
+    }
+
+    /// Keeps the gateways asked about the actuators among these.
+    pub(super) fn want_outputs(&self, ids: &[PointId]) {
+        if self.is_latest() {
+            self.change(|thread, now| thread.outputs.want(self.line(), now.local, ids));
+        }
+    }
+
+    /// The same, and waits a moment for any that nobody had asked about.
+    pub(super) async fn await_outputs(&self, ids: &[PointId]) {
+        if ids.iter().all(|&id| self.line().actuator_read_by(id).is_none()) {
+            return;
+        }
+        self.want_outputs(ids);
+        while self.look(|thread, now| thread.outputs.are_awaited(self.line(), now.local, ids)) {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
     }
 
     /// A value is shown only once this copy's disk has it. A client that has just saved one expects to see it.
@@ -129,7 +148,17 @@ impl Service {
     }
 
     pub(super) fn find(&self, name: &str) -> Result<PointId, Refusal> {
-        self.line().catalog.find(name).ok_or_else(|| unknown("point", name))
+        let id = self.find_readable(name)?;
+        match self.line().actuator_read_by(id) {
+            None => Ok(id),
+            Some(_) => Err(Refusal::Invalid(format!(
+                "{name} is an actuator, and can only be read; write to the block that moves it"
+            ))),
+        }
+    }
+
+    pub(super) fn find_readable(&self, name: &str) -> Result<PointId, Refusal> {
+        self.line().readable(name).ok_or_else(|| unknown("point", name))
     }
 
     pub(super) fn refusal(&self, error: Error) -> Refusal {

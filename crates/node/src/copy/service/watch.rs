@@ -90,11 +90,18 @@ impl Service {
         if every_ms > LONGEST_EVERY_MS {
             return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
         }
+        let service = self.latest();
+        let known =
+            Vec::from_iter(request.points.iter().map_while(|it| service.line().readable(it)));
+        service.await_outputs(&known).await;
         self.await_last_look().await;
         self.await_own_disk().await;
         let service = self.latest();
-        let points: Vec<_> =
-            request.points.iter().map(|name| service.find(name)).collect::<Result<_, _>>()?;
+        let points: Vec<_> = request
+            .points
+            .iter()
+            .map(|name| service.find_readable(name))
+            .collect::<Result<_, _>>()?;
         let period = (every_ms.div_ceil(BEAT_MS) as usize).max(points.len().div_ceil(SHARE)).max(1);
         let (watchers, cost) =
             (&self.0.watchers, (OVERHEAD + points.len() / period.min(CHEAPEST_PERIOD)) as u32);
@@ -140,7 +147,7 @@ impl Watcher {
             if !has_room() {
                 continue;
             }
-            self.follow_revision()?;
+            self.follow_revision().await?;
             let beat = *self.beat.borrow();
             let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;
             // By multiples, so that watchers with one period look in the same wake-up.
@@ -152,6 +159,7 @@ impl Watcher {
             } else {
                 continue;
             };
+            self.service.want_outputs(points);
             // To wait for a slow disk would be to fall silent. A later look shows what that holds back.
             let news = self.news_in(self.service.sample_at_once(points)?);
             if must_speak || !news.points.is_empty() {
@@ -162,11 +170,13 @@ impl Watcher {
     }
 
     /// A watch goes on through a revision, unless that has removed one of its points.
-    fn follow_revision(&mut self) -> Result<(), Refusal> {
-        if !self.service.is_latest() {
-            let (latest, catalog) = (self.service.latest(), &self.service.line().catalog);
-            let points = self.points.iter().map(|&it| latest.find(catalog.point(it).name));
+    async fn follow_revision(&mut self) -> Result<(), Refusal> {
+        while !self.service.is_latest() {
+            let (latest, line) = (self.service.latest(), self.service.line());
+            let points =
+                self.points.iter().map(|&it| latest.find_readable(&line.name_of_readable(it)));
             (self.points, self.service) = (points.collect::<Result<_, _>>()?, latest.clone());
+            self.service.await_outputs(&self.points).await;
         }
         Ok(())
     }
@@ -177,7 +187,7 @@ impl Watcher {
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
             let shown = (reading.forced.or(reading.latest()), reading.quality);
             let is_news = given.replace(shown) != Some(shown);
-            is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
+            is_news.then(|| (service.line().name_of_readable(id), reading.into()))
         });
         WatchEvent { state, points: news.collect(), sent_ms }
     }
