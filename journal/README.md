@@ -103,6 +103,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): a sketch of `baton apply`. *Replaced by [applying a revision](decisions/applying-a-revision.md).*
 - [Applying a revision](decisions/applying-a-revision.md): one signed entry, pulled on the lease plane, and each gateway changes over between two scans. *Current.*
 - [Changing a line's members](decisions/changing-the-members.md): newcomers join without a vote, then both sets of voters count, and no node answers for a set that it knows to be old. *Current.*
+- [Rolling upgrades](decisions/rolling-upgrades.md): one number covers every format, greetings say who speaks which, and a revision raises it. *Current.*
 - [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Partly replaced by [which revision a node trusts](decisions/which-revision-a-node-trusts.md): no edit wins.*
 - [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*

@@ -26,6 +26,7 @@ def parts(is_quick, profile, seed, directory):
         "outside": f"{build} && checks/outside/run --baton {baton} --lines {size(6, 1)} --duration {size('10m', '20s')} --seed {seed} --dir {records}/outside",
         "outside-pairs": f"{build} && checks/outside/run --baton {baton} --paired --lines {size(6, 1)} --duration {size('10m', '60s')} --seed {seed} --dir {records}/outside-pairs",
         "outside-kettles": f"{build} && checks/outside/run --baton {baton} --kettles --lines {size(6, 1)} --duration {size('10m', '60s')} --seed {seed} --dir {records}/outside-kettles",
+        "upgrade": "scripts/build-next-release && scripts/check-upgrade",
         "models": size("cargo run --quiet --locked --release -p baton-modelcheck --example largest",
                        "cargo test --quiet --locked -p baton-modelcheck without_the_ceiling"),
         "removed-rules": size("scripts/remove-rules", "scripts/remove-rules epoch-check --seeds 50 --jobs 1"),

@@ -57,6 +57,7 @@ pub struct Supervisor {
     spawner: Spawner,
     children: Mutex<BTreeMap<ProcessId, Child>>,
     launches: Mutex<BTreeMap<ProcessId, Launch>>,
+    programs: Mutex<BTreeMap<ProcessId, Option<PathBuf>>>,
 }
 
 impl Supervisor {
@@ -68,6 +69,7 @@ impl Supervisor {
             spawner: Spawner::new(),
             children: Mutex::default(),
             launches: Mutex::default(),
+            programs: Mutex::default(),
         }
     }
 
@@ -79,6 +81,11 @@ impl Supervisor {
     /// Sets how a process is launched from now on.
     pub fn set_launch(&self, id: &ProcessId, launch: Launch) {
         lock(&self.launches).insert(id.clone(), launch);
+    }
+
+    /// Sets the program that a process runs from its next start, if that is not its own.
+    pub fn set_program(&self, id: &ProcessId, program: Option<&Path>) {
+        lock(&self.programs).insert(id.clone(), program.map(PathBuf::from));
     }
 
     /// Starts every process that is not running.
@@ -194,7 +201,10 @@ impl Supervisor {
         let process =
             self.manifest.process(id).with_context(|| format!("the plant has no {id}"))?;
         let Launch { env, wrapper } = lock(&self.launches).get(id).cloned().unwrap_or_default();
-        let mut words = wrapper.into_iter().chain(process.argv.iter().map(OsString::from));
+        let mut program = lock(&self.programs).get(id).cloned().flatten();
+        let argv =
+            process.argv.iter().map(|word| program.take().map_or(word.into(), OsString::from));
+        let mut words = wrapper.into_iter().chain(argv);
         let mut command = Command::new(words.next().with_context(|| format!("{id} has no argv"))?);
 
         let path = self.output_path(id);

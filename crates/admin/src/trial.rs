@@ -72,6 +72,11 @@ impl<'a> Trial<'a> {
         }
     }
 
+    /// Each section's state, as it would be sent whole.
+    pub fn snapshots(&self) -> impl Iterator<Item = baton_control::Patch> {
+        self.parts.iter().map(|it| it.state.since(&it.section.blank()))
+    }
+
     /// The time of the next cycle. The first is at zero.
     pub fn time(&self) -> Duration {
         self.line.timing.cycle * self.cycles

@@ -176,6 +176,8 @@ pub enum Link {
     Silent,
     /// It runs another configuration, so the two do not talk.
     OtherConfiguration,
+    /// Its release, or this copy's, cannot speak the line's protocol, so the two do not talk.
+    OtherRelease,
 }
 
 /// The owner of a bearer token.

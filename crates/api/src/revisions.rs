@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Applied, Identity, Revision, Signed};
+use baton_model::{Applied, Identity, Release, Revision, Signed};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,6 +15,19 @@ pub struct Revisions {
     pub nodes: BTreeMap<String, Option<u64>>,
     /// The last hundred that were applied, newest first.
     pub applied: Vec<AppliedRevision>,
+    /// The protocol that the line uses. `baton upgrade finish` raises it.
+    pub protocol: u8,
+    /// The release of each node that is heard.
+    pub releases: BTreeMap<String, NodeRelease>,
+}
+
+/// The program that a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeRelease {
+    /// As `baton --version` shows it.
+    pub version: String,
+    /// The newest protocol that it speaks.
+    pub protocol: u8,
 }
 
 /// Who applied what.
@@ -56,6 +69,12 @@ pub struct WhatRuns {
 impl From<Applied> for AppliedRevision {
     fn from(Applied { number, author, unix_ms, summary }: Applied) -> Self {
         Self { number, author, unix_ms, summary }
+    }
+}
+
+impl From<Release> for NodeRelease {
+    fn from(release: Release) -> Self {
+        Self { version: release.to_string(), protocol: release.newest }
     }
 }
 

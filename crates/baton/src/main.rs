@@ -13,11 +13,11 @@ mod target;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
+use baton_model::Release;
 use clap::Parser;
 
-static VERSION: LazyLock<String> = LazyLock::new(|| {
-    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), baton_wire::PROTOCOL_VERSION)
-});
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (protocol {})", Release::THIS, Release::THIS.newest));
 
 /// A replicated edge controller: never two copies on one valve.
 #[derive(Parser)]

@@ -16,7 +16,7 @@ const LAYERS: &[&[&str]] = &[
     &["files", "sim", "adapter"],
     &["node", "admin", "migrate", "opcua", "sparkplug", "history", "rack"],
     &["daemon"],
-    &["lab", "fuzz"],
+    &["lab", "fuzz", "formats"],
     &["baton"],
 ];
 
@@ -88,10 +88,10 @@ fn only_the_command_line_carries_a_check() {
 }
 
 #[test]
-fn only_the_command_line_and_the_fuzzers_link_a_running_node() {
+fn only_the_command_line_and_the_checks_of_its_decoders_link_a_running_node() {
     for (part, uses) in [parts_in("crates"), parts_in("checks")].concat() {
         let runs_one = uses.iter().any(|used| used == "node" || used == "daemon");
-        assert_eq!(runs_one, ["daemon", "baton", "fuzz"].contains(&&*part), "{part}");
+        assert_eq!(runs_one, ["daemon", "baton", "fuzz", "formats"].contains(&&*part), "{part}");
     }
 }
 

@@ -25,3 +25,8 @@ pub use gateway::{
 };
 pub use message::{Command, Computed, HaltAnswer, Message, Scan};
 pub use turns::{CachePatch, Heartbeat, Permit, Spare};
+
+/// What this crate decodes, for `checks/formats` to describe.
+#[derive(serde::Deserialize)]
+#[allow(dead_code, reason = "only its shape is used")]
+pub struct Encodings(Message, transfer::Snapshot, driver::bequest::Bequest);

@@ -35,8 +35,9 @@ impl Line {
             predates_identities: _,
             // Each message names its own.
             revision: _,
-            // Only a revision changes it.
+            // Only a revision changes these.
             membership: _,
+            protocol: _,
             // It follows from the catalog.
             journal: _,
             // These decide how soon a copy drives, but not what it commands. They are in the digests.

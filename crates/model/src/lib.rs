@@ -27,6 +27,7 @@ mod pairs;
 mod place;
 mod precision;
 mod readable;
+mod release;
 mod revision;
 mod roster;
 mod sanity_limit;
@@ -66,6 +67,7 @@ pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
+pub use release::Release;
 pub use revision::{
     Admission, Applied, Declined, Deed, Farewell, Fate, Membership, Refusal, Renumbering, Revision,
     RevisionId, Settlement, Signed, Step, Succession, Transition,
@@ -79,3 +81,8 @@ pub use simulation::{Influence, Reactor, Response, Simulation};
 pub use text::read_text;
 pub use time::{Clock, Deadline, LocalTime, Now, PatientTime, Stamp};
 pub use timing::Timing;
+
+/// What this crate decodes, for `checks/formats` to describe.
+#[derive(serde::Deserialize)]
+#[allow(dead_code, reason = "only its shape is used")]
+pub struct Encodings(revision::StoredDeed);

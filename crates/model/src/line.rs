@@ -22,6 +22,8 @@ pub struct Line {
     pub predates_identities: bool,
     /// The revision that its ids are of.
     pub revision: RevisionId,
+    /// The newest [protocol](crate::Release) whose formats its nodes may send and store.
+    pub protocol: u8,
     /// Its timing.
     pub timing: Timing,
     /// How a successor ends the old lease.

@@ -31,3 +31,8 @@ mod revisions;
 mod transport;
 
 pub use node::{Diagnostics, Live, Node, NodeOptions};
+
+/// What this crate decodes, for `checks/formats` to describe.
+#[derive(serde::Deserialize)]
+#[allow(dead_code, reason = "only its shape is used")]
+pub struct Encodings(transport::Payload, copy::Remark);

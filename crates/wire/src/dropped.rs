@@ -18,7 +18,7 @@
 pub enum Dropped {
     /// It is too short or too long, or its header makes no sense.
     Malformed,
-    /// It is of another protocol version.
+    /// It has another first byte, as those of releases before 0.2.0 do.
     OtherVersion,
     /// It names a sender that the line does not have.
     UnknownSender,
@@ -32,4 +32,6 @@ pub enum Dropped {
     OtherConfiguration,
     /// It is authentic, but not a message of this plane.
     Undecodable,
+    /// Its sender's release, or ours, cannot speak the line's protocol.
+    OtherRelease,
 }

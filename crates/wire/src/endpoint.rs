@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use baton_model::{BootId, LocalTime, Network, NodeId};
+use baton_model::{BootId, LocalTime, Network, NodeId, Release};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -73,9 +73,12 @@ impl Endpoint {
         }
     }
 
-    /// The node now runs an applied revision, and no longer its file. Its sessions go on.
-    pub fn handle_revised(&mut self) {
-        self.links.values_mut().for_each(|link| link.us.likeness.fingerprint = None);
+    /// The node now runs an applied revision, and no longer its file. Its sessions go on, with all who speak `protocol`.
+    pub fn handle_revised(&mut self, protocol: u8) {
+        self.us.likeness = Likeness { fingerprint: None, protocol, ..self.us.likeness };
+        self.is_settled = false;
+        let links = self.links.values_mut().chain(self.former.values_mut());
+        links.for_each(|link| link.handle_likeness(self.us.likeness));
     }
 
     /// Seals a message for another node. It is lost if that has left the line.
@@ -141,6 +144,11 @@ impl Endpoint {
     /// Each node that we hear on one network alone, and the other network. It may not be on that one.
     pub fn silences(&self, now: LocalTime) -> impl Iterator<Item = (NodeId, Network)> {
         self.links.iter().filter_map(move |(&node, link)| Some((node, link.silent_network(now)?)))
+    }
+
+    /// What a node ran when it last greeted us.
+    pub fn release_of(&self, node: NodeId) -> Option<Release> {
+        self.links.get(&node)?.release()
     }
 
     /// The state of the link with each other node.

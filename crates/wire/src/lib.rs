@@ -42,11 +42,16 @@ pub use pacer::{Pacer, QueueWatch, Room, Spacer};
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};
 pub use session::claimed_sender;
 
-/// The first byte of every datagram. It changes whenever the encoding of any message does.
-pub const PROTOCOL_VERSION: u8 = 13;
+/// The first byte of every datagram. It stays as it is in later protocols, which greetings tell apart.
+pub const PROTOCOL_VERSION: u8 = 14;
 
 /// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
 pub const MAX_DATAGRAM: usize = 1200;
 
 /// The largest encoded message, such as the largest command that a file allows. With its spares it is 250 datagrams.
 pub const MAX_MESSAGE: usize = 228 * 1024;
+
+/// What this crate decodes, for `checks/formats` to describe.
+#[derive(serde::Deserialize)]
+#[allow(dead_code, reason = "only its shape is used")]
+pub struct Encodings(greeting::Greeting);

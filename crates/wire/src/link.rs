@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, LocalTime, Network, NodeId};
+use baton_model::{BootId, LocalTime, Network, NodeId, Release};
 use ring::hmac;
 
 use crate::greeting::{Challenge, Greeting, Step, Terms, is_greeting};
@@ -20,7 +20,7 @@ use crate::keyring::SharedSecrets;
 use crate::keys::derive;
 use crate::session::{Opened, Session, SessionKey};
 use crate::silence::Silence;
-use crate::{Datagram, Dropped, Plane};
+use crate::{Datagram, Dropped, Likeness, Plane};
 
 /// How often we greet a peer that is not known to share our session.
 const HELLO_EVERY: Duration = Duration::from_millis(500);
@@ -38,6 +38,8 @@ pub enum LinkState {
     Greeting,
     /// The peer answers, but its configuration is not ours, so the two do not talk.
     OtherConfiguration,
+    /// The peer answers, but its release or ours cannot speak the line's protocol.
+    OtherRelease,
     /// A session was agreed. The peer may have died since.
     Open,
 }
@@ -48,12 +50,14 @@ pub(crate) struct Local {
     pub node: NodeId,
     pub boot: BootId,
     pub plane: Plane,
-    pub likeness: crate::Likeness,
+    pub likeness: Likeness,
 }
 
 pub(crate) struct Link {
-    pub us: Local,
+    us: Local,
     peer: NodeId,
+    /// From the peer's last greeting that cannot have been a replay.
+    met: Option<Likeness>,
     shared: SharedSecrets,
     theirs: Vec<(u32, crate::NodePublic)>,
     /// For the peer's greetings, in each edition. Kept, so that a forged one costs one check each.
@@ -79,6 +83,7 @@ impl Link {
             theirs: Vec::new(),
             us,
             peer,
+            met: None,
             shared: Vec::new(),
             greeting_keys: Vec::new(),
             challenge: Challenge { boot: us.boot, serial: 0 },
@@ -105,6 +110,17 @@ impl Link {
         self.greeting_keys =
             shared.iter().map(|(_, key)| self.greeting_key(key, self.peer)).collect();
         self.shared = shared;
+    }
+
+    pub fn handle_likeness(&mut self, ours: Likeness) {
+        self.us.likeness = ours;
+        if self.met.is_some_and(|theirs| !ours.shares_a_protocol_with(theirs)) {
+            self.close(LinkState::OtherRelease);
+        }
+    }
+
+    pub fn release(&self) -> Option<Release> {
+        self.met.map(|it| it.release)
     }
 
     pub fn silent_network(&self, now: LocalTime) -> Option<Network> {
@@ -193,8 +209,16 @@ impl Link {
 
     fn handle_greeting(&mut self, greeting: Greeting, outbox: &mut Outbox) -> Result<(), Dropped> {
         let edition = greeting.newest.min(self.newest());
+        if matches!(greeting.step, Step::Offer(it) | Step::Agreed(it) if it.theirs == self.challenge)
+        {
+            self.met = Some(greeting.likeness);
+        }
+        if !greeting.likeness.shares_a_protocol_with(self.us.likeness) {
+            self.refuse(LinkState::OtherRelease, greeting.step, edition, outbox);
+            return Err(Dropped::OtherRelease);
+        }
         if !greeting.likeness.agrees_with(self.us.likeness) {
-            self.refuse(greeting.step, edition, outbox);
+            self.refuse(LinkState::OtherConfiguration, greeting.step, edition, outbox);
             return Err(Dropped::OtherConfiguration);
         }
         match greeting.step {
@@ -218,17 +242,20 @@ impl Link {
     }
 
     /// Lets both ends learn why they do not talk, from greetings that cannot be old.
-    fn refuse(&mut self, step: Step, edition: u32, outbox: &mut Outbox) {
+    fn refuse(&mut self, why: LinkState, step: Step, edition: u32, outbox: &mut Outbox) {
         match step {
             Step::Hello { challenge, .. } => self.offer(challenge, edition, outbox),
             Step::Offer(terms) if terms.theirs == self.challenge => {
                 self.challenge.serial += 1;
-                (self.session, self.replaced) = (None, None);
-                self.state = LinkState::OtherConfiguration;
+                self.close(why);
                 self.greet(Step::Offer(terms.flipped()), outbox);
             }
             Step::Offer(_) | Step::Agreed(_) => {}
         }
+    }
+
+    fn close(&mut self, why: LinkState) {
+        (self.session, self.replaced, self.state) = (None, None, why);
     }
 
     fn begin(&mut self, terms: Terms, state: LinkState, outbox: &mut Outbox) {

@@ -10,6 +10,7 @@ mod report;
 mod stage;
 mod strikes;
 mod summary;
+mod upgrade;
 
 use std::fs;
 use std::path::Path;

@@ -49,6 +49,10 @@ pub struct Options {
     /// Fetch every copy's metrics once a second
     #[arg(long)]
     pub scrape: bool,
+    /// For the case upgrade: the `baton` of the next release [default: this one]
+    #[arg(long, value_name = "PROGRAM")]
+    #[serde(skip)]
+    pub next: Option<PathBuf>,
     /// Seeds the clients' choices and the moments of faults
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
@@ -131,6 +135,8 @@ pub enum Case {
     ChangeCopies,
     /// Each copy in turn gets SIGTERM, and is started again
     RollingRestart,
+    /// With --paired: each machine in turn is drained and restarted with the next release, and put back in the next round
+    Upgrade,
     /// The holder's disk hangs for 3 s
     DiskStall,
     /// Every copy's disk hangs for 3 s
@@ -188,7 +194,9 @@ impl Case {
     /// The flag that the plant would need for it.
     pub(super) fn lacks(self, plant: &PlantOptions) -> Option<&'static str> {
         match self.group().unwrap_or(self) {
-            Self::Writers | Self::Machines | Self::Drain if !plant.paired => Some("--paired"),
+            Self::Writers | Self::Machines | Self::Drain | Self::Upgrade if !plant.paired => {
+                Some("--paired")
+            }
 
             Self::ChangeCopies if matches!(plant.copies, Copies::Five | Copies::Mixed) => {
                 Some("--copies 3")

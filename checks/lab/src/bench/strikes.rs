@@ -118,7 +118,7 @@ impl Stage<'_> {
     }
 
     /// Says how long that took. It then waits for the holder to be at home, as it is before any one failure.
-    fn wait_until_redundant(&self, line: &str, began: Time) -> Result<Duration> {
+    pub(super) fn wait_until_redundant(&self, line: &str, began: Time) -> Result<Duration> {
         let mut took = None;
         loop {
             self.check_for_crashes()?;
@@ -155,6 +155,7 @@ impl Stage<'_> {
             Case::ChangeCopies => {
                 self.rig.have_guests(&line, &self.load, |_| strike.last = clock::now())
             }
+            Case::Upgrade => self.upgrade(round, strike),
             Case::MachinePowerCut => self.reboot(&self.victims(case, round, holder), strike),
             Case::RollingRestart => copies.iter().try_for_each(|copy| {
                 strike.last = clock::now();
@@ -201,23 +202,28 @@ impl Stage<'_> {
         self.mend(self.sustain(fault, victims, span)?, victims)
     }
 
-    /// A machine boots on its own few cores, and takes none from the others. So one line's nodes start at a time.
     fn reboot(&self, victims: &[&Process], strike: &mut Strike) -> Result<()> {
         let injected = self.sustain(&NodeFault::PowerCut, victims, OUTAGE)?;
         strike.powered_at = Some(clock::now());
-        let _turn = self.booting.lock().expect("starting does not panic");
-        strike.last = clock::now();
-        self.mend(injected, victims)?;
-        for victim in victims {
-            let pid = || self.rig.supervisor.pid(&victim.process_id());
-            while pid().is_some_and(is_loading) && clock::now() - strike.last < PATIENCE {
-                sleep(Duration::from_millis(2));
-            }
-        }
+        strike.last = self.boot(injected, victims)?;
         Ok(())
     }
 
-    fn sustain(
+    /// A machine boots on its own few cores, and takes none from the others. So one line's nodes start at a time. Says when these did.
+    pub(super) fn boot(&self, injected: Vec<Injected>, victims: &[&Process]) -> Result<Time> {
+        let _turn = self.booting.lock().expect("starting does not panic");
+        let began = clock::now();
+        self.mend(injected, victims)?;
+        for victim in victims {
+            let pid = || self.rig.supervisor.pid(&victim.process_id());
+            while pid().is_some_and(is_loading) && clock::now() - began < PATIENCE {
+                sleep(Duration::from_millis(2));
+            }
+        }
+        Ok(began)
+    }
+
+    pub(super) fn sustain(
         &self,
         fault: &NodeFault,
         victims: &[&Process],
@@ -244,7 +250,7 @@ impl Stage<'_> {
         answer.map(drop).with_context(|| format!("{} did not hand over", holder.process_id()))
     }
 
-    fn drain(&self, holder: &Process, machine: &str) -> Result<()> {
+    pub(super) fn drain(&self, holder: &Process, machine: &str) -> Result<()> {
         let drain = Drain { manifest: self.rig.manifest(), machine, undo: false };
         let obstacles = self.as_a_handover(holder, drain.run(&[&holder.line], PATIENCE))?;
         ensure!(obstacles.is_empty(), "{machine} was not drained: {obstacles:?}");
@@ -284,7 +290,7 @@ impl Stage<'_> {
     }
 
     /// The copy that is driving a line, as soon as there is one.
-    fn holder(&self, line: &str) -> Result<Name> {
+    pub(super) fn holder(&self, line: &str) -> Result<Name> {
         let asked = clock::now();
         loop {
             let is_recent = |t: Time| clock::now() - t < RECENT;

@@ -6,6 +6,7 @@
 mod nodes;
 mod progress;
 mod stopped;
+mod upgrade;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ pub use baton_wire::ArbiterKey;
 pub use self::nodes::NodeChange;
 pub use self::progress::{await_health, await_nodes};
 pub use self::stopped::propose_while_stopped;
+pub use self::upgrade::{finish_upgrade, unready_nodes};
 use crate::client::{CopyClient, LineClient, State};
 use crate::credentials::Credentials;
 use crate::files;
@@ -146,7 +148,7 @@ impl Running {
         let serving = Vec::from_iter(self.serving.iter().map(String::as_str));
         let (next, plan) = Plan::of_revision(&self.revision, file, &self.present, &serving)?;
         let (next, untold) = (next.above(self.logged), self.untold(file)?);
-        let applied = applied_now(&next, author, &plan);
+        let applied = applied_now(&next, author, plan.summary());
         let mut deed = Deed::new(self.identity, self.newest, [self.revision, next], applied);
         for value in &plan.values {
             if let Fate::Settled(to) = value.fate {
@@ -257,10 +259,10 @@ async fn save(line: &LineClient, deed: &Deed, key: &ArbiterKey) -> Result<()> {
     progress::save(line, &SignedRevision::from(&signed)).await
 }
 
-fn applied_now(revision: &Revision, author: String, plan: &Plan) -> Applied {
+fn applied_now(revision: &Revision, author: String, summary: String) -> Applied {
     let unix_ms =
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-    Applied { number: revision.number(), author, unix_ms, summary: plan.summary() }
+    Applied { number: revision.number(), author, unix_ms, summary }
 }
 
 fn check_devices(dir: &Path, new: &Line) -> Result<()> {

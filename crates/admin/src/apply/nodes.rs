@@ -214,7 +214,7 @@ impl<'a> NodeChange<'a> {
         let (had_the_text, has_the_text) =
             (running.revision.has_files(file.0, file.1), next.has_files(file.0, file.1));
         let author = agreed.history.last().context("a deed names its author")?.author.clone();
-        let mut applied = super::applied_now(&next, author, &self.agreed.plan);
+        let mut applied = super::applied_now(&next, author, self.agreed.plan.summary());
         if had_the_text || !has_the_text {
             applied.summary = step.to_string();
         }

@@ -40,7 +40,7 @@ pub async fn propose_while_stopped(
     let old = Line { timing: file.line.timing, ..old };
     let (was, now) = ((replaces.text(), &old), (next.text(), &next.line()?));
     let plan = Plan::between(was, now, &Present::default());
-    let applied = applied_now(&next, author.into(), &plan);
+    let applied = applied_now(&next, author.into(), plan.summary());
     let deed = Deed::new(last.identity, Some(last), [replaces, next], applied);
     Ok(Proposal::in_place_of(dirs, plan, deed))
 }

@@ -22,7 +22,7 @@ use crate::block_on;
 use crate::print::{self, BOLD, Format, styled};
 use crate::target::{find_line, manifest_in};
 
-const LINES_AT_ONCE: usize = 12;
+pub const LINES_AT_ONCE: usize = 12;
 const LONGEST_AUTHOR: usize = 64;
 
 #[derive(clap::Args)]
@@ -54,11 +54,17 @@ pub struct Manner {
     /// Every gateway that should hear of this change, and is out of reach, has been switched off
     #[arg(long)]
     isolated: bool,
+    #[command(flatten)]
+    author: Author,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub struct Author {
     /// Who `baton revisions` is to name [default: $USER]
     #[arg(long, value_name = "NAME")]
     author: Option<String>,
-    #[command(flatten)]
-    format: Format,
 }
 
 /// How several lines are changed.
@@ -106,7 +112,7 @@ pub async fn change(
     (manner, pace): (&Manner, Pace),
     file_for: impl Fn(&str, &Running) -> Result<LineFile>,
 ) -> Result<ExitCode> {
-    let author = manner.author()?;
+    let author = manner.author.name()?;
     let key = (!manner.dry_run).then(|| apply::plants_key(dir)).transpose()?;
     let lock = || names.iter().map(|it| apply::lock(dir, it)).collect::<Result<Vec<File>>>();
     // A question may go unanswered for long, and must not keep others out meanwhile.
@@ -161,15 +167,17 @@ fn keep_drafts(name: &str, proposal: &Proposal) -> Result<()> {
     Ok(())
 }
 
-impl Manner {
-    fn author(&self) -> Result<String> {
+impl Author {
+    pub fn name(&self) -> Result<String> {
         let author =
             self.author.clone().or_else(|| std::env::var("USER").ok()).unwrap_or("engineer".into());
         let is_name = author.len() <= LONGEST_AUTHOR && !author.contains(char::is_control);
         anyhow::ensure!(is_name, "--author takes one line of at most {LONGEST_AUTHOR} bytes");
         Ok(author)
     }
+}
 
+impl Manner {
     fn report(&self, jobs: &[Job]) -> Result<ExitCode> {
         if self.format.json {
             let lines = BTreeMap::from_iter(jobs.iter().map(|it| (it.line.name(), it.report())));

@@ -109,7 +109,7 @@ pub enum Command {
     Export(export::Args),
     /// Give a line the setpoints and tuning of a backup
     Restore(restore::Args),
-    /// Bring a plant of an earlier release up to this one
+    /// Follow and finish an upgrade, or convert the data of an earlier release
     Upgrade(upgrade::Args),
     /// Let one survivor drive a line that has lost its majority
     Arbiter(arbiter::Args),

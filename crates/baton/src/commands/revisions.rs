@@ -20,10 +20,18 @@ pub struct Args {
 }
 
 pub fn run(Args { target, format }: Args) -> Result<ExitCode> {
+    let (lines, code) = block_on(of_each_line(&target))?;
+    let texts = Vec::from_iter(lines.iter().map(|(name, it)| text(name, it)));
+    format.report(&serde_json::json!({ "lines": lines }), texts.join("\n\n"))?;
+    Ok(code)
+}
+
+/// What each line says of its revisions. One that does not answer is reported, and makes the code a failure.
+pub async fn of_each_line(target: &Target) -> Result<(BTreeMap<String, Revisions>, ExitCode)> {
     let ask = async |(name, target): (String, Target)| {
         anyhow::Ok((name, target.connect().await?.any(async |copy| copy.revisions().await).await?))
     };
-    let answers = block_on(async { Ok(join_all(target.each_line()?.into_iter().map(ask)).await) })?;
+    let answers = join_all(target.each_line()?.into_iter().map(ask)).await;
     let (mut lines, mut code) = (BTreeMap::new(), ExitCode::SUCCESS);
     for answer in answers {
         match answer {
@@ -34,12 +42,10 @@ pub fn run(Args { target, format }: Args) -> Result<ExitCode> {
             }
         }
     }
-    let texts = Vec::from_iter(lines.iter().map(|(name, it)| text(name, it)));
-    format.report(&serde_json::json!({ "lines": lines }), texts.join("\n\n"))?;
-    Ok(code)
+    Ok((lines, code))
 }
 
-fn text(name: &str, Revisions { running, nodes, applied }: &Revisions) -> String {
+fn text(name: &str, Revisions { running, nodes, applied, .. }: &Revisions) -> String {
     let mut text = match (running, applied.first()) {
         (1, None) => return format!("{} runs revision 1, which is its file.", styled(BOLD, name)),
         (1, Some(last)) => format!(

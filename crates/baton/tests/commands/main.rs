@@ -69,6 +69,7 @@ mod tags;
 mod true_answers;
 mod typed_input;
 mod up;
+mod upgrades;
 mod watching;
 mod whole_logs;
 mod whole_plants;

@@ -24,7 +24,7 @@ pub(super) const TRIES_PER_RETRY: u32 = 3;
 
 /// The state that one life of a gateway has lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Bequest {
+pub(crate) struct Bequest {
     pub gateway: GatewayId,
     /// It is of use only while this life holds no state.
     pub life: BootId,

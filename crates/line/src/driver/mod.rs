@@ -1,6 +1,6 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
-mod bequest;
+pub(crate) mod bequest;
 mod chains;
 mod claim;
 mod currency;

@@ -119,6 +119,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: programs::Reader<'_>
         name: names::plain(&file.name)?.to_owned(),
         identity: None,
         predates_identities: false,
+        protocol: crate::Release::THIS.oldest,
         revision: RevisionId::OF_A_FILE,
         timing: timing::resolve(&file.timing)?,
         takeover: file.takeover,

@@ -8,7 +8,7 @@ use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
-use crate::{Declined, Identity, Line, Revision, RevisionId};
+use crate::{Declined, Identity, Line, Release, Revision, RevisionId};
 
 /// No token of the arbiter's begins with this.
 const PURPOSE: &[u8] = b"baton revision 1\n";
@@ -31,7 +31,13 @@ pub struct Deed {
     pub history: Vec<Applied>,
     /// The [digests](Revision::digest) of all that the line has ever run, or had on disk before a revision.
     files: BTreeSet<u32>,
+    /// That to which the line's last upgrade was finished, or zero. Like the revision's nodes, it follows the rest.
+    #[serde(skip)]
+    pub protocol: u8,
 }
+
+/// A deed with the parts that follow it.
+pub(crate) type StoredDeed = (Deed, Option<super::Nodes>, u8);
 
 /// A value that is saved in place of one that no longer fits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,11 +75,12 @@ impl Deed {
         [replaces, revision]: [Revision; 2],
         applied: Applied,
     ) -> Self {
+        let protocol = last.as_ref().map_or(0, |it| it.protocol);
         let (mut history, mut files) = last.map(|it| (it.history, it.files)).unwrap_or_default();
         history.push(applied);
         history.drain(..history.len().saturating_sub(MOST_REMEMBERED));
         files.extend([replaces.digest(), revision.digest()]);
-        Self { identity, revision, replaces, settled: Vec::new(), history, files }
+        Self { identity, revision, replaces, settled: Vec::new(), history, files, protocol }
     }
 
     /// Makes it replace files that were found on a disk, though the line may never have run them. They are
@@ -113,13 +120,21 @@ impl Deed {
     pub fn line_at_a_start(&self, file: &Line) -> Result<Line, Declined> {
         let &Line { identity, predates_identities, .. } = file;
         (self.identity == identity).then_some(()).ok_or(Declined::Foreign)?;
-        Ok(Line { identity, predates_identities, revision: self.id(), ..self.revision.line()? })
+        let protocol = self.protocol.max(Release::THIS.oldest);
+        Release::THIS.speaks(protocol).then_some(()).ok_or(Declined::Protocol(protocol))?;
+        Ok(Line {
+            identity,
+            predates_identities,
+            revision: self.id(),
+            protocol,
+            ..self.revision.line()?
+        })
     }
 
     /// Packs it, and has that signed.
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
-        let plain =
-            postcard::to_stdvec(&(self, &self.revision.nodes)).expect("a deed is plain data");
+        let plain = postcard::to_stdvec(&(self, &self.revision.nodes, self.protocol))
+            .expect("a deed is plain data");
         let text = [PURPOSE, &compress_to_vec(&plain, DEFLATE_LEVEL)].concat();
         Signed([&sign(&text), &*text].concat())
     }
@@ -134,14 +149,14 @@ impl Signed {
         self.0.split_first_chunk().is_some_and(|(signature, text)| verify(text, signature))
     }
 
-    /// What it says, whoever has signed it.
+    /// What it says, whoever has signed it. A deed grows only at its end, so that any release can read its protocol.
     pub fn deed(&self) -> Option<Deed> {
         let packed = self.0.split_first_chunk::<64>()?.1.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
-        let (mut deed, nodes) = postcard::take_from_bytes::<Deed>(&plain).ok()?;
-        if !nodes.is_empty() {
-            deed.revision.nodes = postcard::from_bytes(nodes).ok()?;
-        }
+        // Earlier deeds end sooner, and zeros stand for what they lack.
+        let (mut deed, nodes, protocol): StoredDeed =
+            postcard::from_bytes(&[&*plain, &[0; 2]].concat()).ok()?;
+        (deed.revision.nodes, deed.protocol) = (nodes, protocol);
         Some(deed)
     }
 }

@@ -16,6 +16,7 @@ mod transition;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::deed::StoredDeed;
 pub use self::deed::{Applied, Deed, Settlement, Signed};
 pub use self::farewell::Farewell;
 pub(crate) use self::nodes::Nodes;

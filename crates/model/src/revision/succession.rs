@@ -2,7 +2,7 @@
 //!
 //! A line's file is only its first revision. Once the plant's key has signed another, no file counts.
 
-use crate::{ConfigError, Deed, Line, Revision, RevisionId, Transition};
+use crate::{ConfigError, Deed, Line, Release, Revision, RevisionId, Transition};
 
 /// What a node runs.
 #[derive(Debug)]
@@ -21,6 +21,12 @@ pub enum Declined {
     Foreign,
     #[error("it has another name or another timing than this node")]
     Frame,
+    #[error(
+        "the line has finished its upgrade to protocol {0}, and release {release} speaks none after {newest}; install the release that its other nodes run",
+        release = Release::THIS,
+        newest = Release::THIS.newest
+    )]
+    Protocol(u8),
     #[error(transparent)]
     Invalid(#[from] ConfigError),
 }

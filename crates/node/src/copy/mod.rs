@@ -29,6 +29,7 @@ use self::drive_thread::{DriveThread, View};
 use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
+pub(crate) use self::records::Remark;
 pub use self::report::TurnedAway;
 use self::report::{Adapters, Files, Metrics};
 pub use self::service::{Refusal, Service, Terms};

@@ -75,7 +75,7 @@ impl Node {
         let file = Arc::new(Revision::first(&text, &line));
         let (data, keys) = (data_path(&dir, options), load::keys(&line_dir, &line, id)?);
         let joined = options.joined.or(line.membership.joined(id));
-        let (mut line, applied) = revision::at_start((&file, line), &line_dir, &data, &keys);
+        let (mut line, applied) = revision::at_start((&file, line), &line_dir, &data, &keys)?;
         anyhow::ensure!(
             line.member_named(&name) == Some(id) && line.membership.joined(id) == joined,
             "this {name} is no node of {} in revision {}; start only what processes.json now lists",

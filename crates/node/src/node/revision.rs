@@ -3,10 +3,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Result;
 use baton_files::disk::RevisionFile;
 use baton_files::layout::LineDir;
 use baton_files::load;
-use baton_model::{Line, Revision, RevisionId, Signed};
+use baton_model::{Declined, Line, Revision, RevisionId, Signed};
 use baton_wire::Keyring;
 
 /// The line that a node begins with, given that of its file, and the applied revision that this is if it is one.
@@ -15,7 +16,7 @@ pub fn at_start(
     line_dir: &LineDir,
     data: &Path,
     keys: &Keyring,
-) -> (Line, Option<Arc<Signed>>) {
+) -> Result<(Line, Option<Arc<Signed>>)> {
     let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_arbiter(text, by));
     let shared = RevisionFile::new(line_dir.path()).load().filter(is_signed);
     // Our own was checked when it was taken up. It comes last, and so wins a tie.
@@ -27,8 +28,9 @@ pub fn at_start(
                 if let Err(error) = load::check_applied(line_dir, file, &deed) {
                     tracing::error!("{error}");
                 }
-                return (line, Some(signed.into()));
+                return Ok((line, Some(signed.into())));
             }
+            Err(why @ Declined::Protocol(_)) => return Err(why.into()),
             Err(why) => {
                 let number = deed.revision.number();
                 tracing::warn!("this node starts on its file, and not on revision {number}: {why}")
@@ -36,5 +38,5 @@ pub fn at_start(
         }
     }
     let digest = (line.fingerprint() >> u32::BITS) as u32;
-    (Line { revision: RevisionId { digest, ..line.revision }, ..line }, None)
+    Ok((Line { revision: RevisionId { digest, ..line.revision }, ..line }, None))
 }

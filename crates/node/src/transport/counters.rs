@@ -117,7 +117,12 @@ impl Traffic {
             for &why in Dropped::VARIANTS {
                 let count = rise(&self.dropped[why as usize], &mut reported[why as usize]);
                 // Another session's datagrams follow every restart, and are no cause for worry.
-                if count > 0 && why != Dropped::OtherSession {
+                if count > 0 && why == Dropped::OtherRelease {
+                    tracing::error!(
+                        plane = self.plane,
+                        "this node and another share no protocol; see `baton upgrade status`"
+                    );
+                } else if count > 0 && why != Dropped::OtherSession {
                     let why: &str = why.into();
                     tracing::warn!(plane = self.plane, why, count, "dropped datagrams");
                 }

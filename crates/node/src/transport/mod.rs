@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::{BootId, Farewell, Line, LocalTime, Network, NodeId, Sockets};
+use baton_model::{BootId, Farewell, Line, LocalTime, Network, NodeId, Release, Sockets};
 use baton_os::{datagrams, ports, random};
 use baton_wire::{
     Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane,
@@ -80,8 +80,9 @@ impl Transport {
         let flood_filter =
             FloodFilter::new(quiet.iter().chain(&sockets), nodes.flat_map(Sockets::all))?;
         let fingerprint = node.applied.is_none().then(|| node.line.fingerprint());
-        let endpoint =
-            Endpoint::new(&keys, plane, Likeness { fingerprint, frame: node.line.frame() }, boot);
+        let (protocol, frame) = (node.line.protocol, node.line.frame());
+        let likeness = Likeness { release: Release::THIS, protocol, fingerprint, frame };
+        let endpoint = Endpoint::new(&keys, plane, likeness, boot);
         Ok(Self {
             any_readable: ports::any_readable(&sockets)?,
             sockets: sockets.into(),
@@ -102,7 +103,7 @@ impl Transport {
 
     /// From now on the node runs this applied revision, and talks to its nodes.
     pub fn handle_revised(&mut self, line: Arc<Line>) {
-        self.endpoint.handle_revised();
+        self.endpoint.handle_revised(line.protocol);
         if line.membership != self.line.membership {
             let nodes = line.roster().node_ids();
             self.outlets
@@ -285,6 +286,10 @@ impl Transport {
                 && self.line.is_on(node, Network::Second)
         };
         self.endpoint.silences(now).filter(|&(node, _)| is_on_both(node)).collect()
+    }
+
+    pub fn release_of(&self, node: NodeId) -> Option<Release> {
+        self.endpoint.release_of(node)
     }
 
     pub fn editions(&self) -> Editions {

@@ -19,7 +19,7 @@ pub async fn change(
     files: Vec<LineFile>,
     manner: &Manner,
 ) -> Result<ExitCode> {
-    let author = manner.author()?;
+    let author = manner.author.name()?;
     let key = (!manner.dry_run).then(|| apply::plants_key(dir)).transpose()?;
     let _locks =
         files.iter().map(|it| apply::lock(dir, &it.line.name)).collect::<Result<Vec<_>>>()?;

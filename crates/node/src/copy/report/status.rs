@@ -146,6 +146,7 @@ impl PointThread {
     fn neighbour(&self, node: NodeId, link: LinkState, silence: Option<Duration>) -> Neighbour {
         let link = match (link, silence) {
             (LinkState::OtherConfiguration, _) => Link::OtherConfiguration,
+            (LinkState::OtherRelease, _) => Link::OtherRelease,
             (_, Some(silence)) if silence < self.line.timing.lease => Link::Up,
             _ => Link::Silent,
         };

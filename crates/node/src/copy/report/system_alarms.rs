@@ -150,6 +150,7 @@ fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAl
         let trouble = match gateway.link {
             Link::Silent => "is silent",
             Link::OtherConfiguration => "runs another configuration",
+            Link::OtherRelease => "shares no protocol with this copy",
             Link::Up if any_is_driven && !status.driven.contains(name) => "takes no commands",
             Link::Up => return None,
         };

@@ -370,6 +370,16 @@ fn for_neighbours(
             "give every node of the line the same line.toml and programs, and restart those that had another",
         )
     });
+    let estranged = status.peers.iter().chain(&status.gateways);
+    let estranged = estranged.filter(|node| node.link == Link::OtherRelease).map(|node| {
+        wait(
+            format!(
+                "the releases of {} and {} share no protocol that the line may use",
+                status.copy, node.name
+            ),
+            "see `baton upgrade status`, and install the release that the line's other nodes run",
+        )
+    });
     let is_driving = status.holder.as_ref() == Some(&status.copy);
     let gateways = status.gateways.iter().zip(&lease.gateways).filter_map(|(gateway, view)| {
         let view = view.filter(|_| gateway.link == Link::Up);
@@ -382,7 +392,7 @@ fn for_neighbours(
     let disks = status.gateways.iter().filter(|gateway| gateway.disk_fails).map(|gateway| {
         wait(format!("a disk of gateway {} hangs, or takes no writes", gateway.name), CHECK_DISK)
     });
-    different.chain(gateways).chain(disks).collect()
+    different.chain(estranged).chain(gateways).chain(disks).collect()
 }
 
 /// Why a holder's gateway is not driven. It is the gateway's fault only if the holder has something to send.
@@ -427,7 +437,12 @@ fn for_starting_gateway(gateway: &str, status: &Status) -> Wait {
 
 /// What to do instead, unless this copy can see for itself that nobody drives any gateway.
 fn why_no_token(status: &Status, lease: &lease::Status) -> Option<String> {
-    if status.peers.iter().chain(&status.gateways).any(|n| n.link == Link::OtherConfiguration) {
+    if status
+        .peers
+        .iter()
+        .chain(&status.gateways)
+        .any(|n| matches!(n.link, Link::OtherConfiguration | Link::OtherRelease))
+    {
         return Some("mend the configuration first; the others may be driving the line".into());
     }
     let may_be_driven = |view: &Option<GatewayView>| view.is_none_or(|v| v.report.idle.is_some());

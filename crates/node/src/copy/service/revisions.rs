@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
-use baton_api::{AppliedRevision, Link, Revisions, SignedRevision, State, Status, WhatRuns};
-use baton_model::{Deed, Line, PointId, Signed};
+use baton_api::{
+    AppliedRevision, Link, NodeRelease, Revisions, SignedRevision, State, Status, WhatRuns,
+};
+use baton_model::{Deed, Line, PointId, Release, Signed};
 use baton_points::Error;
 
 use super::points::{enlist, open_state, wait_for};
@@ -66,12 +68,15 @@ impl Service {
 
     /// Who has applied what, and how far each node has come.
     pub fn revisions(&self) -> Revisions {
-        let (running, nodes, newest) = self.look(|thread, now| {
-            (thread.line.revision.number, nodes(thread, &thread.status(now)), newest(thread))
+        let (line, nodes, releases, newest) = self.look(|thread, now| {
+            let status = thread.status(now);
+            (thread.line.clone(), nodes(thread, &status), releases(thread, &status), newest(thread))
         });
         let history = newest.and_then(|it| it.deed()).map_or(Vec::new(), |it| it.history);
         Revisions {
-            running,
+            running: line.revision.number,
+            protocol: line.protocol,
+            releases,
             nodes,
             applied: history.into_iter().rev().map(AppliedRevision::from).collect(),
         }
@@ -182,6 +187,15 @@ fn check_voters(thread: &PointThread, next: &Line, now: baton_model::Now) -> Res
 fn newest(thread: &PointThread) -> Option<Arc<Signed>> {
     let logged = thread.replica.logged_revision().filter(|it| it.0 >= thread.line.revision.number);
     logged.map(|it| it.1).or(thread.applied.as_ref()).cloned()
+}
+
+fn releases(thread: &PointThread, status: &Status) -> BTreeMap<String, NodeRelease> {
+    let others = status.peers.iter().chain(&status.gateways).map(|it| {
+        let node = thread.line.node_named(&it.name).filter(|_| it.link != Link::Silent);
+        (it.name.clone(), node.and_then(|node| thread.transport.release_of(node)))
+    });
+    let all = others.chain([(status.copy.clone(), Some(Release::THIS))]);
+    all.filter_map(|(name, release)| Some((name, release?.into()))).collect()
 }
 
 fn nodes(thread: &PointThread, status: &Status) -> BTreeMap<String, Option<u64>> {

@@ -1,4 +1,4 @@
-//! `baton upgrade`.
+//! `baton upgrade migrate`.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -17,19 +17,7 @@ use crate::print::{self, Format, count};
 use crate::target::DEFAULT_PLANT;
 
 #[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(clap::Subcommand)]
-enum Command {
-    /// Convert a stopped plant's data directories, and keep the old files. It is safe to repeat
-    Migrate(Migrate),
-}
-
-#[derive(clap::Args)]
-struct Migrate {
+pub struct Migrate {
     /// The directory in which `baton init` ran
     #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
     dir: PathBuf,
@@ -52,7 +40,7 @@ struct Migrate {
     format: Format,
 }
 
-pub fn run(Args { command: Command::Migrate(args) }: Args) -> Result<ExitCode> {
+pub fn run(args: Migrate) -> Result<ExitCode> {
     let manifest = Manifest::load(&args.dir)?;
     let mut lines = manifest.lines();
     if let Some(line) = &args.line {
