@@ -349,6 +349,11 @@ impl Elector {
         self.elections.last_driver
     }
 
+    /// Between this epoch and the last in which we were elected, no other copy has driven. A claim alone does not count.
+    pub fn last_rival_driver(&self) -> Epoch {
+        self.newest_rival().min(self.last_driver())
+    }
+
     /// Whether a majority's lease quotes this gateway, from the `first` on and before this epoch of ours. Only a
     /// paired line keeps track.
     pub fn quoted_since(

@@ -479,7 +479,7 @@ impl Driver {
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
-        let rival = self.elector.newest_rival();
+        let rival = self.elector.last_rival_driver();
         let task = self.task_of(gateway);
         if task.writer == gateway {
             task.handle_report(&report, rival);
@@ -492,7 +492,8 @@ impl Driver {
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
         let claimed_at = (self.claim.epoch == epoch).then_some(self.claim.announced_at);
-        let (rival, writer) = (self.elector.newest_rival(), self.tasks[gateway.index()].writer);
+        let (rival, writer) =
+            (self.elector.last_rival_driver(), self.tasks[gateway.index()].writer);
         match self.tasks[gateway.index()].follow(epoch, claimed_at, rival, &self.line.timing) {
             Some(Followed::Committed(states)) => {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {

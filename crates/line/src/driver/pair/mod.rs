@@ -212,8 +212,8 @@ impl Pair {
 
     /// Its lease shows that every permit of earlier epochs has ended.
     fn begin_epoch(&mut self, cx: &Context<'_>) {
-        // Whoever else has been elected meanwhile may have chosen the other gateway.
-        self.writer.take_if(|_| cx.elector.newest_rival() > self.turn.epoch);
+        // Whoever else has had a lease meanwhile may have chosen the other gateway.
+        self.writer.take_if(|_| cx.elector.last_rival_driver() > self.turn.epoch);
         // An approximate start that has not been made may no longer be needed, now that the other can obey us.
         let is_unmade = self.stage == Stage::Relieving
             && self.outdated == Some(StateId { epoch: self.turn.epoch, cycle: 0 });
@@ -292,7 +292,7 @@ impl Pair {
         // A spare's scan may be from before it first heard us, and would cast doubt on all that we have sent since.
         let newest = cx.heard(self.partners[writer].id).map(|it| it.report);
         let newest = newest.filter(|it| scan.report.quote.stamp.precedes(it.quote.stamp));
-        task.handle_report(&newest.unwrap_or(scan.report), cx.elector.newest_rival());
+        task.handle_report(&newest.unwrap_or(scan.report), cx.elector.last_rival_driver());
         task.handle_scan(came, scan, cx.timing);
     }
 

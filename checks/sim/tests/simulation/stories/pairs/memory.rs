@@ -150,3 +150,22 @@ fn a_switch_that_the_new_majoritys_one_witness_has_forgotten_is_hidden_only_by_a
         assert_eq!((story.writer(G1), story.approximate_starts()), (writer, starts), "{percent}");
     }
 }
+
+/// Only the holder has the state, and the voters have meanwhile promised an epoch that never had a lease.
+#[test]
+fn a_rivals_vain_claim_does_not_cost_the_holder_its_state() {
+    let mut story = line(Conditions { latency: ms(5), ..QUIET });
+    let (writer, spare) = (story.writer(G1), story.spare(G1));
+    let dead = story.kill(&[spare]);
+    story.wait(2_000);
+    story.heal(dead);
+    story.wait(300);
+    story.world.hand_over(copy(A), Some(copy(B)));
+    assert_eq!(story.until(Path::Claimed), B);
+    story.cut(&story.all_but(&[B]), &[B]);
+    story.wait(900);
+    story.inject(Fault::Stall(writer, None));
+    story.within(4_000, |story| story.writer(G1) == spare);
+    assert_eq!((story.holder_at(G1), story.approximate_starts()), (Some(A), 0));
+    story.end();
+}
