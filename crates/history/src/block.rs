@@ -4,7 +4,9 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use crate::code::{Scale, Spelling, damaged, number_of, pack, quality_numbered, unpack};
+use crate::code::{
+    Scale, Spelling, damaged, items, number_of, pack, pack_numbers, parse, quality_numbered, unpack,
+};
 use crate::series::{Sample, Second, Series};
 
 /// Added to a quality's number for a sample with no value.
@@ -12,15 +14,16 @@ const NO_VALUE: u8 = 64;
 
 /// What is said once of each series.
 #[derive(Serialize, Deserialize)]
-struct Head {
-    name: Spelling,
+struct Head<'a> {
+    #[serde(borrow)]
+    name: Spelling<'a>,
     is_measured: bool,
     scale: Scale,
 }
 
 #[derive(Default)]
-struct Columns {
-    heads: Vec<Head>,
+struct Columns<'a> {
+    heads: Vec<Head<'a>>,
     counts: Vec<usize>,
     /// The seconds since the sample before. A series' first counts from its segment's start.
     gaps: Vec<Second>,
@@ -41,30 +44,24 @@ pub fn encode(all: &[Series], start: Second) -> Vec<u8> {
         last_name = name;
     }
     let Columns { heads, counts, gaps, qualities, firsts, steps } = columns;
-    let packed =
-        [pack(&heads), pack(&counts), pack(&gaps), pack(&qualities), pack(&firsts), pack(&steps)];
+    let packed = [
+        pack(&heads),
+        pack_numbers(&counts),
+        pack_numbers(&gaps),
+        pack_numbers(&qualities),
+        pack_numbers(&firsts),
+        pack_numbers(&steps),
+    ];
     postcard::to_stdvec(&packed).expect("bytes are plain data")
 }
 
-/// The series that are wanted, in order.
-pub fn decode(
-    bytes: &[u8],
-    start: Second,
-    is_wanted: impl Fn(&str) -> bool,
-) -> io::Result<Vec<Series>> {
-    let packed: [&[u8]; 6] = postcard::from_bytes(bytes).map_err(|_| damaged())?;
-    let columns = Columns {
-        heads: unpack(packed[0])?,
-        counts: unpack(packed[1])?,
-        gaps: unpack(packed[2])?,
-        qualities: unpack(packed[3])?,
-        firsts: unpack(packed[4])?,
-        steps: unpack(packed[5])?,
-    };
-    columns.series(start, is_wanted).ok_or_else(damaged)
+/// Every series, or those that it has of the `wanted`, which are sorted.
+pub fn decode(bytes: &[u8], start: Second, wanted: Option<&[String]>) -> io::Result<Vec<Series>> {
+    let [a, b, c, d, e, f] = parse::<[&[u8]; 6]>(bytes)?.map(unpack);
+    series_in(&[a?, b?, c?, d?, e?, f?], start, wanted).ok_or_else(damaged)
 }
 
-impl Columns {
+impl Columns<'_> {
     fn push(&mut self, samples: &[Sample], mut last_at: Second, scale: Scale) {
         let mut last_code = None;
         for &Sample { at, value, quality } in samples {
@@ -77,39 +74,44 @@ impl Columns {
             }
         }
     }
+}
 
-    fn series(self, start: Second, is_wanted: impl Fn(&str) -> bool) -> Option<Vec<Series>> {
-        let (mut all, mut name) = (Vec::new(), String::new());
-        let mut rows = self.gaps.into_iter().zip(self.qualities);
-        let (mut firsts, mut steps) = (self.firsts.into_iter(), self.steps.into_iter());
-        for (head, count) in self.heads.into_iter().zip(self.counts) {
-            head.name.follow(&mut name)?;
-            let (mut at, mut code, mut samples) = (start, None::<i64>, Vec::new());
-            let is_wanted = is_wanted(&name);
-            for _ in 0..count {
-                let (gap, number) = rows.next()?;
-                at = at.checked_add(gap)?;
-                if number < NO_VALUE {
-                    code = match code {
-                        None => firsts.next(),
-                        Some(last) => Some(last.wrapping_add(steps.next()?)),
-                    };
-                }
-                if is_wanted {
-                    let value =
-                        if number < NO_VALUE { Some(head.scale.value(code?)?) } else { None };
-                    let quality = quality_numbered(number % NO_VALUE)?;
-                    samples.push(Sample { at, value, quality });
-                }
+fn series_in(
+    [heads, counts, gaps, qualities, firsts, steps]: &[Vec<u8>; 6],
+    start: Second,
+    mut wanted: Option<&[String]>,
+) -> Option<Vec<Series>> {
+    let (mut all, mut name) = (Vec::new(), String::new());
+    let mut rows = items(gaps).zip(items::<u8>(qualities));
+    let (mut firsts, mut steps) = (items(firsts), items(steps));
+    for (head, count) in items::<Head>(heads).zip(items::<usize>(counts)) {
+        if wanted.is_some_and(<[_]>::is_empty) {
+            break;
+        }
+        head.name.follow(&mut name)?;
+        let (mut at, mut code, mut samples) = (start, None::<i64>, Vec::new());
+        let is_wanted = wanted.as_mut().is_none_or(|rest| {
+            let passed = rest.split_off(..rest.partition_point(|it| *it <= name));
+            passed.and_then(<[_]>::last) == Some(&name)
+        });
+        for _ in 0..count {
+            let (gap, number) = rows.next()?;
+            at = at.checked_add(gap)?;
+            if number < NO_VALUE {
+                code = match code {
+                    None => firsts.next(),
+                    Some(last) => Some(last.wrapping_add(steps.next()?)),
+                };
             }
             if is_wanted {
-                all.push(Series {
-                    name: name.as_str().into(),
-                    is_measured: head.is_measured,
-                    samples,
-                });
+                let value = if number < NO_VALUE { Some(head.scale.value(code?)?) } else { None };
+                let quality = quality_numbered(number % NO_VALUE)?;
+                samples.push(Sample { at, value, quality });
             }
         }
-        Some(all)
+        if is_wanted {
+            all.push(Series { name: name.as_str().into(), is_measured: head.is_measured, samples });
+        }
     }
+    Some(all)
 }

@@ -5,14 +5,16 @@
 use std::io;
 
 use baton_api::Quality;
+use miniz_oxide::DataFormat;
 use miniz_oxide::deflate::compress_to_vec_zlib;
+use miniz_oxide::deflate::core::{
+    CompressionStrategy, CompressorOxide, TDEFLFlush, compress_to_output,
+};
 use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Every file begins with this. Its last number is the format's.
 pub const MAGIC: &[u8; 16] = b"baton history 1\n";
-/// Noise has few repeats, so a longer search for them finds little.
 const ZLIB_LEVEL: u8 = 2;
 /// Far more than any column or index holds.
 const LARGEST_COLUMN: usize = 64 << 20;
@@ -32,7 +34,7 @@ pub struct Scale(pub u8);
 
 /// How many bytes a name shares with the one before, and the rest of it.
 #[derive(Serialize, Deserialize)]
-pub struct Spelling(usize, String);
+pub struct Spelling<'a>(usize, &'a str);
 
 impl Scale {
     const SINGLE: Self = Self(10);
@@ -81,17 +83,17 @@ impl Scale {
     }
 }
 
-impl Spelling {
-    pub fn of(name: &str, before: &str) -> Self {
+impl<'a> Spelling<'a> {
+    pub fn of(name: &'a str, before: &str) -> Self {
         let shared = name.bytes().zip(before.bytes()).take_while(|(a, b)| a == b).count();
         let shared = name.floor_char_boundary(shared);
-        Self(shared, name[shared..].into())
+        Self(shared, &name[shared..])
     }
 
     /// Turns the name before into this one.
     pub fn follow(&self, name: &mut String) -> Option<()> {
         name.truncate(name.get(..self.0)?.len());
-        name.push_str(&self.1);
+        name.push_str(self.1);
         Some(())
     }
 }
@@ -108,9 +110,34 @@ pub fn pack(value: &impl Serialize) -> Vec<u8> {
     compress_to_vec_zlib(&postcard::to_stdvec(value).expect("it is plain data"), ZLIB_LEVEL)
 }
 
-pub fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    let plain = decompress_to_vec_zlib_with_limit(bytes, LARGEST_COLUMN).map_err(|_| damaged())?;
-    postcard::from_bytes(&plain).map_err(|_| damaged())
+/// The same for numbers, in which only runs repeat. A search for more takes longer, and makes noise larger.
+pub fn pack_numbers(value: &impl Serialize) -> Vec<u8> {
+    let (plain, mut packed) = (postcard::to_stdvec(value).expect("it is plain data"), Vec::new());
+    let mut zlib =
+        CompressorOxide::with_params(DataFormat::Zlib, ZLIB_LEVEL, CompressionStrategy::RLE, 15);
+    compress_to_output(&mut zlib, &plain, TDEFLFlush::Finish, |bytes| {
+        packed.extend_from_slice(bytes);
+        true
+    });
+    packed
+}
+
+pub fn unpack(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    decompress_to_vec_zlib_with_limit(bytes, LARGEST_COLUMN).map_err(|_| damaged())
+}
+
+pub fn parse<'a, T: Deserialize<'a>>(plain: &'a [u8]) -> io::Result<T> {
+    postcard::from_bytes(plain).map_err(|_| damaged())
+}
+
+/// The items of a list, each parsed only when it is reached.
+pub fn items<'a, T: Deserialize<'a>>(list: &'a [u8]) -> impl Iterator<Item = T> {
+    let mut rest = postcard::take_from_bytes::<usize>(list).unwrap_or_default().1;
+    std::iter::from_fn(move || {
+        let item;
+        (item, rest) = postcard::take_from_bytes(rest).ok()?;
+        Some(item)
+    })
 }
 
 /// What follows the [`MAGIC`]. A file of a later format is not damaged, and must not be removed as if it were.

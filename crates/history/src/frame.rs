@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_api::{Feed, FeedPoint, Kind, Quality};
 
-use crate::code::{Scale, damaged, number_of, pack, quality_numbered, unpack};
+use crate::code::{Scale, damaged, number_of, pack_numbers, parse, quality_numbered, unpack};
 use crate::layout::Layout;
 use crate::series::{Sample, Second};
 
@@ -183,15 +183,14 @@ impl Frame {
                 codes.push(code);
             }
         }
-        let columns = [pack(&gaps), pack(&forms), pack(&codes)];
+        let columns = [pack_numbers(&gaps), pack_numbers(&forms), pack_numbers(&codes)];
         postcard::to_stdvec(&(self.at, self.grade, columns)).expect("bytes are plain data")
     }
 
     pub fn decode(bytes: &[u8], layout: &Layout) -> io::Result<Self> {
-        let (at, grade, [gaps, forms, codes]) =
-            postcard::from_bytes(bytes).map_err(|_| damaged())?;
+        let (at, grade, [gaps, forms, codes]) = parse(bytes)?;
         let (gaps, forms, codes): (Vec<u32>, Vec<u8>, Vec<i64>) =
-            (unpack(gaps)?, unpack(forms)?, unpack(codes)?);
+            (parse(&unpack(gaps)?)?, parse(&unpack(forms)?)?, parse(&unpack(codes)?)?);
         if gaps.iter().map(|&gap| u64::from(gap)).sum::<u64>() >= layout.len() as u64 {
             return Err(damaged());
         }

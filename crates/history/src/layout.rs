@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::code::{Spelling, damaged, pack, unpack};
+use crate::code::{Spelling, damaged, pack, parse, unpack};
 
 #[derive(Default, PartialEq)]
 pub struct Layout {
@@ -48,7 +48,7 @@ impl Layout {
 
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         let (mut layout, mut name) = (Self::default(), String::new());
-        for (spelling, is_measured) in unpack::<Vec<(Spelling, bool)>>(bytes)? {
+        for (spelling, is_measured) in parse::<Vec<(Spelling, bool)>>(&unpack(bytes)?)? {
             spelling.follow(&mut name).ok_or_else(damaged)?;
             layout.push(&name, is_measured);
         }

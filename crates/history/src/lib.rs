@@ -21,6 +21,8 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+use std::fs::{self, File};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
@@ -53,6 +55,7 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
         adapter.stopping().await;
         return Ok(());
     };
+    let _claim = claim(&adapter.state)?;
     let dir = adapter.state.join("data");
     let store = spawn_blocking(move || {
         Store::open(&dir, retention).with_context(|| format!("cannot use {}", dir.display()))
@@ -72,6 +75,14 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
         tracing::warn!("cannot save its last seconds: {error}");
     }
     Ok(())
+}
+
+/// Two histories in one directory would remove each other's files.
+fn claim(dir: &Path) -> Result<File> {
+    let file = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let file = file.with_context(|| format!("cannot use {}", dir.display()))?;
+    let in_use = || format!("another history runs in {}: stop that one first", dir.display());
+    file.try_lock().with_context(in_use).map(|()| file)
 }
 
 /// Does what takes long, or waits for the disk, on another thread than the one that keeps the beat.

@@ -17,7 +17,7 @@ const MOST_SAMPLES: u64 = 1_000_000;
 /// The points times the seconds that one request may have us go through: a few seconds' work.
 const MOST_WORK: u64 = 100_000_000;
 /// The points are shared among so many, since the time goes into inflating their blocks and writing their numbers.
-const THREADS: usize = 4;
+const THREADS: usize = 5;
 /// Of one sample.
 const USUAL_JSON_BYTES: usize = 32;
 /// What is kept of each stretch when there are too many samples. See [`Stretch`].

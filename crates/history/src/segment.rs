@@ -12,13 +12,12 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_api::Run;
 
 use crate::block;
-use crate::code::{MAGIC, after_magic, damaged, pack, unpack};
+use crate::code::{MAGIC, after_magic, damaged, pack, parse, unpack};
 use crate::series::{AllSeries, Series, Source, extent};
 
 const PREAMBLE: usize = MAGIC.len() + 3 * size_of::<u32>();
@@ -28,7 +27,9 @@ const SAMPLES_PER_BLOCK: usize = 3_000;
 const SAMPLES_PER_NAME: usize = 8;
 
 /// Each block's first name, and its length.
-type Index = Vec<(Arc<str>, u32)>;
+type Index<Name> = Vec<(Name, u32)>;
+/// Names in order, or every point.
+type Wanted<'a> = Option<&'a [String]>;
 
 pub struct Segment {
     place: Place,
@@ -81,7 +82,7 @@ impl Segment {
         let lengths = after_magic(&preamble)?.as_chunks().0;
         let [runs, index, blocks] = [0, 1, 2].map(|at| u64::from(u32::from_le_bytes(lengths[at])));
         let runs_end = PREAMBLE as u64 + runs;
-        segment.runs = unpack(&segment.read(PREAMBLE as u64..runs_end)?)?;
+        segment.runs = parse(&unpack(&segment.read(PREAMBLE as u64..runs_end)?)?)?;
         segment.index = runs_end..runs_end + index;
         let is_sound = !segment.runs.is_empty() && Run::are_in_order(&segment.runs);
         if is_sound && segment.index.end + blocks == size { Ok(segment) } else { Err(damaged()) }
@@ -101,30 +102,27 @@ impl Segment {
         self.is_discarded.store(true, Relaxed);
     }
 
-    /// Where the blocks lie that may hold any of the `wanted`.
-    fn blocks_with(&self, wanted: Option<&[String]>) -> io::Result<Vec<Range<u64>>> {
+    /// Where the blocks lie that may hold any of the `wanted`, each with those that it may hold.
+    fn blocks_with<'a>(&self, mut wanted: Wanted<'a>) -> io::Result<Vec<(Range<u64>, Wanted<'a>)>> {
         if wanted.is_some_and(<[_]>::is_empty) {
             return Ok(Vec::new());
         }
-        let index: Index = unpack(&self.read(self.index.clone())?)?;
-        let (mut blocks, mut start) = (Vec::new(), self.index.end);
-        for (at, (first, length)) in index.iter().enumerate() {
-            let has_any = |wanted: &[String]| {
-                let name = wanted.get(wanted.partition_point(|name| **name < **first));
-                name.is_some_and(|name| index.get(at + 1).is_none_or(|next| **name < *next.0))
-            };
-            let end = start + u64::from(*length);
-            blocks.extend(wanted.is_none_or(has_any).then_some(start..end));
-            start = end;
+        let (index, mut blocks, mut end) =
+            (unpack(&self.read(self.index.clone())?)?, Vec::new(), self.size);
+        for (first, length) in parse::<Index<&str>>(&index)?.into_iter().rev() {
+            let start = end.checked_sub(length.into()).ok_or_else(damaged)?;
+            let its = wanted
+                .as_mut()
+                .and_then(|rest| rest.split_off(rest.partition_point(|it| **it < *first)..));
+            blocks.extend(its.is_none_or(|names| !names.is_empty()).then_some((start..end, its)));
+            end = start;
         }
+        blocks.reverse();
         Ok(blocks)
     }
 
-    fn block(&self, place: Range<u64>, wanted: Option<&[String]>) -> io::Result<Vec<Series>> {
-        let is_wanted = |name: &str| {
-            wanted.is_none_or(|all| all.binary_search_by(|it| (**it).cmp(name)).is_ok())
-        };
-        block::decode(&self.read(place)?, extent(&self.runs).start, is_wanted)
+    fn block(&self, (place, wanted): (Range<u64>, Wanted)) -> io::Result<Vec<Series>> {
+        block::decode(&self.read(place)?, extent(&self.runs).start, wanted)
     }
 
     fn read(&self, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
@@ -158,9 +156,7 @@ impl Source for Segment {
 
     fn series<'a>(&'a self, wanted: Option<&'a [String]>) -> AllSeries<'a> {
         let places = self.each(self.blocks_with(wanted)).into_iter();
-        Box::new(
-            places.flat_map(move |place| self.each(place.and_then(|it| self.block(it, wanted)))),
-        )
+        Box::new(places.flat_map(move |place| self.each(place.and_then(|it| self.block(it)))))
     }
 }
 

@@ -20,7 +20,7 @@ use baton_api::{AdapterListener, BYTES, HistoryRequest, MendRequest, Problem, Ru
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::query::{Answer, Failure, Query};
 use crate::series::now;
@@ -30,6 +30,8 @@ use crate::{Historian, blocking, mending};
 static ANSWERING: Semaphore = Semaphore::const_new(2);
 /// Apart from those, so that two histories which are answering can still help each other.
 static LENDING: Semaphore = Semaphore::const_new(2);
+/// The bytes of answers that wait for slow clients.
+static UNSENT: Semaphore = Semaphore::const_new(200 << 20);
 /// A period is sent at about 250 kB a second, since it shares the network with the commands.
 const PACE: (usize, Duration) = (4 << 10, Duration::from_millis(15));
 /// An attempt that meets a damaged file sets it aside, and the next does without it.
@@ -116,13 +118,31 @@ fn pieces_of(names: &[String], Answer { samples, is_thinned }: Answer) -> Vec<Ve
 
 /// It is compressed here, so that the copy has only to pass it on.
 fn json_response(pieces: Vec<Vec<u8>>, takes_gzip: bool) -> Response {
-    let (kind, length) =
-        ([(CONTENT_TYPE, "application/json")], pieces.iter().map(Vec::len).sum::<usize>());
-    if takes_gzip && length > LARGE {
-        return (kind, [(CONTENT_ENCODING, "gzip")], gzip(&pieces)).into_response();
+    let length = |pieces: &[Vec<u8>]| pieces.iter().map(Vec::len).sum::<usize>();
+    let encoding = (takes_gzip && length(&pieces) > LARGE).then_some([(CONTENT_ENCODING, "gzip")]);
+    let pieces = if encoding.is_some() { vec![gzip(&pieces)] } else { pieces };
+    let length = length(&pieces);
+    let Ok(room) = UNSENT.try_acquire_many(length as u32).map(Arc::new) else {
+        let words = "too many large answers wait to be read here; ask again, or at another copy";
+        return Problem::new(StatusCode::SERVICE_UNAVAILABLE, words).into_response();
+    };
+    let hold =
+        move |bytes| Ok::<_, Infallible>(Bytes::from_owner(Unsent { bytes, _room: room.clone() }));
+    let body = Body::from_stream(stream::iter(pieces).map(hold));
+    ([(CONTENT_TYPE, "application/json")], [(CONTENT_LENGTH, length)], encoding, body)
+        .into_response()
+}
+
+/// A piece of an answer, which counts toward [`UNSENT`] until it has left our memory.
+struct Unsent {
+    bytes: Vec<u8>,
+    _room: Arc<SemaphorePermit<'static>>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
-    let body = Body::from_stream(stream::iter(pieces).map(Ok::<_, Infallible>));
-    (kind, [(CONTENT_LENGTH, length)], body).into_response()
 }
 
 fn gzip(pieces: &[Vec<u8>]) -> Vec<u8> {

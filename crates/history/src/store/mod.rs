@@ -109,35 +109,38 @@ impl Store {
     pub fn save(&self, syncs: bool) -> io::Result<()> {
         let _saving = lock(&self.saving);
         let journals = lock(&self.contents).journals.clone();
-        for unsealed in journals.iter().filter(|it| it.is_open || !it.is_saved()) {
-            let Unsealed { journal, path, saved_frames, size, .. } = unsealed;
-            // Someone may have removed the file.
-            let (saved_frames, size) = if path.exists() { (*saved_frames, *size) } else { (0, 0) };
-            let bytes = journal.encode_after(saved_frames);
-            let append = || {
-                let file = File::options().create(true).truncate(false).write(true).open(path)?;
-                file.write_all_at(&bytes, size)?;
-                if size == 0 {
-                    File::open(&self.dir)?.sync_all()?;
-                }
-                if syncs { file.sync_data() } else { Ok(()) }
-            };
-            let room = self.with_room(bytes.len(), extent(journal.runs()).start, append);
-            let mut contents = lock(&self.contents);
-            let Some(ours) = contents.journals.iter_mut().find(|it| it.path == *path) else {
-                // It has been sealed or dropped meanwhile.
-                drop(contents);
-                drop(fs::remove_file(path));
-                continue;
-            };
-            if room.is_ok() {
-                (ours.saved_frames, ours.size) = (journal.frames(), size + bytes.len() as u64);
+        let unsaved = journals.iter().filter(|it| it.is_open || !it.is_saved());
+        // One that finds no room must not keep a newer one from taking its place.
+        Vec::from_iter(unsaved.map(|it| self.append(it, syncs))).into_iter().collect()
+    }
+
+    fn append(&self, unsealed: &Unsealed, syncs: bool) -> io::Result<()> {
+        let Unsealed { journal, path, saved_frames, size, .. } = unsealed;
+        // Someone may have removed the file.
+        let (saved_frames, size) = if path.exists() { (*saved_frames, *size) } else { (0, 0) };
+        let bytes = journal.encode_after(saved_frames);
+        let append = || {
+            let file = File::options().create(true).truncate(false).write(true).open(path)?;
+            file.write_all_at(&bytes, size)?;
+            if size == 0 {
+                File::open(&self.dir)?.sync_all()?;
             }
-            // Only a closed journal can be dropped for the sake of newer seconds.
-            ours.is_open &= ours.size <= room.as_ref().map_or(0, |&room| room::largest_file(room));
-            room?;
+            if syncs { file.sync_data() } else { Ok(()) }
+        };
+        let room = self.with_room(bytes.len(), extent(journal.runs()).start, append);
+        let mut contents = lock(&self.contents);
+        let Some(ours) = contents.journals.iter_mut().find(|it| it.path == *path) else {
+            // It has been sealed or dropped meanwhile.
+            drop(contents);
+            drop(fs::remove_file(path));
+            return Ok(());
+        };
+        if room.is_ok() {
+            (ours.saved_frames, ours.size) = (journal.frames(), size + bytes.len() as u64);
         }
-        Ok(())
+        // Only a closed journal can be dropped for the sake of newer seconds.
+        ours.is_open &= ours.size <= room.as_ref().map_or(0, |&room| room::largest_file(room));
+        room.map(drop)
     }
 
     fn new_path(&self, start: Second, extension: &str) -> PathBuf {
