@@ -18,11 +18,13 @@ pub struct HistoryRequest {
     #[schema(example = json!(["R01-FT101"]))]
     pub points: Vec<String>,
     /// The first moment, in Unix time.
+    #[schema(format = "uint64")]
     pub from_ms: u64,
     /// The last.
+    #[schema(format = "uint64")]
     pub to_ms: u64,
     /// The most samples to give of each point.
-    #[schema(minimum = 1)]
+    #[schema(format = "uint64", minimum = 1)]
     pub max_samples: Option<u64>,
 }
 
