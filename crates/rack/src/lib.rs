@@ -68,9 +68,8 @@ fn start(dir: &Path) -> Result<Arc<Mutex<Simulated>>> {
         log.context("cannot write the log")?.following(line_dir),
     );
     let rack = Arc::new(Mutex::new(rack));
-    for listener in listeners {
-        let rack = rack.clone();
-        threads::spawn_urgent("listener", None, move || server::serve_all(&listener, &rack))?;
-    }
+    let served = rack.clone();
+    // Hardware does not wait for a core.
+    threads::spawn_urgent("rack", None, move || server::serve_in_turn(&listeners, &served))?;
     Ok(rack)
 }

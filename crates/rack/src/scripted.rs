@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use baton_model::modbus::Table;
+use baton_os::threads;
 
 use crate::request::refusal;
 use crate::server::{self, Answer, Device};
@@ -73,15 +74,29 @@ pub struct State {
 }
 
 impl Rack {
-    /// Starts one at this address, on any port.
+    /// Starts one at this address, on any port. Each connection has a thread, so a slow answer holds up no other.
     pub fn at(address: &str) -> Self {
-        Self::start(address, server::serve_all)
+        Self::start(address, |listener, state| {
+            for stream in listener.incoming().flatten() {
+                let state = state.clone();
+                _ = threads::spawn_urgent("rack", None, move || {
+                    server::serve_alone(stream, &state)
+                });
+            }
+        })
+    }
+
+    /// Starts one that serves its connections in turn, the oldest first.
+    pub fn in_turn() -> Self {
+        Self::start("127.0.0.1", |listener, state| {
+            server::serve_in_turn(std::slice::from_ref(listener), state)
+        })
     }
 
     /// Starts one that serves a single connection at a time, as many a serial bridge does.
     pub fn bridge() -> Self {
         Self::start("127.0.0.1", |listener, state| {
-            listener.incoming().flatten().for_each(|stream| _ = server::serve(&stream, state));
+            listener.incoming().flatten().for_each(|stream| server::serve_alone(stream, state));
         })
     }
 
