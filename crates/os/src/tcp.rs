@@ -18,6 +18,11 @@ pub(crate) fn time_in_queues(socket: RawFd) -> Option<Duration> {
     Some(Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()))
 }
 
+/// How many segments with data it has sent, unless the peer has hung up. A signal handler may ask.
+pub(crate) fn segments_sent(socket: RawFd) -> Option<u32> {
+    established(socket).map(|info| info.tcpi_data_segs_out)
+}
+
 /// Gives a peer that hung up long ago the time to say so.
 ///
 /// When its packets have been lost for a while, TCP sends only the oldest again. The end of the

@@ -2,13 +2,16 @@
 //!
 //! A thread that was stopped between its last look at the clock and `send` comes back through the
 //! kernel, which first delivers any signal that is due. So the first timer signals that thread, and
-//! the handler resets the connection. But TCP itself sends a lost write again after 200 ms, whatever
-//! its timeouts say, and a frozen process cannot stop it. So the second timer kills the process first.
+//! the handler resets the connection if the write has yet to leave. But TCP itself sends a lost write again after
+//! 200 ms, whatever its timeouts say, and a frozen process cannot stop it. So the second timer kills the process
+//! before it could do that outside the permit.
 
 #![allow(unsafe_code, reason = "no library has a timer that is aimed at a thread and can be moved")]
 
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::sync::Once;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI32, AtomicU32};
+use std::sync::{Mutex, Once};
 use std::time::Duration;
 use std::{io, mem, ptr};
 
@@ -18,9 +21,12 @@ use nix::errno::Errno;
 use nix::sys::time::TimeSpec;
 
 use crate::clock::left_until;
+use crate::tcp::segments_sent;
 
-/// With the usual permit, this is well before TCP's first repeat.
+/// A sender has at least this long, after a write's timeout, to give it up by itself.
 pub const KILL_AFTER: Duration = Duration::from_millis(90);
+/// A process that is killed this long after a write has gone before TCP's first repeat.
+const BEFORE_A_REPEAT: Duration = Duration::from_millis(150);
 /// A thread that took longer than this to set the timers has set them too late.
 const AT_ONCE: Duration = Duration::from_millis(1);
 
@@ -30,7 +36,18 @@ pub struct Tripwire {
     kill: Timer,
     /// Our own handle, so that the number which the handler is given cannot come to mean another file.
     socket: OwnedFd,
+    watched: &'static Watched,
 }
+
+/// What the handler is given. It is used again and never freed, since a signal may outlive its timer.
+#[derive(Default)]
+struct Watched {
+    socket: AtomicI32,
+    /// How many segments of data it had sent before the write in hand.
+    segments: AtomicU32,
+}
+
+static UNUSED: Mutex<Vec<&'static Watched>> = Mutex::new(Vec::new());
 
 impl Tripwire {
     /// Only the thread that writes to the socket may make this.
@@ -38,17 +55,22 @@ impl Tripwire {
         static HANDLER: Once = Once::new();
         HANDLER.call_once(install_handler);
         let socket = socket.try_clone_to_owned()?;
-        let timer = |signal| Timer::new(signal, socket.as_raw_fd());
-        Ok(Self { reset: timer(libc::SIGRTMIN())?, kill: timer(libc::SIGKILL)?, socket })
+        let unused = UNUSED.lock().expect("a list does not panic").pop();
+        let watched = unused.unwrap_or_else(|| Box::leak(Box::default()));
+        watched.socket.store(socket.as_raw_fd(), SeqCst);
+        let timer = |signal| Timer::new(signal, watched);
+        Ok(Self { reset: timer(libc::SIGRTMIN())?, kill: timer(libc::SIGKILL)?, socket, watched })
     }
 
     /// Call this before deciding that a write may leave whose permit ends at `until`.
-    pub fn arm(&self, until: Deadline) {
+    /// It can then leave only while its device's whole `timeout` fits in that.
+    pub fn arm(&self, until: Deadline, timeout: Duration) {
+        self.watched.segments.store(segments_sent(self.socket.as_raw_fd()).unwrap_or(0), SeqCst);
         // Spans mean the same whatever has been done to our clocks, and times would not.
         loop {
             let left = left_until(until);
-            self.reset.set(left);
-            self.kill.set(left + KILL_AFTER);
+            self.reset.set(left.saturating_sub(timeout));
+            self.kill.set(left.max(BEFORE_A_REPEAT).max(timeout + KILL_AFTER));
             if left.saturating_sub(left_until(until)) <= AT_ONCE {
                 return;
             }
@@ -65,6 +87,8 @@ impl Tripwire {
 impl Drop for Tripwire {
     fn drop(&mut self) {
         reset(self.socket.as_raw_fd());
+        self.disarm();
+        UNUSED.lock().expect("a list does not panic").push(self.watched);
     }
 }
 
@@ -72,12 +96,12 @@ impl Drop for Tripwire {
 struct Timer(c_int);
 
 impl Timer {
-    fn new(signal: c_int, socket: RawFd) -> io::Result<Self> {
+    fn new(signal: c_int, watched: &'static Watched) -> io::Result<Self> {
         // SAFETY: it is all integers and pointers, so zeros are a value of it.
         let mut event: libc::sigevent = unsafe { mem::zeroed() };
         (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, signal);
         event.sigev_notify_thread_id = nix::unistd::gettid().as_raw();
-        event.sigev_value.sival_ptr = ptr::without_provenance_mut(socket as usize);
+        event.sigev_value.sival_ptr = ptr::from_ref(watched).cast_mut().cast();
         let mut id: c_int = 0;
         // SAFETY: the kernel reads `event` and writes `id`, which both outlive the call.
         let result =
@@ -108,7 +132,12 @@ fn install_handler() {
         let (cause, value) = unsafe { ((*info).si_code, (*info).si_value()) };
         if cause == libc::SI_TIMER {
             let errno = Errno::last_raw();
-            reset(value.sival_ptr.addr() as RawFd);
+            // SAFETY: only our timers send this signal, each with a `Watched` that is never freed.
+            let Watched { socket, segments } = unsafe { &*value.sival_ptr.cast() };
+            let socket = socket.load(SeqCst);
+            if segments_sent(socket).is_none_or(|sent| sent == segments.load(SeqCst)) {
+                reset(socket);
+            }
             Errno::set_raw(errno);
         }
     }
@@ -116,7 +145,7 @@ fn install_handler() {
     let mut action: libc::sigaction = unsafe { mem::zeroed() };
     action.sa_sigaction = handle as *const () as usize;
     action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
-    // SAFETY: the handler makes one system call, which POSIX allows in a handler.
+    // SAFETY: the handler makes only system calls that POSIX allows in a handler.
     let result = unsafe { libc::sigaction(libc::SIGRTMIN(), &action, ptr::null_mut()) };
     assert_eq!(result, 0, "any real-time signal can be handled");
 }

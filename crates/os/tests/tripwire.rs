@@ -13,13 +13,19 @@ use baton_os::tripwire::{KILL_AFTER, Tripwire};
 
 const DEVICE: &str = "BATON_TEST_DEVICE";
 const PERMIT: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(40);
+/// TCP sends a lost write again no sooner than this.
+const FIRST_REPEAT: Duration = Duration::from_millis(200);
 
 /// Runs `sender` in a process of its own, just after arming. Gives how that ended, and what the device got.
-fn after_arming(sender: impl FnOnce(&Tripwire, TcpStream)) -> (ExitStatus, Vec<u8>) {
+fn after_arming(
+    (permit, timeout): (Duration, Duration),
+    sender: impl FnOnce(&Tripwire, TcpStream),
+) -> (ExitStatus, Vec<u8>) {
     if let Ok(device) = env::var(DEVICE) {
         let stream = TcpStream::connect(device).unwrap();
         let tripwire = Tripwire::new(stream.as_fd()).unwrap();
-        tripwire.arm(deadline_in(PERMIT));
+        tripwire.arm(deadline_in(permit), timeout);
         sender(&tripwire, stream);
         std::process::exit(0);
     }
@@ -34,7 +40,7 @@ fn after_arming(sender: impl FnOnce(&Tripwire, TcpStream)) -> (ExitStatus, Vec<u
 
 #[test]
 fn a_write_that_is_held_up_past_its_permit_never_leaves() {
-    let (_, got) = after_arming(|_, mut stream| {
+    let (_, got) = after_arming((PERMIT, PERMIT - TIMEOUT), |_, mut stream| {
         thread::sleep(PERMIT + KILL_AFTER / 9);
         _ = stream.write(b"open");
     });
@@ -43,16 +49,45 @@ fn a_write_that_is_held_up_past_its_permit_never_leaves() {
 
 #[test]
 fn a_sender_that_stays_frozen_with_a_write_unanswered_is_killed() {
-    let (status, _) = after_arming(|_, _| thread::sleep(Duration::from_secs(20)));
+    let (status, _) =
+        after_arming((PERMIT, TIMEOUT), |_, _| thread::sleep(Duration::from_secs(20)));
     assert_eq!(status.signal(), Some(libc::SIGKILL));
 }
 
 #[test]
 fn an_answered_write_leaves_its_sender_and_its_connection_alone() {
-    let (status, got) = after_arming(|tripwire, mut stream| {
+    let (status, got) = after_arming((PERMIT, TIMEOUT), |tripwire, mut stream| {
         tripwire.disarm();
         thread::sleep(PERMIT + KILL_AFTER * 2);
         stream.write_all(b"open").unwrap();
     });
     assert_eq!((status.code(), &got[..]), (Some(0), &b"open"[..]));
+}
+
+#[test]
+fn a_write_that_is_held_up_until_its_timeout_would_outlast_its_permit_never_leaves() {
+    let (status, got) = after_arming((PERMIT * 20, PERMIT * 19), |_, mut stream| {
+        thread::sleep(PERMIT + TIMEOUT);
+        _ = stream.write(b"open");
+    });
+    assert_eq!((status.code(), &got[..]), (Some(0), &b""[..]));
+}
+
+#[test]
+fn a_write_that_has_left_in_time_keeps_its_connection_while_it_waits_for_its_answer() {
+    let (status, got) = after_arming((PERMIT * 20, PERMIT * 17), |_, mut stream| {
+        stream.write_all(b"open").unwrap();
+        thread::sleep(PERMIT * 3 + TIMEOUT);
+        stream.peer_addr().unwrap();
+    });
+    assert_eq!((status.code(), &got[..]), (Some(0), &b"open"[..]));
+}
+
+#[test]
+fn a_frozen_sender_is_killed_before_tcp_could_repeat_its_write_after_a_long_permit() {
+    let (status, _) = after_arming((FIRST_REPEAT - TIMEOUT, TIMEOUT), |_, mut stream| {
+        _ = stream.write(b"open");
+        thread::sleep(FIRST_REPEAT);
+    });
+    assert_eq!(status.signal(), Some(libc::SIGKILL));
 }

@@ -187,7 +187,7 @@ impl Connection {
         let mut wire = self.server.wire.lock().await;
         wire.prepare(self.device.timeout, &mut self.timer).await?;
         let sent = moment();
-        if !wire.clear(permit, &mut may_leave) {
+        if !wire.clear(permit, self.device.timeout, &mut may_leave) {
             return Ok(None);
         }
         let result = wire.exchange(&self.device, requests, &mut self.timer).await;

@@ -169,10 +169,15 @@ impl Wire {
     }
 
     /// Asks whether a request may leave. If so, and it has a `permit`, that binds it until its answer.
-    pub fn clear(&self, permit: Option<Deadline>, may_leave: impl FnOnce() -> bool) -> bool {
+    pub fn clear(
+        &self,
+        permit: Option<Deadline>,
+        timeout: Duration,
+        may_leave: impl FnOnce() -> bool,
+    ) -> bool {
         let tripwire = self.open.as_ref().and_then(|open| open.tripwire.as_ref());
         let Some((tripwire, until)) = tripwire.zip(permit) else { return may_leave() };
-        tripwire.arm(until);
+        tripwire.arm(until, timeout);
         let may_leave = may_leave();
         if !may_leave {
             tripwire.disarm();
@@ -182,7 +187,8 @@ impl Wire {
 
     /// Makes one request, or several reads, within one timeout.
     ///
-    /// A failure resets the connection here and now, before anyone is told that the write is over.
+    /// A failure resets the connection here and now, before anyone is told that the write is over. The device may
+    /// still carry that out, so a gateway whose partner could follow it at once lets the whole timeout pass first.
     pub async fn exchange(
         &mut self,
         device: &Device,
@@ -190,10 +196,16 @@ impl Wire {
         timer: &mut Timer,
     ) -> Result<Vec<Answer<Response>>> {
         let mut open = self.open.take().expect("it has been prepared");
+        let mut times_out_at = None;
+        // This begins once the request has left.
+        let timeout = async {
+            times_out_at = Some(deadline_in(device.timeout));
+            timer.sleep(device.timeout).await;
+        };
         let result = tokio::select! {
             biased;
             result = open.call(device.unit_id, requests) => result.map_err(|error| self.explain(error)),
-            () = timer.sleep(device.timeout) => Err(anyhow::anyhow!("no answer came in {:?}", device.timeout)),
+            () = timeout => Err(anyhow::anyhow!("no answer came in {:?}", device.timeout)),
         };
         let result = result.and_then(|answers| {
             let mut pairs = requests.iter().zip(&answers);
@@ -209,6 +221,9 @@ impl Wire {
         let least_pause = if is_kept { Duration::ZERO } else { PAUSE_AFTER_RESET };
         self.free_at = deadline_in(self.request_pause.max(least_pause));
         self.open = is_kept.then_some(open);
+        if result.is_err() && self.caller.is_paired && requests.iter().any(is_write) {
+            wait_until(times_out_at.unwrap_or(deadline_in(device.timeout)), timer).await;
+        }
         result
     }
 
@@ -257,6 +272,14 @@ pub async fn wait_until(deadline: Deadline, timer: &mut Timer) {
     if !left.is_zero() {
         timer.sleep(left).await;
     }
+}
+
+fn is_write(request: &Request<'_>) -> bool {
+    use Request::{ReadCoils, ReadDiscreteInputs, ReadHoldingRegisters, ReadInputRegisters};
+    !matches!(
+        request,
+        ReadCoils(..) | ReadDiscreteInputs(..) | ReadHoldingRegisters(..) | ReadInputRegisters(..)
+    )
 }
 
 /// The library compares only the header and the function.
