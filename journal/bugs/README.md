@@ -81,6 +81,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## Machinery moves when it should not
 
+- [A new writer goes on from where the valves stood at its last call](a-new-writer-goes-on-from-old-outputs.md)
 - [A tare is taken before the last valve has shut](a-tare-is-taken-before-the-last-valve-has-shut.md)
 - [What a second reader found in the ordered log, and how a survivor's write got its version back](breaking-the-ordered-log.md)
 - [What the tests of the old write path found in the new one](tests-of-the-old-write-path.md)

@@ -27,4 +27,4 @@ A drain only changes who goes first, so no model changed. The log's leader resig
 | 60 lines, on a host that withheld 1.6 cores | 120 | 112 | **165** | 196 |
 
 Three lines are drained in 0.9 s. **Sixty miss the aim of 120 ms at p99,** though none lost a cycle. Some 100 switches and 20 handovers at one instant on one computer are the guess; it was not traced.
-The first of those runs also reported a bump of 4.5% with a clean audit. The second was built to print the loop and its writes, and had 0.12%. So that is unexplained.
+The first of those runs also reported a bump of 4.5% with a clean audit. The second was built to print the loop and its writes, and had 0.12%. It was [traced later](../bugs/a-new-writer-goes-on-from-old-outputs.md).

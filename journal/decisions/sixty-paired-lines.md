@@ -29,7 +29,7 @@ There were four batches of six short runs, so **each figure is of one run,** and
 - **A burst of sixty lines does not fit on this computer.** The clients alone take 4 to 7 cores, and half of the writes fail or are never sent, before any fault.
 - **On the congested network writes can collapse with no fault.** In one run on a quiet host their median was 1.8 s and 9,612 failed, while output was sound. Others had 68 and 91 ms. The shared queue dropped only 0.4%, so it is not that. It was not traced.
 - That network also brought 31 to 76 needless takeovers in the seconds after it set in, under a plant only seconds old.
-- **Where the host withheld cores, runs failed:** two congested ones at 0.8 and 2.7 cores, and healthy ones at 7 or more. In one of those a rack took a replaced writer's write after the new one's. The rack looked for a reset before it waited for its own lock, and now looks after. That this was the cause is not shown.
+- **Where the host withheld cores, runs failed:** two congested ones at 0.8 and 2.7 cores, and healthy ones at 7 or more. In one of those a rack took a replaced writer's write after the new one's. The rack looked for a reset before it waited for its own lock, and now looks after. That this was the cause is not shown, and [that look has since gone](a-new-writer-reads-first.md).
 
 ## Wrong guesses
 

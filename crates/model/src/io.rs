@@ -72,7 +72,7 @@ pub trait Io {
     /// Says what a paired gateway is to do. It begins as a [`Duty::Spare`].
     fn set_duty(&mut self, _duty: Duty) {}
 
-    /// Whether each device that control needs has been read since the gateway was last a [`Duty::Spare`], or is silent.
+    /// Whether each device that control needs has been read since the gateway was called, and its outputs lately, or is silent.
     /// The drive thread is woken when it becomes so, and scans at once.
     fn is_fresh(&self) -> bool {
         true
@@ -163,6 +163,8 @@ pub enum Finding {
     Lost(Vec<usize>),
     /// They are in reach, and this is where they stand.
     Found(Vec<Found>),
+    /// The gateway is called, and this scan was taken while it was not [fresh](Io::is_fresh), whatever it is by now.
+    Unread,
 }
 
 /// An actuator, as its device has it.

@@ -36,7 +36,7 @@ pub struct Orders {
 #[derive(Clone, Copy)]
 pub struct Pairing {
     pub duty: Duty,
-    /// How often it has ceased to be an uncalled spare, and how often to be the writer.
+    /// How often it has been called, and how often it has ceased to be the writer.
     pub calls: u64,
     pub dismissals: u64,
     pub turn: (Epoch, u32),
@@ -107,8 +107,9 @@ pub struct Report {
     pub fault: Option<DeviceFault>,
     /// Whether it answered its last request.
     pub is_reached: bool,
-    /// The last of a paired gateway's calls for which it has been read, or has failed.
+    /// The last of a paired gateway's calls for which it has been read, or has failed its second try.
     pub call: u64,
+    pub outputs_read_at: Option<Deadline>,
     /// How long its commands have lately taken.
     pub command_takes: Duration,
     /// How many ran out of their permits, or met a failure that the next try has overcome.
@@ -205,6 +206,7 @@ impl Mailbox {
             fault: Some(DeviceFault::Silent),
             is_reached: false,
             call: 0,
+            outputs_read_at: None,
             command_takes: Duration::ZERO,
             cut_short: 0,
         };

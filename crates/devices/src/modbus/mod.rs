@@ -278,12 +278,15 @@ impl Io for Modbus {
         let (duty, mut lost, mut has_orders) = (self.duty(), Vec::new(), false);
         let is_idle = duty == Some(Duty::Spare)
             && self.pairing.is_some_and(|it| left_until(it.retreats_until).is_zero());
+        let (is_called, mut is_early) = (duty == Some(Duty::Called), false);
+        let Timing { max_input_age, .. } = self.timing;
         for device in &mut self.devices {
-            let found = device.take_report(duty == Some(Duty::Called));
+            let found = device.take_report(is_called, max_input_age);
+            is_early |= is_called && !device.is_fresh(&device.report, max_input_age);
             lost.extend(&device.report.lost);
             if duty != Some(Duty::Spare) {
                 self.findings.extend(found);
-                device.read(self.timing.max_input_age, changed);
+                device.read(max_input_age, changed);
                 for &(position, output) in device.report.outputs.iter() {
                     self.outputs[position] = output.last_move.value;
                 }
@@ -299,6 +302,7 @@ impl Io for Modbus {
         }
         // Losses are told at every scan, since the gateway may have begun a life that has not heard.
         self.findings.extend((!lost.is_empty()).then_some(Finding::Lost(lost)));
+        self.findings.extend(is_early.then_some(Finding::Unread));
         if has_orders {
             self.waker.wake();
         }
@@ -383,14 +387,14 @@ impl Io for Modbus {
         }
         self.change_pairing(|pairing| {
             pairing.duty = duty;
-            pairing.calls += u64::from(before == Duty::Spare);
+            pairing.calls += u64::from(before == Duty::Spare || duty == Duty::Called);
             pairing.dismissals += u64::from(before == Duty::Writer);
         });
         self.waker.wake();
     }
 
     fn is_fresh(&self) -> bool {
-        self.devices.iter().all(Remote::is_fresh)
+        self.devices.iter().all(|it| it.is_fresh(&it.mailbox.report(), self.timing.max_input_age))
     }
 
     fn unreached(&self) -> Unreached {

@@ -68,11 +68,21 @@ impl Remote {
         report.is_reached && report.lost.len() < self.config.outputs.len().max(1)
     }
 
-    /// Whether a gateway that has been called need wait for it no longer.
-    pub fn is_fresh(&self) -> bool {
-        let Report { call, fault, .. } = *self.mailbox.report();
-        let was_silent = call > 0 && fault == Some(DeviceFault::Silent);
-        call == self.orders.round().call || was_silent || !self.is_needed()
+    /// Whether a gateway that has been called need wait for it no longer: each output is found, or else lost.
+    pub fn is_fresh(&self, report: &Report, max_input_age: Duration) -> bool {
+        let is_answered = report.call == self.orders.round().call;
+        let was_silent = report.call > 0 && report.fault == Some(DeviceFault::Silent);
+        match report.lost.len() == self.config.outputs.len() {
+            true => is_answered || was_silent || !self.is_needed(),
+            false => self.has_found_outputs(report, max_input_age),
+        }
+    }
+
+    /// The partner moves them, so only a recent reading, made for this call, says where they stand.
+    fn has_found_outputs(&self, report: &Report, max_input_age: Duration) -> bool {
+        report.call == self.orders.round().call
+            && report.lost.len() < report.outputs.len()
+            && report.outputs_read_at.is_some_and(|at| since(at) <= max_input_age)
     }
 
     /// Its link reads the device now, for a scan that comes after so long.
@@ -108,10 +118,9 @@ impl Remote {
     }
 
     /// Says where the outputs stand, if they have been read back or one has come into reach, or `anyway`.
-    pub fn take_report(&mut self, anyway: bool) -> Option<Finding> {
+    pub fn take_report(&mut self, anyway: bool, max_input_age: Duration) -> Option<Finding> {
         let before = std::mem::replace(&mut self.report, self.mailbox.report());
-        let Report { read_backs, outputs, lost, call, .. } = &*self.report;
-        let is_found = *call == self.orders.round().call && lost.len() < outputs.len();
+        let Report { read_backs, outputs, lost, .. } = &*self.report;
         let is_news = *read_backs != before.read_backs
             || !before.lost.is_subset(lost)
             || self.untold_since.is_some();
@@ -121,7 +130,8 @@ impl Remote {
             value: output.last_move.value,
             has_moved: output.upset_at > told,
         };
-        let is_told = if anyway { is_found && self.report.is_reached } else { is_news };
+        let is_told =
+            if anyway { self.has_found_outputs(&self.report, max_input_age) } else { is_news };
         self.untold_since = (is_news && !is_told).then_some(told);
         is_told.then(|| Finding::Found(outputs.iter().map(found).collect()))
     }

@@ -1,6 +1,7 @@
 //! A gateway with a partner, told by hand what a holder would have it do.
 
-use std::net::IpAddr;
+use std::io::Write;
+use std::net::{IpAddr, TcpStream};
 use std::thread::sleep;
 
 use baton_model::{Duty, Epoch, Unreached};
@@ -18,6 +19,10 @@ const METER: &str = "timeout_ms = 60000
 /// The two gateways of a pair, as uncalled spares of a [`SKID`] with these further keys.
 fn pair(keys: &str) -> (Rack, [Gateway; 2]) {
     let rack = if keys.contains("one_connection") { Rack::bridge() } else { Rack::at("127.0.0.1") };
+    pair_at(rack, keys)
+}
+
+fn pair_at(rack: Rack, keys: &str) -> (Rack, [Gateway; 2]) {
     let keys =
         format!("heartbeat = {HEARTBEAT}\ntimeout_ms = {}\n{keys}\n{SKID}", TIMEOUT.as_millis());
     let both = partners(&rack, &keys);
@@ -52,6 +57,16 @@ impl Gateway {
         self.io.set_duty(Duty::Called);
         self.idle_until(|it| it.io.is_fresh());
         self.scan();
+    }
+
+    fn valve_at_first_fresh_scan(&mut self) -> f32 {
+        let began = Instant::now();
+        while !self.io.is_fresh() {
+            assert!(began.elapsed() < PATIENCE);
+            sleep(Duration::from_millis(1));
+        }
+        self.scan();
+        self.found[VALVE].value
     }
 
     fn command_within(&mut self, permit: Duration, outputs: [f32; 3]) {
@@ -325,4 +340,78 @@ fn a_command_that_one_lost_request_has_broken_off_is_asked_for_again() {
     writer.command(RUNNING);
     writer.idle_until(|it| it.io.unreached().written == 0);
     assert_eq!(writer.io.cut_short(), 1);
+}
+
+#[test]
+fn a_write_that_waits_in_a_stalled_device_is_carried_out_before_any_of_the_next_writers() {
+    const ON_ITS_WAY: Duration = Duration::from_millis(30);
+    // The next writer has the older connection, so the device turns to it first when it wakes.
+    let (rack, [mut old, mut new]) = pair_at(Rack::in_turn(), "");
+    new.idle_until(|it| it.io.unreached().written == 0);
+    old.call();
+    old.command(RUNNING);
+    new.call();
+
+    // The device stalls over a third client's read.
+    let stall = rack.state();
+    let mut third = TcpStream::connect(rack.socket).unwrap();
+    third.write_all(&[0, 0, 0, 0, 0, 6, 1, 3, 0, 0, 0, 1]).unwrap();
+    for writer in [&mut old, &mut new] {
+        sleep(ON_ITS_WAY);
+        writer.io.set_duty(Duty::Writer);
+        writer.io.permit(Some(deadline_in(PATIENCE)));
+        writer.io.write(&RUNNING);
+    }
+    sleep(ON_ITS_WAY);
+    old.stand_down();
+    drop(stall);
+
+    new.put(VALVE, 41.0);
+    let mut senders = Vec::from_iter(writes(&rack).iter().map(|it| it.origin.from.to_string()));
+    senders.dedup();
+    assert_eq!(senders, ["127.0.0.5", "127.0.0.6"]);
+}
+
+#[test]
+fn a_write_whose_connection_breaks_is_in_flight_until_its_timeout_has_passed() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    // A bridge may have passed it on already.
+    rack.reply_once(|it| !it.written.is_empty(), Reply::HangUp, Reply::Serve);
+    let began = Instant::now();
+    writer.command(RUNNING);
+    assert!(began.elapsed() >= TIMEOUT, "its partner could write after {:?}", began.elapsed());
+}
+
+#[test]
+fn a_called_spare_whose_first_read_is_lost_is_fresh_only_once_it_has_found_the_outputs() {
+    let (rack, [_, mut spare]) = pair("");
+    spare.call();
+    spare.stand_down();
+    spare.idle_for(3);
+    rack.set(Holding, 0, &[2000]);
+    rack.reply_once(|_| true, Reply::Ignore, Reply::Serve);
+    spare.io.set_duty(Duty::Called);
+    assert_eq!(spare.valve_at_first_fresh_scan(), 20.0);
+}
+
+#[test]
+fn a_writer_that_is_called_is_fresh_only_once_it_has_found_what_its_partner_wrote() {
+    let (rack, [mut old, _]) = pair("");
+    old.call();
+    old.command(RUNNING);
+    rack.set(Holding, 0, &[2000]);
+    old.io.set_duty(Duty::Called);
+    assert_eq!(old.valve_at_first_fresh_scan(), 20.0);
+}
+
+#[test]
+fn a_called_spare_that_has_stood_still_does_not_tell_where_the_outputs_were_before() {
+    let (_, [_, mut spare]) = pair("");
+    spare.call();
+    sleep(spare.line.timing.max_input_age * 2);
+    assert!(!spare.io.is_fresh());
+    spare.io.scan(&mut Vec::new());
+    assert_eq!(spare.io.take_findings(), [Finding::Unread]);
+    spare.idle_until(|it| it.io.is_fresh());
 }

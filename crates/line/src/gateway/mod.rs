@@ -360,6 +360,7 @@ impl Gateway {
                     self.gate.handle_isolated();
                 }
             }
+            Finding::Unread => self.pair.iter_mut().for_each(Pair::await_readings),
             Finding::Found(found) if !self.is_writer() => self.actuators.observe(&found),
             Finding::Found(found) => {
                 let moves = self.actuators.find(now.local, &found);

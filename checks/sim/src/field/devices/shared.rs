@@ -55,7 +55,7 @@ impl Default for Shared {
 impl Devices {
     pub fn set_duty(&mut self, now: LocalTime, duty: Duty) {
         let Some(shared) = &mut self.shared else { return };
-        if std::mem::replace(&mut shared.duty, duty) == Duty::Spare {
+        if std::mem::replace(&mut shared.duty, duty) == Duty::Spare || duty == Duty::Called {
             shared.fresh_at = now + POLL;
         }
     }

@@ -145,6 +145,10 @@ impl Link {
             self.polled_for = tried_for;
             if let Err(error) = self.serve(&mut connection).await {
                 self.note_failure(&error, std::mem::take(&mut connection.has_answered));
+                // A gateway that has been called puts off its scan until the second try has ended.
+                if self.pair.call != self.polled_for.call {
+                    tried_for = Round::default();
+                }
             }
         }
     }
@@ -265,7 +269,7 @@ impl Link {
         connection: &mut Connection,
     ) -> Result<Vec<(usize, Option<f32>)>> {
         let device = self.device.clone();
-        let mut found = Vec::new();
+        let (mut found, began) = (Vec::new(), moment());
         self.refusals.is_unreadable = false;
         for block in channels::outputs(&device) {
             let answer = self.read(connection, &block).await?;
@@ -279,6 +283,7 @@ impl Link {
             }
             self.feed_if_due(connection).await?;
         }
+        self.pair.outputs_read_at = Some(began);
         Ok(found)
     }
 
@@ -320,7 +325,10 @@ impl Link {
         if self.uncontrolled_since.take_if(|began| since(*began) >= self.timing.hold).is_some() {
             self.stand_in_for_the_watchdog();
         }
-        (self.pair.call, self.pair.has_just_failed) = (self.polled_for.call, false);
+        if self.reach != Reach::Retrying {
+            self.pair.call = self.polled_for.call;
+        }
+        self.pair.has_just_failed = false;
         self.report();
     }
 
@@ -352,7 +360,9 @@ impl Link {
         let has_moved = |&at: &usize| before.outputs.get(at).map(told) != outputs.get(at).map(told);
         let concerns_a_dose = self.dosed.iter().any(has_moved);
         let (read_backs, lost, fault) = (self.knowledge.read_backs, self.lost(), self.fault());
-        let paired::Memory { call, command_takes, cut_short, has_just_failed, .. } = self.pair;
+        let paired::Memory {
+            call, outputs_read_at, command_takes, cut_short, has_just_failed, ..
+        } = self.pair;
         let is_reached = matches!(self.reach, Reach::Good | Reach::Refusing)
             && !self.is_cut_off
             && !has_just_failed;
@@ -365,6 +375,7 @@ impl Link {
             fault,
             is_reached,
             call,
+            outputs_read_at,
             command_takes,
             cut_short,
         });

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use baton_model::{Duty, Epoch};
+use baton_model::{Deadline, Duty, Epoch};
 use baton_os::clock::{left_until, moment, since};
 
 use super::requests::{Purpose, Written};
@@ -22,8 +22,10 @@ const REMEMBERED: f32 = 0.75;
 
 #[derive(Default)]
 pub(super) struct Memory {
-    /// The last call for which the device has been read, or has failed.
+    /// The last call for which the device has been read, or has failed its second try.
     pub call: u64,
+    /// When the last reading of all its outputs began.
+    pub outputs_read_at: Option<Deadline>,
     pub command_takes: Duration,
     pub cut_short: u64,
     /// Whether a command has lost the connection, until the end of that round.
@@ -32,10 +34,21 @@ pub(super) struct Memory {
     pub doses: BTreeSet<usize>,
     /// The turn of its last command, and how often it had been dismissed by then.
     turn: Option<((Epoch, u32), u64)>,
-    /// Whether it has seen, in that turn, where the partner left the outputs.
-    has_taken_over: bool,
+    stage: Stage,
     /// The outputs that it has found running since it was called.
     ran: BTreeSet<usize>,
+}
+
+/// How far the link has come in its turn.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    /// The partner's last write may still be waiting in the device.
+    #[default]
+    Begun,
+    /// The device has answered a request of this turn.
+    Cleared,
+    /// It has seen where the partner left the outputs.
+    TakenOver,
 }
 
 impl Memory {
@@ -105,20 +118,24 @@ impl Link {
     async fn probe(&mut self, connection: &mut Connection) -> Result<()> {
         self.knowledge.leave_to_another();
         self.refusals.forget_reads();
-        let outputs = self.device.outputs.iter().map(|(_, channel)| channel);
-        let any = outputs.chain(self.device.inputs.runs().iter().map(|run| &run.first)).next();
-        match any.filter(|_| !self.leaves_the_device_alone()) {
-            Some(channel) => {
-                let (table, first, count) =
-                    (channel.table, channel.address, channel.format.width());
-                let block = [Block::<()> { table, first, count, channels: &[] }];
-                if let Err(why) = connection.read(&block, || ()).await?.remove(0) {
-                    bail!("it will not give {}: {why}", block[0]);
-                }
-            }
-            None => connection.close().await,
+        if self.leaves_the_device_alone() {
+            connection.close().await;
+        } else {
+            self.read_one_value(connection).await?;
         }
         self.reach = Reach::Good;
+        Ok(())
+    }
+
+    async fn read_one_value(&self, connection: &mut Connection) -> Result<()> {
+        let outputs = self.device.outputs.iter().map(|(_, channel)| channel);
+        let any = outputs.chain(self.device.inputs.runs().iter().map(|run| &run.first)).next();
+        let Some(channel) = any else { return Ok(()) };
+        let (table, first, count) = (channel.table, channel.address, channel.format.width());
+        let block = [Block::<()> { table, first, count, channels: &[] }];
+        if let Err(why) = connection.read(&block, || ()).await?.remove(0) {
+            bail!("it will not give {}: {why}", block[0]);
+        }
         Ok(())
     }
 
@@ -141,20 +158,27 @@ impl Link {
 
     /// Does what goes before a command's own requests, and says whether to make them.
     ///
-    /// The heartbeat is first, so that the watchdog cannot trip between the look at the outputs and their write.
+    /// The heartbeat is the first write, so that the watchdog cannot trip between the look at the outputs and their write.
     pub(super) async fn open_command(&mut self, connection: &mut Connection) -> Result<bool> {
         let Some((orders, until)) = self.prepare_request(connection).await? else {
             return Ok(false);
         };
         let turn = orders.pairing.map(Pairing::tenure);
-        self.pair.has_taken_over &= std::mem::replace(&mut self.pair.turn, turn) == turn;
+        if std::mem::replace(&mut self.pair.turn, turn) != turn {
+            self.pair.stage = Stage::Begun;
+        }
+        // A device that has stalled may turn to our connection before the partner's, but not twice.
+        if self.pair.stage == Stage::Begun {
+            self.read_one_value(connection).await?;
+            self.pair.stage = Stage::Cleared;
+        }
         if !self.name_the_turn(connection, Purpose::Command(until)).await? {
             return Ok(false);
         }
         if !self.should_starve(&orders) {
             self.beat(connection, Purpose::Command(until)).await?;
         }
-        if !self.pair.has_taken_over {
+        if self.pair.stage == Stage::Cleared {
             self.take_over(connection, &orders).await?;
         }
         Ok(true)
@@ -188,7 +212,7 @@ impl Link {
     async fn take_over(&mut self, connection: &mut Connection, orders: &Orders) -> Result<()> {
         let found = self.read_outputs(connection).await?;
         self.pair.ran.extend(self.knowledge.follow(&found));
-        self.pair.has_taken_over = true;
+        self.pair.stage = Stage::TakenOver;
         for at in std::mem::take(&mut self.pair.ran) {
             if self.knowledge.would_restart(at, orders.wanted(at)) {
                 self.knowledge.note_upset(at);

@@ -98,6 +98,11 @@ impl Pair {
         self.lacks_readings && self.duty != Duty::Spare && self.reach.is_fresh
     }
 
+    /// The holder would go on from where a scan has the outputs, so it gets none until they have been read.
+    pub fn await_readings(&mut self) {
+        (self.lacks_readings, self.reach.is_fresh) = (true, false);
+    }
+
     pub fn note_scan(&mut self) {
         self.lacks_readings &= !self.wants_scan();
     }
@@ -322,8 +327,8 @@ impl Gateway {
 
     fn take_up(&mut self, duty: Duty) {
         let Some(pair) = self.pair.as_mut().filter(|pair| pair.duty != duty) else { return };
-        if pair.duty == Duty::Spare || duty == Duty::Spare {
-            (pair.lacks_readings, pair.reach.is_fresh) = (true, false);
+        if pair.duty == Duty::Spare || duty != Duty::Writer {
+            pair.await_readings();
         }
         pair.duty = duty;
         self.effects.push_back(GatewayEffect::Duty(duty));
