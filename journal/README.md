@@ -92,7 +92,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
 - [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Partly replaced by [control following the log](decisions/control-follows-the-log.md): all but the deadline.*
 - [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Partly replaced by [pins](decisions/a-halt-pins-its-point.md): which writes lift that stop.*
-- [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Current.*
+- [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Current, but for its reckoned dates, which the next replaces.*
+- [A write is dated by its age](decisions/a-write-is-dated-by-its-age.md): if a write's stamp does not show that it followed a halt, the holder asks every copy how old it is, and counts back by the oldest answer. *Current.*
 - [A halt keeps its key](decisions/a-halt-keeps-its-key.md): control's state and its reply keep the key of each point's last halt, so that a repeat undoes no later write. *Replaced by the next.*
 - [A halt spends its key](decisions/a-halt-spends-its-key.md): a section keeps the keys of its last 64 halts and tells the log of the unsaved ones, and the log itself refuses a repeat that would undo a later write. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*

@@ -11,6 +11,7 @@ pub mod bequest;
 pub mod ceiling;
 pub mod chain;
 pub mod commit;
+pub mod dating;
 pub mod drift;
 pub mod ending;
 pub mod eras;

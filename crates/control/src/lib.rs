@@ -14,6 +14,7 @@ mod blocks;
 mod calculation;
 mod carry;
 pub mod codes;
+mod dating;
 mod dynamics;
 mod force;
 mod journal;

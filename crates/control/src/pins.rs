@@ -40,6 +40,8 @@ struct Pin {
     key: Cell<u64>,
     /// [When](SpentKeys::now) that key came.
     keyed_at: [Cell<u64>; 2],
+    /// The index of a write that the state has passed, and that may yet lift the halt by its age.
+    undecided: Cell<u64>,
     /// Stands for its point's name, which no revision changes. It is never zero.
     tag: u64,
 }
@@ -56,6 +58,7 @@ impl Pins {
                 at: layout.cell(),
                 is_survivors: layout.cell(),
                 key: layout.cell(),
+                undecided: layout.cell(),
                 keyed_at: [layout.cell(), layout.cell()],
                 tag: fingerprint_of_bytes(layout.line.catalog.point(point).name.as_bytes()) | 1,
             });
@@ -102,6 +105,15 @@ impl Pins {
     pub fn holds(&self, scan: &Scan<'_>, point: PointId, value: f64) -> bool {
         self.pins.get(&point).is_some_and(|pin| scan.get(pin.key) != 0)
             && self.halts.halts(point, value, value)
+    }
+
+    pub fn is_undecided(&self, state: &State, point: PointId, index: u64) -> bool {
+        index != 0 && self.pins.get(&point).is_some_and(|pin| state.get(pin.undecided) == index)
+    }
+
+    pub fn set_undecided(&self, scan: &mut Scan<'_>, point: PointId, index: Option<u64>) {
+        let Some(pin) = self.pins.get(&point) else { return };
+        scan.set(pin.undecided, index.unwrap_or(0));
     }
 
     /// The section takes this change of a point.

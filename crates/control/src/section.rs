@@ -18,6 +18,7 @@ use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
 use crate::blocks::Block;
 use crate::carry::{Naming, Scope};
+use crate::dating;
 use crate::force::Forces;
 use crate::layout::{Author, Held, Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
@@ -497,6 +498,7 @@ impl Section {
             let author = if held.value == value { author } else { held.author };
             return slot.set(&mut scan.next.state, Held { author, serial, ..held });
         }
+        self.pins.set_undecided(scan, point, None);
         let is_later =
             matches!(route, Route::Unsaved(_)) || self.follows_any_pin(scan, point, offer);
         if !is_later && self.pins.holds(scan, point, held.value) {
@@ -523,10 +525,26 @@ impl Section {
     }
 
     /// Whether a write is known to be later than the point's last halt that went round the log.
-    fn follows_any_pin(&self, scan: &Scan<'_>, point: PointId, offer: &Offer) -> bool {
+    fn follows_any_pin(&self, scan: &mut Scan<'_>, point: PointId, offer: &Offer) -> bool {
         let halted_at = self.pins.bar(&scan.next.state, point, offer.route);
-        let dates = offer.reckoned.iter().copied().chain(offer.setting.issued());
-        let mut ages = dates.filter_map(|date| self.relief.age_of(scan, date));
-        halted_at == 0 || ages.any(|age| scan.ago(age) >= halted_at)
+        let time_of = |date| Some(scan.ago(self.relief.age_of(scan, date)?));
+        if halted_at == 0 || offer.setting.issued().and_then(time_of) >= Some(halted_at) {
+            return true;
+        }
+        let dates = offer.reckoned.iter().copied().filter_map(time_of);
+        let dates = dates.clone().min().zip(dates.max());
+        if let Some(is_later) = dates.and_then(|it| dating::is_later(&self.timing, it, halted_at)) {
+            return is_later;
+        }
+        let held = self.read(&scan.next.state, point).filter(|&it| it != offer.setting.value);
+        if offer.reckoned.is_empty() || !held.is_some_and(|it| self.pins.holds(scan, point, it)) {
+            return false;
+        }
+        let is_later = offer.age.is_some_and(|age| scan.ago(age) >= halted_at);
+        if !is_later && !offer.is_age_final {
+            self.pins.set_undecided(scan, point, Some(offer.setting.position.index));
+            scan.next.undecided.push((point, offer.setting.position));
+        }
+        is_later
     }
 }

@@ -4,6 +4,7 @@
 //! replies. This is where a holder finds what the state lacks of the log, and what the log lacks of the state.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use baton_model::{
     Alarm, Catalog, Halts, Issued, KeyId, LogPosition, PointId, Serial, Setting, Writer, Writes,
@@ -26,6 +27,10 @@ pub struct Offer {
     pub setting: Setting,
     /// How it has come.
     pub route: Route,
+    /// The longest ago that it can have been given, if the holder has asked.
+    pub age: Option<Duration>,
+    /// Whether it can learn no better.
+    pub is_age_final: bool,
     /// The first write that it only repeats, if the section has missed that one too.
     pub(crate) repeats: Option<Turn>,
     /// Its [reckoned](Issued::reckoned) dates.
@@ -82,6 +87,8 @@ impl Offer {
             index: section.index_of(point)?,
             setting,
             route: Route::Unsaved(key),
+            age: None,
+            is_age_final: false,
             reckoned: Vec::new(),
             repeats: None,
         })
@@ -164,7 +171,8 @@ impl Settings {
         let held = self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through));
         let position = section.position(state).max(section.ahead(state).filter(|&it| it > held));
         let offer = |&(_, slot): &(_, Slot)| {
-            let (setting, route) = self.lacked_by(slot, state, position)?;
+            let undecided = || Some((self.undecided(section, state, slot)?, Route::Log));
+            let (setting, route) = self.lacked_by(slot, state, position).or_else(undecided)?;
             let taken = (position.unwrap_or_default(), slot.get(state).serial);
             let is_missed = |turn: &Turn| turn.0 > taken.0 || turn.1 > taken.1;
             let repeats =
@@ -172,7 +180,15 @@ impl Settings {
             let reckoned =
                 self.reckoned.get(&slot.index).filter(|_| setting.position <= self.through);
             let reckoned = reckoned.cloned().unwrap_or_default();
-            Some(Offer { index: slot.index, setting, route, repeats, reckoned })
+            Some(Offer {
+                index: slot.index,
+                setting,
+                route,
+                age: None,
+                is_age_final: false,
+                repeats,
+                reckoned,
+            })
         };
         section.settings.iter().filter_map(offer).collect()
     }
@@ -221,7 +237,8 @@ impl Settings {
                     || held.author == Author::Survivor && halts.halts(point, saved, held.value))
                 && self
                     .lacked_by(slot, state, position)
-                    .is_none_or(|it| it.0.writer == Writer::Control);
+                    .is_none_or(|it| it.0.writer == Writer::Control)
+                && self.undecided(section, state, slot).is_none();
             // Another section may have had that serial too, and would take an unsaved halt for the survivor's write.
             let hides_serial =
                 held.author == Author::Control && !slot.is_kept && self.alone.is_none();
@@ -252,6 +269,14 @@ impl Settings {
             (differs && self.lacked_by(slot, state, position).is_none()).then_some((point, missed))
         };
         section.settings.iter().filter_map(missed).collect()
+    }
+
+    /// The point's last write, if `state` has passed it, and has neither taken it nor taken it back.
+    fn undecided(&self, section: &Section, state: &State, slot: Slot) -> Option<Setting> {
+        let (index, pins) = (slot.index as usize, &section.pins);
+        let saved =
+            self.saved[index].as_deref().filter(|_| slot.get(state).author == Author::Control)?;
+        pins.is_undecided(state, section.settings[index].0, saved.position.index).then_some(*saved)
     }
 
     /// A blank state has no `position`, and lacks every write.

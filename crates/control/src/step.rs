@@ -137,7 +137,7 @@ pub struct Step {
     pub sample: Sample,
     /// The longest ago that it can have been taken.
     pub sample_age: Duration,
-    /// The time since the state's last scan, if the gateway has restarted since and that is known.
+    /// The time since the state's last scan, on the holder's clock, if that is known.
     pub downtime: Duration,
     /// The newest that is known of each of [`Section::remote_points`](crate::Section::remote_points).
     pub remote: Vec<Option<Aged>>,
@@ -172,6 +172,8 @@ pub struct Stepped {
     pub faulted: Loops,
     /// How long before the scan the oldest good value from behind another gateway may have been read.
     pub remote_lag: Duration,
+    /// The writes that may yet lift a halt, once their [age](Offer::age) is known.
+    pub undecided: Vec<(PointId, LogPosition)>,
 }
 
 impl From<State> for Stepped {
@@ -182,6 +184,7 @@ impl From<State> for Stepped {
             forced: Vec::new(),
             faulted: Loops::default(),
             remote_lag: Duration::ZERO,
+            undecided: Vec::new(),
         }
     }
 }

@@ -145,8 +145,8 @@ impl Issued {
         Self(boot << Self::TIME_BITS | (stamp.millis() % (1 << Self::TIME_BITS)))
     }
 
-    /// The same, counted on by a copy's own clock from the last stamp that it has heard, however long ago. That orders
-    /// it against a halt. It starts nothing, since the gateway's clock may have stood still.
+    /// A date that only orders a write against a halt, and starts nothing: a gateway's last stamp however old, that
+    /// stamp counted on by a copy's clock, or the copy's own.
     pub fn reckoned(stamp: Stamp) -> Self {
         Self(Self::after(stamp).0 | Self::RECKONED)
     }

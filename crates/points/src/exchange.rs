@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use baton_model::{
-    Action, ActionId, Append, Copies, Epoch, ForcePhase, Forces, GatewayId, KeyId, LoggedCeiling,
-    OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp, Transition, Writes,
+    Action, ActionId, Append, Copies, CopyId, Epoch, ForcePhase, Forces, GatewayId, KeyId,
+    LoggedCeiling, OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Refill;
+use crate::{Position, Refill};
 
 /// How far a copy's points can be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +44,20 @@ pub struct SavedKeys {
     pub kept: Range<u64>,
     /// Those of later entries that may be halts, oldest first.
     pub new: Vec<(u64, KeyId)>,
+}
+
+/// What one copy knows of the age of a point's last write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteAge {
+    /// The stamp of the [question](Request::WantAge).
+    pub asked: Stamp,
+    /// The write's entry.
+    pub position: Position,
+    /// For how long the copy has known of it, on its own clock.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    pub age: Duration,
+    /// Whether the copy took it from its client, or appended it. Any other may have heard of it long afterwards.
+    pub is_whole: bool,
 }
 
 /// From the point plane to the side of the copy that drives.
@@ -80,6 +95,8 @@ pub enum Notice {
     Keys(SavedKeys),
     /// These are now all the unsaved halts of which the log knows that they have been carried out.
     Spent(BTreeSet<(PointId, KeyId)>),
+    /// A copy's answer to a [`Request::WantAge`].
+    Age(CopyId, PointId, WriteAge),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.
@@ -123,6 +140,8 @@ pub enum Request {
     Revised,
     /// The [`Halt`] of this id has been carried out.
     Halted(Stamp),
+    /// Ask every copy how old the last writes of these points are.
+    WantAge(Stamp, Vec<PointId>),
     /// What the network can spare has changed.
     Room(baton_wire::Room),
     /// A gateway has said how an action ended.
@@ -157,6 +176,9 @@ impl Request {
                 *cutoffs = ids.keys(std::mem::take(cutoffs));
                 *values =
                     values.iter().filter_map(|it| Some((ids.point(it.0)?, it.1, it.2))).collect();
+            }
+            Self::WantAge(_, points) => {
+                *points = points.iter().filter_map(|&it| ids.point(it)).collect()
             }
             Self::InUse(writes) => *writes = ids.writes(writes),
             _ => {}

@@ -40,7 +40,7 @@ pub use baton_log::{
     Position, RETENTION as ACTION_RETENTION, Recovered, Replacement, Save, Version, View,
 };
 pub use effect::{Basis, Effect, Event};
-pub use exchange::{Halt, Notice, Request, SavedKeys, Standing};
+pub use exchange::{Halt, Notice, Request, SavedKeys, Standing, WriteAge};
 pub use landmarks::Landmarks;
 pub use message::Message;
 pub use positions::KnownPositions;

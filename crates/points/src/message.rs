@@ -1,11 +1,12 @@
 //! What travels on the point plane.
 
-use baton_model::{BootId, RevisionId};
+use baton_log::Register;
+use baton_model::{BootId, RevisionId, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::stream::{Delivery, Mark, Receipt};
-use crate::{Landmarks, Position, Standing};
+use crate::{Landmarks, Position, Standing, WriteAge};
 
 /// Everything that one node has to say to another at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +80,10 @@ pub(crate) enum Part {
     Remembered { positions: Vec<Position>, vouches: bool, landmarks: Landmarks },
     /// From a gateway, with every scan: I have not heard you for a while.
     Unheard,
+    /// From the holder: how old is this register's last write?
+    WantAge { asked: Stamp, register: Register },
+    /// The answer.
+    Age { register: Register, age: WriteAge },
 }
 
 impl Part {

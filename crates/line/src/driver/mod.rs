@@ -4,6 +4,7 @@ pub(crate) mod bequest;
 mod chains;
 mod claim;
 mod currency;
+mod dating;
 mod forces;
 mod halts;
 mod lineage;
@@ -305,6 +306,13 @@ impl Driver {
             }
             Notice::Halts(halts) => self.asking.replace(halts),
             Notice::Keys(keys) => self.taking.note_keys(keys),
+            Notice::Age(from, point, age) => {
+                let Some(waited) = age.asked.age(self.boot, now.local) else { return };
+                for task in &mut self.tasks {
+                    let Some(point) = task.own_id(point) else { continue };
+                    task.inquiries.hear(now.local - waited, from, point, age);
+                }
+            }
             Notice::Spent(keys) => self.taking.spent = keys,
             Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
                 self.journal.iter_mut().for_each(Journal::resume);
@@ -541,6 +549,10 @@ impl Driver {
             let trace = task.answer(now, timing, context, &mut self.transfers);
             let trace = trace.filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
+            let in_doubt = task.inquiries.open();
+            let question = (!in_doubt.is_empty())
+                .then(|| Request::WantAge(Stamp::new(self.boot, now), in_doubt));
+            self.effects.extend(question.map(|it| DriverEffect::Points(task.for_points(it))));
         }
         let in_flight_for = self.least_repeat(now);
         let task = &mut self.tasks[gateway.index()];

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Offer, Route, Section, State, Step};
+use baton_control::{Route, Section, State, Step};
 use baton_model::{Halts, Line, Setting, Writer};
 
 use crate::StateId;
@@ -48,10 +48,11 @@ impl Arrears {
     }
 }
 
-/// Keeps the offers that may go ahead of a snapshot: a few halts that `state` has yet to take, once it is well behind.
-pub(super) fn keep_halts(offers: &mut Vec<Offer>, halts: &Halts, section: &Section, state: &State) {
+/// Leaves a step's entries for later, but for a few halts that `state` has yet to take, once it is well behind.
+pub(super) fn keep_halts(step: &mut Step, halts: &Halts, section: &Section, state: &State) {
+    (step.through, step.placed, step.keys) = (None, Vec::new(), Vec::new());
     let mut room = if section.behind(state) >= HALTS_GO_AHEAD_AFTER { MOST_HALTS } else { 0 };
-    offers.retain_mut(|offer| {
+    step.offers.retain_mut(|offer| {
         let (point, Setting { value, writer, .. }) = (section.point_of(offer), offer.setting);
         let used =
             section.read(state, point).filter(|&used| used != value && writer != Writer::Control);

@@ -16,6 +16,7 @@ use baton_model::{
 pub(super) use self::revision::Successor;
 use super::bequest::{Bequest, Giving};
 use super::chains::Moment;
+use super::dating::Inquiries;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::{self, Arrears, Staging};
@@ -93,6 +94,7 @@ pub(super) struct Task {
     staging: Staging,
     arrears: Arrears,
     pub reporter: Reporter,
+    pub inquiries: Inquiries,
     /// The last name that we gave to a command or a snapshot.
     last_id: StateId,
     last: Option<Answer>,
@@ -170,6 +172,7 @@ impl Task {
             staging: Staging::Idle,
             arrears: Arrears::default(),
             reporter: Reporter::default(),
+            inquiries: Inquiries::default(),
             last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
             last: None,
         }
@@ -591,8 +594,15 @@ impl Task {
             unsettled: context.unsettled,
             forces: context.forces,
         };
+        self.inquiries.close(now, &self.line);
+        for offer in &mut step.offers {
+            let write = (self.section.point_of(offer), offer.setting.position);
+            offer.age = self.inquiries.age(now, timing, write);
+            offer.is_age_final = self.inquiries.is_over(write);
+        }
         step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
+        self.inquiries.begin(now, &stepped.undecided);
         let to = (self.writer.into(), epoch);
         let (timeout, is_lossy) = (scan.report.response_timeout, scan.in_flight_for.is_zero());
         let outlook = transfer::outlook(timeout, is_lossy, timeout >= timing.cycle);
@@ -621,8 +631,7 @@ impl Task {
             self.last.iter_mut().filter(|_| has_advanced).for_each(|last| last.holds = 0);
             return None;
         }
-        staging::keep_halts(&mut step.offers, &self.halts, &self.section, &parent.state);
-        (step.through, step.placed, step.keys) = (None, Vec::new(), Vec::new());
+        staging::keep_halts(&mut step, &self.halts, &self.section, &parent.state);
         // The time for which settings have been lacking is in the state, and so outlasts this holder.
         step.is_confirmed &= has_advanced
             || !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();

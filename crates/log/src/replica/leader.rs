@@ -91,7 +91,7 @@ impl Leader {
         (node.open == self.view).then_some(moment)
     }
 
-    fn time(&self, node: &Node) -> u64 {
+    pub fn time(&self, node: &Node) -> u64 {
         self.epoch.0 + (node.timer.now.patient - self.epoch.1).as_millis() as u64
     }
 

@@ -532,6 +532,13 @@ impl Replica {
             .max(applied)
     }
 
+    /// How long ago an entry was appended, if we did that and still lead. Nobody else has the clock.
+    pub fn age_of(&self, change: &crate::Change) -> Option<Duration> {
+        let Role::Leader(leader) = &self.role else { return None };
+        let age = Duration::from_millis(leader.time(&self.node).saturating_sub(change.time));
+        (change.position.view == self.node.label.promised).then_some(age)
+    }
+
     /// What the committed entries add up to.
     pub fn state(&self) -> &State {
         self.node.history.state()

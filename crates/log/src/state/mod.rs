@@ -141,6 +141,8 @@ pub enum Refusal {
 pub struct Change {
     /// The entry's.
     pub position: Position,
+    /// Its time on the log's clock.
+    pub time: u64,
     /// The copy that took its request.
     pub through: Option<CopyId>,
     /// The values that it wrote, to take effect together.
@@ -329,6 +331,7 @@ impl State {
         self.actions.expire(expired(RETENTION), 0);
         let mut change = Change {
             position: mark.position,
+            time: entry.time,
             through: entry.id().map(|id| id.copy),
             values: Vec::new(),
             own_versions: BTreeMap::new(),

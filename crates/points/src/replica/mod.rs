@@ -4,7 +4,7 @@
 //! | Role | Owns |
 //! |---|---|
 //! | [`writes`], [`dated`], [`actions`] | the clients that wait for the log |
-//! | [`halts`] | their stops, which get through even if the log fails them |
+//! | [`halts`], [`ages`] | their stops, which get through even if the log fails them, and what may lift those |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`], [`forces`], [`ceiling`] | what control and the lease have been told |
@@ -17,6 +17,7 @@
 //! | [`link`], [`peers`] | the way to the others, and what they say of themselves |
 
 mod actions;
+mod ages;
 mod bookmark;
 mod books;
 mod ceiling;
@@ -56,6 +57,7 @@ use baton_model::{ActionId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointI
 
 use self::actions::Actions;
 pub use self::actions::Command;
+use self::ages::Ages;
 pub use self::bookmark::Bookmark;
 use self::ceiling::Ceiling;
 use self::context::Context;
@@ -89,6 +91,7 @@ pub struct Replica {
     cx: Context,
     writes: Writes,
     halts: Halts,
+    ages: Ages,
     actions: Actions,
     shown: Shown,
     freshness: Freshness,
@@ -124,6 +127,7 @@ impl Replica {
         let mut replica = Self {
             writes: Writes::default(),
             halts: Halts::default(),
+            ages: Ages::default(),
             actions: Actions::default(),
             shown: Shown::new(&cx),
             freshness: Freshness::new(now.local),

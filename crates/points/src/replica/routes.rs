@@ -6,7 +6,7 @@ use baton_log::{Cell, Change, Operation};
 use baton_model::{BootId, CopyId, GatewayId};
 
 use super::reseeds::Reseed;
-use super::{Replica, control, writes};
+use super::{Replica, ages, control, writes};
 use crate::message::{Condition, Message, Part};
 use crate::registers::{Purpose, Registers};
 use crate::stream::{Delivery, Mark};
@@ -84,6 +84,8 @@ impl Replica {
             }
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
+            Part::WantAge { asked, register } => self.ages.answer(cx, from, asked, register),
+            Part::Age { register, age } => ages::tell(cx, from, register, age),
             Part::Report { .. } | Part::Remembered { .. } | Part::Unheard => {
                 cx.effects.report(Event::Misfit(from.into()))
             }
@@ -141,6 +143,9 @@ impl Replica {
             }
             Request::Revised => cx.revisions.note_driver_revised(),
             Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
+            Request::WantAge(asked, points) => {
+                points.into_iter().for_each(|it| self.ages.ask(cx, asked, it))
+            }
             Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
@@ -300,6 +305,7 @@ impl Replica {
     }
 
     fn apply(&mut self, change: Change) {
+        self.ages.note(&self.cx, &change);
         let Change { position, through, values, own_versions, is_merge, lost, action, .. } = change;
         let current_at = self.freshness.current_at(&self.cx);
         let current_at =

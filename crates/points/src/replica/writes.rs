@@ -253,16 +253,19 @@ fn dates(
     values.keys().filter_map(date).collect()
 }
 
-/// The least that the clocks can now read of the gateways where a write of this point may lift a halt.
+/// For each gateway where a write of this point may lift a halt: its last stamp, and the least that its clock can now
+/// read. Our own stamp goes too, so that we can tell the write's [age](super::ages).
 fn reckoned(
     cx: &Context,
     point: PointId,
     heard: &Stamps,
 ) -> impl Iterator<Item = (PointId, Issued)> {
-    cx.halts.reckoned_by(point).filter_map(move |gateway| {
+    let theirs = cx.halts.reckoned_by(point).filter_map(|gateway| {
         let (stamp, age) = (*heard.get(gateway.index())?)?;
-        Some((point, Issued::reckoned(stamp.later_by(cx.line.timing.least_on_another_clock(age)))))
-    })
+        Some([stamp, stamp.later_by(cx.line.timing.least_on_another_clock(age))])
+    });
+    let ours = cx.halts.reckoned_by(point).next().map(|_| Stamp::new(cx.boot, cx.now.local));
+    theirs.flatten().chain(ours).map(move |stamp| (point, Issued::reckoned(stamp)))
 }
 
 fn are_plain(cx: &Context, batch: &BTreeMap<PointId, f64>) -> bool {

@@ -7,6 +7,7 @@ mod bare_majorities;
 mod batch_sizes;
 mod batches;
 mod behind_a_recipe;
+mod blind_writes;
 mod cannot_be_closed;
 mod catching_up;
 mod clients;

@@ -151,7 +151,7 @@ fn a_halt_that_is_repeated_at_a_holder_which_lacks_its_key_takes_back_no_later_w
 
 /// A is the survivor beside a hidden majority. The station is safe at the top of its span, since the judge takes a
 /// station's zero for its first value.
-fn surviving() -> (Story, Vec<FaultId>) {
+pub(super) fn surviving() -> (Story, Vec<FaultId>) {
     let amendments = &[
         (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']"),
         (r#"safe = "hold", follows"#, "safe = 100, follows"),
@@ -227,9 +227,7 @@ fn a_blind_write_lifts_an_earlier_halt_if_the_gateways_next_stamp_shows_that_it_
     story.wait(10_000);
     let value = story.value_at(B, "T1-HS").expect("the line has healed");
     story.end();
-    baton_known::still_fails("a-blind-write-keeps-a-wrong-date", "taken back", || {
-        assert_eq!(value, 1.0, "the later write was taken back");
-    });
+    assert_eq!(value, 1.0, "the later write was taken back");
 }
 
 #[test]
@@ -248,9 +246,7 @@ fn an_earlier_write_does_not_undo_a_survivors_halt_though_the_gateway_was_paused
     story.heal(cut);
     story.wait(10_000);
     let value = story.value_at(B, "T1-RCP0001").expect("the line has healed");
-    baton_known::still_fails("a-blind-write-keeps-a-wrong-date", "undone", || {
-        assert_eq!(value, 1.0, "the halt was undone");
-    });
+    assert_eq!(value, 1.0, "the halt was undone");
 }
 
 /// A hidden majority saves a reset and a start. The survivor halts the motor, and hears of them within their deadline.
