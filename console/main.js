@@ -9,6 +9,7 @@ import { alarmsPage } from "./views/alarms.js";
 import { batchesPage } from "./views/batches.js";
 import { forcesPage } from "./views/forces.js";
 import { frame, notice, signInForm } from "./views/frame.js";
+import { graphicsPage } from "./views/graphics.js";
 import { linePage } from "./views/line.js";
 import { loopsPage } from "./views/loops.js";
 import { plantAlarmsPage } from "./views/plant-alarms.js";
@@ -19,7 +20,7 @@ import { recordsPage } from "./views/records.js";
 import { disarm, link } from "./views/widgets.js";
 
 /** A page takes its line and a signal that ends its work, and returns the function that draws it. */
-const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, records: recordsPage, forces: forcesPage, programs: programsPage, batches: batchesPage };
+const PAGES = { redundancy: linePage, graphics: graphicsPage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, records: recordsPage, forces: forcesPage, programs: programsPage, batches: batchesPage };
 /** Ages and trends move on even when there is no news. */
 const REDRAW_EVERY_MS = 500;
 

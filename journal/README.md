@@ -181,6 +181,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Records from the log](decisions/records-from-the-log.md): a write's entry carries its author, small ledgers hold the latest, and each copy archives them. *Current.*
 - [History](decisions/history.md): one process beside each copy takes a feed of changes each second, and fetches what it missed from the others. *Current.*
 - [Asking gateways for actuators](decisions/asking-gateways-for-actuators.md): a copy asks where they stand only while a client reads them. *Current.*
+- [Graphics are rebuilt](decisions/graphics-are-rebuilt.md): a browser gets a tree made from our own lists, and never the file. *Current.*
+- [Shelving system alarms](decisions/shelving-system-alarms.md): a shelf is a line of the ledger, for listed kinds only, and adapters get counts. *Current.*
 - [Forces as orders](decisions/forces-as-orders.md): the log keeps one table, and control keeps each force and its end in the state. *Current.*
 - [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
 - [A second reading of members, ceilings and pins](decisions/a-second-reading-of-members-ceilings-and-pins.md): one paused node no longer gives a false alibi, a check is strict again, and three known issues are named. *Current.*

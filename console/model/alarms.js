@@ -37,17 +37,19 @@ const notes = JSON.parse(localStorage.getItem("system alarms")) ?? {};
 const keepNotes = () => localStorage.setItem("system alarms", JSON.stringify(notes));
 
 export function systemAlarms(line) {
-  const { system_alarms: active, returned_alarms: returned = [] } = line.overview ?? {};
+  const { system_alarms: active, returned_alarms: returned = [], shelved_alarms: shelved = [] } = line.overview ?? {};
   if (!active) return [];
-  const standing = [...active, ...returned];
+  const standing = [...active, ...returned, ...shelved];
   const before = notes[line.name] ?? {};
-  const keys = standing.map(({ name, priority }) => `${name} ${priority}`);
+  const keys = standing.map(({ name, priority, shelved_until_unix_ms: until }) => `${name} ${until ?? priority}`);
   if (String(keys) !== String(Object.keys(before))) {
     notes[line.name] = Object.fromEntries(keys.map((key) => [key, before[key] ?? { since: Date.now() }]));
     keepNotes();
   }
   return standing.map((alarm, at) => {
     const note = notes[line.name][keys[at]];
+    const until = alarm.shelved_until_unix_ms;
+    if (until) return { ...alarm, note, state: "shelved", since: alarm.raised_unix_ms, shelf_left_h: (until - Date.now()) / 3_600_000 };
     const isAcknowledged = alarm.acknowledged || note.isAcknowledged;
     const state = at >= active.length ? "returned" : isAcknowledged ? "acknowledged" : "unacknowledged";
     return { ...alarm, note, state, since: alarm.raised_unix_ms ?? note.since };
@@ -78,7 +80,7 @@ export function tally(lines) {
   for (const line of lines) {
     for (const [kind, count] of Object.entries(line.overview?.process_alarms ?? {})) total[kind] += count;
     for (const { priority, state } of systemAlarms(line)) {
-      total[priority] += 1;
+      total[state === "shelved" ? state : priority] += 1;
       total.unacknowledged += state === "unacknowledged";
     }
   }

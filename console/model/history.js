@@ -21,6 +21,7 @@ const LEAST_REFRESH_MS = 3000;
  */
 export const askHistory = async (line, points, { min, max }, most) => {
   const recorded = points.filter((name) => !line.isUnrecorded(name));
+  if (!recorded.length) return;
   const body = { points: recorded, from_ms: Math.floor(min), to_ms: Math.floor(max), max_samples: most };
   for (const copy of new Set([line.source, ...line.copies])) {
     if (!historyOf(line, copy)?.up) continue;

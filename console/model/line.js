@@ -111,7 +111,8 @@ export class Line {
 
   /** Whether this can be read, but is no point, and so has no history. Only pages that have the catalog show such. */
   isUnrecorded(tag) {
-    return Boolean(this.#catalog?.actuators.some(({ name }) => name === tag));
+    const { actuators = [], alarm_counts: counts = [] } = this.#catalog ?? {};
+    return [...actuators, ...counts].some(({ name }) => name === tag);
   }
 
   forgetCatalog() {

@@ -59,7 +59,7 @@ function row(alarm, showsLine) {
     h("td.text", alarm.text, h("small", alarm.condition ?? sentence(alarm.remedy))),
     h("td.number", watched && `${number(watched.value, watched)} ${unit(watched)}`),
     h("td", words(state), left, state === "acknowledged" && alarm.note && !alarm.acknowledged && " here"),
-    h("td", h(".actions", slot(needsAcknowledging(alarm), button), alarm.shelve && shelf(line, alarm))),
+    h("td", h(".actions", slot(needsAcknowledging(alarm), button), (alarm.shelve || alarm.shelvable) && shelf(line, alarm))),
   );
 }
 
@@ -72,7 +72,10 @@ function placeOf(name) {
 function shelf(line, alarm) {
   const allowed = onlyFor("operator");
   const length = (hours) => (hours < 1 ? `${60 * hours} min` : `${hours} h`);
-  const shelve = (what, hours) => write(line, what, { [alarm.shelve.point]: hours });
+  const shelve = (what, hours) =>
+    alarm.shelve
+      ? write(line, what, { [alarm.shelve.point]: hours })
+      : ask(line, alarm.name, what, "/v1/shelve", { alarm: alarm.name, duration_ms: hours * HOUR_MS });
   const onsubmit = (event) => {
     event.preventDefault();
     const hours = Number(event.target.elements[0].value);
@@ -95,7 +98,7 @@ function shelf(line, alarm) {
 function journal({ journal: process = [], system_journal: system = [] } = {}) {
   const ofSystem = ({ unix_ms, subject: name, priority, text, who }) => {
     const [, state, rest] = /^(\w+):? ?(.*)/s.exec(text);
-    return { unix_ms, name, priority, state, text: who ? `By ${who}` : rest, value: null };
+    return { unix_ms, name, priority, state, text: who ? `By ${who} ${rest}`.trim() : rest, value: null };
   };
   const entries = [...process, ...system.map(ofSystem)].sort((a, b) => b.unix_ms - a.unix_ms);
   const row = (entry) =>

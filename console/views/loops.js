@@ -21,24 +21,23 @@ function mark(alarms) {
   return priority && symbol(priority, state);
 }
 
-function alarmLinks(line, alarms) {
+export function alarmLinks(line, alarms) {
   const one = ({ name, text, priority, state }) =>
     h("a.standing", { href: link(line.name, "alarms") }, symbol(priority, state), `${name}: ${text}`, h("small", words(state)));
   return alarms.map(one);
 }
 
-export function loopsPage(line, signal) {
-  const process = followAlarms(line, signal);
-  const live = new Live(line, signal);
-  let blocks, chosen;
+/** `all` the line's loops and motors, once they have come. Set `chosen` to the one whose faceplate is open. */
+export function followBlocks(line, signal) {
+  const blocks = {};
   persist(signal, () => line.get("/v1/faceplates", { patience: 10_000 })).then((plates) => {
     const as = (kind) => (plate) => ({ ...plate, kind });
-    blocks = plates && [...plates.loops.map(as(LOOP)), ...plates.motors.map(as(MOTOR))];
+    blocks.all = plates && [...plates.loops.map(as(LOOP)), ...plates.motors.map(as(MOTOR))];
     announce();
   });
   // A motor's first-out and what blocks it are words, not points.
   repeat(signal, 500, async () => {
-    const motor = chosen;
+    const motor = blocks.chosen;
     if (motor?.kind !== MOTOR) return;
     const plates = await line.get(`/v1/faceplates?prefix=${encodeURIComponent(motor.name)}`);
     Object.assign(
@@ -46,11 +45,19 @@ export function loopsPage(line, signal) {
       plates?.motors.find(({ name }) => name === motor.name),
     );
   });
+  return blocks;
+}
+
+export function loopsPage(line, signal) {
+  const process = followAlarms(line, signal);
+  const live = new Live(line, signal);
+  const followed = followBlocks(line, signal);
 
   return (tag) => {
+    const blocks = followed.all;
     if (!blocks?.length)
       return notice(blocks ? "This line has no loops or motors." : "Waiting for a copy that has caught up…");
-    chosen = tag ? blocks.find(({ name }) => name === tag) : blocks[0];
+    const chosen = (followed.chosen = tag ? blocks.find(({ name }) => name === tag) : blocks[0]);
     const [units, unit] = [Map.groupBy(blocks, unitOf), chosen && unitOf(chosen)];
     const shown = units.get(unit) ?? [];
     live.want(shown.flatMap((block) => block.kind.points(block)));

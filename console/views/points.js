@@ -14,6 +14,15 @@ const KINDS = [["", "All"], ...["measured", "written", "computed", "actuator"].m
 /** The points in which the alarm journal is kept mean nothing to a person, so they are listed last. */
 const isInternal = ({ name }) => name.startsWith("JOURNAL.");
 
+/** All that can be read, by tag. */
+export function readablesIn(catalog) {
+  const actuators = catalog.actuators.map((it) => ({ ...it, kind: "actuator", unit: "%", min: 0, max: 100 }));
+  // A point hides an actuator of its name.
+  const all = new Map([...actuators, ...catalog.points, ...catalog.alarm_counts].map((it) => [it.name, it]));
+  const sorted = [...all.values()].sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
+  return new Map(sorted.map((point) => [point.name, { ...point, point: point.name }]));
+}
+
 export function pointsPage(line, signal) {
   const live = new Live(line, signal);
   let points, found;
@@ -21,11 +30,7 @@ export function pointsPage(line, signal) {
   const search = (change) => (found = matches([...points.values()], Object.assign(query, change)));
   persist(signal, () => line.catalog()).then((catalog) => {
     if (!catalog) return;
-    const actuators = catalog.actuators.map((it) => ({ ...it, kind: "actuator", unit: "%", min: 0, max: 100 }));
-    // A point hides an actuator of its name.
-    const all = new Map([...actuators, ...catalog.points].map((it) => [it.name, it]));
-    const sorted = [...all.values()].sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
-    points = new Map(sorted.map((point) => [point.name, { ...point, point: point.name }]));
+    points = readablesIn(catalog);
     search({});
     announce();
   });
@@ -55,7 +60,7 @@ export function pointsPage(line, signal) {
     return h(
       ".points",
       panel(`${count(found.length)} of ${plural(points.size, "point")}`, tools, list),
-      chosen ? detail(line, live, chosen) : tag && !points.has(tag) && noSuchTag(line, tag),
+      chosen ? pointDetail(line, live, chosen) : tag && !points.has(tag) && noSuchTag(line, tag),
     );
   };
 }
@@ -87,7 +92,7 @@ function row(line, live, point, isChosen) {
   );
 }
 
-function detail(line, live, point) {
+export function pointDetail(line, live, point) {
   return h(
     ".stack",
     { key: point.name },

@@ -20,7 +20,7 @@ const KINDS = {
   All: [],
   Changes: ["write", "action", "order"],
   Forces: ["force"],
-  Alarms: ["alarm", "acknowledgement"],
+  Alarms: ["alarm", "acknowledgement", "shelving"],
   "Takeovers and revisions": ["takeover", "revision"],
 };
 

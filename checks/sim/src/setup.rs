@@ -55,6 +55,7 @@ const REVISED: &[(&str, &str)] = &[
 
 const KETTLE: &str = include_str!("../../../examples/resin-kettle/kettle.toml");
 const PHASES: &str = include_str!("../../../examples/resin-kettle/phases.st");
+const GRAPHIC: &str = include_str!("../../../examples/resin-kettle/kettle.svg");
 
 /// What it does to the kettle. It changes a phase, moves its variables, and adds a recipe before the one that runs.
 const KETTLE_REVISED: [(&str, &str); 3] = [
@@ -265,8 +266,12 @@ impl Setup {
         if self.has_kettle {
             text += &kettle(&KETTLE[KETTLE.find("[[unit]]").expect("it has one")..]);
         }
-        let sources =
-            [("tank.st".into(), self.program.into()), ("phases.st".into(), kettle(PHASES))].into();
+        let sources = [
+            ("tank.st".into(), self.program.into()),
+            ("phases.st".into(), kettle(PHASES)),
+            ("kettle.svg".into(), GRAPHIC.into()),
+        ]
+        .into();
         let line = Line::parse_with("simulated line", &text, &sources)
             .unwrap_or_else(|error| panic!("{error}"));
         (text, line)

@@ -200,7 +200,9 @@ fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
     let kettle = |from, to| {
         let text = include_str!("../../../examples/resin-kettle/kettle.toml").replace(from, to);
         let phases = include_str!("../../../examples/resin-kettle/phases.st").replace(from, to);
-        let line = Line::parse_with("", &text, &[("phases.st".into(), phases)].into()).unwrap();
+        let graphic = include_str!("../../../examples/resin-kettle/kettle.svg").replace(from, to);
+        let sources = [("phases.st".into(), phases), ("kettle.svg".into(), graphic)];
+        let line = Line::parse_with("", &text, &sources.into()).unwrap();
         LineFile { text, line, saved: Vec::new() }
     };
     let old = kettle("", "");

@@ -205,10 +205,13 @@ pub struct Catalog {
     pub loops: Vec<CatalogLoop>,
     /// Its actuators.
     pub actuators: Vec<CatalogActuator>,
+    /// The counts of its system alarms, which are read like points.
+    #[serde(default)]
+    pub alarm_counts: Vec<CatalogPoint>,
 }
 
 impl Catalog {
-    /// The same, with each actuator among the points too, for a client that reads both. A point of that name hides it.
+    /// The same, with the actuators and the counts among the points too. A point hides an actuator of its name.
     #[must_use]
     pub fn with_readables(mut self) -> Self {
         let taken =
@@ -228,6 +231,7 @@ impl Catalog {
             role: None,
         }));
         self.points.extend(points);
+        self.points.extend_from_slice(&self.alarm_counts);
         self
     }
 }

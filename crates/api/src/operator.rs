@@ -48,6 +48,9 @@ pub struct Overview {
     /// Those of high priority that are over, and that nobody has acknowledged.
     #[serde(default)]
     pub returned_alarms: Vec<SystemAlarm>,
+    /// Those that an operator has set aside. They are in neither of those lists.
+    #[serde(default)]
+    pub shelved_alarms: Vec<SystemAlarm>,
     /// How many process alarms stand, unless the copy is catching up.
     pub process_alarms: Option<AlarmCount>,
     /// How far that count can be trusted, as the `quality` of `/v1/alarms` says.
@@ -90,6 +93,23 @@ pub struct SystemAlarm {
     /// Whether somebody has acknowledged it.
     #[serde(default)]
     pub acknowledged: bool,
+    /// Whether it may be shelved.
+    #[serde(default)]
+    pub shelvable: bool,
+    /// When it comes back, since 1970, if it is shelved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shelved_until_unix_ms: Option<u64>,
+}
+
+/// A system alarm to set aside.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ShelveRequest {
+    /// Its tag.
+    pub alarm: String,
+    /// For how long. 0 brings it back.
+    #[schema(maximum = 86_400_000)]
+    pub duration_ms: u64,
 }
 
 /// System alarms to acknowledge.

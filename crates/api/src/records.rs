@@ -39,6 +39,8 @@ pub enum RecordKind {
     Revision,
     /// A handover, a pair's switch, or the arbiter's token.
     Order,
+    /// Somebody has shelved a system alarm, or brought it back.
+    Shelving,
 }
 
 /// One thing that happened.

@@ -47,6 +47,7 @@ impl Line {
             // These move nothing.
             display_rate: _,
             descriptions: _,
+            graphics: _,
             mqtt: _,
             history: _,
             simulation: _,

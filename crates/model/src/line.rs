@@ -56,8 +56,10 @@ pub struct Line {
     pub programs: Vec<Program>,
     /// Its units that make batches.
     pub batch_units: Vec<crate::BatchUnit>,
-    /// The files of its programs and phases.
+    /// The files of its programs, phases and graphics.
     pub sources: Sources,
+    /// Its units that have a drawing.
+    pub graphics: Vec<crate::Graphic>,
     /// Its process alarms.
     pub alarms: Vec<Alarm>,
     /// Their journal, if there are any.

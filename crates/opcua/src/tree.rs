@@ -235,5 +235,8 @@ impl Node {
 
 /// A tag begins with its unit.
 fn folder_of(tag: &str) -> &str {
+    if tag.starts_with("SYS.") {
+        return "SYS";
+    }
     tag.split('-').find(|part| !part.is_empty()).unwrap_or(tag)
 }

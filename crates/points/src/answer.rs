@@ -88,7 +88,8 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub(crate) const NONE: Self = Self {
+    /// That of a point of which nothing is known.
+    pub const NONE: Self = Self {
         value: None,
         version: None,
         quality: Quality::Bad,

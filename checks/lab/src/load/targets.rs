@@ -62,7 +62,7 @@ impl Setting {
 impl Targets {
     /// Asks a copy what its line has. The ranking is fixed, so that all runs are alike.
     pub(super) async fn survey(copy: &CopyClient) -> Result<Self> {
-        let Catalog { points, loops, actuators } = copy.catalog().await?;
+        let Catalog { points, loops, actuators, .. } = copy.catalog().await?;
         let setpoints: Vec<_> = loops.iter().map(|block| &block.sp).collect();
         let present: BTreeMap<_, _> = copy.read(&setpoints).await?.points;
         let (mut settings, mut probes, mut live) = (Vec::new(), Vec::new(), Vec::new());

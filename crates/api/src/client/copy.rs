@@ -254,6 +254,11 @@ impl CopyClient {
         self.call(Method::POST, "/v1/records", query).await
     }
 
+    /// Shelves a system alarm.
+    pub async fn shelve(&self, request: &crate::ShelveRequest) -> Result<crate::Overview, Error> {
+        self.change(Method::POST, "/v1/shelve", request, None).await
+    }
+
     /// Acknowledges system alarms.
     pub async fn acknowledge(&self, alarms: &[&str]) -> Result<crate::Overview, Error> {
         self.change(Method::POST, "/v1/acknowledge", &json!({ "alarms": alarms }), None).await

@@ -74,10 +74,11 @@ pub async fn standing_on(line: &LineClient) -> Result<[Vec<Alarm>; 2]> {
     };
     let standing = seen.system_alarms.into_iter().map(|it| of_system(it, "unacknowledged"));
     let returned = seen.returned_alarms.into_iter().map(|it| of_system(it, "returned"));
+    let shelved = seen.shelved_alarms.into_iter().map(|it| of_system(it, "shelved"));
     let process =
         process.into_iter().flat_map(|it| it.alarms).filter(|it| it.state != "suppressed");
     Ok([
-        standing.chain(returned).collect(),
+        standing.chain(returned).chain(shelved).collect(),
         process.map(|it| Alarm { line: line.name().into(), ..it }).collect(),
     ])
 }

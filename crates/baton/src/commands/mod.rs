@@ -37,6 +37,7 @@ mod revisions;
 mod rollback;
 mod rotate;
 mod set;
+mod shelve;
 mod status;
 mod switch;
 mod tags;
@@ -91,6 +92,8 @@ pub enum Command {
     Alarms(alarms::Args),
     /// Acknowledge alarms, for everyone
     Acknowledge(acknowledge::Args),
+    /// Set an alarm aside for a while, for everyone
+    Shelve(shelve::Args),
     /// List who changed what on a line, with its alarms, takeovers and revisions
     Records(records::Args),
     /// Print what points read in the past, or export it as CSV
@@ -167,6 +170,7 @@ impl Command {
             Self::Batch(args) => batch::run(args),
             Self::Alarms(args) => alarms::run(args),
             Self::Acknowledge(args) => acknowledge::run(args),
+            Self::Shelve(args) => shelve::run(args),
             Self::Records(args) => records::run(args),
             Self::History(args) => history::run(args),
             Self::Force(args) => force::run(args),

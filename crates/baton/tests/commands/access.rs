@@ -280,6 +280,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/drain" => json!({ "machine": "m1" }),
             "/v1/adapters/{kind}" => json!({ "life": 1, "ready": true }),
             "/v1/acknowledge" => json!({ "alarms": ["SYS-STOPPED"] }),
+            "/v1/shelve" => json!({ "alarm": "SYS-AWAY", "duration_ms": 1000 }),
             "/v1/forces" => json!({ "subject": "R01-FV101", "value": 1, "duration_ms": 1000 }),
             "/v1/forces/release" => json!({ "subject": "R01-FV101" }),
             "/v1/batches/{unit}/{number}" => json!({ "order": "abort" }),

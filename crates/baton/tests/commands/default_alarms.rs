@@ -9,17 +9,43 @@ use crate::guide;
 use crate::harness::{Plant, Site};
 use crate::modbus::start_device;
 
-#[test]
-fn a_bad_sensor_a_tripped_motor_and_a_lost_device_raise_alarms_on_a_line_whose_file_has_none() {
-    let site = Site::new();
-    let device = start_device(&site);
+fn with_a_bad_sensor(site: Site) -> Plant {
     // The device gives no value for that sensor.
     let file = guide::line_file(include_str!("../../../../docs/modbus.md"), &site);
     let file = file
         .replace(r#"{ actuator = "PUMP","#, r#"{ actuator = "PUMP", interlocks = ["PT3 > 5"],"#);
     fs::write(site.path("tank.toml"), file).unwrap();
     site.ok("init plant --from tank.toml");
-    let plant = Plant::run(site);
+    Plant::run(site)
+}
+
+#[test]
+fn a_shelved_system_alarm_outlasts_its_copy_is_not_counted_and_comes_back_unacknowledged() {
+    let site = Site::new();
+    let _device = start_device(&site);
+    let plant = with_a_bad_sensor(site);
+    let site = &plant.site;
+    site.wait_for_row("get SYS.TRIP", &[" 1  ", "good"]);
+    site.ok("acknowledge SYS-TRIP-T1-PUMP");
+    site.fails("shelve SYS-TRIP-T1-PUMP --for 25h", "24 h at most");
+    site.fails("shelve SYS-TRIP-T1-FAN --for 1h", "no system alarm");
+    site.ok("shelve SYS-TRIP-T1-PUMP --for 1h");
+    plant.kill(&["a"]);
+    site.wait_for_row("alarms", &["Redundancy is lost"]);
+    site.fails("shelve SYS-REDUNDANCY --for 1h", "must stay in sight");
+    site.wait_for_row("alarms", &["shelved", "SYS-TRIP-T1-PUMP"]);
+    site.wait_for_row("get SYS.TRIP", &[" 0  ", "good"]);
+    site.ok("shelve SYS-TRIP-T1-PUMP --for 1s");
+    site.wait_for_row("alarms", &["unacknowledged", "SYS-TRIP-T1-PUMP"]);
+    site.wait_for_row("records --kind shelving", &["SYS-TRIP-T1-PUMP", "shelved: for 1h"]);
+    assert!(!site.ok("records SYS-TRIP").contains("cleared"));
+}
+
+#[test]
+fn a_bad_sensor_a_tripped_motor_and_a_lost_device_raise_alarms_on_a_line_whose_file_has_none() {
+    let site = Site::new();
+    let device = start_device(&site);
+    let plant = with_a_bad_sensor(site);
     let site = &plant.site;
     site.wait_for_row("alarms", &["high", "unacknowledged", "Sensor T1-PT3 is bad"]);
     site.wait_for_row("alarms", &["medium", "T1-PUMP has tripped: PT3 > 5"]);

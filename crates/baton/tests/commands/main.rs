@@ -25,6 +25,7 @@ mod first_line;
 mod floods;
 mod forces;
 mod founding;
+mod graphics;
 mod guide;
 mod harness;
 mod health;

@@ -4,17 +4,11 @@ With `PICTURES` set to a folder, it leaves pictures of the page there.
 """
 
 import json
-import os
 import sys
 from pathlib import Path
 
 from playwright.sync_api import expect
-from rig import Plant, browser, confirm, enter, go
-
-
-def picture(page, name):
-    if folder := os.environ.get("PICTURES"):
-        page.screenshot(path=Path(folder) / f"{name}.png")
+from rig import Plant, browser, confirm, enter, go, picture
 
 
 def kettle(plant, page):

@@ -127,6 +127,11 @@ def browser(address, width=1600, height=940):
             assert not errors, "\n".join(errors[:3])
 
 
+def picture(page, name):
+    if folder := os.environ.get("PICTURES"):
+        page.screenshot(path=Path(folder) / f"{name}.png", animations="disabled")
+
+
 def go(page, place):
     page.evaluate("place => location.hash = place", f"#/{place}")
 

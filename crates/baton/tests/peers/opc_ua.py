@@ -122,7 +122,8 @@ class Screen(dict):
 async def every_point():
     catalog = {entry["name"]: entry for entry in plant.http("b", "/v1/catalog")["points"]}
     assert len(catalog) == 50_000
-    catalog |= {entry["name"]: entry for entry in plant.http("b", "/v1/catalog")["actuators"]}
+    catalog |= {entry["name"]: entry for part in ("actuators", "alarm_counts") for entry in plant.http("b", "/v1/catalog")[part]}
+    await eventually(lambda: plant.http("b", "/v1/read", {"points": ["SYS.STOPPED"]})["points"]["SYS.STOPPED"]["value"] == 0)
     async with client("b") as session:
         assert await session.get_namespace_index("urn:baton:line-01") == 2
         line = await session.nodes.objects.get_child("2:line-01")

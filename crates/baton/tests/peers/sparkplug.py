@@ -118,8 +118,8 @@ async def birth_and_data():
     historian = Historian()
     await historian.follows_a_write("b", 42.5)
     catalog = plant.http("a", "/v1/catalog")
-    names = [entry["name"] for entry in catalog["points"] + catalog["actuators"]]
-    assert len(names) == 50_400 and sorted(historian.names.values()) == sorted(names)
+    names = [entry["name"] for entry in catalog["points"] + catalog["actuators"] + catalog["alarm_counts"]]
+    assert len(names) == 50_400 + len(catalog["alarm_counts"]) and sorted(historian.names.values()) == sorted(names)
 
     births = len(historian.births)
     historian.ask_for_birth()

@@ -6,10 +6,12 @@ use std::iter::once;
 
 use axum::body::Body;
 use baton_api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
-use baton_model::{ActuatorId, Domain, Line, PointId};
+use baton_model::{ActuatorId, AlarmTally, Domain, Line, PointId};
 use baton_node::copy::Service;
 use serde::Serialize;
 
+/// Only a scale for displays.
+const MANY_ALARMS: f64 = 100.0;
 const POINTS_PER_PIECE: usize = 256;
 const POINTS_PER_REQUEST: usize = 100;
 
@@ -22,7 +24,9 @@ pub fn cost(line: &Line) -> usize {
 pub fn body(service: Service) -> Body {
     let line = service.line();
     let (loops, actuators) = (json(&loops(line)), json(&actuators(line)));
-    let head = format!(r#"{{"loops":{loops},"actuators":{actuators},"points":["#);
+    let counts = json(&Vec::from_iter(AlarmTally::all().map(count)));
+    let head =
+        format!(r#"{{"loops":{loops},"actuators":{actuators},"alarm_counts":{counts},"points":["#);
     let starts = (0..line.catalog.ids().len()).step_by(POINTS_PER_PIECE);
     let steering = line.programs.iter().flat_map(|it| it.settings(&line.catalog)).collect();
     let points = starts.map(move |start| piece(&service, start, &steering));
@@ -52,6 +56,25 @@ fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
         min,
         max,
         whole,
+        choices,
+        states,
+        steers_program,
+        role,
+    }
+}
+
+fn count(tally: AlarmTally) -> CatalogPoint {
+    let (unit, min, choices, states, steers_program, role) = Default::default();
+    let (name, description, kind, max) =
+        (tally.name(), tally.description(), Kind::Computed, MANY_ALARMS);
+    CatalogPoint {
+        name,
+        description,
+        kind,
+        unit,
+        min,
+        max,
+        whole: true,
         choices,
         states,
         steers_program,

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "model/history.js" "views/trend-tools.js"
     "model/typing.js"
     "style/batches.css" "views/batch-record.js" "views/batches.js"
+    "style/graphics.css" "views/drawing.js" "views/graphics.js"
     "model/horn.js" "views/forces.js" "views/plant-alarms.js" "views/records.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
     "views/line.js" "views/loops.js" "views/machines.js" "views/outage.js" "views/plant.js"
@@ -38,7 +39,7 @@ const FILES: &[(&str, &str)] = &embedded! {
 };
 
 /// The page holds a token, so it runs no script but its own, and shows in nobody's frame.
-const POLICY: &str = "default-src 'self'; connect-src *; base-uri 'none'; frame-ancestors 'none'";
+const POLICY: &str = "default-src 'self'; connect-src *; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'";
 
 /// The files hold no secret, and a browser must have them before it can show a token.
 pub fn files() -> Router {

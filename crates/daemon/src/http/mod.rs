@@ -7,6 +7,7 @@ mod clock;
 mod connections;
 mod console;
 mod fresh;
+mod graphics;
 mod guard;
 mod history;
 mod listener;

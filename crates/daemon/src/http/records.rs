@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use baton_api::{
     AcknowledgeRequest, ForceRequest, Interlocks, Overview, Problem, RecordQuery, Records,
-    ReleaseRequest, StandingForce,
+    ReleaseRequest, ShelveRequest, StandingForce,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -23,6 +23,7 @@ pub fn documented() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .routes(routes!(records))
         .routes(routes!(acknowledge))
+        .routes(routes!(shelve))
         .routes(routes!(forces, force))
         .routes(routes!(release))
         .routes(routes!(interlocks))
@@ -56,6 +57,20 @@ async fn acknowledge(
     FreshBody(request, terms): FreshBody<AcknowledgeRequest>,
 ) -> Result<Json<Overview>, Problem> {
     service.acknowledge(&caller, &request.alarms, &terms).await?;
+    Ok(Json(service.latest().overview()))
+}
+
+/// Sets a system alarm aside, for everyone. One that tells of lost control, doubtful writes or a force gets 409.
+#[utoipa::path(
+    post, path = "/v1/shelve", request_body = ShelveRequest, params(DeadlineHeader),
+    responses((status = OK, body = Overview, description = "A majority has it on disk.")),
+)]
+async fn shelve(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    FreshBody(request, terms): FreshBody<ShelveRequest>,
+) -> Result<Json<Overview>, Problem> {
+    service.shelve(&caller, &request, &terms).await?;
     Ok(Json(service.latest().overview()))
 }
 

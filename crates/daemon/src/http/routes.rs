@@ -55,6 +55,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .merge(super::history::documented())
         .merge(super::operator::documented())
         .merge(super::records::documented())
+        .merge(super::graphics::documented())
         .merge(super::revisions::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))

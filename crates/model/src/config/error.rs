@@ -81,7 +81,7 @@ pub(super) type Checked<T> = Result<T, Mistake>;
 pub(super) enum Mistake {
     /// At a byte of the file.
     Here(Fault),
-    /// In the programs that it names.
+    /// In the programs or graphics that it names.
     InPrograms(Vec<baton_logic::Mistake>),
     /// In reading a file that it names.
     Elsewhere(ConfigError),

@@ -174,6 +174,7 @@ tables! {
     Unit {
         name: Name,
         gateways: Vec<Name>,
+        graphic: Option<Name>,
         #[serde(default)] points: Vec<Point>,
         #[serde(default)] sensors: Vec<Sensor>,
         #[serde(default)] actuators: Vec<Actuator>,

@@ -15,6 +15,7 @@ mod entries;
 mod error;
 mod families;
 mod file;
+mod graphics;
 mod history;
 mod loops;
 mod moving;
@@ -29,6 +30,7 @@ mod scope;
 mod serial;
 mod simulation;
 mod slips;
+mod sources;
 mod strategies;
 mod template;
 mod timing;
@@ -90,7 +92,7 @@ fn source(sources: &Sources, name: &str) -> Result<String, ConfigError> {
 fn parse_or_review(
     file_name: &str,
     text: &str,
-    read: programs::Reader<'_>,
+    read: sources::Reader<'_>,
 ) -> Result<Line, ConfigError> {
     parse(file_name, text, (|_| None, None), read).map_err(|first| {
         review::all(file_name, text, |file| resolve(file, None, read).map(drop)).unwrap_or(first)
@@ -101,19 +103,21 @@ fn parse(
     file_name: &str,
     text: &str,
     (seat, seated): (impl Fn(&str) -> Option<u8>, Option<&Nodes>),
-    read: programs::Reader<'_>,
+    read: sources::Reader<'_>,
 ) -> Result<Line, ConfigError> {
     let file = toml::from_str(text).map_err(|error| slips::explain(text, error));
     let line = file.and_then(|mut file: file::File| {
         for nodes in [&mut file.copy, &mut file.gateway] {
             nodes.sort_by_key(|node| seat(node.name.get_ref()));
         }
-        resolve(&file, seated, read)
+        let line = resolve(&file, seated, read)?;
+        // A review leaves this out, since a drawing would echo each mistake of the file.
+        Ok(Line { graphics: graphics::resolve(&scope::units(&file, &line)?, &line)?, ..line })
     });
     line.map_err(|mistake| mistake.locate(file_name, text))
 }
 
-fn resolve(file: &file::File, seated: Option<&Nodes>, read: programs::Reader<'_>) -> Checked<Line> {
+fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>) -> Checked<Line> {
     let (copies, gateways) = nodes::resolve(file)?;
     let mut line = Line {
         name: names::plain(&file.name)?.to_owned(),
@@ -137,7 +141,8 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: programs::Reader<'_>
         calculations: Vec::new(),
         programs: Vec::new(),
         batch_units: Vec::new(),
-        sources: programs::sources(file, read)?,
+        sources: sources::read_all(file, read)?,
+        graphics: Vec::new(),
         alarms: Vec::new(),
         journal: None,
         history: file.history.as_ref().map(history::resolve),

@@ -14,7 +14,6 @@ use crate::{Declined, Identity, Line, Release, Revision, RevisionId};
 const PURPOSE: &[u8] = b"baton revision 1\n";
 const MOST_REMEMBERED: usize = 100;
 const LARGEST_UNPACKED: usize = 64 << 20;
-const DEFLATE_LEVEL: u8 = 6;
 
 /// Makes a revision its line's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,7 +134,7 @@ impl Deed {
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
         let plain = postcard::to_stdvec(&(self, &self.revision.nodes, self.protocol))
             .expect("a deed is plain data");
-        let text = [PURPOSE, &compress_to_vec(&plain, DEFLATE_LEVEL)].concat();
+        let text = [PURPOSE, &compress_to_vec(&plain, Signed::DEFLATE_LEVEL)].concat();
         Signed([&sign(&text), &*text].concat())
     }
 }
@@ -143,6 +142,7 @@ impl Deed {
 impl Signed {
     /// It must fit in one request to the log, beside the names that it declares.
     pub const LARGEST: usize = 256 << 10;
+    pub(crate) const DEFLATE_LEVEL: u8 = 6;
 
     /// Whether `verify` accepts its text and its signature.
     pub fn is_signed(&self, verify: impl FnOnce(&[u8], &[u8; 64]) -> bool) -> bool {

@@ -60,6 +60,10 @@ pub enum Change<'a> {
     Release {
         subject: &'a str,
     },
+    Shelving {
+        alarm: &'a str,
+        duration_ms: u64,
+    },
     Acknowledgement {
         alarms: usize,
     },

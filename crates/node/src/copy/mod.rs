@@ -118,6 +118,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         files: Files::new(&node.line),
         drained: Default::default(),
         outputs: Default::default(),
+        tallies: None,
         impairment: Default::default(),
         record_health: Default::default(),
         adapters: Adapters::new(&node.line),

@@ -105,8 +105,7 @@ impl Outputs {
             Some(_) if age >= STALE_AFTER + line.timing.cycle => Quality::Stale,
             Some(_) => Quality::Good,
         };
-        let (version, unsaved, last_known, forced) = Default::default();
-        Some(Reading { value, version, quality, age: Some(age), unsaved, last_known, forced })
+        Some(Reading { value, quality, age: Some(age), ..Reading::NONE })
     }
 }
 

@@ -61,6 +61,7 @@ pub struct PointThread {
     pub history: History,
     pub files: Files,
     pub outputs: Outputs,
+    pub tallies: Option<super::report::tallies::Tallies>,
     /// What each copy, this one too, last said of being drained.
     pub drained: BTreeMap<NodeId, bool>,
     pub impairment: Impairment,

@@ -5,30 +5,25 @@ mod bind;
 mod recipes;
 
 use std::collections::BTreeMap;
-use std::path::{Component, Path};
 use std::sync::Arc;
 
 use baton_logic::{External, Kind, Role, Scalar, Source, Variable};
 
 pub use bind::resolve;
 
-use super::error::{Checked, ConfigError, Mistake, require};
+use super::error::{Checked, Mistake};
 use super::families::{Family, Scale};
-use super::file::{self, LARGEST, Name};
+use super::file::{self, LARGEST};
 use super::names::{self, Pattern};
 use super::scope::Unit;
+use super::sources::{STRUCTURED_TEXT, key_of};
 use crate::fingerprint::fingerprint;
 use crate::{PointKind, Sources, Steps, Stop, value_of};
 
 /// So many of a program's own variables are points, for the console. Each takes a share of the displayed values.
 const MOST_VISIBLE: usize = 64;
-/// Every node compiles every source as it starts.
-const MOST_SOURCE_BYTES: usize = 4 << 20;
 
 const PHASE: Source<'_> = Source { name: "the phases' library", text: include_str!("phase.st") };
-
-/// Gives the text of a file, by its path from the line's.
-pub type Reader<'a> = &'a dyn Fn(&str) -> Result<String, ConfigError>;
 
 /// One `programs` or `phases` entry of the file, compiled.
 struct Compiled {
@@ -39,36 +34,13 @@ struct Compiled {
 /// By where the entry's name stands in the file.
 pub struct Programs(BTreeMap<usize, Compiled>);
 
-/// The files that a line's programs name.
-pub fn sources(file: &file::File, read: Reader<'_>) -> Checked<Sources> {
-    let mut sources = Sources::new();
-    for path in tables(file).flat_map(|it| it.0.paths()) {
-        let key = key_of(path)?;
-        let text = read(&key).map_err(|error| match error {
-            ConfigError::Unreadable { error, .. } => {
-                let remedy = "write its path from the folder of this file";
-                Mistake::at(path, format!("cannot read `{path}`: {error}"), remedy)
-            }
-            other => Mistake::Elsewhere(other),
-        })?;
-        require!(
-            text.len() <= MOST_SOURCE_BYTES,
-            path,
-            "`{path}` is too long",
-            "keep it to {MOST_SOURCE_BYTES} bytes"
-        );
-        // Hosts whose copies differ only in this must still agree.
-        sources.insert(key, text.replace("\r\n", "\n").replace('\r', "\n"));
-    }
-    Ok(sources)
-}
-
 impl Programs {
     /// The mistakes in all the programs come together.
     pub fn compile(file: &file::File, texts: &Sources) -> Checked<Self> {
         let (mut programs, mut mistakes) = (BTreeMap::new(), Vec::new());
         for (table, library) in tables(file) {
-            let keys = table.paths().map(key_of).collect::<Checked<Vec<_>>>()?;
+            let keys =
+                table.paths().map(|it| key_of(it, STRUCTURED_TEXT)).collect::<Checked<Vec<_>>>()?;
             let sources = Vec::from_iter(
                 keys.iter().map(|name| Source { name, text: &texts[name] }).chain(library),
             );
@@ -126,31 +98,13 @@ pub fn alarm_tag(program: &str) -> String {
 }
 
 /// Each with the library that it is given unasked.
-fn tables(file: &file::File) -> impl Iterator<Item = (&file::Program, Option<Source<'static>>)> {
+pub fn tables(
+    file: &file::File,
+) -> impl Iterator<Item = (&file::Program, Option<Source<'static>>)> {
     file.unit.iter().flat_map(|unit| {
         let phases = unit.phases.iter().map(|it| (it, Some(PHASE)));
         unit.programs.iter().map(|it| (it, None)).chain(phases)
     })
-}
-
-/// Sources are written out again beside a plant's keys, so none may lie elsewhere or pass for one of those.
-fn key_of(path: &Name) -> Checked<String> {
-    let parts = Path::new(path.get_ref()).components().filter(|&part| part != Component::CurDir);
-    let names = parts.map(|it| if let Component::Normal(name) = it { name.to_str() } else { None });
-    let key = names.collect::<Option<Vec<_>>>().unwrap_or_default().join("/");
-    require!(
-        !key.is_empty(),
-        path,
-        "`{path}` is not in or below the folder of this file",
-        "move it there, or link it"
-    );
-    require!(
-        key.to_ascii_lowercase().ends_with(".st"),
-        path,
-        "`{path}` is not named as Structured Text",
-        "end its name with .st"
-    );
-    Ok(key)
 }
 
 /// No actuator has an id yet when the points are declared.

@@ -10,6 +10,7 @@ use baton_control::AlarmState;
 use baton_model::{BookLine, Priority};
 use baton_points::{Book, Ledger, Note};
 
+use super::shelves::{Shelf, may_be_shelved};
 use super::{Remark, alarm_text};
 
 pub const STOPPED: &str = "SYS-STOPPED";
@@ -19,6 +20,7 @@ pub const STOPPED: &str = "SYS-STOPPED";
 pub struct Remembered {
     last: Option<BookLine>,
     episodes: BTreeMap<String, Episode>,
+    shelves: BTreeMap<String, Shelf>,
 }
 
 /// The last time that an alarm stood.
@@ -28,6 +30,21 @@ struct Episode {
     raised_ms: u64,
     cleared_ms: Option<u64>,
     is_acknowledged: bool,
+}
+
+impl Episode {
+    fn when_over(&self, name: &str) -> SystemAlarm {
+        SystemAlarm {
+            name: name.into(),
+            priority: self.priority,
+            text: self.text.clone(),
+            remedy: "it is over; the records say when, and what followed".into(),
+            raised_unix_ms: Some(self.raised_ms),
+            acknowledged: false,
+            shelvable: may_be_shelved(name, self.priority),
+            shelved_until_unix_ms: None,
+        }
+    }
 }
 
 impl Remembered {
@@ -42,6 +59,7 @@ impl Remembered {
         let Some((Remark { kind, subject, text, priority, .. }, _)) = Remark::of(line) else {
             return;
         };
+        self.shelves.extend(Shelf::of(line).map(|it| (subject.clone(), it)));
         if let Some(priority) = priority {
             let text = text.split_once(": ").map_or(&*text, |it| it.1).into();
             let (raised_ms, cleared_ms, is_acknowledged) = (line.unix_ms, None, false);
@@ -52,6 +70,8 @@ impl Remembered {
         } else if let Some(episode) = self.episodes.get_mut(&subject) {
             match kind {
                 RecordKind::Acknowledgement => episode.is_acknowledged = true,
+                // When it comes back, it is news again.
+                RecordKind::Shelving => episode.is_acknowledged = false,
                 _ => episode.cleared_ms = Some(line.unix_ms),
             }
         }
@@ -75,15 +95,23 @@ impl Remembered {
         let unseen = self.episodes.iter().filter(|(name, it)| {
             it.priority == Priority::High && !it.is_acknowledged && !has(standing, name)
         });
-        let alarm = |(name, it): (&String, &Episode)| SystemAlarm {
-            name: name.clone(),
-            priority: it.priority,
-            text: it.text.clone(),
-            remedy: "it is over; the records say when, and what followed".into(),
-            raised_unix_ms: Some(it.raised_ms),
-            acknowledged: false,
-        };
-        unseen.map(alarm).collect()
+        unseen.map(|(name, it)| it.when_over(name)).collect()
+    }
+
+    /// Those that are set aside now, whether or not they are among the `standing`.
+    pub fn shelved(&self, standing: &[SystemAlarm], now_ms: u64) -> Vec<SystemAlarm> {
+        let shelved = self.shelves.iter().filter_map(|(name, shelf)| {
+            let stands = standing.iter().find(|it| it.name == *name).cloned();
+            let alarm = stands.or_else(|| Some(self.episodes.get(name)?.when_over(name)))?;
+            let until = shelf.hides_until(alarm.priority, now_ms)?;
+            Some(SystemAlarm { shelved_until_unix_ms: Some(until), ..alarm })
+        });
+        shelved.collect()
+    }
+
+    /// When an alarm was last shelved or brought back.
+    pub fn shelved_at(&self, name: &str) -> Option<u64> {
+        self.shelves.get(name).map(|it| it.from_ms)
     }
 
     /// The line that raises an alarm, unless the ledger has it.

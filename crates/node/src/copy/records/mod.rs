@@ -3,6 +3,7 @@
 pub mod alarms;
 pub mod archive;
 mod outbox;
+pub mod shelves;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

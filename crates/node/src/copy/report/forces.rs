@@ -6,12 +6,16 @@ use baton_points::{Error, Quality, Reading};
 use crate::copy::point_thread::PointThread;
 
 impl PointThread {
-    /// Reads points and actuators, with the marks of the forces that stand.
+    /// Reads points, actuators and counts of alarms, with the marks of the forces that stand.
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         let mut readings = self.replica.read(now, points)?;
         for (&id, reading) in points.iter().zip(&mut readings) {
             if let Some(output) = self.outputs.read(&self.line, self.boot, now.local, id) {
                 *reading = output;
+            } else if let Some((tally, tallies)) =
+                self.line.tally_read_by(id).zip(self.tallies.as_ref())
+            {
+                *reading = tallies.read(now.local, tally);
             }
         }
         for (marked, forced) in self.marks() {

@@ -4,6 +4,7 @@ pub mod events;
 pub mod failures;
 pub mod forces;
 pub mod system_alarms;
+pub(super) mod tallies;
 
 mod adapters;
 mod devices;

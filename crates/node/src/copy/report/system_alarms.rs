@@ -208,12 +208,15 @@ pub(super) fn alarm(
     text: impl Into<String>,
     remedy: &str,
 ) -> SystemAlarm {
+    let name = format!("SYS-{name}");
     SystemAlarm {
-        name: format!("SYS-{name}"),
+        shelvable: crate::copy::records::shelves::may_be_shelved(&name, priority),
+        name,
         priority,
         text: text.into(),
         remedy: remedy.into(),
         raised_unix_ms: None,
         acknowledged: false,
+        shelved_until_unix_ms: None,
     }
 }

@@ -15,6 +15,7 @@ mod recorder;
 mod records;
 mod revisions;
 mod roles;
+mod shelves;
 mod terms;
 mod watch;
 mod writes;

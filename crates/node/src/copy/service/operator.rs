@@ -27,10 +27,10 @@ impl Service {
         let line = self.line();
         let (process_alarms, alarm_quality) =
             self.at_panel(|panel, quality| (count_alarms(line, panel), quality())).ok().unzip();
-        Overview { process_alarms, alarm_quality, ..self.overview_of_system() }
+        Overview { process_alarms, alarm_quality, ..self.set_aside(self.overview_of_system()) }
     }
 
-    /// The same, without the process alarms.
+    /// The same, without the process alarms, and with none set aside.
     pub(super) fn overview_of_system(&self) -> Overview {
         let line = self.line();
         self.look(|thread, now| {
@@ -57,6 +57,7 @@ impl Service {
                 status,
                 copies,
                 returned_alarms: Vec::new(),
+                shelved_alarms: Vec::new(),
                 process_alarms: None,
                 alarm_quality: None,
             };

@@ -22,6 +22,7 @@ use crate::copy::records::{Outbox, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
 use crate::copy::report::forces::ending;
 use crate::copy::report::system_alarms::{self, STOPPED_AFTER_MS};
+use crate::copy::report::tallies::Tallies;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// By then every gateway has said what gap a takeover left.
@@ -116,6 +117,8 @@ impl Service {
         let seen = self.overview_of_system();
         self.empty_outbox();
         self.enter_alarms(&seen, leads);
+        let seen = self.set_aside(seen);
+        self.change(|thread, now| thread.tallies = Some(Tallies::new(now.local, seen)));
         if leads {
             self.enter_takeovers();
             self.enter_revisions();

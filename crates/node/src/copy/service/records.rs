@@ -108,18 +108,26 @@ impl Service {
     ) -> Result<(), Refusal> {
         let work = async {
             terms.check_deadline()?;
-            let began = Instant::now();
-            while let Some(lines) = self.latest().acknowledgements(caller, names)? {
-                if began.elapsed() >= LONGEST_WAIT {
-                    return Err(self.refusal(baton_points::Error::NoMajority));
-                }
-                self.change(|thread, now| thread.replica.handle_append(now, lines));
-                tokio::time::sleep(REPEAT_EVERY).await;
-            }
-            Ok(())
+            self.enter_in_alarms(|| self.latest().acknowledgements(caller, names)).await
         };
         let change = Change::Acknowledgement { alarms: names.len() };
         self.on_behalf_of(caller, Role::Operator, change, work, |()| Outcome::Done).await
+    }
+
+    /// Offers the log the lines that it is `owed`, until there are none.
+    pub(super) async fn enter_in_alarms(
+        &self,
+        owed: impl Fn() -> Result<Option<Append>, Refusal>,
+    ) -> Result<(), Refusal> {
+        let began = Instant::now();
+        while let Some(lines) = owed()? {
+            if began.elapsed() >= LONGEST_WAIT {
+                return Err(self.refusal(baton_points::Error::NoMajority));
+            }
+            self.change(|thread, now| thread.replica.handle_append(now, lines));
+            tokio::time::sleep(REPEAT_EVERY).await;
+        }
+        Ok(())
     }
 
     fn acknowledgements(
@@ -127,7 +135,7 @@ impl Service {
         caller: &Caller,
         names: &[String],
     ) -> Result<Option<Append>, Refusal> {
-        let seen = self.overview_of_system();
+        let seen = self.set_aside(self.overview_of_system());
         let book = self.lock().replica.book(Ledger::Alarms.name());
         let (book, recorder) = (book.map_err(|error| self.refusal(error))?, self.recorder());
         let standing = seen.system_alarms.iter().map(|it| (it, recorder.alarms.raising(it)));
