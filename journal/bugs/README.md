@@ -20,6 +20,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [What other draws found in takeovers](the-tails-of-a-takeover.md)
 - [Five storms of thirty thousand, still open](five-storms-of-thirty-thousand.md)
 - [The audit held a survivor to what it had lost with its disk](the-audit-remembers-what-a-disk-lost.md)
+- [A survivor's write that gave way took an earlier survivor's with it](a-losing-merge-takes-an-earlier-one-with-it.md)
 - [Values go stale for a moment, ten seconds after heavy loss](values-go-stale-when-a-spell-of-loss-is-forgotten.md)
 - [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
 - [A test that counts cycles fails on a gateway's note that it is waiting](a-test-of-lost-cycles-fails-on-a-late-one.md)

@@ -20,3 +20,4 @@ It now counts from the copy's last loss of a disk. A copy that shows the value a
 G7 said "all that it has seen" with no such condition, and now states it.
 
 The story `a_survivors_write_gives_way_to_one_that_it_showed_and_then_lost_with_its_disk` failed with the same message under the old audit. Its twin, with a sound disk, requires the survivor's write to win.
+The `merges` model finds this same history in 7 steps, if it is told to judge as the old audit did.

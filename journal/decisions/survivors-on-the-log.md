@@ -15,7 +15,7 @@ After the switch, two dozen stories of survivors and reseeds showed what that ru
 | Its write is merged, and that entry is not yet on its disk | It still reads as unsaved | It showed the value before, for the length of a sync |
 | Ids of doses that a reseed gave up | Each copy reads the gateways' lists, and saves what the log lacks, a page at a time | The gap and its end are in the state, so a copy that was away needs no rule |
 
-**What remains.** If the first survivor returns much later, and had replaced the very write that beat the second's, then its write stands or the saved one does. The second's has lost fairly by then, and its conflict is logged.
+**What remains.** If the first survivor returns much later, and had replaced the very write that beat the second's, then its write stands or the saved one does. The second's has lost fairly by then, and its conflict is logged. To let the saved one stand [was a bug](../bugs/a-losing-merge-takes-an-earlier-one-with-it.md), since mended.
 
 ## Other things that the log lacked
 

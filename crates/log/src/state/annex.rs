@@ -7,6 +7,7 @@ use baton_model::{KeyId, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::books::Books;
+use super::lost_merges::LostMerges;
 use super::spent::SpentKeys;
 use crate::{Position, Register};
 
@@ -17,6 +18,7 @@ pub(super) struct Annex {
     pub revision: Option<(u64, Arc<Signed>)>,
     pub books: Books,
     pub spent: SpentKeys,
+    pub lost_merges: LostMerges,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,13 +35,15 @@ enum Part {
     /// Only read, and dropped, like the keys of [the entries that made it](crate::Operation::KeyedReply).
     RepliedHalts(Vec<(Register, KeyId, f64, Position, u64)>),
     Spent(SpentKeys),
+    LostMerges(LostMerges),
 }
 
 impl From<Annex> for Stored {
-    fn from(Annex { revision, books, spent }: Annex) -> Self {
+    fn from(Annex { revision, books, spent, lost_merges }: Annex) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
             (spent.len() > 0).then_some(Part::Spent(spent)),
+            (lost_merges != LostMerges::default()).then_some(Part::LostMerges(lost_merges)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -61,6 +65,7 @@ impl From<Stored> for Annex {
                 Part::Books(books) => annex.books = books,
                 Part::RepliedHalts(_) => {}
                 Part::Spent(spent) => annex.spent = spent,
+                Part::LostMerges(lost) => annex.lost_merges = lost,
             }
         }
         annex

@@ -5,6 +5,7 @@ mod annex;
 mod books;
 mod gap;
 mod keys;
+mod lost_merges;
 mod names;
 mod notes;
 mod orders;
@@ -63,7 +64,7 @@ pub struct State {
     in_sync: InSync,
     names: Arc<Names>,
     cells: Vec<Cell>,
-    /// The last merge that was judged for each register that has had one, and the entry that saved its present value,
+    /// The last merge that was saved for each register that has had one, and the entry that saved its present value,
     /// if a survivor wrote that.
     merges: BTreeMap<Register, ((u32, u64), Option<Version>)>,
     orders: Orders,
@@ -257,14 +258,19 @@ impl State {
 
     /// Whether every value of this merge has been judged, or that of a later one.
     pub fn has_judged(&self, merge: &Merge) -> bool {
-        merge.values.iter().all(|(name, ..)| {
-            self.register(name).is_some_and(|it| self.has_judged_at(it, merge.serial))
+        merge.values.iter().all(|&(ref name, _, replaced)| {
+            self.register(name).is_some_and(|it| self.has_judged_at(it, merge.serial, replaced))
         })
     }
 
     /// The number of the latest token whose writes have been judged, or zero.
     pub fn last_token(&self) -> u32 {
-        self.merges.values().map(|it| it.0.0).max().unwrap_or_default()
+        self.merges
+            .values()
+            .map(|it| it.0.0)
+            .chain(self.annex.lost_merges.tokens())
+            .max()
+            .unwrap_or_default()
     }
 
     /// The copies from which quorums were drawn after the last entry.
@@ -289,6 +295,7 @@ impl State {
         (self.cells.len() + self.orders.len() + self.annex.spent.len()) * 40
             + (self.keys.len() + self.actions.len()) * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
+            + self.annex.lost_merges.tokens().len() * 40
             + self.annex.books.weight()
     }
 
@@ -491,15 +498,13 @@ impl State {
         change.values.push((register, value));
     }
 
-    /// A refusal is remembered too. Otherwise an older write of the survivor could land after it.
     fn merge(&mut self, merge: &Merge, change: &mut Change) {
         change.is_merge = true;
         for &(ref name, value, replaced) in &merge.values {
             let register = self.declare(name, Cell::default());
-            if self.has_judged_at(register, merge.serial) {
+            if self.has_judged_at(register, merge.serial, replaced) {
                 continue;
             }
-            let mut merged = self.merges.get(&register).and_then(|&(_, merged)| merged);
             if !self.beats(register, replaced) {
                 let (present, own) =
                     (self[register].version, Version::of_survivor(replaced, merge.serial));
@@ -513,11 +518,14 @@ impl State {
                     self.cells[register.0 as usize].version = own;
                     change.own_versions.insert(register, own);
                 }
-                merged = Some(Version::of(change.position));
+                self.merges.insert(register, (merge.serial, Some(Version::of(change.position))));
+            } else if self[register].value == value {
+                // It has what it asked for, so no earlier survivor may change that.
+                self.merges.insert(register, (merge.serial, None));
             } else {
+                self.annex.lost_merges.note(register, merge.serial, self[register].version);
                 change.lost.push((register, value));
             }
-            self.merges.insert(register, (merge.serial, merged));
         }
     }
 
@@ -541,9 +549,10 @@ impl State {
         self.register(name).filter(|&it| self.beats(it, *replaced))
     }
 
-    /// Whether a survivor's write of this register has been judged, or a later one.
-    pub fn has_judged_at(&self, register: Register, serial: (u32, u64)) -> bool {
-        self.merges.get(&register).is_some_and(|&(judged, _)| judged >= serial)
+    /// Whether a survivor's write of this register has been judged, by itself or with a later one.
+    pub fn has_judged_at(&self, register: Register, serial: (u32, u64), replaced: Version) -> bool {
+        self.merges.get(&register).is_some_and(|&(saved, _)| saved >= serial)
+            || self.annex.lost_merges.includes(register, serial, replaced)
     }
 
     /// Returns whether the action is new.

@@ -180,6 +180,30 @@ fn a_merge_lands_once_and_over_an_earlier_merge_but_never_over_a_later_write() {
 }
 
 #[test]
+fn a_merge_that_gives_way_ends_only_those_earlier_ones_that_would_have_too() {
+    let mut log = Log::new();
+    let saved = Version::of(log.apply(write(&[(X, 5.0)], &[])).0.position);
+    assert_eq!(log.merge((3, 1), 31.0, Version::INITIAL), 5.0);
+    assert_eq!(log.merge((1, 1), 11.0, saved), 11.0);
+    assert_eq!(log.merge((1, 2), 12.0, saved), 12.0);
+    assert_eq!(log.merge((2, 1), 21.0, Version::INITIAL), 12.0);
+    assert_eq!(log.merge((3, 1), 31.0, Version::INITIAL), 12.0);
+    assert_eq!(log.state().last_token(), 3);
+    let bytes = postcard::to_stdvec(log.state()).unwrap();
+    let part = postcard::to_stdvec(&(3_u8, vec![(X, 3_u32, 1_u64, saved)])).unwrap();
+    assert!(bytes.ends_with(&part), "disks hold the annex's part in this form");
+    assert_eq!(&postcard::from_bytes::<State>(&bytes).unwrap(), log.state());
+}
+
+#[test]
+fn a_merge_that_agrees_with_a_write_that_it_missed_ends_every_earlier_one() {
+    let mut log = Log::new();
+    let saved = Version::of(log.apply(write(&[(X, 5.0)], &[])).0.position);
+    log.merge((2, 1), 5.0, Version::INITIAL);
+    assert_eq!(log.merge((1, 1), 11.0, saved), 5.0);
+}
+
+#[test]
 fn a_snapshot_is_read_back_as_it_was() {
     let mut log = Log::new();
     log.apply(keyed("b", 1.0));

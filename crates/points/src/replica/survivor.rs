@@ -174,9 +174,11 @@ impl Survivor {
             cx.is_surviving()
                 && (taken >= last.position || last.serial.token != 0 && last.serial < it.serial)
         });
-        // A survivor's write that came in a gateway's state is over once it has been merged, or has lost.
+        // A survivor's write that came in a gateway's state is over once it or a later one has been merged, or has lost.
         inherited.retain(|&point, Setting { serial, .. }| {
-            let is_judged = |it| cx.log.state().has_judged_at(it, (serial.token, serial.count));
+            let is_judged = |it| {
+                cx.log.state().has_judged_at(it, (serial.token, serial.count), Version::INITIAL)
+            };
             serial.token == 0 || !cx.registers.of(Purpose::Point(point)).is_some_and(is_judged)
         });
         // A write gives way to an entry that has come since, as its merge would.

@@ -473,6 +473,27 @@ fn the_second_survivors_write_never_comes_back_once_it_has_been_replaced() {
     }
 }
 
+#[test]
+fn a_first_survivors_write_replaces_a_saved_one_that_it_saw_though_the_seconds_gave_way_to_that() {
+    let mut story = line(3, Restart::Strict);
+    story.part(&[B], &[A, C]);
+    let saved = story.save(C);
+    story.part(&[A], &[C, G1, G2]);
+    story.make_survivor(C);
+    assert_eq!(story.shown_at(C), Some(saved));
+    let earlier = story.write_as_survivor(C);
+    story.part(&[C], &[G1, G2]);
+    story.restart(&[G1, G2]);
+    story.make_survivor(B);
+    story.write_as_survivor(B);
+    story.reconnect();
+    story.part(&[C], &[A, B, G1, G2]);
+    story.wait(4_000);
+    assert_eq!(story.read(B, story.recipe(0)).unwrap().latest(), Some(saved));
+    story.reconnect();
+    story.end_with_all_on(earlier);
+}
+
 /// B takes writes as a survivor. Behind a cut, A and C then save a write to this point, and C takes one as a
 /// survivor, whose value is returned. Neither survivor has met a majority since.
 fn two_survivors_in_order(writes: usize, point: usize, is_record_lost: bool) -> (Story, f64) {

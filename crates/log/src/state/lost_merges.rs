@@ -1,0 +1,32 @@
+//! Survivors' writes that have given way to saved ones.
+//!
+//! Such a write must never land afterwards, and nor must an earlier one that would have given way with it. But an earlier
+//! survivor may have seen the saved write, and its own still replaces that.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Register, Version};
+
+/// By register, the highest serial that has given way, and the latest version that any has given way to.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct LostMerges(BTreeMap<Register, ((u32, u64), Version)>);
+
+impl LostMerges {
+    pub fn note(&mut self, register: Register, serial: (u32, u64), winner: Version) {
+        let last = self.0.entry(register).or_default();
+        *last = (last.0.max(serial), last.1.max(winner));
+    }
+
+    pub fn includes(&self, register: Register, serial: (u32, u64), replaced: Version) -> bool {
+        self.0.get(&register).is_some_and(|&(last, winner)| {
+            serial <= last && (serial.0 == last.0 || replaced < winner)
+        })
+    }
+
+    /// The token of each register's highest serial.
+    pub fn tokens(&self) -> impl ExactSizeIterator<Item = u32> {
+        self.0.values().map(|&((token, _), _)| token)
+    }
+}
