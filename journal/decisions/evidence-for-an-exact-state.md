@@ -12,7 +12,7 @@ Four stories showed control going on from before a token, with no alarm.
 | Evidence | Why no token fits |
 |---|---|
 | Every copy has run since it heard the gateway at work | One of them would be the survivor |
-| The holder and a majority saw it driven within the last 1.6 s | A gateway co-signs nothing for 2 s after a majority's lease |
+| The holder and a majority saw it driven within the last 1.6 s, and [it has not rebooted](what-unaided-starts-cost.md#the-alarm-for-an-old-state) | A gateway co-signs nothing for 2 s after a majority's lease |
 | **A sibling's *alibi*:** since the state's epoch it has never lacked a new lease for those 2 s, nor lost all its actuators | It would have had to co-sign, or be isolated |
 
 The first two are as before. An alibi names an epoch and not a time, so no clocks are compared. [A second reading](a-second-reading-of-members-ceilings-and-pins.md#exact-states) found that one paused node broke it, and mended that.

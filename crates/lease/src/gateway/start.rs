@@ -18,6 +18,8 @@ pub(super) struct Inquiry {
     next_ask: LocalTime,
     /// The fence on its disk or in its log, unless both are lost.
     found: Option<Epoch>,
+    /// Whether its machine has rebooted, or its log has been lost or put back, since its last life.
+    was_interrupted: bool,
     answers: BTreeMap<CopyId, Recollection>,
     /// For each sibling that has answered, its [alibi](super::alibi).
     siblings: BTreeMap<GatewayId, Option<Epoch>>,
@@ -34,6 +36,7 @@ impl Inquiry {
             silent_until: now.patient + silence,
             next_ask: now.local,
             found,
+            was_interrupted: false,
             answers: BTreeMap::new(),
             siblings: BTreeMap::new(),
             answered_at: None,
@@ -85,8 +88,10 @@ impl Inquiry {
     /// From which epoch on some node would know of any token that an earlier life obeyed. No disk counts, since it
     /// may be an image. The holder's word for a quick restart
     /// rests on its clock, which may have stood still, so the rest of a majority must say the same by theirs.
+    /// A reboot or a restore is hardly ever so quick, so after one it is likelier that all those clocks stood still.
     fn witnessed_from(&self) -> Option<Epoch> {
-        let was_quick = !self.those(|past| past == Past::JustDriven).is_empty()
+        let was_quick = !self.was_interrupted
+            && !self.those(|past| past == Past::JustDriven).is_empty()
             && self.roster.voters.is_majority(self.those(|past| past >= Past::JustSeenDriven));
         let have_all_run = self
             .roster
@@ -112,6 +117,11 @@ impl Inquiry {
 }
 
 impl Gate {
+    /// More than our process has restarted: the log may lack its end. Call this before any other input.
+    pub fn handle_interruption(&mut self) {
+        self.inquiry.as_mut().expect("the log is read at the start").was_interrupted = true;
+    }
+
     /// The lowest epoch in which a majority may command us, once we know it.
     pub(super) fn floor(&self) -> Option<Epoch> {
         let Some(inquiry) = &self.inquiry else { return Some(Epoch::NONE) };

@@ -195,6 +195,9 @@ impl Gateway {
 
     /// The log of earlier lives shows these actions.
     pub fn handle_logged_actions(&mut self, now: Now, logged: LoggedActions) {
+        if logged.has_new_gap() {
+            self.gate.handle_interruption();
+        }
         self.verdicts.note_gap(now.local + logged.gap);
         logged.each.into_iter().for_each(|action| self.inherit(now, action));
     }

@@ -41,6 +41,11 @@ impl LoggedActions {
     pub fn with_gap(self) -> Self {
         Self { gap: ACTION_RETENTION, ..self }
     }
+
+    /// Whether it is the end of the last life that may be missing.
+    pub(super) fn has_new_gap(&self) -> bool {
+        self.gap == ACTION_RETENTION
+    }
 }
 
 /// The actions that are running or whose ids are still taken. Times are on the log's clock.

@@ -74,8 +74,13 @@ fn a_sibling_that_saw_an_outage_vouches_for_no_state_of_a_holder_that_was_paused
     assert_eq!([0, 50, 1_000].map(|it| is_approximate_after_a_pause_of(&[A], it)), [true; 3]);
 }
 
+#[test]
+fn a_majority_that_was_paused_through_a_token_gives_no_old_state_to_a_gateway_that_has_rebooted() {
+    assert_eq!([0, 50, 1_000].map(|it| is_approximate_after_a_pause_of(&[A, B], it)), [true; 3]);
+}
+
 // Limit: a-token-leaves-no-trace
 #[test]
-fn a_holder_that_was_paused_through_a_token_with_its_voter_or_a_sibling_keeps_an_old_state() {
-    assert_eq!([B, G2].map(|it| is_approximate_after_a_pause_of(&[A, it], 1_000)), [false; 2]);
+fn a_holder_that_was_paused_through_a_token_with_a_sibling_keeps_an_old_state() {
+    assert!(!is_approximate_after_a_pause_of(&[A, G2], 1_000));
 }

@@ -222,6 +222,36 @@ fn a_majority_stays_below_a_generation_that_every_running_node_has_forgotten() {
     assert!(token.opens_generation() && story.epoch_at(G1).is_some_and(|it| it < token));
 }
 
+/// The only gateway starts twice on such a disk: once beside C alone, which gets a token, and once beside A and B alone.
+/// Returns the epochs of the token and of the majority.
+fn epochs_of_two_starts(damage: Damage, is_token_first: bool) -> [Epoch; 2] {
+    let mut story = Story::steady(with(1), 0);
+    story.back_up(G1);
+    story.part(&[A, B], &[C]);
+    let mut epochs = [Epoch::NONE; 2];
+    for has_token in [is_token_first, !is_token_first] {
+        let apart = story.part(if has_token { &[A, B] } else { &[C] }, &[G1]);
+        story.restart_with(G1, damage);
+        story.restart(&[C]);
+        if has_token {
+            story.make_survivor(C)
+        } else {
+            story.wait(4_500)
+        }
+        epochs[usize::from(!has_token)] = story.epoch_at(G1).expect("it is driven");
+        story.heal(apart);
+    }
+    epochs
+}
+
+/// So in one of the two orders the epoch falls, in any design that drives the gateway both times.
+#[test]
+fn nobody_can_tell_whether_a_token_or_a_majority_came_first_at_a_gateway_that_forgets_both() {
+    for damage in [Damage::Old, Damage::Empty] {
+        assert_eq!(epochs_of_two_starts(damage, true), epochs_of_two_starts(damage, false));
+    }
+}
+
 #[test]
 fn a_reseed_beside_a_hidden_majority_is_below_that_majoritys_next_era() {
     let mut story = Story::driven(with(1));

@@ -511,16 +511,23 @@ fn a_holder_whose_clock_stood_still_through_a_token_cannot_vouch_for_a_gateway()
 }
 
 #[test]
-fn if_a_whole_majoritys_clocks_stood_still_the_epoch_rises_but_control_goes_on_from_before_the_token()
- {
-    for restore in [from_an_image, Story::respawn_on_a_snapshot] {
-        let (mut story, token) = after_a_token_that_took_no_time_for(&[A, B], restore);
-        story.reconnect();
-        story.wait(5_000);
-        assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-        // Limit: a-token-leaves-no-trace
-        assert!(!story.is_approximate(G1));
+fn a_whole_majority_whose_clocks_stood_still_cannot_vouch_for_a_gateway_that_has_rebooted() {
+    for restore in [from_an_image, |story: &mut Story, it| story.restart_with(it, Damage::Empty)] {
+        let (story, token) = after_a_token_that_took_no_time_for(&[A, B], restore);
+        goes_on_above_unaided(story, token);
     }
+}
+
+#[test]
+fn a_majority_whose_clocks_stood_still_gives_an_old_state_to_a_gateway_that_went_back_with_no_reboot()
+ {
+    let (mut story, token) =
+        after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_a_snapshot);
+    story.reconnect();
+    story.wait(5_000);
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
+    // Limit: a-token-leaves-no-trace
+    assert!(!story.is_approximate(G1));
 }
 
 #[test]
