@@ -34,3 +34,13 @@ fn every_rule_can_still_be_removed() {
     let stale: Vec<_> = stale.map(|rule| &rule.name).collect();
     assert!(stale.is_empty(), "out of date in checks/sim/removed-rules.toml: {stale:?}");
 }
+
+/// A new rule needs a run of `scripts/remove-rules NAME`, and the row that this prints.
+#[test]
+fn the_results_say_what_caught_each_rule() {
+    let table: Table = toml::from_str(include_str!("../../removed-rules.toml")).unwrap();
+    let results = include_str!("../../RESULTS.md");
+    let names = table.rule.iter().map(|rule| &rule.name);
+    let untried = Vec::from_iter(names.filter(|name| !results.contains(&format!("| `{name}` |"))));
+    assert!(untried.is_empty(), "missing from checks/sim/RESULTS.md: {untried:?}");
+}
