@@ -34,6 +34,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Current.*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
 - [Evidence for an exact state](decisions/evidence-for-an-exact-state.md): only a node that ran throughout can rule out a token, and no disk can. It replaces rule 10 of floors. *Current.*
+- [What unaided starts cost](decisions/what-unaided-starts-cost.md): two limits on epochs stay, with the proof that they must, and a gateway that has rebooted takes nobody's word that it was quick. *Current.*
 - [A holder succeeds itself](decisions/a-holder-succeeds-itself.md): to meet a floor it gets its votes first, fences the farthest gateway first, and waits for no write of its own. *Current.*
 - [Admitting a gateway](decisions/admitting-a-gateway.md): a gateway that had forgotten waited for all who might remember a token, or for the arbiter's pass. *Replaced by [floors](decisions/floors.md).*
 - [Old images after a blackout](decisions/old-images-after-a-blackout.md): gateways save how far each copy's log has come, so that an old image is found out. *Current.*
@@ -158,6 +159,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Judging control from outside](decisions/judging-control-from-outside.md): the check drives a rig whose right outputs follow from the log alone. *Current.*
 - [Judging batches and power cuts from outside](decisions/judging-batches-from-outside.md): each batch marks its valves, and a preloaded library keeps what was synced. *Current.*
 - [Model checking, and a hostile reading](decisions/model-check.md): Stateright models of the safety rules run under `cargo test`, beside a reading by someone who wrote none of them. *Current.*
+- [Models of reads and order](decisions/models-of-reads-and-order.md): three small models, and copies counted once whatever their names, make exhaustive again what the log's first model only sampled. *Current.*
 - [Fuzzing at speed](decisions/fuzzing-at-speed.md): each case starts from a copy of a warm line's memory. *Current.*
 - [Bugs found by simulation](decisions/bugs-found-by-simulation.md): the simulator can stop a thread between any two effects, and the audit is its judge. *Current.*
 - [A hundred thousand seeds](decisions/a-hundred-thousand-seeds.md): search again after every batch of fixes, and stop quoting a silent gateway sooner, to give the slowest takeover slack. *Current.*

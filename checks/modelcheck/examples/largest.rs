@@ -9,6 +9,9 @@ use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
 use baton_modelcheck::eras::Eras;
 use baton_modelcheck::lease::{Leases, SlowWrites};
+use baton_modelcheck::log::reads::Reads;
+use baton_modelcheck::log::{Log, Strides, Trust};
+use baton_modelcheck::merges::Merges;
 use baton_modelcheck::token::Tokens;
 use baton_modelcheck::{Clocks, Disks, Restart, Specification, explore};
 
@@ -27,6 +30,7 @@ fn main() -> ExitCode {
         gateway_restarts: AtMost(0),
         ..strict
     };
+    let reseed = Log { trust: Trust::Reseed, branches: 1, restarts: 2, ..Log::BASE };
     let verdicts = [
         check("lease-three-epochs", Leases { epochs: 3, ..LEASES }),
         check("lease-four-epochs", Leases { epochs: 4, ..one_restart }),
@@ -53,6 +57,10 @@ fn main() -> ExitCode {
             "eras-reseeds",
             Eras { eras: 1, restarts: AtMost(1), outages: AtMost(2), reseeds: true, ..Eras::BASE },
         ),
+        check("log-five-copies", Log { copies: 5, elections: 1, restarts: 2, ..Log::BASE }),
+        check("log-four-copy-reseed", Strides(Log { copies: 4, ..reseed })),
+        check("reads-two-elections", Reads { log: Log::BASE, copy: 0, without: None }),
+        check("merges-five-writes", Merges { writes: 5, counts_lost_disks: false, without: None }),
         check("action-three-ballots", Actions { ballots: 3, lost_disks: Unlimited, without: None }),
     ];
     if verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)) {

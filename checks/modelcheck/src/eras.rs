@@ -74,6 +74,12 @@ pub enum Rule {
     TokenStaysInEra,
     /// It is above the arbiter's last, unless a driven gateway has not reached that one's generation.
     ArbiterRemembers,
+    /// A fence from a disk does not show that.
+    OnlyTheDrivenDisprove,
+    /// It is above the fence of each of its gateways.
+    HighestFence,
+    /// It opens a generation if none of them has a fence.
+    BlankOpensGeneration,
     /// A gateway saves each new era, though no majority's command waits for that.
     EraIsSaved,
     /// It saves a token before it co-signs.
@@ -186,6 +192,8 @@ struct Gateway {
 const ABOVE: &str = "a majority drives a gateway above a token that it has forgotten";
 const LAST_TOKEN: &str = "the last token's survivor drives";
 const BLANK: &str = "a token opens a generation";
+const LEFT_OUT: &str = "a token is above a new era at a gateway that it leaves out";
+const FORGOTTEN: &str = "a token is above an epoch that its gateway has forgotten";
 const STAND_IN: &str = "a copy learns from the gateways";
 const RESEED: &str = "a copy is reseeded";
 
@@ -303,13 +311,16 @@ impl Eras {
         let slot = state.tokens[..self.tokens].iter().position(Option::is_none)?;
         let promised = state.promised.into_iter().max()?.filter(|_| !self.keeps(Rule::WonEra));
         let fences = covered.iter().filter_map(|gateway| state.gateways[gateway].fence);
-        let known = fences.chain(promised.map(Epoch::of_majority)).max();
+        let fences = fences.take(if self.keeps(Rule::HighestFence) { GATEWAYS } else { 1 });
+        let guess = Some(0).filter(|_| !self.keeps(Rule::BlankOpensGeneration));
+        let known = fences.chain(promised.or(guess).map(Epoch::of_majority)).max();
         let recorded = state.recorded.filter(|_| self.keeps(Rule::ArbiterRemembers));
         let counted = recorded.map_or(0, |token| token.number);
         let number = counted.max(known.unwrap_or_default().generation()) + 1;
         let epoch = match known.filter(|_| self.keeps(Rule::TokenStaysInEra)) {
             Some(known) => {
-                let is_driven = covered.iter().any(|it| state.gateways[it].heard.is_none());
+                let is_driven = covered.iter().any(|it| state.gateways[it].heard.is_none())
+                    || !self.keeps(Rule::OnlyTheDrivenDisprove);
                 let used =
                     recorded.filter(|it| !is_driven || it.epoch.generation() <= known.generation());
                 let last = used.map_or(known, |token| token.epoch.max(known));
@@ -318,10 +329,31 @@ impl Eras {
             None => Epoch { era: number * GENERATION - 1, place: 1 },
         };
         seen.reach(BLANK, known.is_none());
+        self.check_token(state, covered, epoch, seen);
         state.tokens[slot] = Some(Token { epoch, number });
         state.recorded = state.tokens[slot];
         covered.iter().for_each(|gateway| state.gateways[gateway].honours.insert(slot));
         Some(())
+    }
+
+    /// A token is above all that any gateway has obeyed, even one that it leaves out or that has forgotten. The only
+    /// excuse is an era that nobody who takes part knows, while some gateway shows an earlier one.
+    fn check_token(&self, state: &State, covered: Set, epoch: Epoch, seen: &mut Observer) {
+        let named = || covered.iter().map(|it| state.gateways[it]);
+        let shown = named().filter_map(|it| it.fence).max();
+        let looks_unused = |token: &Epoch| {
+            named().any(|it| it.heard.is_none() && it.fence().generation() < token.generation())
+        };
+        let recorded = state.recorded.map(|it| it.epoch).filter(|it| !looks_unused(it));
+        for (index, gateway) in state.gateways[..self.gateways].iter().enumerate() {
+            let era = Some(gateway.obeyed.home());
+            let is_hidden = shown.is_some() && shown.max(recorded).map(Epoch::home) < era;
+            if !is_hidden || !self.stays_within(Limit::ForgottenEra) {
+                seen.check(Guarantee::TokenIsAboveAll, epoch > gateway.obeyed);
+                seen.reach(LEFT_OUT, !covered.contains(index) && era > Some(0));
+                seen.reach(FORGOTTEN, covered.contains(index) && gateway.fence() < gateway.obeyed);
+            }
+        }
     }
 
     fn restart(&self, state: &mut State, gateway: usize, disk: Disks) -> Option<()> {
@@ -544,6 +576,8 @@ impl Specification for Eras {
             (LAST_TOKEN, true),
             (ABOVE, is_damaged),
             (BLANK, is_damaged),
+            (LEFT_OUT, self.gateways > 1),
+            (FORGOTTEN, is_damaged),
             (STAND_IN, self.outages.allows_any()),
             (RESEED, self.reseeds),
         ];

@@ -38,6 +38,8 @@ pub(crate) fn require(condition: bool) -> Option<()> {
 pub enum Guarantee {
     /// G1: at a gateway, accepted epochs never fall.
     EpochsNeverFall,
+    /// G1: a token's epoch is above all that any gateway of the line has obeyed.
+    TokenIsAboveAll,
     /// G1: an epoch has one holder.
     OneHolderPerEpoch,
     /// G2: across a line, nothing from an epoch is accepted after a command of a later one.

@@ -22,6 +22,13 @@ fn a_reseed_keeps_all_of_the_best_log_however_many_disks_are_lost() {
 }
 
 #[test]
+fn a_reseed_of_four_copies_keeps_the_best_log_and_is_final() {
+    let four = Log { copies: 4, restarts: 2, ..RESEED };
+    common::holds(Log { elections: 1, ..four });
+    common::holds(Strides(Log { writes: 0, ..four }));
+}
+
+#[test]
 fn a_reseed_can_count_on_a_copy_that_is_out_of_sync() {
     common::holds(Strides(Log { elections: 1, changes: 1, ..RESEED }));
 }

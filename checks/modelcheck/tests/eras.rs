@@ -8,6 +8,7 @@ use baton_modelcheck::{Disks, Guarantee};
 
 const LONE: Eras = Eras::BASE;
 const SOUND: Eras = Eras { disks: Disks::Kept, ..LONE };
+const LONE_AND_HIDDEN: Eras = Eras { beyond: Some(Limit::HiddenGeneration), ..LONE };
 const TWO: Eras = Eras { gateways: 2, eras: 1, tokens: 1, restarts: AtMost(1), ..LONE };
 const OUTAGES: Eras = Eras { tokens: 1, restarts: AtMost(2), outages: AtMost(1), ..LONE };
 const RESEEDS: Eras =
@@ -22,6 +23,11 @@ fn a_lone_gateway_on_any_disk_is_driven_by_any_majority_and_no_majoritys_epoch_f
 #[test]
 fn no_epoch_falls_at_either_of_two_gateways_though_a_token_leaves_one_out() {
     common::holds(TWO);
+}
+
+#[test]
+fn a_second_token_is_above_all_that_the_first_ones_gateway_obeyed_though_it_leaves_that_one_out() {
+    common::holds(Eras { tokens: 2, restarts: AtMost(0), disks: Disks::Kept, ..TWO });
 }
 
 #[test]
@@ -41,6 +47,12 @@ fn falls_beyond(limit: Limit, model: Eras) {
 #[test]
 fn limit_a_tokens_epoch_falls_if_nobody_remembers_the_gateways_last_era() {
     falls_beyond(Limit::ForgottenEra, LONE);
+}
+
+#[test]
+fn limit_a_token_is_below_an_era_that_only_a_gateway_which_it_leaves_out_knows() {
+    let model = Eras { restarts: AtMost(0), beyond: Some(Limit::ForgottenEra), ..TWO };
+    common::breaks(Guarantee::TokenIsAboveAll, model);
 }
 
 #[test]
@@ -68,6 +80,10 @@ common::each_rule_is_needed! {
     without_keeping_to_an_era_that_was_won: WonEra keeps EpochsNeverFall in LONE;
     without_keeping_tokens_in_their_era: TokenStaysInEra keeps EpochsNeverFall in LONE;
     without_the_arbiters_records: ArbiterRemembers keeps EpochsNeverFall in LONE;
+    without_the_records_of_another_gateways_token: ArbiterRemembers keeps TokenIsAboveAll in Eras { tokens: 2, ..TWO };
+    without_the_highest_of_its_gateways_fences: HighestFence keeps TokenIsAboveAll in TWO;
+    without_a_generation_for_blank_gateways: BlankOpensGeneration keeps TokenIsAboveAll in LONE;
+    without_doubting_a_low_fence_from_a_disk: OnlyTheDrivenDisprove keeps TokenIsAboveAll in LONE_AND_HIDDEN;
     without_saving_each_era: EraIsSaved keeps EpochsNeverFall in SOUND;
     without_a_sync_before_cosigning: SyncBeforeCosigning keeps EpochsNeverFall in LONE;
     without_barring_a_forgotten_claims_fence: WordBarsFence keeps EpochsNeverFall in OUTAGES;

@@ -2,7 +2,7 @@
 
 mod common;
 
-use baton_modelcheck::log::{Log, Notes, Rule};
+use baton_modelcheck::log::{Log, Notes, Rule, Strides};
 use baton_modelcheck::{Guarantee, wander};
 
 const LINE: Log = Log::BASE;
@@ -21,6 +21,17 @@ fn no_committed_entry_is_lost_when_copies_answer_ahead_of_their_disks() {
 #[test]
 fn no_committed_entry_is_lost_while_the_in_sync_set_changes() {
     common::holds(Log { changes: 1, ..ONE_ELECTION });
+}
+
+#[test]
+fn four_copies_keep_a_committed_entry() {
+    common::holds(Log { copies: 4, restarts: 2, ..ONE_ELECTION });
+    common::holds(Strides(Log { copies: 4, ..LINE }));
+}
+
+#[test]
+fn five_copies_keep_a_committed_entry() {
+    common::holds(Log { copies: 5, ..ONE_ELECTION });
 }
 
 #[test]
@@ -52,6 +63,7 @@ fn without_the_joint_stage() {
 
 common::each_rule_is_needed! {
     without_doubting_restarted_disks: DoubtRestartedDisks keeps SavedIsNeverLost in ONE_ELECTION;
+    without_doubting_restarted_disks_among_five: DoubtRestartedDisks keeps SavedIsNeverLost in Log { copies: 5, ..ONE_ELECTION };
     without_naming_the_lives_that_may_join: JoinOnlyIfNamed keeps SavedIsNeverLost in ONE_ELECTION;
     without_one_moment_for_all_promises: OneMoment keeps SavedIsNeverLost in LINE;
     without_the_whole_log_at_a_join: JoinWithWholeLog keeps SavedIsNeverLost in Log { restarts: 0, ..LINE };

@@ -5,7 +5,9 @@
 //! A copy answers from its memory, and its disk follows at any later time.
 
 mod branches;
+pub mod reads;
 mod strides;
+mod symmetry;
 
 pub use self::branches::Trust;
 pub use self::strides::Strides;
@@ -147,7 +149,7 @@ struct Entries {
     length: u8,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Label {
     promised: u8,
     joined: u8,
@@ -155,7 +157,7 @@ struct Label {
     is_lost: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Node {
     memory: Label,
     disk: Label,
@@ -169,7 +171,7 @@ struct Node {
     is_bad: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Ballot {
     label: Label,
     is_running: bool,
@@ -683,6 +685,10 @@ impl Specification for Log {
             Step::Count { view } => self.count(state, view, seen),
             Step::Restart { copy, found } => self.restart(state, copy, found),
         }
+    }
+
+    fn canonical(&self, state: &State) -> State {
+        if self.voters.is_some() { *state } else { state.with_copies_sorted(self.copies) }
     }
 
     fn milestones(&self) -> Vec<&'static str> {

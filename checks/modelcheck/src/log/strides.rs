@@ -78,6 +78,10 @@ impl Specification for Strides {
         }
     }
 
+    fn canonical(&self, state: &State) -> State {
+        self.0.canonical(state)
+    }
+
     fn milestones(&self) -> Vec<&'static str> {
         self.0.milestones()
     }
