@@ -5,7 +5,7 @@
 **Cause.** Both planes repeated what was still in the queue. The lease plane's timers were 16 to 100 ms however long the round trip was, and each late command drew another scan.
 Each page of sensors carried every change since the last receipt, so pages grew with the queue. And the standbys took the queue's delay for the holder's failure.
 
-**Fix.** [Nothing is repeated while it is in a queue](../../docs/failure-detection.md#nothing-is-repeated-while-it-is-in-a-queue). Gateways and copies each measure the round trip, and wait for it. Before the first measurement, a gateway on a quiet network
+**Fix.** [Nothing is repeated while it is in a queue](../../docs/failure-detection.md#slow-and-lossy-networks). Gateways and copies each measure the round trip, and wait for it. Before the first measurement, a gateway on a quiet network
 repeats four times and not ten, and a copy that nothing answers backs off. Complaints must outlast the queue to count. A page begins one tick before the last one ended, while the copy's receipts show it keeping up.
 
 **Test.** `a_line_in_which_nothing_fails_does_not_fill_its_own_queue`. The link's sudden arrival stopped its lines for 2.6 to 3.0 s, and now for 0.3 to 0.7.

@@ -43,7 +43,7 @@ It also missed a loop's `track` conditions, a dose's interlock on an alarm (alar
 That also replaces the separate wait for another gateway's block, which a start gave up after queuing for twice `max_input_age_ms`.
 An alarm's delay, a ramp and the process are not waited for: the file asks for that time to pass before anything is forbidden.
 
-**Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip` and those after it, `stories/overtaking/chains.rs`, and the [`release` model](../../docs/model-check.md).
+**Test.** `a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip` and those after it, `stories/overtaking/chains.rs`, and the [`release` model](../../checks/modelcheck/README.md).
 
 **Cost.** [A cycle or two after a write to the chain](../decisions/what-the-fixes-cost.md), and an order that cannot wait for that is not carried out.
 

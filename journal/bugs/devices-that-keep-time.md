@@ -2,7 +2,7 @@
 
 **Showed.** A simulated watchdog tripped only when a story said so, and a write arrived at once or not at all. So no seed ever met a watchdog that ran out during a stall or a restart, or a write that came after its time.
 
-**Fix.** Devices now look at their timers every 10 ms, once they are given a watchdog or a write is delayed, and [a judge watches what they do](../../docs/simulator.md#devices).
+**Fix.** Devices now look at their timers every 10 ms, once they are given a watchdog or a write is delayed, and [a judge watches what they do](../../checks/sim/README.md#devices).
 The hazards `Watchdogs` and `LateWrites` strike only when they are named, so every recorded seed and story keeps its draws.
 
 They showed two bugs, of which [the first](a-restart-puts-off-the-safe-state.md) has since been fixed, and [the second](a-write-undoes-a-watchdog.md) narrowed:

@@ -43,7 +43,7 @@ Moving methods was not enough, because the duties called each other in circles:
 `scripts/simulate --replay N --messages` prints every message, notice and read of a seed, about 3 MB. These were the same, byte for byte, for seeds 0 to 1,499 across the division, and for 0 to 599 across
 the later split of `pending.rs`. That decided some of the design: saved eras are collected after each batch and each record, and not once after an input, because that keeps the order of a message's parts.
 
-Equal traces say nothing of paths that those seeds never take. For those there are the stories, and the 20 [removed rules](../../docs/removed-rules.md) that quote these files, each of which a seed or a story still catches.
+Equal traces say nothing of paths that those seeds never take. For those there are the stories, and the 20 [removed rules](../../checks/sim/README.md#removed-rules) that quote these files, each of which a seed or a story still catches.
 The parts' own tests, which take 0.2 s, catch 11 of the 20.
 
 The simulator ran 17.88 billion instructions for 12 seeds before the division, and 17.84 after (`valgrind --tool=cachegrind`, dev profile).

@@ -52,7 +52,7 @@ A new plant is not among them, because `init` writes each fence. `status` names 
 ## How it is checked
 
 The `token` model was changed first. It now has the survivor's disk, any number of bad gateway disks, reminders and passes. It holds with both gateways and the survivor blank at once, and with a gateway left out.
-It also holds on *any* clocks while both gateways lose their disks, which was a stated limit. [The bounds](../../docs/model-check.md) are with the others. Each of the five new rules breaks G1 when it is left out.
+It also holds on *any* clocks while both gateways lose their disks, which was a stated limit. [The bounds](../../checks/modelcheck/README.md) are with the others. Each of the five new rules breaks G1 when it is left out.
 
 The simulator's storms may now take the survivor's disk together with a gateway's, and roll back one of two gateways. They sign passes at random, and deliver them late and twice.
 `stories/forgetting.rs` has the stories, and `commands/arbiter.rs` the first case on real processes. The outside check has no exception to this promise any more.

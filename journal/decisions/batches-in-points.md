@@ -62,7 +62,7 @@ An operator's hold is a write, and [control uses only saved values](only-saved-v
   took that for proof. With every disk stalled the urea ran, and after a blackout it ran again: 1,277 kg, recorded as 540. It now asks nothing between an election and its refresh.
 - **A second reading** asked what happens if a scale is zeroed during a hold. The example would have added its whole tare. And a revision that took away all of a unit's phases left an open valve open, since the code that
   shuts it went with them. That now happens as the state is carried over.
-- Five of the rules here are among [those that are removed in turn](../../docs/removed-rules.md), and a story catches each. They have **no model check**.
+- Five of the rules here are among [those that are removed in turn](../../checks/sim/README.md#removed-rules), and a story catches each. They have **no model check**.
 
 ## Not built
 

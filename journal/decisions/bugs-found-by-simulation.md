@@ -75,7 +75,7 @@ Of the first 44 removals, 33 failed within 3,000 seeds. One more sharp check, th
 is used, caught two of the rest: half the drift margin, and the wait after a token. The other nine were given stories, since they need more
 coincidences than chance reliably supplies. The order of the silent start took five copies, a stopped clock and three restarts. No rule proved redundant.
 Rerun the table after a change: fix 8 quietly stopped one story from reaching its rule, and only the table showed it.
-[The table](../../docs/removed-rules.md) has them all.
+[The table](../../checks/sim/README.md#removed-rules) has them all.
 
 Three rules of the point plane had escaped every test, and each now has a story. None is redundant. Without the ledger's promise, two copies that hear only a third
 save different records for one id. Without merging in one round, a copy serves on a snapshot from before a write and another from an emptied disk. And with two snapshots'

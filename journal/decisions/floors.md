@@ -28,7 +28,7 @@ The old rule kept a token from ever falling, and made majorities wait. The new o
 
 ## The model
 
-`eras` has tokens, reseeds, lost and old disks, copies that restart and stand in, and no clock. 15 rules are removed in turn, and [each breaks it](../../docs/model-check.md#what-each-rule-prevents).
+`eras` has tokens, reseeds, lost and old disks, copies that restart and stand in, and no clock. 15 rules are removed in turn, and [each breaks it](../../checks/modelcheck/README.md#what-each-rule-prevents).
 `token` lost its starting rules, twelve of eighteen, and went from 3.5 million states to 0.4. Rule 9 and the relay bear only on speed, and have stories in the simulator instead.
 
 **The price,** each shown by the model:

@@ -18,7 +18,7 @@ Each has a story in `checks/sim/tests/simulation/stories` that failed before its
 
 The rejection of commands behind a hidden fence, and the fresh count of complaints when it is shown, now have a story each, which fails when the rule
 is removed. No honest holder can reach the first, so its story slips the gateway a command that was meant for its sibling. The simulator has a
-`DeviceStall` fault, and with it the hidden fence is in the table of [removed rules](../../docs/removed-rules.md). Only a story injects that fault.
+`DeviceStall` fault, and with it the hidden fence is in the table of [removed rules](../../checks/sim/README.md#removed-rules). Only a story injects that fault.
 In a trial, random seeds drew it too, in place of gateways' stalled disks and at ten times their weight: after the fixes, 30,000 passed.
 
 ## Read, and found sound

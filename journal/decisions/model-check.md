@@ -3,7 +3,7 @@
 ## The problem
 The lease rules had been tried only against a random adversary, and ceilings, provisional starts, actions and the whole point plane only
 argued about. Two things were done by someone who wrote none of the protocols: exhaustive models of the rules
-([bounds and results](../../docs/model-check.md)), and a reading of `lease`, `line` and `points` line by line.
+([bounds and results](../../checks/modelcheck/README.md)), and a reading of `lease`, `line` and `points` line by line.
 
 They found different things. **The models found where the guarantees end, and at first no wrong rule inside those conditions. The reading found the bugs,**
 and most of those left a line stuck or dark, which the models do not look for.

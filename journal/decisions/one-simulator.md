@@ -5,7 +5,7 @@ plane whose tests played the lease plane by hand. Each had its own network. None
 while a takeover depended on it, so one recipe could stop control for 70 s on real processes with every test green.
 
 Now the simulator has datagrams, a queue and devices, and tells the other two's stories with both planes running.
-[The guide](../../docs/simulator.md) says what it does. Figures here were taken on a machine shared with other builds.
+[The guide](../../checks/sim/README.md) says what it does. Figures here were taken on a machine shared with other builds.
 
 ## What the harnesses had hidden
 
@@ -64,7 +64,7 @@ Both drew their luck from the same dice as everything else, and failed when othe
 
 ## Are they as strict?
 
-We kept both harnesses beside their stories for a while, and removed [safety rules](../../docs/removed-rules.md) one at a time: 52 of the 61, for lack of time, and without the
+We kept both harnesses beside their stories for a while, and removed [safety rules](../../checks/sim/README.md#removed-rules) one at a time: 52 of the 61, for lack of time, and without the
 stories of bad networks. Wherever an old test failed, we looked for its successor among the new failures. Reading had found none of these:
 
 | Removed | What the first translation missed | Mended by |

@@ -36,7 +36,7 @@ says which promises will still stand four paces hence. That is advice: what a vo
 **The promise** ran for a lease from the moment of signing, though the gateway counts from its stamp. A dying gateway's last stamp reaches the voters in the holder's next renewal, up to half a second later, and all that time was
 added to the wait. But a voter hears the gateways itself. A stamp that it has heard was issued before it heard it, and one that reads a little later was issued at most that much later, with the drift margin on top. So the promise
 counts from then, if that is sooner. This is a change to a safety rule. It applies only to stamps within two cycles of one heard, so that it leans on no clock for longer than a lease did before. It has a story with the worst
-clocks, and an entry among the [removed rules](../../docs/removed-rules.md). On a quiet network it also brings this case's worst from 1,790 ms to 1,506.
+clocks, and an entry among the [removed rules](../../checks/sim/README.md#removed-rules). On a quiet network it also brings this case's worst from 1,790 ms to 1,506.
 
 **Repeating the first command** gained almost nothing, and would send most when the network is worst. A later trial added a plain kill under `takeover = "wait"`, and limited the repeats to an epoch's first five cycles.
 It also asked again for the last *two* requests until the first lease comes, since the older may lack only one vote. Both were kept (`6a8b89c`). Each cell is how many of 1,500 took over 2 s from the fault:
