@@ -29,7 +29,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A token is a change of voters](decisions/tokens-as-leases.md): under a token the gateways are the voters, and sign the same short leases. *Current.*
 - [A gateway with an old disk](decisions/a-gateway-with-an-old-disk.md): a starting gateway obeyed nobody until its siblings or every copy had told it of any token. *Replaced by [floors](decisions/floors.md).*
 - [Weighing failure detection](decisions/weighing-failure-detection.md): of forty rules that were removed in turn, all but three were kept. *Partly replaced by [the table of links](decisions/one-table-of-links.md): the detector that it weighed.*
-- [One table of links](decisions/one-table-of-links.md): one table holds what is known of each peer, the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters. *Current, but for how a gateway learns its timeout.*
+- [One table of links](decisions/one-table-of-links.md): one table holds what is known of each peer, the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters. *Partly replaced by [a takeover before the scan](decisions/a-takeover-before-the-scan.md): how a gateway learns its timeout.*
 - [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Current.*
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Current.*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
@@ -40,13 +40,12 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Old images after a blackout](decisions/old-images-after-a-blackout.md): gateways save how far each copy's log has come, so that an old image is found out. *Current.*
 - [Why the lease is not kept in etcd](decisions/why-not-etcd.md): the lease protocol is our own, because a gateway cannot check etcd's lease, and its defaults break the 2 s promise. *Current.*
 - [A fence and a write in flight](decisions/a-fence-and-a-write-in-flight.md): a gateway shows a new fence only once its Modbus writes have settled, and the safe state needs no permit. *Current.*
-- [Modbus RTU under the same link](decisions/modbus-rtu.md): only the wire differs, and a unit that has missed an answer rests for a timeout. *Current.*
 - [Gateways in pairs](decisions/gateways-in-pairs.md): the holder chooses which of two gateways writes, by short permits, so that a switch needs no election. *Current.*
-- [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Its timers' times are replaced by the next.*
+- [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Partly replaced by [reading first](decisions/a-new-writer-reads-first.md): its timers' times.*
 - [A new writer reads first](decisions/a-new-writer-reads-first.md): a turn's first write waits for the answer to a read, so a device that serves its connections in turn may stall for any time. *Current.*
 - [Draining a machine](decisions/draining-a-machine.md): a drained node gives its work away once and then goes last, until it restarts. *Current.*
 - [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
-- [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by the next: it was taken back, since batches were held after single faults.*
+- [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by [leaving a silent spare out](decisions/a-silent-spare-is-left-out.md): it was taken back, since batches were held after single faults.*
 - [A silent spare is left out](decisions/a-silent-spare-is-left-out.md): the holder stops quoting it, and pledges not to switch, so the order of leases alone shows that the writer's state is the last. *Current.*
 
 ## What is true
@@ -93,9 +92,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
 - [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Partly replaced by [control following the log](decisions/control-follows-the-log.md): all but the deadline.*
 - [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Partly replaced by [pins](decisions/a-halt-pins-its-point.md): which writes lift that stop.*
-- [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Current, but for its reckoned dates, which the next replaces.*
+- [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Partly replaced by [dating by age](decisions/a-write-is-dated-by-its-age.md): its reckoned dates.*
 - [A write is dated by its age](decisions/a-write-is-dated-by-its-age.md): if a write's stamp does not show that it followed a halt, the holder asks every copy how old it is, and counts back by the oldest answer. *Current.*
-- [A halt keeps its key](decisions/a-halt-keeps-its-key.md): control's state and its reply keep the key of each point's last halt, so that a repeat undoes no later write. *Replaced by the next.*
+- [A halt keeps its key](decisions/a-halt-keeps-its-key.md): control's state and its reply keep the key of each point's last halt, so that a repeat undoes no later write. *Replaced by [spending the key](decisions/a-halt-spends-its-key.md).*
 - [A halt spends its key](decisions/a-halt-spends-its-key.md): a section keeps the keys of its last 64 halts and tells the log of the unsaved ones, and the log itself refuses a repeat that would undo a later write. *Current.*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Batches on the log](decisions/batches-on-the-log.md): records are bounded books in the log's state, and a state that meets a line which it did not enter recalls its batch and holds. *Current.*
@@ -128,7 +127,6 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [All mistakes at once](decisions/all-mistakes-at-once.md): the faulty entry is set aside, and the unchanged checks run again. *Current.*
 - [I/O lists edit the line's file](decisions/io-lists.md): nodes never see CSV and keep no descriptions, and a number that reads two ways is refused. *Current.*
 - [A plant is one job](decisions/a-plant-is-one-job.md): a template is filled in before `init`, `up` follows `processes.json`, and a plant's backup is a folder. *Current.*
-- [A console with no server of its own](decisions/a-console-with-no-server.md): the browser calls the copies itself, and a watch sends the present and queues nothing. *Current.*
 - [Guarding the doors](decisions/guarding-the-doors.md): keys change in numbered editions without a restart, floods are filtered, and strangers have seats of their own. *Current.*
 - [A share for each token](decisions/a-share-for-each-token.md): each token has an account of time, memory and watches, which is charged before the work begins. *Current.*
 - [Signing in without a token in the address](decisions/signing-in.md): the link carries a one-time code that only one copy can open, and the plant's authority can vouch for nobody else. *Current.*
@@ -141,6 +139,22 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Doors for SCADA and historians](decisions/doors-for-scada.md): the adapters ran as threads of the copy, and only the holder's publishes Sparkplug. *Partly replaced by [programs of their own](decisions/doors-of-their-own.md): running inside the copy.*
 - [One strict reading of what people type](decisions/one-strict-reading.md): pairs, choices, repeated keys and encodings are each judged in one place, and what is ambiguous is refused. *Current.*
 - [What a watchdog should watch](decisions/what-a-watchdog-should-watch.md): a node is fed while its threads run, and never restarted for what a restart cannot mend. *Current.*
+- [Modbus RTU under the same link](decisions/modbus-rtu.md): only the wire differs, and a unit that has missed an answer rests for a timeout. *Current.*
+- [A quicker first build](decisions/a-quicker-first-build.md): `release` does without link-time optimisation, and the package has the profile `dist`. *Partly replaced by [what an idle line costs](decisions/what-an-idle-line-costs.md): doing without link-time optimisation.*
+- [What sixty lines cost](decisions/what-sixty-lines-cost.md): calls between crates skip the table, blocks are smaller, and the relay has a worker for every two cores. *Current.*
+- [What an idle line costs](decisions/what-an-idle-line-costs.md): `release` has thin link-time optimisation, the package is trained on running plants, and a device's sensors are kept as runs. Pings and signatures stay. *Current.*
+
+## What operators see
+
+- [A console with no server of its own](decisions/a-console-with-no-server.md): the browser calls the copies itself, and a watch sends the present and queues nothing. *Current.*
+- [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
+- [Alarms that nobody configures](decisions/alarms-that-nobody-configures.md): each copy works them out, and the log remembers when each was raised and who acknowledged it. *Current.*
+- [Shelving system alarms](decisions/shelving-system-alarms.md): a shelf is a line of the ledger, for listed kinds only, and adapters get counts. *Current.*
+- [Records from the log](decisions/records-from-the-log.md): a write's entry carries its author, small ledgers hold the latest, and each copy archives them. *Current.*
+- [History](decisions/history.md): one process beside each copy takes a feed of changes each second, and fetches what it missed from the others. *Current.*
+- [Asking gateways for actuators](decisions/asking-gateways-for-actuators.md): a copy asks where they stand only while a client reads them. *Current.*
+- [Graphics are rebuilt](decisions/graphics-are-rebuilt.md): a browser gets a tree made from our own lists, and never the file. *Current.*
+- [Forces as orders](decisions/forces-as-orders.md): the log keeps one table, and control keeps each force and its end in the state. *Current.*
 
 ## Checking it
 
@@ -148,9 +162,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Commands that computed nothing](decisions/commands-that-computed-nothing.md): a command that only holds the outputs is logged as a `hold`, and ends no gap. *Current.*
 - [Performance, when holds still counted](decisions/performance-when-holds-counted.md): every early run on one machine, by commit, with gaps that are too short. *Replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md).*
 - [Performance before 0.2.0](decisions/performance-before-0-2.md): the guide's old tables, of five versions side by side. *Replaced by [measuring 0.2.0](decisions/measuring-0-2.md).*
-- [Measuring 0.2.0](decisions/measuring-0-2.md): the guide shows one comparison, whose healthy runs wait out the detector's first minute. A rare lost cycle is traced, and not mended. *Its figures are replaced by the next.*
-- [Measuring the log and pairs](decisions/measuring-the-log-and-pairs.md): the pause at a leader's death is the longest wait of a write, and pairs are shown on 18 lines beside 60, which miss their aims. *Its figures for 60 paired lines are replaced by the next.*
-- [Measuring quick takeovers](decisions/measuring-quick-takeovers.md): publish all three turns, the starved one too, and compare cost by the quiet one. Its figures replace those of the entry above. *Current.*
+- [Measuring 0.2.0](decisions/measuring-0-2.md): the guide shows one comparison, whose healthy runs wait out the detector's first minute. A rare lost cycle is traced, and not mended. *Partly replaced by [measuring quick takeovers](decisions/measuring-quick-takeovers.md): its figures.*
+- [Measuring the log and pairs](decisions/measuring-the-log-and-pairs.md): the pause at a leader's death is the longest wait of a write, and pairs are shown on 18 lines beside 60, which miss their aims. *Partly replaced by [measuring quick takeovers](decisions/measuring-quick-takeovers.md) and [sixty paired lines](decisions/sixty-paired-lines.md): its figures.*
+- [Measuring quick takeovers](decisions/measuring-quick-takeovers.md): publish all three turns, the starved one too, and compare cost by the quiet one. *Current.*
 - [Sixty paired lines on one computer](decisions/sixty-paired-lines.md): a machine without power is sent nothing, and boots on its own share of the cores, since the benchmark's own faults had starved the plant. *Current.*
 - [Measured on several machines](decisions/measured-on-several-machines.md): every early run across hosts, up to 600 lines. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): its gaps, which are too short.*
 - [Injecting faults from outside](decisions/injecting-faults-from-outside.md): routing rules, a relay and a preloaded library make the faults, and the product has no switch for them. *Current.*
@@ -169,9 +183,6 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Reading the product as a newcomer](decisions/reading-the-product.md): work each thing out in one place, and hold the modules in layers by a test. *Current.*
 - [Folders, crates and words](decisions/the-house.md): `crates/` is what a plant runs and `checks/` what tests it, and private words gave way to plain ones, which it lists. *Current.*
 - [Trying it as a newcomer](decisions/trying-it-as-a-newcomer.md): an operator's tools are a crate apart from the lab, and one page defines the words that users meet. *Current.*
-- [A quicker first build](decisions/a-quicker-first-build.md): `release` does without link-time optimisation, and the package has the profile `dist`. *Its choice against link-time optimisation is replaced by [what an idle line costs](decisions/what-an-idle-line-costs.md).*
-- [What sixty lines cost](decisions/what-sixty-lines-cost.md): calls between crates skip the table, blocks are smaller, and the relay has a worker for every two cores. *Current.*
-- [What an idle line costs](decisions/what-an-idle-line-costs.md): `release` has thin link-time optimisation, the package is trained on running plants, and a device's sensors are kept as runs. Pings and signatures stay. *Current.*
 - [Checks that were changed](decisions/checks-that-were-changed.md): a second reader judges each fault test that was edited after it failed. *Current.*
 - [A second reading of the checks that changed](decisions/a-second-reading-of-changed-checks.md): eleven checks got back what they had lost, and those still weaker are listed. *Current.*
 - [The last check of 0.2.0](decisions/the-last-check-of-0-2.md): no overlap, falling epoch, lost write or repeated dose; three promises are broken, and a very large line is sometimes late. *Current.*
@@ -179,14 +190,6 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A second reading for 0.2.0](decisions/a-second-reading-for-0-2.md): each changed test and each limit has a verdict, what was lost is restored, and a sound dose may stay `unknown` on a bad network. *Current.*
 - [Checking across machines](decisions/checking-across-machines.md): clocks are compared by round trips to one reference, and gateways get hosts apart from the copies. *Current.*
 - [What the fixes cost](decisions/what-the-fixes-cost.md): keep each fix even where it costs speed. It lists every difference between the four releases numbered 0.1.0. *Partly replaced by [the changelog](../CHANGELOG.md): its use as a guide.*
-- [Alarms that nobody configures](decisions/alarms-that-nobody-configures.md): each copy works them out, and the log remembers when each was raised and who acknowledged it. *Current.*
-- [Records from the log](decisions/records-from-the-log.md): a write's entry carries its author, small ledgers hold the latest, and each copy archives them. *Current.*
-- [History](decisions/history.md): one process beside each copy takes a feed of changes each second, and fetches what it missed from the others. *Current.*
-- [Asking gateways for actuators](decisions/asking-gateways-for-actuators.md): a copy asks where they stand only while a client reads them. *Current.*
-- [Graphics are rebuilt](decisions/graphics-are-rebuilt.md): a browser gets a tree made from our own lists, and never the file. *Current.*
-- [Shelving system alarms](decisions/shelving-system-alarms.md): a shelf is a line of the ledger, for listed kinds only, and adapters get counts. *Current.*
-- [Forces as orders](decisions/forces-as-orders.md): the log keeps one table, and control keeps each force and its end in the state. *Current.*
-- [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
 - [A second reading of members, ceilings and pins](decisions/a-second-reading-of-members-ceilings-and-pins.md): one paused node no longer gives a false alibi, a check is strict again, and three known issues are named. *Current.*
 - [Breaking the ordered log](decisions/breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. *Current.*
 
@@ -199,6 +202,6 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 | 1 line | 1,302 to 1,402 (three kills) | 0.12 to 0.13 | 22 to 23 | 2.5 to 2.6 |
 | 60 lines | median 1,402, p99 1,505, worst 1,602 (540 failures) | 8.2 to 9.6 | 1,054 | 3.9 to 24 |
 
-The second round of work starts from commit `2895020`, the first whose gaps count only computed commands and whose load has a recipe.
+A second baseline is commit `2895020`, the first whose gaps count only computed commands and whose load has a recipe.
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
 Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).
