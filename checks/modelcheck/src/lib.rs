@@ -4,7 +4,7 @@
 //! [`explore`] visits every state that can be reached. Each model also names its rules, and any
 //! one can be left out, to get a short story of what that rule prevents.
 //!
-//! The models share no code with the product. `docs/model-check.md` says what they leave out.
+//! The models share no code with the product. `README.md` says what they leave out.
 
 pub mod action;
 pub mod bequest;

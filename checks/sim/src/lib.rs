@@ -2,7 +2,7 @@
 //!
 //! A [`World`] is one small line and everything around it. It does nothing unbidden: a story tells
 //! it what to break and when, and [`run`] draws all of that from a seed. Either way `baton_audit`
-//! judges the records. `docs/simulator.md` is the guide.
+//! judges the records. `README.md` is the guide.
 
 pub mod log;
 
