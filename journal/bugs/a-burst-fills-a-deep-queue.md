@@ -64,14 +64,14 @@ Before these changes none was, and the median and the 99th percentile were the s
 **Fix.** The leases tell the point plane when the link *may be narrow*: for 5 s it has lost nothing, and a command has taken 20 ms or more. Queries then go 20 ms apart at least, and a proposal is repeated no sooner than a command would be.
 Small writes begin with room for one datagram, which grows while they arrive promptly, and go one at a time while a queue stands (`turns.rs`). The longest gap of 48 such bursts is now 0.27 s.
 
-**Test.** `nor_does_a_burst_of_small_writes`.
+**Test.** `a_burst_of_small_writes_costs_a_full_line_no_takeover`.
 
 **Cost.** A distant link looks the same. A burst takes about three more round trips there, and a write whose first helper is dead two more.
 What a narrow link cannot spare the room for gets a 503.
 
 **Later.** With 60 ms of jitter and no loss, that failed up to 282 of 300 writes of 50 points in 4 runs of 48, and a steady 100 such writes a second in 2. None had failed before. Jitter passed for a queue,
 and only the word that a write had arrived earned room, though the word that it was synced could come first, or alone. Now that counts too, and a write that a later one overtakes counts as prompt, since a queue keeps their order.
-None of those runs fails (`so_they_are_on_a_link_that_jitters_and_loses_nothing`). To let the room grow regardless, or the measure of promptness drift, cost the narrow link its holder again.
+None of those runs fails (`many_writes_are_all_saved_on_a_link_that_jitters_and_loses_nothing`). To let the room grow regardless, or the measure of promptness drift, cost the narrow link its holder again.
 
 **Tried.** Without the 5 s, the onset of loss passed for a narrow link too. That gave three stories of lossy networks other draws, with which they failed. They were not traced.
 

@@ -14,7 +14,7 @@ By then the asker had slowed to one question in 400 ms (`overdue_retry`), and th
 
 Those two are late by under 0.1 s. The survivor's lease is waited out, and [loss can take what that leaves](loss-after-a-waited-lease.md).
 
-**Test.** `a_dead_survivor_is_replaced_in_time_however_long_its_successor_has_been_asking` and `so_is_one_on_a_lossy_line_of_four`, in `stories/standing_in.rs`. The audit does not notice, since it cannot tell when a token ends early.
+**Test.** `a_dead_survivor_is_replaced_in_time_however_long_its_successor_has_been_asking` and `a_dead_survivor_is_replaced_in_time_on_a_lossy_line_of_four`, in `stories/standing_in.rs`. The audit does not notice, since it cannot tell when a token ends early.
 
 **Cost.** For about 2 s after a survivor stops, pre-votes go every 50 ms. That is 1 to 2 kB/s over 10 s, and up to 9% more lease traffic while a living survivor keeps missing its gateways.
 It unseats no more living survivors: on the congested and saturated networks, a majority took over within 10 s in 24 of 1,600 stories, and in 28 without the rule.

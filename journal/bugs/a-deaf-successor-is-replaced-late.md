@@ -11,7 +11,7 @@ that the deaf gateway might hear. That is the first second. All through it the d
 When the request is about to run out, the claimant withdraws, and must win a pre-vote before it binds anybody again. And voters no longer leave the line to a claimant that has only repeated itself for 500 ms.
 These rules decide only who asks, and when. The models already let any copy ask for anything at any moment.
 
-**Test.** `a_successor_that_goes_deaf_with_a_gateway_as_it_is_elected_is_replaced_in_time`, which now takes 1.25 s, `so_is_one_that_still_hears_every_gateway`, and
+**Test.** `a_successor_that_goes_deaf_with_a_gateway_as_it_is_elected_is_replaced_in_time`, which now takes 1.25 s, `a_deaf_successor_that_still_hears_every_gateway_is_replaced_in_time`, and
 `a_deaf_successor_whose_request_runs_out_binds_its_voters_no_further`. Seed 91519664 is kept.
 
 **Cost.** If a claimant's votes are held up, its first lease is that much older. If they take over a second, it stands again.

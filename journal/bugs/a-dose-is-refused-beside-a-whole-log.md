@@ -6,6 +6,6 @@
 
 **Fix.** Every report that leaves a gateway says whether its log is whole.
 
-**Test.** `nor_does_it_at_a_copy_that_has_just_probed_the_gateway`.
+**Test.** `a_reseed_stops_no_dose_at_a_copy_that_has_just_probed_the_gateway`.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 **Fix.** A disk now says that it is *bound* before it counts toward a write-back. Starting copies tell each other what is withdrawn and what is bound, and drop a write that is the first and nowhere the second.
 The `points` model holds with this, and loses a saved write in 9 steps if the disks do not say so.
 
-**Tried.** At first a withdrawal that came in a snapshot was only noted. A provisional helper then passed it back, which counted as having heard it, and kept the write. `so_it_does_on_a_provisional_line` caught that.
+**Tried.** At first a withdrawal that came in a snapshot was only noted. A provisional helper then passed it back, which counted as having heard it, and kept the write. `a_failed_write_stays_failed_after_a_cut_on_a_provisional_line` caught that.
 
 In two ways the first version also dropped a write that a write-back had saved. A reseed dropped it too, though the disks that were bound may be the lost ones, and a copy with a sound disk then read an older value than before.
 And a provisional copy let go of it when the withdrawal came, and could serve without it. A reseed now drops nothing, and a copy that is not yet serving keeps whatever a peer is bound to. Neither touched a write whose client was told "saved".

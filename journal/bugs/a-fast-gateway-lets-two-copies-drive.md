@@ -10,6 +10,6 @@ The wait is at the gateway, and not in the majority, because a second holder nee
 At first a gateway that came back from an image in the middle of that wait, and was told the majority's epoch, did not wait at all. Now it waits whenever it learns of a generation that its disk does not know.
 It then cannot name the survivor, so only a fence in a later round counts as shutting that one out.
 
-**Test.** `a_fast_gateway_does_not_let_a_majority_drive_beside_a_survivor`, `nor_does_one_that_is_restored_from_an_image_while_it_waits`, and the `handback` model.
+**Test.** `a_fast_gateway_does_not_let_a_majority_drive_beside_a_survivor`, `a_gateway_that_is_restored_while_it_waits_lets_no_majority_drive_beside_a_survivor`, and the `handback` model.
 
 **Cost.** A majority that follows a token, and cannot reach one of its gateways, waits until it has heard the others for 1.5 s since their last co-signature, however long ago the survivor stopped. So it does at a gateway that has lost its disk, or that a pass has admitted, on a line that has ever had a token.

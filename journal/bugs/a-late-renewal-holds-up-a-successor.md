@@ -7,6 +7,6 @@ The voter signed it. No fence releases a grant for another life, and it had forg
 
 **Fix.** A voter remembers the last that it heard of each gateway's previous life, and counts such a grant from there, as it does for a dead gateway. And it ignores a renewal if each gateway in it has either restarted or shown a stamp that is a lease later.
 
-**Test.** `a_dead_holders_late_renewal_for_a_gateways_last_life_does_not_hold_up_its_successor` needs the first change, and `nor_does_one_that_is_seconds_late_and_for_the_life_before` the second. Each took 2.3 s.
+**Test.** `a_dead_holders_late_renewal_for_a_gateways_last_life_does_not_hold_up_its_successor` needs the first change, and `a_renewal_that_is_seconds_late_and_two_of_a_gateways_lives_old_holds_up_no_successor` the second. Each took 2.3 s.
 
 **Cost.** None.

@@ -13,20 +13,20 @@ At first the gateway's fence was the only evidence. A gateway with an old disk a
 the holder's claims must also have followed one another round by round: had a majority elected another copy, it would have skipped one.
 
 **Test.** `the_last_holder_gives_a_restarted_line_of_gateways_their_states_back`, and
-`a_holder_that_missed_a_successor_does_not_bring_back_its_old_state` and `nor_does_it_when_the_gateway_has_forgotten_that_successor` for the other side.
+`a_holder_that_missed_a_successor_does_not_bring_back_its_old_state` and `a_holder_does_not_bring_back_its_old_state_when_the_gateway_has_forgotten_its_successor` for the other side.
 
 **Cost.** If the holder has died too, its successor stands a cycle later. If the holder needs a token, the start is still approximate,
 and says so.
 
 **On a lossy network** another copy still won: at 10% loss in 20 to 50 runs of 100, by the number of gateways. The holder had probed the gateways while they were down, took their silence for a queue, and so repeated
 its first questions only after 200 ms. It now forgets those probes when it hears a gateway's new life. Once all the gateways are back it also stands at once, since it needs no complaint to know that nobody drives.
-None of 720 runs at 10% loss is approximate now (`so_it_does_on_a_network_that_loses_a_tenth`).
+None of 720 runs at 10% loss is approximate now (`the_last_holder_gives_the_states_back_on_a_network_that_loses_a_tenth`).
 
 **Tried.** A head start of eight cycles for a holder that says that it is standing. If it need only say so, it puts output off by 0.7 s whenever the gateways cannot hear it, which is past the 2 s.
 If it must also have been answered by every gateway, it saved 5 of 53 approximate starts in 720 congested runs.
 
 **A gateway that died of its first command** had never said that it obeyed, so its holder rested as one that cannot drive, and another won. A holder no longer rests if every gateway in reach has restarted
-since its election (`so_it_does_to_a_gateway_that_dies_of_its_first_command`).
+since its election (`the_last_holder_gives_its_state_back_to_a_gateway_that_dies_of_its_first_command`).
 
 **If another copy is elected all the same,** as in 1 congested run of 10, the last holder now sends it the states: a *bequest*. Each is for one life of its gateway, and names the last epoch up to which nobody else has driven.
 Voters tell a claimant the newest epoch whose lease they have signed, so it knows whether any later one can have. It waits for a bequest only if the last holder has just shown that it is the same process, that it hears the
@@ -37,7 +37,7 @@ The 2 s do not run from that restart ([note 3](../../docs/promises.md#where-they
 
 **A bequest could undo a survivor's work,** with no alarm. A restarted gateway says that a survivor may have driven it, but only once it is ready, and only until it obeys. The last holder had heard it
 before that, and its states came after the heir's first order to hold. Now the heir remembers what the gateway said when it was ready
-(`nor_if_a_survivor_has_and_they_come_only_after_the_gateway_has_obeyed_a_hold`). The model `bequest` checks that rule and five others.
+(`states_from_before_a_survivor_are_not_used_if_they_come_after_the_gateway_has_obeyed_a_hold`). The model `bequest` checks that rule and five others.
 
 **[A limit](../../docs/limits.md#two-faults-at-once) is left,** `restarted-gateways-lose-a-living-state`: 7 of 720 congested runs are approximate, where 4 in 10 were. If nothing of the last holder's gets through as the gateways come back, the others hear just what they would
 if it had died. Then the state is gone and output is owed, so they cannot wait (`the_start_is_approximate_if_nobody_hears_the_last_holder_just_then` runs both).
@@ -55,7 +55,7 @@ The rules for using one are unchanged, and the model already lets a holder send 
 
 **That question was asked only once,** and only on a promise. Its answer was in effect sent once too, since a holder that the gateways do not answer takes that for a queue, and put off its repeats.
 Now any answer from that holder to a pre-vote, a claim or a request shows that it lives. The heir then asks until the states come, within the same 0.5 s, and they are repeated as promptly. A holder that missed the claim answers too.
-This replaces the rule that it must have stood itself (`though_the_question_or_its_answer_is_lost_twice`, `and_nearly_always_on_a_network_that_loses_a_tenth`). In 1,000 runs, half with the cut one way:
+This replaces the rule that it must have stood itself (`a_last_holder_gives_its_states_though_the_question_or_its_answer_is_lost_twice`, `a_holder_that_is_asked_nearly_always_gives_its_states_on_a_network_that_loses_a_tenth`). In 1,000 runs, half with the cut one way:
 
 | Network | Approximate: asked once | Now | Output after the restart: mean before, and now | Worst |
 |---|--:|--:|--:|--:|

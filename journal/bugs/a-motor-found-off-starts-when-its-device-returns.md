@@ -9,7 +9,7 @@ The device came back as the gateway had last seen it, so nothing was reported, a
 **Fix.** If a device is lost while a read-back of it is unanswered, the gateway reports its outputs again when it returns, and obeys no command that has not seen that.
 The motor trips, as one that was found off.
 
-**Test.** `a_motor_that_a_starting_gateway_has_found_off_stays_off_though_its_device_is_then_lost`, `nor_does_one_start_that_was_found_switched_off_by_hand_while_no_copy_could_hear_of_it`,
+**Test.** `a_motor_that_a_starting_gateway_has_found_off_stays_off_though_its_device_is_then_lost`, `a_motor_that_was_found_switched_off_by_hand_stays_off_though_no_copy_could_hear_of_it`,
 `a_motor_found_stopped_stays_off_though_its_gateway_restarts_twice_and_then_loses_its_device`,
 `a_read_back_whose_device_was_lost_before_the_next_command_is_told_again_when_that_returns`. The three stories failed before the fix. The seed, replayed with only the fix added, passes.
 

@@ -30,7 +30,7 @@ At first nobody signed. One request that was altered, or that came from another 
 Nor do they have it from a number that was signed before the keys were last rotated.
 
 **What remains.** The arbiter knows only what C held when it asked. If A and C save a write after that, and no gateway remembers, B's run is the same as one in which C's token was never used, and A and C saved their write only after B's, behind a cut.
-That write must win there, and so it wins here, and C's is above it. No order that is fixed when the writes are made can get both right. `so_it_does_if_the_first_has_learned_of_a_saved_write_since_it_asked_for_its_token` runs both histories, shows that they give the same counters, and is expected to fail.
+That write must win there, and so it wins here, and C's is above it. No order that is fixed when the writes are made can get both right. `a_second_survivors_write_wins_if_the_first_has_learned_of_a_saved_write_since_its_request` runs both histories, shows that they give the same counters, and is expected to fail.
 
 Nor does the arbiter know how many writes C took, and each token begins only 1,024 further into the gap. Wherever B begins, C may have counted beyond it, unless C refuses writes sooner.
 The only way out of either is for survivors to refuse writes, a stop among them. That is worse than a logged conflict between two writes of which neither was called saved.

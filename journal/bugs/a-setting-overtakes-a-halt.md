@@ -44,7 +44,7 @@ If that copy hears both writes, the valve stays.
 **Cause.** In two places settings go on without a look. An approximate start takes all that had come by the end of the refresh, though the answers to that may be older than both writes (`give_as_records`).
 And a survivor's successor takes all that has come once its sources suffice (`give_settings`).
 
-**Test.** `a_setpoint_overtakes_nothing_at_an_approximate_start` and `nor_does_one_that_waits_at_a_copy_when_it_follows_a_survivor`, both expected to fail.
+**Test.** `a_setpoint_overtakes_nothing_at_an_approximate_start` and `a_setpoint_that_waits_at_a_copy_overtakes_nothing_when_that_follows_a_survivor`, both expected to fail.
 
 **Tried.** No fix was tried. An approximate start could hold its outputs until those settings have had their look. So could a successor, but one that only stand-ins back can have no look, and would give no output.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A survivor asks nobody while a gateway that its token names has been unheard for a lease. The [copies time the wait](a-gateway-waits-out-a-lease-for-nothing.md) from the last signature.
 
-**Test.** `so_do_copies_that_start_after_a_gateways_death_has_ended_a_token`.
+**Test.** `copies_that_start_after_a_gateways_death_has_ended_a_token_drive_in_time`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It keeps those that it took under a later token than the reseed's. A write's place in its gap says so, also after a restart.
 
-**Test.** `a_later_survivor_keeps_its_writes_although_its_disk_knew_nothing_of_the_reseed`. `nor_with_an_earlier_survivor` holds the other side.
+**Test.** `a_later_survivor_keeps_its_writes_although_its_disk_knew_nothing_of_the_reseed`. `a_given_up_write_does_not_come_back_with_an_earlier_survivor` holds the other side.
 
 **Cost.** Each token has a thousand places, and tokens from the 512th on share theirs. An earlier survivor that overran them, and then missed a reseed, keeps its last unsaved writes too. They still give way to whatever was saved since.

@@ -19,7 +19,7 @@ With every sync delayed by 0.7 s, output stopped for 2.6 and 2.4 s when the hold
 
 **Fix.** It stands in too, from half a lease after its start. What makes a vote safe is the epoch, which it learns as before.
 
-**Test.** `nor_does_it_if_the_holder_dies_when_the_standby_has_only_its_sync_left`. With the same delay, the drill passed twice, at 1.5 s at worst.
+**Test.** `a_takeover_waits_for_no_disk_if_the_holder_dies_when_the_standby_has_only_its_sync_left`. With the same delay, the drill passed twice, at 1.5 s at worst.
 
 **Cost.** None. It stands in for 30 s, like any other, so a disk that hangs for longer counts as failed.
 

@@ -9,6 +9,6 @@ while the others' last reports still told of commands. The candidate remembered 
 **Fix.** It forgets them when its suspicion turns from lost gateways to a failed holder. Any later sign that the holder drives counts as before.
 A holder that dies when a gateway has already gone without it for some 400 ms is still replaced for that gateway's sake, and fenced.
 
-**Test.** `nor_does_it_fence_a_holder_that_died_just_after_it_had_lost_one`, where output was back after 504 ms.
+**Test.** `a_line_set_to_wait_does_not_fence_a_holder_that_died_just_after_it_had_lost_a_gateway`, where output was back after 504 ms.
 
 **Cost.** Those takeovers wait out the lease, like the line's others. It was one in 1,500 on the busy and saturated networks.

@@ -10,7 +10,7 @@ A writer counts its own disk toward a majority only once that has heard of the l
 
 **Tried.** On paper, one number that the reseeding copy raises alone. The `reseed` model shows how that loses a saved write: the others go on without hearing of it, save the write, and drop it when that copy returns.
 
-**Test.** `a_write_that_a_reseed_gave_up_does_not_come_back_with_a_copy_that_was_down`, `nor_with_one_that_was_only_cut_off_and_then_drives` and `nor_with_a_backup_from_before_the_reseed`. For the writer, `our_own_disk_counts_only_once_it_has_heard_of_the_latest_reseed`.
+**Test.** `a_write_that_a_reseed_gave_up_does_not_come_back_with_a_copy_that_was_down`, `a_given_up_write_does_not_come_back_with_a_copy_that_was_only_cut_off_and_then_drives` and `a_given_up_write_does_not_come_back_with_a_backup_from_before_the_reseed`. For the writer, `our_own_disk_counts_only_once_it_has_heard_of_the_latest_reseed`.
 
 **Cost.** A reseed waits for one more sync at a majority. Messages between the copies of a line that has been reseeded are three bytes longer. The protocol and the point log's label change.
 A copy that returns in the middle of a reseed, to one that has yet to hear that it is done, takes part in it, and its writes are kept.

@@ -22,7 +22,7 @@ To name the ceiling is what a copy does when that gateway's answer is lost, and 
 What is left is about as often late as [any takeover after that silence](loss-after-a-waited-lease.md).
 
 **Test.** `a_starting_copy_names_its_ceiling_early_beside_a_gateway_that_cannot_bear_witness`,
-`and_to_a_claimant_that_was_elected_before_it_started` and `a_starting_copy_repeats_its_backing`.
+`a_starting_copy_names_its_ceiling_to_a_claimant_that_was_elected_before_it_started` and `a_starting_copy_repeats_its_backing`.
 
 **Cost.** On a `provisional` line that has been dark for 0.8 s, a starting copy may make a candidate go above its ceiling though the others could have done without it. That takes an election, and a sync at each voter.
 So more [eras are opened on a starting copy's backing](../../docs/protocol.md#eras).

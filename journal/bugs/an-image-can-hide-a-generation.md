@@ -44,7 +44,7 @@ But the next gateway to start, however much later, then needs an epoch above the
 To sync each claim that opens an era would put the same wait into that takeover. A claim that names the gateway's clock, so that its fence expires, was not built: it would change what every takeover signs.
 
 **Test.** `an_image_of_a_whole_disk_hides_no_token_for_a_gateway_that_had_just_started`; `nor_can_a_whole_majority_whose_clocks_stood_still`; `a_reboot_and_each_way_of_putting_files_back_break_it`; `beside_a_dead_machine_only_a_gateway_that_was_rebooted_or_restored_needs_the_arbiter`.
-`a_snapshot_that_leaves_the_seal_intact_does_not_lower_the_fence`; `no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reboot`; `two_gateways_on_images_do_not_confirm_each_other`; `their_wait_ends_when_the_copy_returns_or_is_replaced_or_either_is_admitted`; `gateways_that_reboot_together_beside_a_dead_copy_say_what_ends_their_wait`; `a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced`; `nor_does_that_of_its_life_before_a_reboot`.
+`a_snapshot_that_leaves_the_seal_intact_does_not_lower_the_fence`; `no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reboot`; `two_gateways_on_images_do_not_confirm_each_other`; `their_wait_ends_when_the_copy_returns_or_is_replaced_or_either_is_admitted`; `gateways_that_reboot_together_beside_a_dead_copy_say_what_ends_their_wait`; `a_snapshot_hides_no_token_in_an_era_that_has_only_been_fenced`; `the_clock_of_a_gateways_life_before_a_reboot_shortens_no_promise`.
 Expected to fail: `so_it_does_after_a_reboot`; `nor_does_a_snapshot_of_the_whole_machine_with_its_memory`; `nor_does_it_on_a_snapshot_of_the_whole_machine`; `nor_do_images_of_both_the_gateway_and_the_survivor`;
 `nor_do_two_images_mislead_a_majority_whose_clocks_stood_still`; `nor_do_two_on_snapshots`; `nor_if_the_backer_restarts_while_that_fence_is_on_its_way`.
 

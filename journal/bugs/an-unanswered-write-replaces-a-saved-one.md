@@ -10,7 +10,7 @@ and tells a majority once more. Only then is the write logged or sent, so every 
 from it, and takes the counters of those from whom it catches up. A reservation counts only within one round, as an acknowledgement does.
 The `order` model was checked first, and needs each of its rules.
 
-**Test.** `a_write_that_was_never_answered_does_not_replace_a_later_one_after_a_blackout`, `nor_does_it_if_the_others_restart_before_the_later_write` and
+**Test.** `a_write_that_was_never_answered_does_not_replace_a_later_one_after_a_blackout`, `an_unanswered_write_does_not_replace_a_later_one_if_the_others_restart_between_them` and
 `a_write_that_failed_does_not_replace_the_one_that_was_saved_to_make_sure`.
 
 **Cost.** One more round trip when copies take writes at the same moment, or an answer is lost. One more sync at each copy after any copy starts. The protocol and the point log's label change.

@@ -7,6 +7,6 @@ Output came 0.2 s after its 2 s, though the gateways had by then waited for over
 
 **Fix.** At first a new holder went on from the last one's count. Now every copy [counts from when it heard the gateway](a-gateway-waits-out-a-lease-for-nothing.md), whether it holds the line or not, so there is no count to hand on.
 
-**Test.** The seed, and `nor_is_output_late_then_on_a_slow_network`.
+**Test.** The seed, and `output_is_in_time_on_a_slow_network_if_a_survivor_dies_as_the_majority_elects_it`.
 
 **Cost.** None.

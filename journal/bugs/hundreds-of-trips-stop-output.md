@@ -9,8 +9,8 @@ none of them stopped. With 400 it took up to 3 s.
 snapshot, of which only the lost pieces are sent again. Alarms can trip motors before their own snapshot has served, and that second surge once
 made a command of over 64 KiB. A patch of over 48 KiB to a snapshot now waits for a new one.
 
-**Test.** `so_does_an_interlock_that_trips_hundreds_of_motors`. Its longest gap is 0.3 s.
-`so_do_hundreds_of_alarms_that_each_trip_a_motor`, `so_does_one_write_that_gives_hundreds_of_orders`,
+**Test.** `an_interlock_that_trips_hundreds_of_motors_stops_output_for_under_two_seconds`. Its longest gap is 0.3 s.
+`hundreds_of_alarms_that_each_trip_a_motor_stop_output_for_under_two_seconds`, `one_write_that_gives_hundreds_of_orders_stops_output_for_under_two_seconds`,
 `trips_that_follow_a_surge_of_alarms_before_it_is_confirmed_make_no_command_too_large`.
 
 **Cost.** Over about a hundred trips in one cycle waited for a state's transfer, until [patches were deflated](thousands-of-trips-are-late.md).

@@ -10,14 +10,14 @@ and is taken back. For each alarm control saves `.TAKEN`, which says whether it 
 state goes back to that. Its first value claims nothing, so an upgrade keeps every acknowledgement and shelf.
 
 **Test.** `a_trip_stands_when_its_reset_comes_too_late`, `a_shelving_that_control_never_saw_is_taken_back_by_an_approximate_start`,
-`so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carried_out`, `an_earlier_release_keeps_its_acknowledgements_and_shelves`.
+`an_approximate_start_takes_back_an_acknowledgement_or_a_shelfs_new_length_unless_carried_out`, `an_earlier_release_keeps_its_acknowledgements_and_shelves`.
 `no_successor_raises_it_again_or_forgets_it` required the bug, since it lost the state before control had seen its acknowledgement. Control now has one cycle.
 
 **Cost.** A fifth written point for each alarm, so a flood is worked off at 280 alarms a second, not 350. An acknowledgement or a shelf that was carried
 out just as the state was lost could be taken back.
 
 **Fix of that.** A gateway logs each `.TAKEN` that is not 0 with the command that changes it, [as it does trips](an-idle-pumps-trip-is-lost.md), and an approximate start prefers the log's word to the saved one. It costs a field in the log, and about a byte for each such alarm in a starting gateway's scan
-(`an_acknowledgement_or_a_shelf_that_was_carried_out_stands_though_control_could_not_save_that`, `but_not_for_an_alarm_that_has_been_raised_again_since`, `its_alarms_are_found_though_they_last_changed_in_an_earlier_cycle_or_file`).
+(`an_acknowledgement_or_a_shelf_that_was_carried_out_stands_though_control_could_not_save_that`, `an_unsaved_acknowledgement_does_not_stand_for_an_alarm_that_has_been_raised_again_since`, `its_alarms_are_found_though_they_last_changed_in_an_earlier_cycle_or_file`).
 
 At first the log gave up while over 128 alarms stood. Now it holds only the changes, and the scan packs them, so a line's 50,000 fit
 (on real processes `after_a_blackout_the_gateways_log_says_which_acknowledgements_stand_among_many_alarms`, which edits the log to make it differ from the saved points).

@@ -9,7 +9,7 @@ and with 200 batches of 80 points up to 17 s.
 Large and small have a lane each, so that a stop does not wait for a recipe. A starting copy also passes on only those batches that were on its own disk, since its peers ask every disk themselves.
 The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each.
 
-**Test.** `nor_do_more_recipes_than_the_network_carries_in_that_time`, `nor_does_any_number_of_smaller_writes`, `recipes_take_turns_and_a_single_write_waits_for_none`.
+**Test.** `more_interrupted_recipes_than_the_network_carries_do_not_keep_the_line_dark`, `no_number_of_smaller_interrupted_writes_keeps_the_line_dark`, `recipes_take_turns_and_a_single_write_waits_for_none`.
 
 **Cost.** One copy saves at most 250 single writes, three large ones, or one recipe of the largest size, for each sync and round trip. That was not measured on real disks, and [on slow ones the next write no longer waits for the sync](slow-disks-fail-writes-that-take-turns.md).
 
@@ -17,7 +17,7 @@ The same three cases now took 3.6, 2.9 and 2.1 s at most, in 24 seeds each.
 
 **Later.** With the blackout a second into three recipes at each copy, when some are saved and not yet everywhere, 3 runs of 240 took 5.1 to 5.3 s, where 5 are allowed. There were two causes.
 A copy that came level with a starting peer gave up that peer's snapshot as needless, though it brought batches that were set aside, and fetched them again from the start. And snapshots brought set-aside batches
-whose every point had a later saved value. Neither happens now, and the slowest of 120 runs took 4.1 s (`nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy`).
+whose every point had a later saved value. Neither happens now, and the slowest of 120 runs took 4.1 s (`saved_recipes_that_have_yet_to_reach_every_copy_do_not_keep_the_line_dark`).
 
 ## Outlines
 
@@ -29,7 +29,7 @@ whose every point had a later saved value. Neither happens now, and the slowest 
 peers that have named it (`points/src/replica/outlines.rs`). What it then merges is exactly what the source would have sent, so no rule of catching up has changed. An outline is dropped on news of a reseed, as the pieces of a message would be.
 The slowest of 300 runs with recipes now takes 3.7 s, and of 12 with small writes 2.5 s.
 
-**Test.** `nor_do_such_recipes_if_each_is_for_other_points`, `a_burst_for_many_points_does_not_keep_the_line_dark…`, and `points/src/replica/tests/outlines.rs`. The `outlines` model shows that one is only a slow message to the other rules, and that it needs each of seven of its own. It found no fault.
+**Test.** `saved_recipes_that_are_each_for_other_points_do_not_keep_the_line_dark`, `a_burst_for_many_points_does_not_keep_the_line_dark…`, and `points/src/replica/tests/outlines.rs`. The `outlines` model shows that one is only a slow message to the other rules, and that it needs each of seven of its own. It found no fault.
 
 **Cost.** Protocol 9. Such a snapshot takes one more round trip, and its source keeps the slices for 6 s. Batches of under five values are not named, and still come from every peer.
 

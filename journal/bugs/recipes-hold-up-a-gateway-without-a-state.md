@@ -17,4 +17,4 @@ The judge used to demand every saved point of a refresh, and failed seed 7732892
 **Cost.** Two more messages. Such a holder's control can use a saved value a few seconds before that copy's own clients are shown it.
 
 **Later.** If the holder that died was itself writing a recipe, nobody can say that it was not saved, so it came whole from each copy that held it. 3 of 144 such runs were late, by up to 0.3 s.
-Now it comes once, [in slices from all of them](many-writes-in-a-blackout.md#outlines), and the slowest of 1,500 runs waits 1.9 s (`nor_does_one_whose_writer_dies_with_it`).
+Now it comes once, [in slices from all of them](many-writes-in-a-blackout.md#outlines), and the slowest of 1,500 runs waits 1.9 s (`a_stream_of_recipes_whose_writer_dies_does_not_keep_a_restarted_gateway_waiting`).

@@ -19,10 +19,10 @@ The longest of 48 runs each is then 3.8, 2.8 and 3.8 s, and 1.8 s at 10 ms (4.6 
 **Later.** A burst could still be more than the turns let through in time. Of 450 writes of 80 points at one copy, with syncs of up to 150 ms, about 80 failed at a round trip of 50 ms, and 300 at 100 ms.
 But a blackout leaves the sum of what all the copies have pending, so a copy now borrows the room that the others are not using, up to four times its own. A copy that says that a write has arrived also says how much it holds of other writers',
 and any two majorities meet. The room doubles in each round trip that shows no queue. With [outlines](many-writes-in-a-blackout.md#outlines), a blackout in such a burst keeps the line dark for 3.5 s at most.
-All 450 are now saved, as are 1,000 of 30 points, in 12 runs each at both round trips and on the busy and the congested network (`so_are_hundreds_of_writes_that_each_fill_a_datagram`).
+All 450 are now saved, as are 1,000 of 30 points, in 12 runs each at both round trips and on the busy and the congested network (`hundreds_of_writes_that_each_fill_a_datagram_are_all_saved`).
 
 **Still open** (`a-burst-outlasts-its-turns`). Copies that take bursts at the same time have nothing to lend each other. Whatever lets more through is pending at a blackout, which is the worse bug.
-And of 300 writes of 100 points, about 165 fail at 50 ms. As many did with the turns taken out, since large messages are paced. Expected to fail: `so_they_are_if_they_come_to_two_copies_at_once`.
+And of 300 writes of 100 points, about 165 fail at 50 ms. As many did with the turns taken out, since large messages are paced. Expected to fail: `many_writes_are_all_saved_if_they_come_to_two_copies_at_once`.
 
 **Tried.** A write that had waited for 0.5 s went out of turn if the round trip was under 20 ms, which left longer links as they were. To go by the queueing delay instead released more than the transport carries: after a blackout 1 s into seven recipes
 at each of five copies 100 ms apart, output took 22 s or more. To make room on arrival with no limit on what is pending kept the line dark for up to 11 s, after 200 small writes at each copy.

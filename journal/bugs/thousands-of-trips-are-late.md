@@ -19,7 +19,7 @@ The longest wait for the last trip, in ms, over six seeds, behind one gateway:
 With 19,800 alarms raised, a takeover on the congested network took 1.7 s in two seeds, and with 9,900 it took 1.3 s.
 
 **Test.** `thousands_of_trips_on_a_slow_network_stop_output_for_under_two_seconds`, `as_many_alarms_as_a_file_may_have_trip_their_motors_in_time_each_on_a_noisy_sensor`,
-`nor_does_any_when_as_many_rise_as_a_file_may_have`, and `crates/model/tests/alarm_limits.rs`.
+`no_interlock_waits_when_as_many_alarms_rise_as_a_file_may_have`, and `crates/model/tests/alarm_limits.rs`.
 
 **Cost.** Protocol 8. A file beyond either limit, which used to run, must spread its alarms over more gateways. The drive thread deflates in a surge and at a takeover, and that time was not measured.
 

@@ -214,7 +214,7 @@ This was judged by someone who did not make the change.
 
 | Change | As strict? | Fair? |
 |---|---|---|
-| `a_stop_and_a_setpoint_do_not_wait_…` required such a holder to use a setpoint within 110 ms. It now requires that of a hand station, and the setpoint within 400 ms of the link's return (`c2a1b9d4`) | **No,** for the setpoint. The stop and the start are judged as before. The 110 ms still hold for a setpoint behind a start that waits for its chain, and `nor_does_it_at_a_holder_that_nobody_hears` requires it to be used though the link never returns | Yes, and it cannot be restored. That holder is told the same whether or not it has missed a change to manual, and if it has, [to use the setpoint moves the valve for good](../bugs/a-setting-overtakes-a-halt.md). [The cost is recorded](what-the-fixes-cost.md) |
+| `a_stop_and_a_setpoint_do_not_wait_…` required such a holder to use a setpoint within 110 ms. It now requires that of a hand station, and the setpoint within 400 ms of the link's return (`c2a1b9d4`) | **No,** for the setpoint. The stop and the start are judged as before. The 110 ms still hold for a setpoint behind a start that waits for its chain, and `a_setpoint_does_not_overtake_a_change_to_manual_at_a_holder_that_nobody_hears` requires it to be used though the link never returns | Yes, and it cannot be restored. That holder is told the same whether or not it has missed a change to manual, and if it has, [to use the setpoint moves the valve for good](../bugs/a-setting-overtakes-a-halt.md). [The cost is recorded](what-the-fixes-cost.md) |
 
 ## Tests that depended on their host
 

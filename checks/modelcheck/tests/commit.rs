@@ -14,7 +14,7 @@ fn no_successor_forgets_an_obeyed_step_without_saying_so() {
 }
 
 #[test]
-fn nor_does_a_copy_that_is_elected_again() {
+fn a_copy_that_is_elected_again_forgets_no_obeyed_step_without_saying_so() {
     common::holds(ELECTED_AGAIN);
 }
 

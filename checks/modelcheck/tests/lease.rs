@@ -60,7 +60,7 @@ fn a_copy_with_an_old_disk_may_learn_the_epoch_from_the_gateways() {
 }
 
 #[test]
-fn so_may_two_and_each_may_back_any_claim_meanwhile() {
+fn two_copies_may_learn_the_epoch_from_the_gateways_and_back_any_claim_meanwhile() {
     common::holds(Leases { gateways: 1, copy_restarts: AtMost(2), ..WITNESSED });
 }
 
@@ -87,12 +87,12 @@ fn on_any_clocks_epochs_never_fall_if_one_copy_restarts() {
 }
 
 #[test]
-fn nor_if_any_number_do_and_the_gateway_loses_its_fence() {
+fn epochs_never_fall_if_any_number_of_copies_restart_and_the_gateway_loses_its_fence() {
     common::holds(WILD);
 }
 
 #[test]
-fn nor_if_they_start_on_the_gateways_word() {
+fn epochs_never_fall_if_copies_start_on_the_gateways_word() {
     common::holds(Leases {
         gateways_witness: true,
         clocks: Clocks::Wild,

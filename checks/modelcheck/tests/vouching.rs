@@ -16,12 +16,12 @@ fn on_clocks_within_the_margin_no_token_is_forgotten() {
 }
 
 #[test]
-fn nor_if_the_holders_clock_stands_still() {
+fn no_token_is_forgotten_if_the_holders_clock_stands_still() {
     common::holds(FROZEN);
 }
 
 #[test]
-fn nor_if_the_voters_does() {
+fn no_token_is_forgotten_if_the_voters_clock_stands_still() {
     common::holds(Vouching { voter_rate: 0, ..LINE });
 }
 

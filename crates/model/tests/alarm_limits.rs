@@ -38,7 +38,7 @@ fn too_many_watched_alarms_behind_one_gateway_are_refused_with_a_number_that_wor
 }
 
 #[test]
-fn so_are_too_many_in_all() {
+fn too_many_alarms_in_all_are_refused_with_a_number_that_works() {
     let refusal = line(2_001, "TE > 90", "['g1']").unwrap_err().to_string();
     assert!(refusal.contains("16008 `alarms` in all") && refusal.contains("to 16000"), "{refusal}");
 }

@@ -196,7 +196,7 @@ fn on_a_strict_line_a_restarting_copy_counts_while_every_gateway_can_tell_it_the
 }
 
 #[test]
-fn so_it_does_after_a_token_if_a_copy_other_than_the_survivor_has_caught_up() {
+fn a_restarting_copy_counts_after_a_token_if_a_copy_other_than_the_survivor_has_caught_up() {
     let after_a_token_for = |survivor: &str| {
         let mut story = resumes_at(6000);
         story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);

@@ -30,12 +30,12 @@ fn a_restarted_survivor_may_not_have_less_than_it_showed() {
 }
 
 #[test]
-fn nor_may_it_forget_its_own_write() {
+fn a_restarted_survivor_may_not_forget_its_own_write() {
     restarted_with(2.0, true).breaks(&[G6]);
 }
 
 #[test]
-fn unless_its_disk_was_damaged() {
+fn a_restarted_survivor_may_have_less_if_its_disk_was_damaged() {
     let lost = FaultKind::DiskLost("a".into());
     restarted_with(0.0, true).fault(550..551, lost).has(G6, Status::NotExercised);
 }

@@ -230,7 +230,7 @@ fn a_shelving_that_control_never_saw_is_taken_back_by_an_approximate_start() {
 }
 
 #[test]
-fn so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carried_out() {
+fn an_approximate_start_takes_back_an_acknowledgement_or_a_shelfs_new_length_unless_carried_out() {
     let orders = [
         (0.0, "R01-PAH204.ACKED", 0.0, 1.0),
         (1.0, "R01-PAH204.SHELVE", 1.0, 24.0),
@@ -280,7 +280,7 @@ fn an_acknowledgement_or_a_shelf_that_was_carried_out_stands_though_control_coul
 }
 
 #[test]
-fn but_not_for_an_alarm_that_has_been_raised_again_since() {
+fn an_unsaved_acknowledgement_does_not_stand_for_an_alarm_that_has_been_raised_again_since() {
     let mut rig = after_an_unsaved_reply("R01-PAH204.ACKED", 1.0);
     after(&mut rig, 10.0, 300.0);
     after(&mut rig, 2.0, 510.0);

@@ -77,7 +77,7 @@ fn an_interlock_on_an_alarm_does_not_wait_for_the_flood() {
 }
 
 #[test]
-fn nor_does_an_order_to_shelve() {
+fn an_order_to_shelve_does_not_wait_for_the_flood() {
     let mut rig = with_alarms(", on_delay_s = 0");
     read_for(&mut rig, 95.0, 1);
     rig.set("U2000-XA.SHELVE", 1.0);
@@ -100,7 +100,7 @@ fn no_interlock_waits_when_five_hundred_alarms_with_interlocks_rise_together() {
 }
 
 #[test]
-fn nor_does_any_when_as_many_rise_as_a_file_may_have() {
+fn no_interlock_waits_when_as_many_alarms_rise_as_a_file_may_have() {
     let most = baton_model::Line::MOST_WATCHED_ALARMS;
     let mut rig = Rig::unit(&format!(
         "[[unit]]\nname = 'U{{0001..{most}}}'\ngateways = ['g1']

@@ -40,7 +40,8 @@ fn a_pump_keeps_its_sump_between_the_thresholds_through_takeovers() {
 }
 
 #[test]
-fn so_it_does_through_lost_states_with_a_reset_whenever_it_is_found_off_and_called_for() {
+fn a_pump_keeps_its_sump_through_lost_states_with_a_reset_whenever_it_is_found_off_and_called_for()
+{
     let mut rig = Rig::new();
     let mut switches = Vec::new();
     for _ in 0..3_000 {

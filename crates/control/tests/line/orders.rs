@@ -253,7 +253,7 @@ fn a_pump_whose_start_and_trip_were_never_saved_trips_at_its_first_reading() {
 }
 
 #[test]
-fn so_does_one_that_was_switched_off_before_any_trip_could_be_logged() {
+fn a_pump_that_was_switched_off_before_any_trip_could_be_logged_trips_at_its_first_reading() {
     for first_reading in [90.0, f32::NAN] {
         let mut rig = Rig::unit(PUMP);
         rig.loses_saves = true;

@@ -248,7 +248,7 @@ fn a_voter_whose_points_turn_out_to_be_old_starts_again() {
 }
 
 #[test]
-fn but_it_does_not_forget_what_it_has_signed() {
+fn a_voter_that_starts_again_does_not_forget_what_it_has_signed() {
     let mut copy = Copy::voting(Epoch::NONE);
     let (lease, release) =
         (lease(epoch(8, C), quote(THEIRS, 0, epoch(5, B))), crate::grants::Release::Fence);

@@ -133,7 +133,7 @@ mod tests {
     }
 
     #[test]
-    fn so_does_the_life_that_obeyed_the_last() {
+    fn the_life_that_obeyed_the_last_command_uses_up_the_same_hold() {
         let dir = tempfile::tempdir().unwrap();
         let (mut file, _) = log_files::create_next(dir.path()).unwrap();
         for (minute, kind) in

@@ -152,7 +152,7 @@ fn a_write_that_a_reseed_gave_up_does_not_come_back_with_a_copy_that_was_down() 
 }
 
 #[test]
-fn nor_with_one_that_was_only_cut_off_and_then_drives() {
+fn a_given_up_write_does_not_come_back_with_a_copy_that_was_only_cut_off_and_then_drives() {
     let mut story = line(3, Restart::Strict);
     story.lose_all_but_c(|story| drop(story.part(&[A], &[B, C, G1, G2])));
     story.reseed_from_c();
@@ -165,7 +165,7 @@ fn nor_with_one_that_was_only_cut_off_and_then_drives() {
 }
 
 #[test]
-fn nor_with_a_backup_from_before_the_reseed() {
+fn a_given_up_write_does_not_come_back_with_a_backup_from_before_the_reseed() {
     let mut story = line(3, Restart::Strict);
     story.lose_all_but_c(|story| {
         story.back_up(A);
@@ -179,7 +179,7 @@ fn nor_with_a_backup_from_before_the_reseed() {
 }
 
 #[test]
-fn nor_with_an_earlier_survivor() {
+fn a_given_up_write_does_not_come_back_with_an_earlier_survivor() {
     let mut story = line(3, Restart::Strict);
     story.part(&[A], &[B, C]);
     story.part(&[B], &[C]);
@@ -334,7 +334,7 @@ fn a_second_survivors_write_replaces_the_firsts_even_if_it_has_missed_a_saved_on
 }
 
 #[test]
-fn so_it_does_if_the_second_has_restarted_and_one_gateway_has_lost_its_disk() {
+fn a_second_survivors_write_wins_if_it_has_restarted_and_one_gateway_has_lost_its_disk() {
     line(3, Restart::Strict).end_with_two_survivors(|story| {
         story.restart(&[B, G2]);
         story.restart_with(G1, Damage::Empty);
@@ -343,7 +343,7 @@ fn so_it_does_if_the_second_has_restarted_and_one_gateway_has_lost_its_disk() {
 }
 
 #[test]
-fn so_it_does_if_the_first_has_taken_thousands_of_writes() {
+fn a_second_survivors_write_wins_if_the_first_has_taken_thousands_of_writes() {
     let mut story = line(3, Restart::Strict);
     story.inject(Fault::PowerCut(A));
     story.part(&[B], &[C]);
@@ -399,7 +399,7 @@ fn write_at_b_as_second_survivor(story: &mut Story) -> (f64, String) {
 /// Two histories in which B, the gateways and the arbiter see the same before B's write, and A and C the
 /// same before the saved one. That must win in the first, and C's write replaces it in the second.
 #[test]
-fn so_it_does_if_the_first_has_learned_of_a_saved_write_since_it_asked_for_its_token() {
+fn a_second_survivors_write_wins_if_the_first_has_learned_of_a_saved_write_since_its_request() {
     let (mut story, _unused) = with_a_token_for_c();
     story.part(&[A, C], &[G1, G2]);
     let (_, survivors_counter) = write_at_b_as_second_survivor(&mut story);

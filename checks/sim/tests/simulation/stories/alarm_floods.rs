@@ -64,21 +64,21 @@ fn a_flood_of_alarms_on_a_lossy_network_stops_output_for_under_two_seconds() {
 }
 
 #[test]
-fn so_does_an_interlock_that_trips_hundreds_of_motors() {
+fn an_interlock_that_trips_hundreds_of_motors_stops_output_for_under_two_seconds() {
     for motors in [100, 200, 400, 700] {
         flood(motors, MOTOR, 95.0, ("M.TRIP", 10.0));
     }
 }
 
 #[test]
-fn so_do_hundreds_of_alarms_that_each_trip_a_motor() {
+fn hundreds_of_alarms_that_each_trip_a_motor_stop_output_for_under_two_seconds() {
     for units in [80, 400] {
         flood(units, INTERLOCKING_ALARM, 95.0, ("M.TRIP", 10.0));
     }
 }
 
 #[test]
-fn so_does_one_write_that_gives_hundreds_of_orders() {
+fn one_write_that_gives_hundreds_of_orders_stops_output_for_under_two_seconds() {
     const STANDING_ALARM: &str = "alarms = [{ name = 'XA', when = 'T1-TE < 90', text = 'Low' }]";
     let orders = [
         (1_000, STANDING_ALARM, ("XA.ACKED", 1.0)),
@@ -171,7 +171,7 @@ fn a_gateway_with_nearly_as_many_inputs_as_a_file_may_have_is_driven_on_a_lossy_
 }
 
 #[test]
-fn so_it_is_through_a_takeover_there_and_it_sends_no_spares_once_the_loss_is_over() {
+fn a_large_gateway_is_driven_through_a_lossy_takeover_and_sends_no_spares_once_the_loss_is_over() {
     over_seeds(3, |seed| {
         let mut story = with_many_inputs(seed);
         let bytes_in_a_second = |story: &mut Story| {

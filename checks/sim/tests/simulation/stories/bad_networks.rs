@@ -243,7 +243,7 @@ fn a_line_set_to_wait_does_not_take_a_dead_holder_for_one_that_has_lost_some_gat
 /// A campaign that began for the lost gateway has seen the holder drive the others. If the holder
 /// lives a little longer still, it is replaced for that gateway's sake.
 #[test]
-fn nor_does_it_fence_a_holder_that_died_just_after_it_had_lost_one() {
+fn a_line_set_to_wait_does_not_fence_a_holder_that_died_just_after_it_had_lost_a_gateway() {
     let mut waits = 0;
     for lived in (0..500).step_by(20) {
         let setup = Setup { gateways: 4, takeover: Wait, ..Setup::default() };

@@ -56,7 +56,7 @@ fn a_halt_does_not_wait_behind_a_recipe_that_cannot_reach_its_gateway() {
 }
 
 #[test]
-fn nor_does_a_value_that_sets_only_one_of_two_interlocks() {
+fn a_value_that_sets_only_one_of_two_interlocks_does_not_wait_behind_a_recipe() {
     const TWO: &[(&str, &str)] = &[
         AMENDMENTS[0],
         AMENDMENTS[1],

@@ -121,7 +121,7 @@ fn a_flood_of_sensors_and_a_recipe_at_every_copy_cost_a_full_line_no_takeover() 
 }
 
 #[test]
-fn nor_does_a_burst_of_small_writes() {
+fn a_burst_of_small_writes_costs_a_full_line_no_takeover() {
     for (writes, points) in [(60, 20), (450, 80), (1_000, 1)] {
         over_seeds(3, |seed| {
             let mut story = behind_a_deep_queue(4, 200, seed);

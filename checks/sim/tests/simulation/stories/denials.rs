@@ -38,7 +38,7 @@ fn a_failed_write_stays_failed_if_its_writer_dies_and_most_copies_never_had_it()
 }
 
 #[test]
-fn so_it_does_if_the_line_had_stopped_and_any_copy_may_take_it() {
+fn a_dead_writers_failed_write_stays_failed_if_the_line_had_stopped_and_any_copy_may_take_it() {
     over_seeds(24, |seed| {
         let (mut story, write) = with_a_write_at_one_helper(4 + (seed % 2) as u8, 1, seed);
         story.plane = None;

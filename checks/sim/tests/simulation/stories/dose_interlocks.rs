@@ -62,7 +62,7 @@ fn a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for() {
 }
 
 #[test]
-fn so_it_does_if_the_interlock_is_an_expression_that_names_a_sensor_first() {
+fn a_dose_goes_by_a_just_saved_interlock_whose_expression_names_a_sensor_first() {
     goes_by_the_saved(&[(
         "actions = true",
         "actions = true, interlocks = ['(GOOD(TE) OR TRUE) AND RCP0001 > 0.5']",
@@ -92,7 +92,7 @@ fn goes_by_the_saved(amendments: &'static [(&'static str, &'static str)]) {
 }
 
 #[test]
-fn so_it_does_if_that_stops_a_pump_behind_another_gateway_and_the_deadline_is_the_shortest() {
+fn a_dose_goes_by_a_just_saved_stop_behind_another_gateway_with_the_shortest_deadline() {
     let amendments = &[
         ("actions = true", "actions = true, interlocks = ['T2-M.STATE = 0']"),
         ("[[unit]]", "timing = { action_deadline_ms = 650 }\n[[unit]]"),

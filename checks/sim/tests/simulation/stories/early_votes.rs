@@ -68,7 +68,7 @@ fn the_clock_of_a_gateways_last_life_shortens_no_promise_made_for_this_one() {
 }
 
 #[test]
-fn nor_does_that_of_its_life_before_a_reboot() {
+fn the_clock_of_a_gateways_life_before_a_reboot_shortens_no_promise() {
     a_gateway_restarts_out_of_the_voters_reach(Fault::PowerCut);
 }
 

@@ -247,7 +247,7 @@ fn a_failed_write_stays_failed_when_its_writer_or_its_helper_takes_the_line_afte
 }
 
 #[test]
-fn so_it_does_on_a_provisional_line() {
+fn a_failed_write_stays_failed_after_a_cut_on_a_provisional_line() {
     stays_failed_when_the_cut_heals(&[A, B], |story, phase| {
         story.inject(Fault::PowerCut(C));
         story.restart_after(B, phase);
@@ -256,7 +256,7 @@ fn so_it_does_on_a_provisional_line() {
 }
 
 #[test]
-fn so_it_does_when_the_new_holder_need_not_ask_its_writer() {
+fn a_failed_write_stays_failed_when_the_new_holder_need_not_ask_its_writer() {
     stays_failed_when_the_cut_heals(&[A, B, C], |story, phase| {
         story.restart_after(B, phase);
         story.restart_after(C, 2 * phase);

@@ -139,23 +139,23 @@ fn recipes_that_a_blackout_interrupts_do_not_keep_the_line_dark() {
 }
 
 #[test]
-fn nor_do_more_recipes_than_the_network_carries_in_that_time() {
+fn more_interrupted_recipes_than_the_network_carries_do_not_keep_the_line_dark() {
     assert_driven_in_time_after_a_blackout(3, 5_000, 12);
 }
 
 #[test]
-fn nor_does_any_number_of_smaller_writes() {
+fn no_number_of_smaller_interrupted_writes_keeps_the_line_dark() {
     assert_driven_in_time_after_a_blackout(30, 500, 6);
     assert_driven_in_time_after_a_blackout(200, 80, 6);
 }
 
 #[test]
-fn nor_do_recipes_that_are_saved_and_have_yet_to_reach_every_copy() {
+fn saved_recipes_that_have_yet_to_reach_every_copy_do_not_keep_the_line_dark() {
     assert_none_is_too_long(&over_seeds(24, |seed| darkness_after(1_000, 3, 5_000, 93 + seed)));
 }
 
 #[test]
-fn nor_do_such_recipes_if_each_is_for_other_points() {
+fn saved_recipes_that_are_each_for_other_points_do_not_keep_the_line_dark() {
     let dark = |seed| darkness_on_a_line_of(20_000, 1_000, 3, 5_000, 649 + seed);
     assert_none_is_too_long(&over_seeds(12, dark));
 }
@@ -179,7 +179,7 @@ fn many_clients_writes_are_all_saved_on_slow_disks() {
 }
 
 #[test]
-fn so_they_are_where_the_copies_are_far_apart() {
+fn many_clients_writes_are_all_saved_where_the_copies_are_far_apart() {
     let mut story = Story::driven(Setup { sync_time: ms(150), ..with_recipes() });
     story.inject(Fault::Network(Conditions { latency: ms(25), ..Conditions::HEALTHY }));
     // It takes the copies a while to learn the round trip.
@@ -201,7 +201,7 @@ fn on_slow_disks(setup: Setup, network: Conditions, seed: u64) -> Story {
 }
 
 #[test]
-fn so_are_large_and_small_writes_there_even_if_the_network_is_busy() {
+fn large_and_small_writes_are_all_saved_by_distant_copies_on_a_busy_network() {
     for network in [FAR_APART, Conditions { latency: FAR_APART.latency, ..Conditions::BUSY }] {
         for (clients, points) in [(64, BATCH), (300, 50)] {
             let saved =
@@ -214,7 +214,7 @@ fn so_are_large_and_small_writes_there_even_if_the_network_is_busy() {
 const FARTHER: Conditions = Conditions { latency: ms(50), ..FAR_APART };
 
 #[test]
-fn so_are_hundreds_of_writes_that_each_fill_a_datagram() {
+fn hundreds_of_writes_that_each_fill_a_datagram_are_all_saved() {
     for network in [FAR_APART, FARTHER] {
         let saved = saved_of(&mut on_slow_disks(with_recipes(), network, 0), 450, 80);
         assert_eq!(saved, 450, "some writes have failed");
@@ -223,7 +223,7 @@ fn so_are_hundreds_of_writes_that_each_fill_a_datagram() {
 
 /// After some seconds the copies take it that the link may be narrow, though not all at the same time.
 #[test]
-fn so_they_are_on_a_link_that_jitters_and_loses_nothing() {
+fn many_writes_are_all_saved_on_a_link_that_jitters_and_loses_nothing() {
     let saved = over_seeds(48, |seed| {
         let sync_time = ms([2, 40][seed as usize % 2]);
         let mut story = Story::seeded(Setup { sync_time, encodes: false, ..with_recipes() }, seed);
@@ -236,7 +236,7 @@ fn so_they_are_on_a_link_that_jitters_and_loses_nothing() {
 }
 
 #[test]
-fn so_they_are_if_they_come_to_two_copies_at_once() {
+fn many_writes_are_all_saved_if_they_come_to_two_copies_at_once() {
     let mut story = on_slow_disks(with_recipes(), FARTHER, 0);
     let recipe = story.world.writable_points();
     (0..400).for_each(|_| _ = story.world.write(copy(A), &recipe[100..180]));

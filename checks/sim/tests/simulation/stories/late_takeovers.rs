@@ -390,7 +390,7 @@ fn a_starting_copy_names_its_ceiling_early_beside_a_gateway_that_cannot_bear_wit
 
 /// The story of seed 1834. The claimant has lost its other voter, and A's ceiling is above its epoch.
 #[test]
-fn and_to_a_claimant_that_was_elected_before_it_started() {
+fn a_starting_copy_names_its_ceiling_to_a_claimant_that_was_elected_before_it_started() {
     let mut story = distant_line(A);
     story.kill(&[A, G3]);
     let claimant = story.until(Path::ElectedHolderFailed);
@@ -467,7 +467,7 @@ fn a_dead_holders_late_renewal_for_a_gateways_last_life_does_not_hold_up_its_suc
 }
 
 #[test]
-fn nor_does_one_that_is_seconds_late_and_for_the_life_before() {
+fn a_renewal_that_is_seconds_late_and_two_of_a_gateways_lives_old_holds_up_no_successor() {
     renewals_come_late(2, 3_000);
 }
 
@@ -503,7 +503,7 @@ fn a_successor_that_goes_deaf_with_a_gateway_as_it_is_elected_is_replaced_in_tim
 
 /// It reaches as many gateways as any rival, and on a line that is set to wait it has a second to go.
 #[test]
-fn so_is_one_that_still_hears_every_gateway() {
+fn a_deaf_successor_that_still_hears_every_gateway_is_replaced_in_time() {
     assert_that_a_deaf_successor_is_replaced_in_time(Story::copies);
 }
 

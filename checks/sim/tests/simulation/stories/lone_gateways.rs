@@ -25,7 +25,7 @@ fn the_last_holder_gives_a_restarted_line_of_gateways_their_states_back() {
 }
 
 #[test]
-fn so_it_does_to_a_gateway_that_dies_of_its_first_command() {
+fn the_last_holder_gives_its_state_back_to_a_gateway_that_dies_of_its_first_command() {
     let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
     for _ in 0..4 {
         story.respawn(G1);
@@ -39,7 +39,7 @@ fn so_it_does_to_a_gateway_that_dies_of_its_first_command() {
 }
 
 #[test]
-fn so_it_does_on_a_network_that_loses_a_tenth() {
+fn the_last_holder_gives_the_states_back_on_a_network_that_loses_a_tenth() {
     over_seeds(300, |seed| {
         let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
         story.inject(Fault::Network(Conditions::LOSSY));
@@ -76,7 +76,7 @@ fn a_last_holder_that_cannot_drive_gives_the_states_to_the_copy_that_can() {
 }
 
 #[test]
-fn so_does_one_that_cannot_hear_the_copies_and_nobody_waits_for_it() {
+fn a_last_holder_that_cannot_hear_the_copies_gives_the_states_and_nobody_waits_for_it() {
     let (story, took) = after_a_restart_and(|story| _ = story.cut(&[B, C], &[A]));
     let (_, without_it) = after_a_restart_and(|story| _ = story.kill(&[A]));
     assert!(took <= without_it + ms(20), "{took:?}, against {without_it:?}");
@@ -84,7 +84,7 @@ fn so_does_one_that_cannot_hear_the_copies_and_nobody_waits_for_it() {
 }
 
 #[test]
-fn but_not_if_a_third_copy_has_driven_since_though_neither_saw_that() {
+fn a_last_holders_states_are_not_used_if_a_third_copy_has_driven_since_though_neither_saw_that() {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
     story.part(&[A], &[B, C, G1, G2]);
     story.part(&[C], &[G1, G2]);
@@ -104,7 +104,7 @@ fn but_not_if_a_third_copy_has_driven_since_though_neither_saw_that() {
 /// A hears the gateway only before that knows its past to be in doubt. Once it has obeyed B's order to hold,
 /// it no longer says so.
 #[test]
-fn nor_if_a_survivor_has_and_they_come_only_after_the_gateway_has_obeyed_a_hold() {
+fn states_from_before_a_survivor_are_not_used_if_they_come_after_the_gateway_has_obeyed_a_hold() {
     let setup = Setup { gateways: 1, has_logic: true, ..Setup::default() };
     let mut story = Story::steady(setup, 0);
     story.back_up(G1);
@@ -154,7 +154,7 @@ fn the_states_are_kept_if_it_never_hears_the_restarted_gateways() {
 
 /// Without a wait for its answer, three runs in ten would be approximate.
 #[test]
-fn whenever_it_ceased_to_hear_them() {
+fn a_last_holder_gives_its_states_whenever_it_ceased_to_hear_the_gateways() {
     over_seeds(20, |seed| {
         let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
         let holder = story.holder().unwrap();
@@ -169,7 +169,7 @@ fn whenever_it_ceased_to_hear_them() {
 }
 
 #[test]
-fn though_the_question_or_its_answer_is_lost_twice() {
+fn a_last_holder_gives_its_states_though_the_question_or_its_answer_is_lost_twice() {
     let kinds: [fn(&Message) -> bool; 2] =
         [|it| matches!(it, Message::WantStates(..)), |it| matches!(it, Message::Packet(..))];
     for is_lost in kinds {
@@ -190,7 +190,7 @@ fn though_the_question_or_its_answer_is_lost_twice() {
 
 /// About one run in 250 is approximate. With one question it was over one in four.
 #[test]
-fn and_nearly_always_on_a_network_that_loses_a_tenth() {
+fn a_holder_that_is_asked_nearly_always_gives_its_states_on_a_network_that_loses_a_tenth() {
     let are_approximate = over_seeds(60, |seed| {
         let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
         story.inject(Fault::Network(Conditions::LOSSY));
@@ -206,7 +206,7 @@ fn and_nearly_always_on_a_network_that_loses_a_tenth() {
 }
 
 #[test]
-fn but_not_if_it_hears_none_of_them_and_a_third_copy_has_driven_since() {
+fn states_of_a_holder_that_hears_no_gateway_are_not_used_if_a_third_copy_has_driven_since() {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
     story.part(&[A], &[B, C, G1, G2]);
     story.part(&[C], &[G1, G2]);
@@ -224,7 +224,7 @@ fn but_not_if_it_hears_none_of_them_and_a_third_copy_has_driven_since() {
 }
 
 #[test]
-fn nor_if_it_hears_none_and_a_survivor_has() {
+fn states_of_a_holder_that_hears_no_gateway_are_not_used_if_a_survivor_has_driven_since() {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
     story.part(&[A, B], &[C, G1, G2]);
     story.survive(C, false);
@@ -286,7 +286,7 @@ fn a_holder_that_missed_a_successor_does_not_bring_back_its_old_state() {
 }
 
 #[test]
-fn nor_does_it_when_the_gateway_has_forgotten_that_successor() {
+fn a_holder_does_not_bring_back_its_old_state_when_the_gateway_has_forgotten_its_successor() {
     let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
     story.back_up(G1);
     story.part(&[A], &[B, C, G1]);

@@ -124,7 +124,7 @@ fn a_start_just_after_a_stop_stands_though_its_copy_has_missed_some_scans() {
 }
 
 #[test]
-fn so_does_a_reset_after_a_lock_out_even_at_a_copy_that_is_cut_off_or_hears_the_gateway_late() {
+fn a_reset_after_a_lock_out_stands_even_at_a_copy_that_is_cut_off_or_hears_the_gateway_late() {
     let faults = [
         (3, Fault::Cut(links(&[G1, A, B], &[C]))),
         (3, Fault::Delay(links(&[G1], &[C]), ms(600))),
@@ -148,7 +148,7 @@ fn so_does_a_reset_after_a_lock_out_even_at_a_copy_that_is_cut_off_or_hears_the_
 
 /// The client sees what control has done at the holder, and answers at once at a copy that missed that scan.
 #[test]
-fn and_so_does_an_order_that_answers_a_trip_an_alarm_or_a_latch() {
+fn an_order_that_answers_a_trip_an_alarm_or_a_latch_stands() {
     let cases: [(_, &[_]); 4] = [
         (("T1-M.TRIP", 10.0), &[RESET]),
         (("T1-XA.ACKED", 0.0), &[("T1-XA.ACKED", 1.0)]),
@@ -207,7 +207,7 @@ fn an_order_that_was_held_up_undoes_no_later_halt_whoever_has_heard_the_gateway(
 }
 
 #[test]
-fn but_it_is_carried_out_if_the_halts_were_for_another_motor() {
+fn a_held_up_order_is_carried_out_if_the_later_halts_were_for_another_motor() {
     const MOTORS: &[(&str, &str)] = &[
         (r#"{ name = "M", safe = 0 }"#, r#"{ name = "M", safe = 0 }, { name = "N", safe = 0 }"#),
         (r#"motors = ["#, r#"motors = [{ actuator = "N" }, "#),
@@ -263,7 +263,7 @@ fn a_held_up_order_undoes_no_later_trip_though_its_copy_or_the_gateway_is_frozen
 }
 
 #[test]
-fn nor_though_that_copy_had_missed_seconds_of_scans_before_it_was_frozen() {
+fn a_held_up_order_undoes_no_later_trip_though_its_copy_missed_seconds_of_scans_and_then_froze() {
     over_seeds(4, |seed| {
         let mut story = running(3, seed);
         let mut faults = vec![story.cut(&[G1], &[C])];
@@ -309,7 +309,7 @@ fn a_held_up_start_does_not_pass_for_later_than_a_reset() {
 }
 
 #[test]
-fn nor_a_held_up_move_for_later_than_the_change_to_manual() {
+fn a_held_up_move_does_not_pass_for_later_than_the_change_to_manual() {
     over_seeds(4, |seed| {
         let mut story = running(3, seed);
         overtake(&mut story, ("T1-FIC.MAN", 99.0), ("T1-FIC.MODE", 0.0));

@@ -161,7 +161,7 @@ fn a_starting_sibling_answers_from_its_log_when_both_have_rebooted() {
 
 /// The survivor's ceiling is gone, so that log is all that is left of the token.
 #[test]
-fn so_it_does_once_the_survivor_has_been_replaced() {
+fn a_starting_sibling_answers_from_its_log_once_the_survivor_has_been_replaced() {
     after_a_token_that_the_majority_missed(|story| {
         both_reboot_on_old_disks(story);
         story.world.damage(C, Damage::Empty);

@@ -68,7 +68,7 @@ fn a_start_does_not_overtake_the_write_that_withdrew_its_permissive() {
 }
 
 #[test]
-fn nor_does_a_dose_overtake_its_interlock() {
+fn a_dose_does_not_overtake_its_interlock() {
     let outcomes = at_every_phase(PERMITTED, |story, at| {
         story.save_unheard_by_the_holder(&[("T1-RCP0001", 1.0)]);
         story.dose_at(at, 1);
@@ -350,7 +350,7 @@ fn a_start_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip() {
 }
 
 #[test]
-fn so_does_a_dose() {
+fn a_dose_goes_by_the_motor_that_a_stop_just_before_is_about_to_trip() {
     goes_by_a_chain_of_blocks(doses);
 }
 
@@ -362,7 +362,7 @@ fn no_order_expires_while_it_waits_for_a_chain() {
 }
 
 #[test]
-fn nor_does_one_behind_a_start_whose_chain_leads_to_a_gateway_that_is_away() {
+fn no_order_expires_behind_a_start_whose_chain_leads_to_a_gateway_that_is_away() {
     let ran = at_every_phase(CIRCULAR, |story, at| {
         story.kill(&[G2]);
         story.wait(3_000);

@@ -234,7 +234,7 @@ fn a_dose_that_nobody_has_asked_for_before_runs_after_a_reseed_and_a_lost_log() 
 }
 
 #[test]
-fn and_after_a_blackout_and_a_lost_disk_too_though_none_that_was_given_up_does() {
+fn a_new_dose_runs_after_a_reseed_a_blackout_and_a_lost_disk_and_none_that_was_given_up_does() {
     let mut story = after_a_reseed_that_gave_up_doses();
     story.blackout();
     story.world.lose_log(gateway(G1));
@@ -252,7 +252,7 @@ fn and_after_a_blackout_and_a_lost_disk_too_though_none_that_was_given_up_does()
 }
 
 #[test]
-fn and_if_the_log_was_lost_first() {
+fn a_new_dose_runs_if_the_log_was_lost_before_the_reseed() {
     let mut story = Story::of(3, Fence);
     story.part(&[C], &[A, B]);
     story.begin_dose();
@@ -352,7 +352,7 @@ fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack
 }
 
 #[test]
-fn nor_does_one_that_had_no_ids_to_give_the_copies() {
+fn a_gateway_that_had_no_ids_to_give_the_copies_starts_none_that_they_lack() {
     let mut story = after_doses_that_a_copy_has_missed();
     story.world.lose_log(gateway(G1));
     story.reseed_beside_whole_logs();
@@ -360,7 +360,7 @@ fn nor_does_one_that_had_no_ids_to_give_the_copies() {
 }
 
 #[test]
-fn nor_does_one_that_lost_power_with_the_copies() {
+fn a_gateway_that_lost_power_with_the_copies_starts_no_id_that_they_lack() {
     for is_log_lost_too in [false, true] {
         let mut story = after_doses_that_a_copy_has_missed();
         if is_log_lost_too {
@@ -393,7 +393,7 @@ fn see_repeats_refused_without_the_log(story: &mut Story, refusal: Option<Answer
 }
 
 #[test]
-fn nor_at_a_copy_that_was_away_for_the_reseed_or_has_lost_its_disk_since() {
+fn a_forgotten_id_does_not_start_at_a_copy_that_missed_the_reseed_or_has_lost_its_disk_since() {
     repeat_a_dose_at_copies_that_missed_the_reseed(false, REUSED);
     repeat_a_dose_at_copies_that_missed_the_reseed(true, UNTRACEABLE);
 }
@@ -438,7 +438,7 @@ fn a_reseed_alone_stops_no_dose_though_its_gateway_has_restarted() {
 }
 
 #[test]
-fn nor_does_it_at_a_copy_that_has_just_probed_the_gateway() {
+fn a_reseed_stops_no_dose_at_a_copy_that_has_just_probed_the_gateway() {
     let mut story = after_a_reseed_that_gave_up_doses();
     let holder = story.holder_at(G1).unwrap();
     let standby = story.copies().into_iter().find(|&node| node != holder).unwrap();

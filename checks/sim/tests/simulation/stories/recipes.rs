@@ -276,7 +276,7 @@ fn a_stream_of_recipes_does_not_keep_a_restarted_gateway_waiting_for_a_new_holde
 
 /// Seed 95 was late while each copy sent that recipe whole.
 #[test]
-fn nor_does_one_whose_writer_dies_with_it() {
+fn a_stream_of_recipes_whose_writer_dies_does_not_keep_a_restarted_gateway_waiting() {
     over_seeds(12, |seed| {
         let (wait, story) = under_recipes_at(&[A, C, D, E], 90 + seed);
         assert!(wait < ms(2_000), "it is late: {wait:?} with seed {}", 90 + seed);

@@ -75,7 +75,7 @@ fn a_fast_gateway_does_not_let_a_majority_drive_beside_a_survivor() {
 
 /// They have known many of its stamps for a lease by then, but none from after its last signature.
 #[test]
-fn nor_does_one_whose_majority_has_heard_it_all_along_on_the_worst_clocks() {
+fn a_gateway_heard_all_along_on_the_worst_clocks_lets_no_majority_drive_beside_a_survivor() {
     for restarts in [false, true] {
         for phase in (0..330).step_by(15) {
             let mut story = Story::steady(Setup::default(), 0);
@@ -99,7 +99,7 @@ fn nor_does_one_whose_majority_has_heard_it_all_along_on_the_worst_clocks() {
 }
 
 #[test]
-fn nor_does_one_that_is_restored_and_hears_nobody_who_knows_of_the_token() {
+fn a_restored_gateway_that_hears_nothing_of_the_token_lets_no_majority_drive_beside_a_survivor() {
     for phase in (0..300).step_by(60) {
         let (mut story, away) = outage();
         story.back_up(G1);
@@ -117,7 +117,7 @@ fn nor_does_one_that_is_restored_and_hears_nobody_who_knows_of_the_token() {
 }
 
 #[test]
-fn nor_does_one_that_is_restored_from_an_image_while_it_waits() {
+fn a_gateway_that_is_restored_while_it_waits_lets_no_majority_drive_beside_a_survivor() {
     for phase in (0..300).step_by(60) {
         let (mut story, away) = outage();
         story.back_up(G1);

@@ -132,7 +132,7 @@ fn a_fence_from_a_gateways_last_life_releases_no_promise_made_for_this_one() {
 }
 
 #[test]
-fn nor_does_a_fence_from_before_its_reboot() {
+fn a_fence_from_before_a_gateways_reboot_releases_no_promise() {
     claimants_quote_forgotten_fences(Fault::PowerCut);
 }
 

@@ -269,7 +269,7 @@ fn a_takeover_beside_a_restart_waits_for_no_disk() {
 }
 
 #[test]
-fn nor_does_it_if_the_holder_dies_when_the_standby_has_only_its_sync_left() {
+fn a_takeover_waits_for_no_disk_if_the_holder_dies_when_the_standby_has_only_its_sync_left() {
     for restart in RESTARTS {
         for hung in [&[C][..], &[B, C], &[A, B, C]] {
             for dies_after in (100..3_200).step_by(300) {
@@ -328,7 +328,7 @@ fn a_dead_survivor_is_replaced_in_time_however_long_its_successor_has_been_askin
 
 /// Both stand-ins must answer, and each lost datagram used to cost 400 ms.
 #[test]
-fn so_is_one_on_a_lossy_line_of_four() {
+fn a_dead_survivor_is_replaced_in_time_on_a_lossy_line_of_four() {
     let mut gaps = over_seeds(60, |seed| {
         let setup = Setup { copies: 4, encodes: false, ..Setup::default() };
         let mut story = Story::steady(setup, seed);
@@ -402,7 +402,7 @@ fn end_without_superseded_output(mut story: Story, saved: f64, apart: &[NodeId])
 }
 
 #[test]
-fn nor_does_another_holder_on_a_line_of_five_where_it_and_the_survivor_may_both_lack_a_write() {
+fn a_holder_of_five_does_not_go_on_with_a_survivors_settings_if_both_may_lack_a_write() {
     let mut story = Story::steady(Setup { copies: 5, ..Setup::default() }, 0);
     story.part(&[C, D, E], &[A, B, G1, G2]);
     story.part(&[A], &[B]);
@@ -446,7 +446,7 @@ fn a_survivor_that_helps_to_save_writes() -> Story {
 }
 
 #[test]
-fn nor_one_that_lacks_a_write_which_the_survivor_helped_to_save_under_its_token() {
+fn no_holder_follows_a_survivor_without_a_write_which_that_helped_to_save_under_its_token() {
     let mut story = a_survivor_that_helps_to_save_writes();
     let saved = save_and_die(&mut story);
     story.wait(40_000);

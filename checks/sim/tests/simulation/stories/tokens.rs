@@ -86,7 +86,7 @@ fn a_survivor_that_dies_as_the_majority_elects_it_is_not_given_a_second_turn() {
 }
 
 #[test]
-fn nor_is_output_late_then_on_a_slow_network() {
+fn output_is_in_time_on_a_slow_network_if_a_survivor_dies_as_the_majority_elects_it() {
     let mut story = survivor_dies_as_the_majority_elects_it();
     story.inject(Fault::Network(Conditions { latency: ms(60), ..QUIET }));
     let dark = story.darkest_of(&[G1]);
@@ -158,7 +158,7 @@ fn a_gateway_obeys_no_token_that_a_blackout_could_make_it_forget() {
 }
 
 #[test]
-fn nor_has_it_obeyed_one_when_the_survivor_is_replaced_after_that_blackout() {
+fn a_gateway_has_obeyed_no_forgotten_token_when_the_survivor_is_replaced_after_a_blackout() {
     let mut story = after_a_token_that_no_gateway_could_save(Fault::PowerCut);
     story.world.damage(C, Damage::Empty);
     story.start(&[C]);
@@ -278,7 +278,7 @@ fn a_majority_that_returns_after_the_survivor_and_a_gateway_have_died_drives_in_
 
 /// G1's wait runs during the copies' silence.
 #[test]
-fn so_do_copies_that_start_after_a_gateways_death_has_ended_a_token() {
+fn copies_that_start_after_a_gateways_death_has_ended_a_token_drive_in_time() {
     let mut story = Story::driven(Setup::default());
     let down = story.kill(&[A, B]);
     story.wait(2_500);

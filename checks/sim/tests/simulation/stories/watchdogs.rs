@@ -85,7 +85,7 @@ fn a_motor_that_a_starting_gateway_has_found_off_stays_off_though_its_device_is_
 }
 
 #[test]
-fn nor_does_one_start_that_was_found_switched_off_by_hand_while_no_copy_could_hear_of_it() {
+fn a_motor_that_was_found_switched_off_by_hand_stays_off_though_no_copy_could_hear_of_it() {
     let mut story = Story::with_a_running_motor();
     story.part(&[G1], &[A, B, C]);
     story.find_at_g1(Device::Pump, &[(MOTOR, 0.0)]);

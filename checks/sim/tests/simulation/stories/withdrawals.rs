@@ -45,7 +45,7 @@ fn a_failed_write_stays_failed_if_its_writer_restarts_before_it_has_told_anybody
 }
 
 #[test]
-fn so_it_does_if_all_who_knew_have_restarted() {
+fn a_failed_write_stays_failed_if_all_who_knew_have_restarted() {
     let mut story = with_a_failed_write_at_c(5);
     story.wait(1_000);
     story.inject(Fault::PowerCut(B));

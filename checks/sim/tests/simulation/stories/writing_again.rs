@@ -44,7 +44,7 @@ fn a_write_that_was_never_answered_does_not_replace_a_later_one_after_a_blackout
 
 /// Only their ceilings tell the others of the first write's version.
 #[test]
-fn nor_does_it_if_the_others_restart_before_the_later_write() {
+fn an_unanswered_write_does_not_replace_a_later_one_if_the_others_restart_between_them() {
     for (first, second) in PAIRS {
         let setup = Setup { restart: baton_model::Restart::Provisional, ..small(3) };
         let mut story = Story::serving(setup);

@@ -51,7 +51,7 @@ fn a_gateway_that_keeps_crashing_takes_its_outputs_to_their_safe_state() {
 }
 
 #[test]
-fn so_does_one_that_finds_its_log_gone_at_each_start() {
+fn a_crashing_gateway_that_finds_its_log_gone_at_each_start_reaches_the_safe_state() {
     keep_crashing(&["log"]);
 }
 

@@ -36,12 +36,12 @@ fn a_setpoint_does_not_overtake_the_change_to_manual_before_it() {
 }
 
 #[test]
-fn nor_does_it_at_a_holder_that_nobody_hears() {
+fn a_setpoint_does_not_overtake_a_change_to_manual_at_a_holder_that_nobody_hears() {
     assert_that_it_goes_by_the_mode(&[A]);
 }
 
 #[test]
-fn nor_where_no_copy_hears_another() {
+fn a_setpoint_does_not_overtake_a_change_to_manual_where_no_copy_hears_another() {
     assert_that_it_goes_by_the_mode(&[A, B, C]);
 }
 
@@ -308,7 +308,7 @@ fn a_setpoint_overtakes_nothing_at_an_approximate_start() {
 
 /// Both writes are saved before B follows A, and nobody hears B's points.
 #[test]
-fn nor_does_one_that_waits_at_a_copy_when_it_follows_a_survivor() {
+fn a_setpoint_that_waits_at_a_copy_overtakes_nothing_when_that_follows_a_survivor() {
     let valves_if = |misses| {
         over_seeds(4, |seed| {
             let mut story =
