@@ -186,7 +186,8 @@ impl Publisher {
                     }
                     introduce |= wants_answer;
                 }
-                Part::Receipt { receipt, .. } => {
+                // It may be meant for our last life, and a spare's table is not worth showing.
+                Part::Receipt { receipt, .. } if !self.is_hidden => {
                     let carousel = &mut self.carousels[copy.index()];
                     let answer = carousel.take_receipt(now.local, &self.table, receipt);
                     answer.into_iter().for_each(|part| self.outbox.send(from, part));
@@ -234,6 +235,25 @@ fn incarnation_above(era: u64, boot: BootId, place: Option<u64>) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hidden_gateway_answers_no_receipt_with_a_page() {
+        let sends_a_page = |is_hidden| {
+            let (line, now) = (Arc::new(baton_model::example(3)), Now::default());
+            let mut mirror =
+                crate::stream::Mirror::new(line.gateways[0].sensors.clone(), now.local);
+            let receipt = mirror.receipt(now.local, 1, 1, false, true).unwrap();
+            let message = Outbox::new(&line, BootId(2))
+                .address(GatewayId(0).into(), Part::Receipt { stream: 0, receipt });
+            let mut publisher = Publisher::new(line, GatewayId(0), BootId(1));
+            publisher.handle_scan(now, &Scanned { is_hidden, ..Scanned::default() });
+            publisher.handle_message(now, CopyId(0).into(), message);
+            let mut parts =
+                std::iter::from_fn(|| publisher.poll_effect()).flat_map(|it| it.1.parts);
+            parts.any(|it| matches!(it, Part::Page { .. }))
+        };
+        assert_eq!([false, true].map(sends_a_page), [true, false]);
+    }
 
     #[test]
     fn a_copy_whose_pings_arrive_is_not_told_that_it_is_unheard() {
