@@ -599,6 +599,11 @@ impl Replica {
         self.node.effects.pop_front()
     }
 
+    /// The effects that the inputs have had by themselves. Unlike a poll, this forwards no request and begins no sync.
+    pub fn take_ready_effects(&mut self) -> Vec<Effect> {
+        self.node.effects.drain(..).collect()
+    }
+
     /// Every part looks at its work, in the order in which they feed each other.
     fn advance(&mut self) {
         self.node.timer.clear();

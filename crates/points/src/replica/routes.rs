@@ -138,7 +138,7 @@ impl Replica {
         let Self { cx, survivor, .. } = self;
         match request {
             Request::Refresh(epoch) => {
-                self.survivor.refresh(&mut self.cx);
+                self.refresh_survivor();
                 self.control.refresh(&mut self.cx, epoch);
             }
             Request::Revised => cx.revisions.note_driver_revised(),
@@ -155,7 +155,7 @@ impl Replica {
             Request::Forces(news) => self.control.forces.save_news(cx, &news),
             Request::InUse(in_use) => {
                 survivor.inherit_from_state(cx, in_use);
-                self.survivor.refresh(&mut self.cx);
+                self.refresh_survivor();
             }
             Request::Room(room) => cx.log.pacer_mut().room = room,
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
@@ -164,7 +164,7 @@ impl Replica {
                 let number = self.reports.number_token(cx, (&self.eras, &self.disk), number);
                 survivor.begin(cx, number);
                 self.reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
-                self.survivor.refresh(&mut self.cx);
+                self.refresh_survivor();
             }
             Request::StopSurviving => {
                 survivor.stop(cx);
@@ -195,7 +195,7 @@ impl Replica {
         {
             cx.others().for_each(|peer| self.send_heartbeat(peer, !self.cx.link.has_met(peer)));
         }
-        self.survivor.refresh(&mut self.cx);
+        self.refresh_survivor();
         self.tick_streams();
     }
 
@@ -227,12 +227,7 @@ impl Replica {
             cx.log.set_holder(self.control.is_refreshing().then_some(cx.me).or(self.eras.holder()));
             cx.link.prefer(cx.log.fetching_holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));
-            let log = cx.log.status();
-            if !cx.registers.undeclared.is_empty() && !cx.registers.are_all_of(cx.log.state()) {
-                self.renumber();
-            }
-            self.control.follow(&mut self.cx, &effects);
-            effects.into_iter().for_each(|effect| self.perform(effect, &log));
+            let log = self.perform_all(effects);
             self.disk.advance(&self.cx, &log);
             self.freshness.advance(&self.cx, &log);
             self.salvage.advance(&mut self.cx);
@@ -245,6 +240,26 @@ impl Replica {
         self.actions.answer(&mut self.cx);
         self.control.list_sources(&mut self.cx);
         self.halts.advance(&mut self.cx);
+    }
+
+    /// The survivor tells control how far the log goes, so control must first have the entries that the inputs so far have committed.
+    fn refresh_survivor(&mut self) {
+        if self.cx.is_surviving() && self.start.has_begun() {
+            let effects = self.cx.log.take_ready_effects();
+            self.perform_all(effects);
+        }
+        self.survivor.refresh(&mut self.cx);
+    }
+
+    fn perform_all(&mut self, effects: Vec<baton_log::Effect>) -> baton_log::Status {
+        let cx = &mut self.cx;
+        let log = cx.log.status();
+        if !cx.registers.undeclared.is_empty() && !cx.registers.are_all_of(cx.log.state()) {
+            self.renumber();
+        }
+        self.control.follow(&mut self.cx, &effects);
+        effects.into_iter().for_each(|effect| self.perform(effect, &log));
+        log
     }
 
     fn perform(&mut self, effect: baton_log::Effect, log: &baton_log::Status) {

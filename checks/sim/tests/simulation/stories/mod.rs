@@ -78,6 +78,7 @@ mod state_survey;
 mod stolen_keys;
 mod survivors;
 mod survivors_last_entries;
+mod survivors_that_follow;
 mod survivors_versions;
 mod takeovers;
 mod timings;
