@@ -363,3 +363,5 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Four storms on paired lines](four-storms-on-paired-lines.md)
 - [What a strict judge found in pairs, and why a flapping link slowed a switch](what-a-strict-judge-found-in-pairs.md)
 - [A restarted copy waits for one that is heard, but of no use](a-restarted-copy-waits-for-a-useless-one.md)
+- [Control passes a saved write under a token](control-passes-an-entry-under-a-token.md)
+- [A hidden gateway wipes its sensors](a-hidden-gateway-wipes-its-sensors.md)
