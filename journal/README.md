@@ -105,6 +105,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): a sketch of `baton apply`. *Replaced by [applying a revision](decisions/applying-a-revision.md).*
 - [Applying a revision](decisions/applying-a-revision.md): one signed entry, pulled on the lease plane, and each gateway changes over between two scans. *Current.*
 - [Changing a line's members](decisions/changing-the-members.md): newcomers join without a vote, then both sets of voters count, and no node answers for a set that it knows to be old. *Current.*
+- [Tokens travel signed](decisions/tokens-travel-signed.md): the plant has a key apart from the arbiter's, and copies pass its latest list of tokens on outside the log. *Current.*
 - [Rolling upgrades](decisions/rolling-upgrades.md): one number covers every format, greetings say who speaks which, and a revision raises it. *Current.*
 - [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Partly replaced by [which revision a node trusts](decisions/which-revision-a-node-trusts.md): no edit wins.*
 - [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*

@@ -30,7 +30,13 @@ Sample bytes miss each variant that nobody wrote a sample for. Another test find
 
 Six things have no type, and get the digest of a sample. The least obvious is a file's fingerprint: one more field in a loop would change it, and lines with no revision would then refuse the new nodes.
 
+## Two builds
+`scripts/build-next-release` makes a release in whose protocol every message has one more byte and the log has another format. `scripts/check-upgrade` takes four paired lines there, back and there again under the standard load, draining each machine.
+It kills each line's `finish` together with its log's leader, shows that the old release then refuses to start, and restarts every machine twice on the new disks.
+
+One run, with the development profile on a busy machine: 36,004 writes saved and none failed, 51 changes of holder, a longest gap of 189 ms, no watchdog trip and a clean audit. One kill came before the save and three after; one more `finish` mended all.
+
 ## Limits
-- The check cannot see a number that keeps its type and changes its meaning, nor the JSON of a gateway's log.
+- The check cannot see a number that keeps its type and changes its meaning, nor the JSON of a gateway's log. History has its own number and pinned files.
 - That a release refuses a new key of a line's file until the finish is a rule for whoever adds the key.
 - The simulator runs one build. Mixed releases meet faults only in `scripts/check-upgrade`, against a made-up release.

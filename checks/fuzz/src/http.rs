@@ -103,7 +103,8 @@ fn start_line() -> (SocketAddr, TempDir) {
     let (line, root) = (Line::parse("example", &text).unwrap(), tempfile::tempdir().unwrap());
     let plant = PlantDir::new(root.path());
     let dir = plant.line(&line.name);
-    provision::line(&dir, &line, provision::arbiter(&plant).unwrap().public(), TOKEN).unwrap();
+    provision::line(&dir, &line, (provision::arbiter(&plant).unwrap().public(), None), TOKEN)
+        .unwrap();
     fs::write(dir.config(), text).unwrap();
     for node in line.roster().node_ids() {
         let path = dir.node(line.name_of(node)).path().to_owned();

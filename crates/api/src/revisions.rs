@@ -43,11 +43,11 @@ pub struct AppliedRevision {
     pub summary: String,
 }
 
-/// A revision that the plant's key has signed.
+/// A revision, or a list of tokens, that the plant's key has signed.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedRevision {
-    /// In hexadecimal, as `baton apply` makes it.
+    /// In hexadecimal, as `baton apply` or `baton token` makes it.
     pub signed: String,
 }
 

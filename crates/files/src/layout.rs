@@ -2,13 +2,14 @@
 //!
 //! ```text
 //! arbiter/arbiter.key           secret; belongs on no node's host
+//! plant.key                     secret; signs revisions and API tokens, and belongs on no node's host
 //! authority.key                 secret; signs the copies' certificates, and belongs on no node's host
 //! authority.pem                 what clients must trust, if any copy speaks TLS
 //! plant.json                    where every copy answers; the console's map of the plant
 //! lines/LINE/line.toml          these three are shared by the line's nodes, and hold no secret
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
-//! lines/LINE/revision           the newest that was applied, as the arbiter's key signed it
+//! lines/LINE/revision           the newest that was applied, as the plant's key signed it
 //! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
 //! lines/LINE/NODE/tls.pem       secret; a copy's key and certificate, if it speaks TLS
 //! lines/LINE/NODE/changes/      a copy's record of who changed what
@@ -40,6 +41,11 @@ impl PlantDir {
     /// The arbiter's secret key.
     pub fn arbiter_key(&self) -> PathBuf {
         self.arbiter().join("arbiter.key")
+    }
+
+    /// The secret key that signs revisions and lists of API tokens.
+    pub fn key(&self) -> PathBuf {
+        self.0.join("plant.key")
     }
 
     /// The secret key of the plant's certificate authority.

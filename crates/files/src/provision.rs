@@ -1,6 +1,7 @@
 //! Makes the keys and data directories of a new plant.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use baton_api::binding::BINDABLE_LENGTH;
@@ -16,7 +17,15 @@ use crate::tokens::{ApiTokens, Grant, Role};
 
 /// The key of the plant's arbiter, which is made if there is none yet.
 pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
-    let path = plant.arbiter_key();
+    key_at(plant.arbiter_key())
+}
+
+/// The plant's own key, which is made if there is none yet.
+pub fn plant_key(plant: &PlantDir) -> Result<ArbiterKey> {
+    key_at(plant.key())
+}
+
+fn key_at(path: PathBuf) -> Result<ArbiterKey> {
     if !path.exists() {
         create(&path, &new_arbiter_key().to_text(), SECRET)?;
     }
@@ -31,7 +40,7 @@ pub fn authority(plant: &PlantDir) -> Result<Authority> {
     read_text(&plant.authority_key(), Authority::from_text)
 }
 
-/// A new key for the arbiter.
+/// A new key for the arbiter, or for the plant.
 pub fn new_arbiter_key() -> ArbiterKey {
     ArbiterKey::from_seed(random::bytes())
 }
@@ -46,11 +55,14 @@ pub fn new_api_token() -> String {
     hex::encode(random::bytes::<{ BINDABLE_LENGTH / 2 }>())
 }
 
+/// The public keys of the arbiter and of the plant.
+pub type Signers = (PublicKey, Option<PublicKey>);
+
 /// Gives each node of a new line its key and its data directory, and the line its shared files.
 ///
 /// This is the only moment at which a blank disk is known to have missed nothing. So it refuses to
 /// replace a key: a line that has run must never be made to look new.
-pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> Result<()> {
+pub fn line(dir: &LineDir, line: &Line, (arbiter, plant): Signers, api_token: &str) -> Result<()> {
     let identity = Identity(random::number());
     let founding = Founding { name: line.name.clone(), identity, members: line.members() };
     let line = &Line { identity: Some(identity), ..line.clone() };
@@ -61,7 +73,7 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
         DataDir::mark_as_member(&dir.node(name).data(), line, node)?;
         nodes.insert(name.to_owned(), key.public());
     }
-    let keys = PublicKeys { founding: Some(founding), ..PublicKeys::first(arbiter, nodes) };
+    let keys = PublicKeys { founding: Some(founding), plant, ..PublicKeys::first(arbiter, nodes) };
     create(&dir.public_keys(), &keys.to_text(), PUBLIC)?;
     let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
@@ -88,14 +100,14 @@ mod tests {
         let (root, config) = (tempfile::tempdir().unwrap(), baton_model::example(3));
         let plant = PlantDir::new(root.path());
         let (dir, public) = (plant.line(&config.name), arbiter(&plant).unwrap().public());
-        line(&dir, &config, public, "open sesame").unwrap();
+        line(&dir, &config, (public, None), "open sesame").unwrap();
         for secret in [plant.arbiter_key(), dir.node("a").key()] {
             assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o077, 0);
         }
         assert!(!fs::read_to_string(dir.api_tokens()).unwrap().contains("sesame"));
 
         fs::remove_dir_all(dir.node("a").data()).unwrap();
-        assert!(line(&dir, &config, public, "open sesame").is_err());
+        assert!(line(&dir, &config, (public, None), "open sesame").is_err());
         assert!(!dir.node("a").data().exists(), "a lost disk was made to look new");
         assert_eq!(arbiter(&plant).unwrap().public(), public);
     }

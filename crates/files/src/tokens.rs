@@ -6,6 +6,8 @@ use std::time::SystemTime;
 
 pub use baton_api::Role;
 use baton_api::binding;
+use baton_model::{Identity, Signed};
+use baton_wire::ArbiterKey;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,23 @@ pub struct Grant {
     /// What checks its [bindings](binding), unless an earlier release made it.
     pub public_key: Option<String>,
 }
+
+/// A line's tokens as its file has them: with a number that rises at each change, and the plant's signature.
+#[derive(Debug)]
+pub struct TokenList {
+    /// That of a line's first list is zero.
+    pub number: u64,
+    /// Whom it admits.
+    pub tokens: ApiTokens,
+    /// As it travels. Nobody has checked the signature yet.
+    pub signed: Option<Signed>,
+    /// The line that it is for.
+    pub line: Option<Identity>,
+}
+
+/// Nothing else that a plant or its arbiter signs begins with this.
+const HEADING: &str = "# Token list ";
+const SIGNATURE: &str = "# Signed ";
 
 /// A SHA-256.
 pub type Digest = [u8; 32];
@@ -82,6 +101,42 @@ impl ApiTokens {
         format!(
             "# Who may use this line: the SHA-256 of each bearer token. See `baton token`.\n{tokens}"
         )
+    }
+}
+
+impl TokenList {
+    /// The text of the file. Without the plant's key, it counts only where it is put.
+    pub fn text(
+        tokens: &ApiTokens,
+        number: u64,
+        line: Identity,
+        key: Option<&ArbiterKey>,
+    ) -> String {
+        let text = format!("{HEADING}{number} of {}\n{}", String::from(line), tokens.to_text());
+        let signature =
+            key.map(|it| format!("{SIGNATURE}{}\n", hex::encode(it.sign(text.as_bytes()))));
+        signature.unwrap_or_default() + &text
+    }
+
+    /// Reads the text of the file.
+    pub fn from_text(text: &str) -> Result<Self, toml::de::Error> {
+        let parts = text.strip_prefix(SIGNATURE).and_then(|it| it.split_once('\n'));
+        let signed =
+            parts.and_then(|(by, text)| Some([&*hex::decode(by).ok()?, text.as_bytes()].concat()));
+        let heading = text.lines().find_map(|it| it.strip_prefix(HEADING)?.split_once(" of "));
+        Ok(Self {
+            number: heading.and_then(|it| it.0.parse().ok()).unwrap_or(0),
+            tokens: ApiTokens::from_text(text)?,
+            signed: signed.map(Signed),
+            line: heading.and_then(|it| it.1.to_owned().try_into().ok()),
+        })
+    }
+
+    /// Reads one that has travelled, whoever has signed it.
+    pub fn from_signed(signed: Signed) -> Option<Self> {
+        let text = str::from_utf8(signed.0.split_first_chunk::<64>()?.1).ok()?;
+        let list = Self::from_text(text).ok()?;
+        Some(Self { signed: Some(signed), ..list })
     }
 }
 

@@ -57,7 +57,8 @@ impl<T: Send + 'static> Reviser<T> {
         let kept = RevisionFile::new(data).load().map(Arc::new);
         node.applied.iter().filter(|_| node.applied != kept).for_each(&keep);
         let mut check = move |Offer { signed, .. }: &Offer| {
-            if !signed.is_signed(|text, signature| keys.load().verify_any_arbiter(text, signature))
+            if !signed
+                .is_signed(|text, signature| keys.load().verify_any_plant_key(text, signature))
             {
                 tracing::error!(
                     "a revision has come that the plant's key has not signed; it is ignored"

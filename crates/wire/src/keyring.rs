@@ -14,7 +14,7 @@ pub struct Keyring {
     us: NodeId,
     used: Edition,
     also: Option<Edition>,
-    former_arbiters: Vec<PublicKey>,
+    former_plant_keys: Vec<PublicKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -76,7 +76,7 @@ impl Keyring {
         };
         Ok(Self {
             us,
-            former_arbiters: public.former_arbiters.clone(),
+            former_plant_keys: public.former_plant_keys.clone(),
             used: edition(public)?,
             also: public.also.as_deref().map(edition).transpose()?,
         })
@@ -89,7 +89,7 @@ impl Keyring {
             us: self.us,
             used: self.used.for_nodes_of(line),
             also: self.also.as_ref().map(|it| it.for_nodes_of(line)),
-            former_arbiters: self.former_arbiters.clone(),
+            former_plant_keys: self.former_plant_keys.clone(),
         }
     }
 
@@ -119,10 +119,15 @@ impl Keyring {
         keys.any(|key| key.signing.verify(message, signature))
     }
 
-    /// Whether the arbiter signed `message`, be it with a key that a rotation has since replaced.
-    pub fn verify_any_arbiter(&self, message: &[u8], signature: &Signature) -> bool {
-        self.verify_arbiter(message, signature)
-            || self.former_arbiters.iter().any(|key| key.verify(message, signature))
+    /// Whether the plant signed `message`, be it with a key that a rotation has since replaced.
+    pub fn verify_any_plant_key(&self, message: &[u8], signature: &Signature) -> bool {
+        self.verify_plant(message, signature)
+            || self.former_plant_keys.iter().any(|key| key.verify(message, signature))
+    }
+
+    /// Whether the plant's present key signed `message`.
+    pub fn verify_plant(&self, message: &[u8], signature: &Signature) -> bool {
+        self.trusted().any(|edition| edition.listed.plants_key().verify(message, signature))
     }
 
     /// Whether the arbiter signed `message`.

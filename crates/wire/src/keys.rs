@@ -83,7 +83,7 @@ impl fmt::Debug for NodeKey {
     }
 }
 
-/// The secret of a plant's arbiter, which signs tokens. No node holds it.
+/// A secret that no node holds: the arbiter's, which signs its tokens, or the plant's, which signs revisions and lists of API tokens.
 pub struct ArbiterKey {
     seed: Seed,
     signing: Ed25519KeyPair,
@@ -179,9 +179,11 @@ pub struct PublicKeys {
     pub edition: u32,
     /// The plant's arbiter.
     pub arbiter: PublicKey,
+    /// The plant's own key. One that an earlier release made has none until its next rotation.
+    pub plant: Option<PublicKey>,
     /// Those that rotations have replaced. They sign nothing new, but a line may still run a revision of theirs.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub former_arbiters: Vec<PublicKey>,
+    #[serde(default, alias = "former_arbiters", skip_serializing_if = "Vec::is_empty")]
+    pub former_plant_keys: Vec<PublicKey>,
     /// The identity of a line that has no `founding`, once a rotation has replaced the keys that gave it.
     pub identity: Option<Identity>,
     /// The line's nodes, by name.
@@ -210,7 +212,8 @@ impl PublicKeys {
         Self {
             edition: 0,
             arbiter,
-            former_arbiters: Vec::new(),
+            plant: None,
+            former_plant_keys: Vec::new(),
             identity: None,
             nodes,
             founding: None,
@@ -227,10 +230,18 @@ impl PublicKeys {
         self.founding.as_ref().map(|it| it.identity).or(self.identity).unwrap_or(of_keys)
     }
 
-    /// Whether the arbiter signed `message`, with any key that it has had.
-    pub fn verify_any_arbiter(&self, message: &[u8], signature: &Signature) -> bool {
-        self.former_arbiters.iter().chain([&self.arbiter]).any(|it| it.verify(message, signature))
-            || self.also.as_ref().is_some_and(|it| it.verify_any_arbiter(message, signature))
+    /// The key that signs revisions and lists of API tokens.
+    pub fn plants_key(&self) -> PublicKey {
+        self.plant.unwrap_or(self.arbiter)
+    }
+
+    /// Whether the plant signed `message`, with any key that it has had.
+    pub fn verify_any_plant_key(&self, message: &[u8], signature: &Signature) -> bool {
+        self.former_plant_keys
+            .iter()
+            .chain([&self.plants_key()])
+            .any(|it| it.verify(message, signature))
+            || self.also.as_ref().is_some_and(|it| it.verify_any_plant_key(message, signature))
     }
 
     /// The editions that these are.

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_api::{SignedRevision, WhatRuns};
 use baton_files::disk::RevisionFile;
 use baton_files::layout::{LineDir, PlantDir};
-use baton_files::{load, provision};
+use baton_files::load;
 use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed};
 pub use baton_wire::ArbiterKey;
 
@@ -26,6 +26,7 @@ pub use self::stopped::propose_while_stopped;
 pub use self::upgrade::{finish_upgrade, unready_nodes};
 use crate::client::{CopyClient, LineClient, State};
 use crate::credentials::Credentials;
+pub use crate::credentials::plants_key;
 use crate::files;
 use crate::init::LineFile;
 use crate::manifest::Manifest;
@@ -224,18 +225,6 @@ impl Proposal {
     ) -> Result<()> {
         write_files(dir, manifest, (&self.deed, &self.deed.signed(|text| key.sign(text))), file)
     }
-}
-
-/// The key that signs a plant's revisions.
-pub fn plants_key(dir: &Path) -> Result<ArbiterKey> {
-    let plant = PlantDir::new(dir);
-    let path = plant.arbiter_key();
-    ensure!(
-        path.exists(),
-        "only the plant's key can sign a revision: put {} back first",
-        path.display()
-    );
-    provision::arbiter(&plant)
 }
 
 /// Keeps another command on this machine from changing a line, and its files, until the result is dropped.

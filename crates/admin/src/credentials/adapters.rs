@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_api::{AdapterCredentials, AdapterKind, CREDENTIALS_FILE};
-use baton_files::layout::LineDir;
 use baton_files::provision;
-use baton_files::tokens::ApiTokens;
 
 use rayon::prelude::*;
 use tokio::time::sleep;
@@ -112,7 +110,7 @@ impl Credentials {
             }
         }
         if tokens != before {
-            self.publish(name, LineDir::api_tokens, &ApiTokens(tokens).to_text())?;
+            self.publish_tokens(name, tokens)?;
         }
         Ok(processes)
     }

@@ -6,8 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use baton_files::disk::read_text;
-use baton_files::layout::{LineDir, PlantDir};
-use baton_files::tokens::ApiTokens;
+use baton_files::layout::PlantDir;
 use baton_model::Line;
 use baton_wire::PublicKeys;
 use rayon::prelude::*;
@@ -56,13 +55,14 @@ impl Credentials {
     }
 
     fn write_lines(&mut self, lines: &[LineFile], binary: &Path) -> Result<()> {
-        let (plant, tokens) =
-            (PlantDir::new(&self.dir), ApiTokens(self.common_tokens()?).to_text());
+        let (plant, tokens) = (PlantDir::new(&self.dir), self.common_tokens()?);
         // The arbiter's own key may be kept elsewhere.
         let sibling =
             self.line_dir(self.manifest.lines().first().context("the plant has no line")?);
-        let arbiter = read_text(&sibling.public_keys(), PublicKeys::from_text)?.arbiter;
-        lines.par_iter().try_for_each(|it| it.write(&plant, arbiter, &self.manifest.token))?;
+        let keys = read_text(&sibling.public_keys(), PublicKeys::from_text)?;
+        lines.par_iter().try_for_each(|it| {
+            it.write(&plant, (keys.arbiter, keys.plant), &self.manifest.token)
+        })?;
 
         let mut new =
             Vec::from_iter(lines.iter().flat_map(|it| Process::all_of(&it.line, &plant, binary)));
@@ -74,7 +74,7 @@ impl Credentials {
         self.manifest.processes.extend(new);
         let mut with_adapters = Vec::new();
         for LineFile { line, .. } in lines {
-            self.publish(&line.name, LineDir::api_tokens, &tokens)?;
+            self.publish_tokens(&line.name, tokens.clone())?;
             with_adapters.extend(self.provide_for(&line.name, binary)?);
         }
         self.manifest.processes.splice(old.., with_adapters);

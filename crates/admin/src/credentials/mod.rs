@@ -1,11 +1,12 @@
 //! Changes the tokens, keys and certificates of a plant, which may be running.
 //!
-//! All of it is done to files, which nodes take up within a second. No credential can be changed
-//! over the network, so a stolen token cannot be used to make another.
+//! All of it is done to files, which nodes take up within a second. A list of tokens also travels over the
+//! network, under the signature of the plant's key, so a stolen token cannot be used to make another.
 
 mod adapters;
 mod certificates;
 mod console_link;
+mod delivery;
 mod lines;
 mod nodes;
 mod reissue;
@@ -28,7 +29,7 @@ pub use baton_files::tokens::{Grant, Role};
 pub use certificates::Succession;
 pub(crate) use certificates::certify;
 pub use reissue::Reissued;
-pub use rotation::{Extent, Step};
+pub use rotation::{Extent, Step, plants_key};
 
 use crate::files;
 use crate::init::is_split;

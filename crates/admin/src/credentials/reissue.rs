@@ -5,9 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use baton_files::layout::LineDir;
 use baton_files::provision;
-use baton_files::tokens::ApiTokens;
 use serde::Serialize;
 
 use super::Credentials;
@@ -46,7 +44,7 @@ impl Credentials {
                 new.lines.push(line.to_owned());
                 *grant = grant.passed_to(&new.token);
             }
-            self.publish(line, LineDir::api_tokens, &ApiTokens(tokens).to_text())?;
+            self.publish_tokens(line, tokens)?;
         }
         own_name.map_or(Ok(()), |name| self.replace_own_token(&name))?;
         Ok(reissued.into_values().collect())

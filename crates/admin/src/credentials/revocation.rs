@@ -2,25 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::ErrorKind;
-use std::net::TcpStream;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use baton_files::provision;
-use baton_files::tokens::ApiTokens;
-use futures_util::future::{join_all, try_join_all};
-use tokio::time::sleep;
 
-use super::{Credentials, Grant, POLL, Role};
-use crate::client::{CopyClient, Error, TokensInForce};
+use super::{Credentials, Grant, Role};
 use crate::files;
-use crate::init::is_split;
-use crate::manifest::Process;
-
-/// Copies read their files every second.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The names, each with its line, that are gone from the files here but perhaps not from every copy.
 /// It tells a command that is being repeated from one whose name is mistyped.
@@ -62,45 +50,6 @@ impl Credentials {
         Ok(is_ours)
     }
 
-    /// Fails, and names the copies, unless all of these lines accept just the tokens that are here.
-    pub async fn distribute_and_confirm_tokens(&self, lines: &[&str]) -> Result<()> {
-        // Even if that fails, the operator needs to know where.
-        let distributed = self.distribute();
-        let deadline = Instant::now() + PATIENCE;
-        let behind = lines.iter().map(|line| self.copies_with_other_tokens(line, deadline));
-        let behind = try_join_all(behind).await?.concat();
-        ensure!(
-            behind.is_empty(),
-            "what was withdrawn may still work at {}: see that each is running, with the share that \
-             is here, and run this again",
-            behind.join(", ")
-        );
-        distributed
-    }
-
-    async fn copies_with_other_tokens(&self, line: &str, deadline: Instant) -> Result<Vec<String>> {
-        let wanted = ApiTokens(self.tokens(line)?).fingerprint();
-        let ask = async |copy: &Process| {
-            let has_them = self.comes_to_accept(copy, &wanted, deadline).await;
-            (!has_them).then(|| format!("{} ({})", copy.process_id(), copy.address))
-        };
-        Ok(join_all(self.manifest.copies(line).map(ask)).await.into_iter().flatten().collect())
-    }
-
-    async fn comes_to_accept(&self, copy: &Process, fingerprint: &str, deadline: Instant) -> bool {
-        let client = CopyClient::new(copy, &self.manifest.token);
-        let reads_our_files = !is_split(&self.dir) && copy.address.is_loopback();
-        loop {
-            match client.get::<TokensInForce>("/v1/tokens").await {
-                Ok(theirs) if theirs.fingerprint == fingerprint => return true,
-                // It will read them when it runs.
-                Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => return true,
-                _ if Instant::now() >= deadline => return false,
-                _ => sleep(POLL).await,
-            }
-        }
-    }
-
     pub(super) fn replace_own_token(&mut self, name: &str) -> Result<()> {
         // A plant that an earlier release made needs them from now on.
         self.note_realms()?;
@@ -118,6 +67,7 @@ impl Credentials {
         let (name, token): (String, String) = files::read_json(&path, "a name and a token")?;
         let grant = Grant::new(&token, Role::Engineer, None);
         self.set_grant(&self.manifest.lines(), &name, Some(&grant))?;
+        self.note_former_token()?;
         self.manifest.token = token;
         self.manifest.renew_console_link(&self.dir)?;
         self.manifest.save(&self.dir)?;
@@ -137,11 +87,4 @@ impl Credentials {
     fn unconfirmed_path(&self) -> PathBuf {
         self.dir.join("unconfirmed-revocations.json")
     }
-}
-
-/// Whether nothing listens at a copy's port on this host. A frozen copy still does, and wakes with its old tokens.
-fn is_stopped(copy: &Process) -> bool {
-    let socket = copy.http.as_ref().and_then(|root| root.split_once("://")?.1.parse().ok());
-    let failure = socket.and_then(|socket| TcpStream::connect_timeout(&socket, POLL).err());
-    failure.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
 }

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use super::{Credentials, POLL, Succession};
 use crate::client::{LineClient, Link};
 use crate::files;
-use crate::manifest::Process;
+use crate::manifest::{Manifest, Process};
 
 /// Longer than any lease, so that none that an old key signed is still in use.
 const LEASES_RUN_OUT: Duration = Duration::from_secs(3);
@@ -28,7 +28,7 @@ const LEASES_RUN_OUT: Duration = Duration::from_secs(3);
 pub enum Extent {
     /// Nothing.
     Lines,
-    /// The arbiter's key and the authority, if their keys are here.
+    /// The plant's key, and the arbiter's and the authority's if they are here.
     Plant,
     /// The same, whatever that costs the plant's clients.
     AfterTheft,
@@ -78,9 +78,10 @@ impl Credentials {
         self.wait_for_nodes(&all, patience).await?;
         self.take_remaining_steps(&unfinished, Succession::None, patience, &tell).await?;
 
-        if extent != Extent::Lines && PlantDir::new(&self.dir).arbiter_key().exists() {
-            let next = provision::new_arbiter_key().to_text();
-            files::write_private(&self.next_arbiter_path(), next.as_bytes())?;
+        let [arbiter, plant] = self.signers_paths();
+        let replaced = [plant.1].into_iter().chain(arbiter.0.exists().then_some(arbiter.1));
+        for next in replaced.filter(|_| extent != Extent::Lines) {
+            files::write_private(&next, provision::new_arbiter_key().to_text().as_bytes())?;
         }
         self.take_remaining_steps(lines, succession, patience, &tell).await?;
         self.replace_adapters_tokens(lines).await?;
@@ -90,12 +91,12 @@ impl Credentials {
         Ok(succession)
     }
 
-    /// The lines that must finish a rotation before these can begin one. While the arbiter's key
+    /// The lines that must finish a rotation before these can begin one. While the arbiter's key or the plant's
     /// is half replaced, that is every line.
     pub fn unfinished_rotations(&self, lines: &[&str]) -> Result<Vec<String>> {
         let mut unfinished = Vec::new();
         for line in self.manifest.lines() {
-            if self.next_arbiter_path().exists()
+            if self.signers_paths().iter().any(|it| it.1.exists())
                 || lines.contains(&line) && self.public_keys(line)?.also.is_some()
             {
                 unfinished.push(line.to_owned());
@@ -114,7 +115,8 @@ impl Credentials {
     ) -> Result<()> {
         let next = |&line| Ok((line, Step::after(self.public_keys(line)?.editions())));
         let lines: Vec<_> = lines.iter().map(next).collect::<Result<_>>()?;
-        let arbiter = self.next_arbiter()?;
+        let [arbiter, plant] = self.signers_paths().map(|it| public_key_at(&it.1));
+        let signers = [arbiter?, plant?];
         for step in [Step::Trust, Step::Switch, Step::Retire] {
             let due: Vec<_> = lines.iter().filter(|(_, next)| *next <= step).map(|l| l.0).collect();
             if due.is_empty() {
@@ -122,7 +124,7 @@ impl Credentials {
             }
             tell(step);
             match step {
-                Step::Trust => due.iter().try_for_each(|line| self.trust(line, arbiter))?,
+                Step::Trust => due.iter().try_for_each(|line| self.trust(line, signers))?,
                 Step::Switch => self.switch(&due, succession)?,
                 Step::Retire => {
                     sleep(LEASES_RUN_OUT).await;
@@ -143,7 +145,7 @@ impl Credentials {
         read(&self.line_dir(line).public_keys(), PublicKeys::from_text)
     }
 
-    fn trust(&self, line: &str, arbiter: Option<PublicKey>) -> Result<()> {
+    fn trust(&self, line: &str, [arbiter, plant]: [Option<PublicKey>; 2]) -> Result<()> {
         let old = self.public_keys(line)?;
         let mut nodes = BTreeMap::new();
         for node in self.nodes(line) {
@@ -153,12 +155,14 @@ impl Credentials {
         }
         let edition = old.edition + 1;
         let (arbiter, founding) = (arbiter.unwrap_or(old.arbiter), old.founding.clone());
-        let replaced = (arbiter != old.arbiter).then_some(old.arbiter);
-        let former_arbiters = old.former_arbiters.iter().copied().chain(replaced).collect();
+        let plant = plant.or(old.plant);
+        let replaced = Some(old.plants_key()).filter(|&it| it != plant.unwrap_or(arbiter));
+        let former_plant_keys = old.former_plant_keys.iter().copied().chain(replaced).collect();
         let new = PublicKeys {
             edition,
             founding,
-            former_arbiters,
+            plant,
+            former_plant_keys,
             joined: old.joined.clone(),
             ..PublicKeys::first(arbiter, nodes)
         };
@@ -166,7 +170,7 @@ impl Credentials {
     }
 
     fn switch(&mut self, lines: &[&str], succession: Succession) -> Result<()> {
-        self.switch_arbiter()?;
+        self.switch_signers()?;
         if self.is_authority() {
             self.replace_certificates(lines, succession)?;
         }
@@ -202,33 +206,28 @@ impl Credentials {
         self.publish(line, LineDir::public_keys, &PublicKeys { identity, ..keys.clone() }.to_text())
     }
 
-    fn next_arbiter_path(&self) -> PathBuf {
-        PlantDir::new(&self.dir).arbiter_key().with_extension("next")
+    /// The files of the arbiter's key and of the plant's, each with that of its successor.
+    fn signers_paths(&self) -> [(PathBuf, PathBuf); 2] {
+        let plant = PlantDir::new(&self.dir);
+        [plant.arbiter_key(), plant.key()].map(|it| (it.clone(), it.with_extension("next")))
     }
 
-    /// The arbiter's next key, if it has one.
-    fn next_arbiter(&self) -> Result<Option<PublicKey>> {
-        let path = self.next_arbiter_path();
-        path.exists().then(|| Ok(read(&path, ArbiterKey::from_text)?.public())).transpose()
-    }
-
-    /// Has the arbiter sign with its next key, provided that every line trusts that one.
-    fn switch_arbiter(&self) -> Result<()> {
-        let path = self.next_arbiter_path();
-        if !path.exists() {
-            return Ok(());
+    /// Has the arbiter and the plant sign with their next keys, provided that every line trusts those.
+    fn switch_signers(&self) -> Result<()> {
+        for (path, next_path) in self.signers_paths().into_iter().filter(|it| it.1.exists()) {
+            let next = read(&next_path, ArbiterKey::from_text)?;
+            let has_it = |it: &PublicKeys| [it.arbiter, it.plants_key()].contains(&next.public());
+            for line in self.manifest.lines() {
+                let keys = self.public_keys(line)?;
+                ensure!(
+                    has_it(&keys) || keys.also.as_deref().is_some_and(has_it),
+                    "{line} lacks the next key of the arbiter or the plant: finish rotating the whole plant first"
+                );
+            }
+            files::write_private(&path, next.to_text().as_bytes())?;
+            fs::remove_file(next_path)?;
         }
-        let next = read(&path, ArbiterKey::from_text)?;
-        for line in self.manifest.lines() {
-            let keys = self.public_keys(line)?;
-            let arbiters = [Some(keys.arbiter), keys.also.map(|also| also.arbiter)];
-            ensure!(
-                arbiters.contains(&Some(next.public())),
-                "{line} lacks the arbiter's next key: finish rotating the whole plant first"
-            );
-        }
-        files::write_private(&PlantDir::new(&self.dir).arbiter_key(), next.to_text().as_bytes())?;
-        Ok(fs::remove_file(path)?)
+        Ok(())
     }
 
     async fn wait_for_nodes(&self, lines: &[&str], patience: Duration) -> Result<()> {
@@ -264,6 +263,26 @@ impl Credentials {
         }
         behind
     }
+}
+
+/// The key that signs a plant's revisions and its lists of tokens. A plant that has had none of its own uses its arbiter's.
+pub fn plants_key(dir: &Path) -> Result<ArbiterKey> {
+    let plant = PlantDir::new(dir);
+    if plant.key().exists() {
+        return provision::plant_key(&plant);
+    }
+    let first = plant.line(Manifest::load(dir)?.lines().first().context("the plant has no line")?);
+    let keys = read(&first.public_keys(), PublicKeys::from_text);
+    ensure!(
+        keys.is_ok_and(|it| it.plant.is_none()) && plant.arbiter_key().exists(),
+        "only the plant's key can sign this: put {} back, or make a new one with `baton rotate` where `baton init` ran",
+        plant.key().display()
+    );
+    provision::arbiter(&plant)
+}
+
+fn public_key_at(path: &Path) -> Result<Option<PublicKey>> {
+    path.exists().then(|| Ok(read(path, ArbiterKey::from_text)?.public())).transpose()
 }
 
 fn read<T>(path: &Path, parse: fn(&str) -> Result<T, baton_wire::KeyError>) -> Result<T> {

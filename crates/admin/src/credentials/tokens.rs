@@ -2,24 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::thread;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use baton_files::disk::read_text;
 use baton_files::layout::LineDir;
-use baton_files::tokens::ApiTokens;
-use baton_files::{RELOAD_EVERY, provision};
+use baton_files::provision;
+use baton_files::tokens::{ApiTokens, TokenList};
 
-use super::{Credentials, Grant, Role};
+use super::{Credentials, Grant, Role, plants_key};
 
 const LONGEST_NAME: usize = 64;
+/// So many, with the longest names, still make a list that copies pass on.
+const MOST_TOKENS: usize = 750;
 
 impl Credentials {
     /// The tokens that a line accepts, by name.
     pub fn tokens(&self, line: &str) -> Result<BTreeMap<String, Grant>> {
-        let path = self.line_dir(line).api_tokens();
-        let read = || anyhow::Ok(ApiTokens::from_text(&baton_model::read_text(&path)?)?.0);
-        read().with_context(|| format!("cannot use {}", path.display()))
+        Ok(self.token_list(line)?.tokens.0)
+    }
+
+    pub(super) fn token_list(&self, line: &str) -> Result<TokenList> {
+        read_text(&self.line_dir(line).api_tokens(), TokenList::from_text)
     }
 
     /// Makes a token that is good on these lines once it has been [spread](Self::spread). It is kept
@@ -38,9 +42,13 @@ impl Credentials {
             "a token's name has up to {LONGEST_NAME} letters, digits and any of -_.@"
         );
         for line in lines {
-            let is_free = !self.tokens(line)?.contains_key(name);
+            let tokens = self.tokens(line)?;
             ensure!(
-                is_free,
+                tokens.len() < MOST_TOKENS,
+                "{line} has {MOST_TOKENS} tokens, which is the most: revoke some first"
+            );
+            ensure!(
+                !tokens.contains_key(name),
                 "{line} has a token for {name}: revoke it first, or choose another name"
             );
         }
@@ -53,11 +61,13 @@ impl Credentials {
         Ok(token)
     }
 
-    /// Carries a change to the hosts, and returns once their copies have had time to read it.
-    pub fn spread(&self) -> Result<()> {
-        let distributed = self.distribute();
-        thread::sleep(RELOAD_EVERY * 5 / 4);
-        distributed
+    /// Its number is the time, so that a plant's directory that was put back from a backup can still change them.
+    pub(super) fn publish_tokens(&self, line: &str, tokens: BTreeMap<String, Grant>) -> Result<()> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let number = now.max(self.token_list(line)?.number.saturating_add(1));
+        let (identity, key) = (self.public_keys(line)?.line_identity(), plants_key(&self.dir).ok());
+        let text = TokenList::text(&ApiTokens(tokens), number, identity, key.as_ref());
+        self.publish(line, LineDir::api_tokens, &text)
     }
 
     pub(super) fn set_grant(
@@ -70,7 +80,7 @@ impl Credentials {
             let mut tokens = self.tokens(line)?;
             tokens.remove(name);
             tokens.extend(grant.map(|grant| (name.to_owned(), grant.clone())));
-            self.publish(line, LineDir::api_tokens, &ApiTokens(tokens).to_text())
+            self.publish_tokens(line, tokens)
         })
     }
 }

@@ -14,7 +14,6 @@ use baton_api::AdapterKind;
 use baton_files::layout::PlantDir;
 use baton_files::provision;
 use baton_model::{ConfigError, Line, PointId, Sockets};
-use baton_wire::PublicKey;
 use rayon::prelude::*;
 
 pub use baton_model::{Restart, Takeover};
@@ -159,12 +158,17 @@ impl LineFile {
     }
 
     /// Gives it a directory in a plant, with its keys and its first disks.
-    pub(crate) fn write(&self, plant: &PlantDir, arbiter: PublicKey, token: &str) -> Result<()> {
+    pub(crate) fn write(
+        &self,
+        plant: &PlantDir,
+        signers: provision::Signers,
+        token: &str,
+    ) -> Result<()> {
         let Self { text, line, saved } = self;
         let line_dir = plant.line(&line.name);
         files::write_public(&line_dir.config(), text.as_bytes())?;
         files::write_sources(&line_dir, line)?;
-        provision::line(&line_dir, line, arbiter, token)?;
+        provision::line(&line_dir, line, signers, token)?;
         if saved.is_empty() { Ok(()) } else { provision::saved_values(&line_dir, saved) }
     }
 }
@@ -232,9 +236,10 @@ fn claim(dir: &Path) -> Result<PathBuf> {
 fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
     let plant = PlantDir::new(dir.canonicalize()?);
     let binary = std::path::absolute(binary)?;
-    let arbiter = provision::arbiter(&plant)?.public();
+    let signers =
+        (provision::arbiter(&plant)?.public(), Some(provision::plant_key(&plant)?.public()));
     let token = provision::new_api_token();
-    lines.par_iter().try_for_each(|file| file.write(&plant, arbiter, &token))?;
+    lines.par_iter().try_for_each(|file| file.write(&plant, signers, &token))?;
 
     let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
     let mut processes: Vec<_> = processes.collect();

@@ -175,6 +175,14 @@ impl CopyClient {
         self.call(Method::POST, "/v1/revisions", revision).await
     }
 
+    /// Gives it a signed list of its line's tokens.
+    pub async fn give_tokens(
+        &self,
+        list: &crate::SignedRevision,
+    ) -> Result<crate::TokensInForce, Error> {
+        self.call(Method::POST, "/v1/tokens", list).await
+    }
+
     /// Reads points by name.
     pub async fn read(&self, names: &[impl AsRef<str>]) -> Result<Readings, Error> {
         let points = names.iter().map(AsRef::as_ref).collect();

@@ -9,7 +9,7 @@ use baton_admin::files;
 use baton_admin::manifest::{Manifest, Process};
 use serde_json::{Value, json};
 
-use crate::print::{self, Format};
+use crate::print::Format;
 use crate::target::CredentialsTarget;
 
 const ALERTS: &str = include_str!("../../../../monitoring/alerts.yml");
@@ -77,10 +77,7 @@ fn provide_tokens(
         let token = credentials.add_token(&[line], name, Role::Viewer, None, None)?;
         files::write_private(&out.join(token_file(line)), token.as_bytes())?;
     }
-    if credentials.needs_distributing() {
-        print::warning("a host accepts the token once its share has been copied there");
-    }
-    credentials.spread()
+    super::token::spread(credentials, &Vec::from_iter(lines.iter().map(String::as_str)))
 }
 
 fn token_file(line: &str) -> String {

@@ -67,7 +67,13 @@ pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitC
     let has_tls = credentials.manifest().processes.iter().any(|it| it.authority.is_some());
     let authority = if has_tls { of_authority(succession) } else { String::new() };
     let tokens = of_tokens(reissued.as_deref());
-    let text = format!("Every node of {lines} has a new key. {arbiter}\n{authority}{tokens}");
+    let plant = if extent == Extent::Lines {
+        ""
+    } else {
+        " Replace any spare copy of plant.key, which is new."
+    };
+    let text =
+        format!("Every node of {lines} has a new key. {arbiter}{plant}\n{authority}{tokens}");
     let report = json!({
         "editions": editions,
         "arbiter_replaced": is_arbiter_new,

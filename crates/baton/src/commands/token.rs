@@ -60,12 +60,9 @@ pub fn run(Args { command, target, format }: Args) -> Result<ExitCode> {
             let expires = expires.map(date);
             let report = json!({ "name": name, "role": role, "token": token, "expires": expires });
             // The token is shown even if some host is out of reach, since there is no second chance.
-            let spread = credentials.spread();
+            let spread = spread(&credentials, &lines);
             format.report(&report, &token)?;
             spread?;
-            if credentials.needs_distributing() {
-                print::warning("a host accepts the token once its share has been copied there");
-            }
         }
         Command::Revoke { name } => {
             let replaced = block_on(credentials.revoke_token(&lines, &name))?;
@@ -75,6 +72,18 @@ pub fn run(Args { command, target, format }: Args) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Gives new tokens to the copies.
+pub fn spread(credentials: &Credentials, lines: &[&str]) -> Result<()> {
+    let behind = block_on(credentials.spread(lines))?;
+    if let Some(first) = behind.first() {
+        let copies = count(behind.len(), "copy", "copies");
+        print::warning(format!(
+            "the token has yet to reach {copies}, such as {first}; each gets it from the others of its line, or with its share"
+        ));
+    }
+    Ok(())
 }
 
 fn list(credentials: &Credentials, lines: &[&str], format: Format) -> Result<ExitCode> {

@@ -67,6 +67,7 @@ mod stopping;
 mod stories;
 mod syncs;
 mod tags;
+mod travelling_tokens;
 mod true_answers;
 mod typed_input;
 mod up;

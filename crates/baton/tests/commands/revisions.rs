@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_files::disk::RevisionFile;
 use baton_files::layout::PlantDir;
+use baton_wire::PublicKeys;
 use serde_json::Value;
 
 use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, files_under, text};
@@ -116,9 +117,37 @@ fn nodes_that_return_with_an_old_file_and_no_disk_drive_only_the_newest_revision
 }
 
 #[test]
+fn the_arbiters_key_makes_no_revision_and_none_needs_it() {
+    let plant = Plant::start("");
+    let (site, dir) = (&plant.site, PlantDir::new(plant.site.path("plant")));
+    fs::rename(dir.arbiter(), site.path("safe")).unwrap();
+    plant.add_unit("X");
+    fs::copy(site.path("safe/arbiter.key"), dir.key()).unwrap();
+    site.fails("rollback --yes", "no revision that the plant's key has signed");
+}
+
+#[test]
+fn a_plant_with_no_key_of_its_own_signs_with_the_arbiters_until_its_next_rotation() {
+    let site = Site::new();
+    site.ok(&format!("init plant {SMALL} {}", site.base()));
+    let dir = PlantDir::new(site.path("plant"));
+    let path = dir.line("line-01").public_keys();
+    let keys = PublicKeys::from_text(&fs::read_to_string(&path).unwrap()).unwrap();
+    fs::write(path, PublicKeys { plant: None, ..keys }.to_text()).unwrap();
+    fs::remove_file(dir.key()).unwrap();
+    let plant = Plant::run(site);
+    plant.add_unit("X");
+    fs::remove_dir_all(dir.arbiter()).unwrap();
+    plant.site.fails("rollback --yes", "make a new one with `baton rotate`");
+    plant.site.ok("rotate");
+    plant.site.ok("rollback --yes");
+    assert_eq!(plant.revision(), 3);
+}
+
+#[test]
 fn a_revision_outlasts_the_key_that_signed_it_and_that_key_signs_no_more() {
     let plant = Plant::start("");
-    let key = PlantDir::new(plant.site.path("plant")).arbiter_key();
+    let key = PlantDir::new(plant.site.path("plant")).key();
     let (first, stolen) = (fs::read(plant.site.path(FILE)).unwrap(), fs::read(&key).unwrap());
     plant.add_unit("X");
     plant.site.ok("rotate --after-theft");
@@ -189,11 +218,11 @@ fn what_cannot_be_applied_changes_nothing() {
     site.fails("apply plant new.toml", "--yes");
     assert!(site.ok("apply plant new.toml --dry-run").contains("X-P"));
 
-    let key = PlantDir::new(site.path("plant")).arbiter_key();
+    let key = PlantDir::new(site.path("plant")).key();
     fs::rename(&key, site.path("key")).unwrap();
     site.fails(APPLY, "only the plant's key");
     site.ok(&format!("init other {SMALL} {}", site.base()));
-    fs::copy(PlantDir::new(site.path("other")).arbiter_key(), &key).unwrap();
+    fs::copy(PlantDir::new(site.path("other")).key(), &key).unwrap();
     site.fails(APPLY, "key");
     fs::rename(site.path("key"), &key).unwrap();
 

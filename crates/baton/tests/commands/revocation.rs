@@ -72,6 +72,8 @@ fn a_token_is_refused_everywhere_within_a_second_of_its_expiry_and_its_watch_end
 fn a_revocation_that_misses_a_host_fails_names_it_and_can_be_repeated() {
     let remote = Remote::start("");
     let site = &remote.site;
+    // Without this key, tokens travel only in the shares.
+    std::fs::remove_file(site.path("plant/plant.key")).unwrap();
     let token =
         site.ok(&format!("token add ann --role operator {}", remote.carrying_to(&[1, 2, 3])));
     let manifest = site.manifest();

@@ -39,7 +39,7 @@ pub fn documented() -> OpenApiRouter<Service> {
     OpenApiRouter::with_openapi(Preamble::openapi())
         .routes(routes!(status))
         .routes(routes!(me))
-        .routes(routes!(tokens))
+        .routes(routes!(tokens, take_tokens))
         .routes(routes!(catalog))
         .routes(routes!(read))
         .routes(routes!(last_known))
@@ -87,6 +87,20 @@ async fn me(Extension(caller): Extension<Caller>) -> Json<Identity> {
 )]
 async fn tokens(State(service): State<Service>) -> Json<TokensInForce> {
     Json(TokensInForce { fingerprint: service.access().fingerprint() })
+}
+
+/// Takes a signed list of the line's tokens, unless it has a later one, and passes it on. It answers in every state.
+#[utoipa::path(
+    post, path = "/v1/tokens", request_body = baton_api::SignedRevision,
+    responses((status = OK, body = TokensInForce, description = "The fingerprint of those that it now accepts.")),
+)]
+async fn take_tokens(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    JsonBody(list): JsonBody<baton_api::SignedRevision>,
+) -> Answer<TokensInForce> {
+    service.take_tokens(&caller, &list).await?;
+    Ok(tokens(State(service)).await)
 }
 
 /// The line's points, loops and actuators.

@@ -16,6 +16,11 @@ impl RevisionFile {
         Self(data.join("revision"))
     }
 
+    /// The file `tokens`, in which a copy keeps its line's list of tokens in the same way.
+    pub fn of_tokens(data: &Path) -> Self {
+        Self(data.join("tokens"))
+    }
+
     /// Nothing, if it is missing or damaged. The other nodes have the revision too.
     pub fn load(&self) -> Option<Signed> {
         hex::decode(checked::read(&self.0)?).ok().map(Signed)

@@ -27,7 +27,7 @@ pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
 
     let (identity, predates_identities) = (Some(keys.line_identity()), keys.founding.is_none());
     let line = Line { identity, predates_identities, ..line };
-    let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_arbiter(text, by));
+    let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_plant_key(text, by));
     let deed = RevisionFile::new(dir.path()).load().filter(is_signed).and_then(|it| it.deed());
     match deed.filter(|it| it.revision.lists_its_nodes()) {
         Some(deed) => Ok(deed.line_at_a_start(&line)?),

@@ -2,10 +2,10 @@
 
 mod account;
 mod allowance;
+mod lists;
 mod pace;
 mod sign_in;
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,26 +14,21 @@ use std::time::SystemTime;
 use anyhow::Result;
 pub use baton_api::Role;
 use baton_api::binding::{Audience, BoundToken};
-use baton_files::disk::{DataDir, read_text};
-use baton_files::tokens::{ApiTokens, Digest, Grant, sha256};
-use baton_model::{Line, PointId, Signed};
+use baton_files::disk::DataDir;
+use baton_files::tokens::{Digest, Grant, sha256};
+use baton_model::{Line, PointId};
 use baton_os::clock;
 use baton_wire::Keyring;
 
 use self::account::Account;
 pub use self::account::{Caller, MAX_BODY};
+pub(crate) use self::lists::TokenLists;
 use self::sign_in::SignIn;
 use crate::node::{Live, Node};
 
-#[derive(Clone, Default)]
-struct Accounts {
-    by_digest: BTreeMap<Digest, Arc<Account>>,
-    fingerprint: String,
-}
-
 /// The tokens that a copy accepts at this moment.
 pub struct Access {
-    accounts: Live<Accounts>,
+    pub(crate) lists: Arc<TokenLists>,
     keys: Live<Keyring>,
     /// The names of our line and of this copy.
     names: (String, String),
@@ -44,14 +39,10 @@ pub struct Access {
 impl Access {
     /// Reads the line's tokens, now and whenever their file changes.
     pub fn watch(node: &Node, changes_dir: &Path, data: &DataDir) -> Result<Self> {
-        let (path, mut last) = (node.line_dir.api_tokens(), Accounts::default());
-        let accounts = node.housekeeping.watch(vec![path.clone()], move || {
-            last = last.followed_by(read_text(&path, ApiTokens::from_text)?);
-            Ok(last.clone())
-        })?;
+        let lists = TokenLists::watch(node, &data.path)?;
         let sign_in = SignIn::new(node, changes_dir, data)?;
         let (keys, names) = (node.keys.clone(), (node.line.name.clone(), node.name().to_owned()));
-        Ok(Self { accounts, keys, names, sign_in })
+        Ok(Self { lists, keys, names, sign_in })
     }
 
     /// Whose token this is, if it is good. It may be whole, or bound to this copy.
@@ -74,20 +65,14 @@ impl Access {
         (is_in_time && caller.realm.is_none_or(is_ours)).then_some(grant.role)
     }
 
-    /// Whether the arbiter's present key has signed this revision, and it is of a size that nodes pass on.
-    pub fn is_the_arbiters(&self, signed: &Signed) -> bool {
-        signed.0.len() <= Signed::LARGEST
-            && signed.is_signed(|text, signature| self.keys.load().verify_arbiter(text, signature))
-    }
-
     /// The realm that clients should bind their tokens to.
     pub fn newest_realm(&self) -> u64 {
         self.keys.load().realms().max().expect("a node has a key").1
     }
 
-    /// The [fingerprint](ApiTokens::fingerprint) of the tokens that are in force.
+    /// The [fingerprint](baton_files::tokens::ApiTokens::fingerprint) of the tokens that are in force.
     pub fn fingerprint(&self) -> String {
-        self.accounts.load().fingerprint.clone()
+        self.lists.in_force.load().fingerprint.clone()
     }
 
     /// A token's account, and the realm that it is bound to, whether or not those are still good.
@@ -108,20 +93,7 @@ impl Access {
     }
 
     fn account(&self, digest: &Digest) -> Option<Arc<Account>> {
-        self.accounts.load().by_digest.get(digest).cloned()
-    }
-}
-
-impl Accounts {
-    /// A token that has not changed keeps its account, and so what it has used of its shares.
-    fn followed_by(&self, tokens: ApiTokens) -> Self {
-        let account = |(name, grant): (String, Grant)| {
-            let old = self.by_digest.get(&grant.sha256);
-            let kept = old.filter(|old| old.name == name && old.grant == grant);
-            (grant.sha256, kept.cloned().unwrap_or_else(|| Account::new(name, grant).into()))
-        };
-        let fingerprint = tokens.fingerprint();
-        Self { by_digest: tokens.0.into_iter().map(account).collect(), fingerprint }
+        self.lists.in_force.load().by_digest.get(digest).cloned()
     }
 }
 

@@ -13,6 +13,7 @@ mod report;
 mod revising;
 mod service;
 mod start;
+mod token_courier;
 
 use anyhow::{Context, Result};
 use baton_files::disk::{DataDir, host_boot};
@@ -46,14 +47,14 @@ pub fn start(
     access: Access,
     options: &NodeOptions,
 ) -> Result<Service> {
-    let thread = start_planes(node, me, data)?;
+    let thread = start_planes(node, me, data, &access)?;
     let changes_dir = node.changes_dir(options);
     let (lost, health) = (thread.metrics.changes_lost.clone(), thread.record_health.clone());
     let change_log = ChangeLog::start(changes_dir.clone(), lost, health)?;
     Ok(Service::new(thread, access, change_log, &changes_dir, DirectoryFile::of(node)))
 }
 
-fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
+fn start_planes(node: &Node, me: CopyId, data: DataDir, access: &Access) -> Result<PointThread> {
     let traffic = TrafficMetrics::default();
     let lease_transport = Transport::bind(node, Plane::Lease, &traffic)?;
     let transport = Transport::bind(node, Plane::Points, &traffic)?;
@@ -116,6 +117,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         looked_at: now.local,
         history: Default::default(),
         files: Files::new(&node.line),
+        tokens: token_courier::TokenCourier::new(&node.line, me, access.lists.clone()),
         drained: Default::default(),
         outputs: Default::default(),
         tallies: None,

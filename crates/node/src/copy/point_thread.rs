@@ -60,6 +60,7 @@ pub struct PointThread {
     pub looked_at: LocalTime,
     pub history: History,
     pub files: Files,
+    pub tokens: super::token_courier::TokenCourier,
     pub outputs: Outputs,
     pub tallies: Option<super::report::tallies::Tallies>,
     /// What each copy, this one too, last said of being drained.
@@ -92,6 +93,7 @@ impl PointThread {
                     self.outputs.hear(&self.line, self.boot, now.local, from, it)
                 }
                 Payload::AskOutputs(_) => {}
+                Payload::Tokens(parcel) => self.tokens.courier.handle_parcel(from, parcel),
                 Payload::Ping(port, heartbeat) => {
                     self.transport.send_to(now.local, from, port, &Payload::Pong(port, heartbeat))
                 }
@@ -102,6 +104,7 @@ impl PointThread {
         }
         self.send_pings(now.local);
         self.send_presence(now.local);
+        self.tokens.run(now.local, &mut self.transport);
         self.ask_for_outputs(now.local);
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);

@@ -39,6 +39,7 @@ impl PointThread {
                     .change_peers(now.local, self.transport.ports(), |(node, _)| is_same(node));
                 self.metrics.gateways.revise(self.line.clone(), is_same);
                 self.files.revise(running);
+                self.tokens.revise(&self.line);
                 self.history.renumber(&transition.ids);
                 self.adapters.revise(&self.line);
                 self.replica.handle_revision(now, transition);

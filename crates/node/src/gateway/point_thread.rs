@@ -74,6 +74,7 @@ impl PointThread {
                     Payload::Outputs(_)
                     | Payload::Telemetry(_)
                     | Payload::Presence(..)
+                    | Payload::Tokens(_)
                     | Payload::Pong(..) => {}
                 }
             }

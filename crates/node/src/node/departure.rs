@@ -51,7 +51,7 @@ impl Departure {
 
     fn is_proved_by(&self, farewell: &[u8]) -> bool {
         let signature = self.signature_in(farewell);
-        signature.is_some_and(|it| self.keys.load().verify_any_arbiter(&self.text, it))
+        signature.is_some_and(|it| self.keys.load().verify_any_plant_key(&self.text, it))
     }
 
     fn signature_in<'a>(&self, farewell: &'a [u8]) -> Option<&'a Signature> {

@@ -17,7 +17,7 @@ pub fn at_start(
     data: &Path,
     keys: &Keyring,
 ) -> Result<(Line, Option<Arc<Signed>>)> {
-    let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_arbiter(text, by));
+    let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_plant_key(text, by));
     let shared = RevisionFile::new(line_dir.path()).load().filter(is_signed);
     // Our own was checked when it was taken up. It comes last, and so wins a tie.
     let found = shared.into_iter().chain(RevisionFile::new(data).load());

@@ -19,6 +19,8 @@ pub enum Payload {
     Pong(Port, Heartbeat),
     /// From a copy to the others: what it runs, and whether it is drained.
     Presence(Running, bool),
+    /// Between copies: of the list of API tokens.
+    Tokens(baton_line::Parcel),
     /// From a copy to a gateway: where do its actuators stand?
     AskOutputs(super::outputs::Question),
     Outputs(super::outputs::Answer),

@@ -17,6 +17,7 @@ mod revisions;
 mod roles;
 mod shelves;
 mod terms;
+mod tokens;
 mod watch;
 mod writes;
 

@@ -126,7 +126,7 @@ impl Service {
     }
 
     fn verified(&self, request: &SignedRevision) -> Result<(Arc<Signed>, Deed), Refusal> {
-        let signed = request.signed().filter(|it| self.access().is_the_arbiters(it));
+        let signed = request.signed().filter(|it| self.access().lists.is_the_plants(it));
         let found = signed.and_then(|it| Some((it.deed()?, it)));
         let (deed, signed) = found.ok_or_else(|| {
             Refusal::Invalid(

@@ -1,0 +1,118 @@
+//! Takes each line's list of tokens to its copies.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use baton_files::RELOAD_EVERY;
+use baton_files::tokens::TokenList;
+use futures_util::future::{join_all, try_join_all};
+use tokio::time::sleep;
+
+use super::{Credentials, POLL};
+use crate::client::{CopyClient, Error, TokensInForce};
+use crate::files;
+use crate::init::is_split;
+use crate::manifest::Process;
+
+/// Copies read their files every second.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+impl Credentials {
+    /// Gives the copies of these lines the tokens that are here, and names those that may not have them.
+    pub async fn spread(&self, lines: &[&str]) -> Result<Vec<String>> {
+        let distributed = self.distribute();
+        let behind = self.deliver_tokens(lines, RELOAD_EVERY * 5 / 4).await;
+        distributed.and(behind)
+    }
+
+    /// Fails, and names the copies, unless all of these lines accept just the tokens that are here.
+    pub async fn distribute_and_confirm_tokens(&self, lines: &[&str]) -> Result<()> {
+        // Even if that fails, the operator needs to know where.
+        let distributed = self.distribute();
+        let behind = self.deliver_tokens(lines, PATIENCE).await?;
+        ensure!(
+            behind.is_empty(),
+            "what was withdrawn may still work at {}: see that each is running, and run this again. \
+             Without plant.key, copy their shares first",
+            behind.join(", ")
+        );
+        distributed
+    }
+
+    async fn deliver_tokens(&self, lines: &[&str], patience: Duration) -> Result<Vec<String>> {
+        let bearers = [vec![self.manifest.token.clone()], self.former_tokens()?].concat();
+        let deliver = async |line: &&str| {
+            let list = self.token_list(line)?;
+            let ask = async |copy: &Process| {
+                let has_them = self.comes_to_accept(copy, &list, &bearers, patience).await;
+                (!has_them).then(|| format!("{} ({})", copy.process_id(), copy.address))
+            };
+            anyhow::Ok(join_all(self.manifest.copies(line).map(ask)).await)
+        };
+        let behind = try_join_all(lines.iter().map(deliver)).await?.concat();
+        let behind = Vec::from_iter(behind.into_iter().flatten());
+        if behind.is_empty() && bearers.len() > 1 && lines == self.manifest.lines() {
+            fs::remove_file(self.former_tokens_path())?;
+        }
+        Ok(behind)
+    }
+
+    async fn comes_to_accept(
+        &self,
+        copy: &Process,
+        list: &TokenList,
+        bearers: &[String],
+        patience: Duration,
+    ) -> bool {
+        let clients = Vec::from_iter(
+            bearers.iter().map(|it| CopyClient::new(copy, it).with_timeout(patience)),
+        );
+        let (wanted, deadline) = (list.tokens.fingerprint(), Instant::now() + patience);
+        let reads_our_files = !is_split(&self.dir) && copy.address.is_loopback();
+        loop {
+            for (client, signed) in
+                clients.iter().filter_map(|it| Some((it, list.signed.as_ref()?)))
+            {
+                if !matches!(
+                    client.give_tokens(&signed.into()).await,
+                    Err(Error::Refused { status: 401, .. })
+                ) {
+                    break;
+                }
+            }
+            match clients[0].get::<TokensInForce>("/v1/tokens").await {
+                Ok(theirs) if theirs.fingerprint == wanted => return true,
+                // It will read them when it runs.
+                Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => return true,
+                _ if Instant::now() >= deadline => return false,
+                _ => sleep(POLL).await,
+            }
+        }
+    }
+
+    /// Only a token that a copy still accepts can bring it the list that revokes that token.
+    pub(super) fn note_former_token(&self) -> Result<()> {
+        let all = [vec![self.manifest.token.clone()], self.former_tokens()?].concat();
+        files::write_json(&self.former_tokens_path(), &all)
+    }
+
+    fn former_tokens(&self) -> Result<Vec<String>> {
+        let path = self.former_tokens_path();
+        if path.exists() { files::read_json(&path, "a list of tokens") } else { Ok(Vec::new()) }
+    }
+
+    fn former_tokens_path(&self) -> PathBuf {
+        self.dir.join("former-tokens.json")
+    }
+}
+
+/// Whether nothing listens at a copy's port on this host. A frozen copy still does, and wakes with its old tokens.
+fn is_stopped(copy: &Process) -> bool {
+    let socket = copy.http.as_ref().and_then(|root| root.split_once("://")?.1.parse().ok());
+    let failure = socket.and_then(|socket| TcpStream::connect_timeout(&socket, POLL).err());
+    failure.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}

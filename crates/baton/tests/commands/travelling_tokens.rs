@@ -1,0 +1,86 @@
+//! Tokens reach hosts to which nobody copies a file.
+
+use std::fs;
+
+use baton_admin::client::{CopyClient, Error};
+use baton_api::SignedRevision;
+use baton_files::tokens::TokenList;
+use nix::sys::signal::Signal;
+
+use crate::harness::{Plant, Remote, Site, block_on, eventually};
+
+/// The word before the number, in hexadecimal.
+const LIST: &str = "6c69737420";
+
+/// For each copy that answers.
+fn accepted(site: &Site, token: &str) -> Vec<bool> {
+    let accepts = |copy| match block_on(CopyClient::new(copy, token.trim()).status()) {
+        Err(Error::Refused { status: 401, .. }) => Some(false),
+        answer => answer.ok().map(|_| true),
+    };
+    site.manifest().copies("line-01").filter_map(accepts).collect()
+}
+
+fn signed_list(site: &Site, line: &str) -> SignedRevision {
+    let text = fs::read_to_string(site.path(&format!("plant/lines/{line}/api-tokens.toml")));
+    (&TokenList::from_text(&text.unwrap()).unwrap().signed.unwrap()).into()
+}
+
+impl Remote {
+    fn start_host(&mut self, at: usize) {
+        self.hosts[at] = self.site.spawn(&format!("up far/{}", self.site.address(at as u8 + 1)));
+    }
+
+    fn await_answers(&self, token: &str, wanted: &[bool]) {
+        eventually(|| {
+            (accepted(&self.site, token) == wanted).then_some(()).ok_or(format!("{wanted:?}"))
+        });
+    }
+}
+
+#[test]
+fn tokens_are_added_and_revoked_at_once_with_no_share_copied() {
+    let remote = Remote::start("");
+    let (site, first) = (&remote.site, remote.site.manifest().token);
+    let ann = site.ok("token add ann --role operator");
+    assert_eq!(accepted(site, &ann), [true; 3]);
+    site.ok("token revoke engineer");
+    assert_eq!(accepted(site, &first), [false; 3]);
+    site.ok("token revoke ann");
+    assert_eq!(accepted(site, &ann), [false; 3]);
+}
+
+#[test]
+fn a_copy_that_was_away_learns_of_a_revocation_from_the_others_and_remembers_it_alone() {
+    let mut remote = Remote::start("");
+    let ann = remote.site.ok("token add ann --role operator");
+    remote.hosts[1].stop(Signal::SIGTERM);
+    remote.site.fails("token revoke ann", "may still work at line-01/b");
+    let bob = remote.site.ok("token add bob --role operator");
+    remote.start_host(1);
+    remote.await_answers(&ann, &[false; 3]);
+
+    remote.hosts.iter_mut().for_each(|host| _ = host.stop(Signal::SIGTERM));
+    remote.start_host(1);
+    remote.await_answers(&bob, &[true]);
+    assert_eq!(accepted(&remote.site, &ann), [false]);
+    remote.site.fails("token revoke bob", "may still work at line-01/a");
+    assert_eq!(accepted(&remote.site, &bob), [false], "that takes no majority");
+}
+
+#[test]
+fn a_list_of_tokens_that_is_old_or_altered_or_another_lines_changes_nothing() {
+    let plant = Plant::start("--lines 2");
+    let (site, client) = (&plant.site, plant.client("a"));
+    let ann = site.ok("token add ann --role operator");
+    let old = signed_list(site, "line-01");
+    site.ok("token revoke ann --line 1");
+    site.ok("token add bob --role viewer --line 2");
+    let altered = old.signed.replacen(LIST, &format!("{LIST}39"), 1);
+    block_on(client.give_tokens(&old)).unwrap();
+    for list in [SignedRevision { signed: altered }, signed_list(site, "line-02")] {
+        let answer = block_on(client.give_tokens(&list));
+        assert!(matches!(answer, Err(Error::Refused { status: 422, .. })), "{answer:?}");
+    }
+    assert_eq!(accepted(site, &ann), [false; 3]);
+}

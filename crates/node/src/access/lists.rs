@@ -1,0 +1,134 @@
+//! Which list of tokens is in force: that of the copy's own file, or a later one that the plant's present key has signed.
+//!
+//! Lists do not go through the log, so that a token can be revoked on a line that has no majority.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Result;
+use arc_swap::ArcSwap;
+use baton_files::disk::{RevisionFile, read_text};
+use baton_files::tokens::{Digest, Grant, TokenList};
+use baton_model::{Identity, Signed};
+use baton_wire::Keyring;
+use tokio::task::JoinHandle;
+
+use super::account::Account;
+use crate::node::{Live, Node};
+
+#[derive(Default)]
+pub(super) struct Accounts {
+    pub by_digest: BTreeMap<Digest, Arc<Account>>,
+    pub fingerprint: String,
+    number: u64,
+    signed: Option<Arc<Signed>>,
+}
+
+pub(crate) struct TokenLists {
+    pub(super) in_force: ArcSwap<Accounts>,
+    known: Mutex<Known>,
+    keys: Live<Keyring>,
+    line: Option<Identity>,
+    kept: Mutex<RevisionFile>,
+}
+
+#[derive(Default)]
+struct Known {
+    own: Option<TokenList>,
+    /// The latest that is signed, wherever it came from. It outlasts an old share that is copied over the host's.
+    signed: Option<TokenList>,
+}
+
+impl TokenLists {
+    /// Reads the line's tokens, now and whenever their file or the keys change.
+    pub fn watch(node: &Node, data: &Path) -> Result<Arc<Self>> {
+        let (kept, (in_force, known)) = (RevisionFile::of_tokens(data), Default::default());
+        let (found, keys, line) = (kept.load(), node.keys.clone(), node.line.identity);
+        let lists = Arc::new(Self { in_force, known, keys, line, kept: kept.into() });
+        found.into_iter().for_each(|it| _ = lists.take(it));
+
+        let (path, ours) = (node.line_dir.api_tokens(), lists.clone());
+        node.housekeeping.watch(vec![path.clone()], move || {
+            let own = read_text(&path, TokenList::from_text)?;
+            own.signed.iter().for_each(|it| _ = ours.take(it.clone()));
+            ours.change(|known| known.own = Some(own));
+            Ok(())
+        })?;
+        let (ours, mut keys) = (lists.clone(), node.keys.load_full());
+        node.housekeeping.add(move || {
+            if !Arc::ptr_eq(&std::mem::replace(&mut keys, ours.keys.load_full()), &keys) {
+                let is_void =
+                    |it: &mut TokenList| !it.signed.iter().any(|it| ours.is_the_plants(it));
+                ours.change(|known| drop(known.signed.take_if(is_void)));
+            }
+        });
+        Ok(lists)
+    }
+
+    /// Whether the plant's present key has signed this, and it is of a size that nodes pass on.
+    pub fn is_the_plants(&self, signed: &Signed) -> bool {
+        signed.0.len() <= Signed::LARGEST
+            && signed.is_signed(|text, signature| self.keys.load().verify_plant(text, signature))
+    }
+
+    /// The list in force, if it can be passed on, and its number.
+    pub fn stock(&self) -> Option<(u64, Arc<Signed>)> {
+        let in_force = self.in_force.load();
+        Some((in_force.number, in_force.signed.clone()?))
+    }
+
+    /// Puts a list in force at once, unless there is a later one, and begins to save that. Nothing, if it is not this line's.
+    pub fn offer(self: &Arc<Self>, signed: Signed) -> Option<JoinHandle<()>> {
+        let ours = self.clone();
+        self.take(signed).map(|()| tokio::task::spawn_blocking(move || ours.keep()))
+    }
+
+    fn take(&self, signed: Signed) -> Option<()> {
+        let list = TokenList::from_signed(Some(signed).filter(|it| self.is_the_plants(it))?)?;
+        (list.line == self.line).then(|| {
+            self.change(|known| {
+                known.signed =
+                    known.signed.take().into_iter().chain([list]).max_by_key(|it| it.number)
+            })
+        })
+    }
+
+    fn keep(&self) {
+        let file = lock(&self.kept);
+        let latest = lock(&self.known).signed.as_ref().and_then(|it| it.signed.clone());
+        if let Some(Err(error)) = latest.map(|it| file.save(&it)) {
+            tracing::warn!("cannot keep the tokens, so the next life must fetch them: {error}");
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Known)) {
+        let mut known = lock(&self.known);
+        change(&mut known);
+        // The file wins a tie, so an edit by hand counts.
+        if let Some(latest) = known.signed.iter().chain(&known.own).max_by_key(|it| it.number) {
+            self.in_force.store(self.in_force.load().followed_by(latest).into());
+        }
+    }
+}
+
+impl Accounts {
+    /// A token that has not changed keeps its account, and so what it has used of its shares.
+    fn followed_by(&self, list: &TokenList) -> Self {
+        let account = |(name, grant): (&String, &Grant)| {
+            let old = self.by_digest.get(&grant.sha256);
+            let kept = old.filter(|old| old.name == *name && old.grant == *grant).cloned();
+            (grant.sha256, kept.unwrap_or_else(|| Account::new(name.clone(), grant.clone()).into()))
+        };
+        Self {
+            by_digest: list.tokens.0.iter().map(account).collect(),
+            fingerprint: list.tokens.fingerprint(),
+            number: list.number,
+            signed: list.signed.clone().map(Arc::new),
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
