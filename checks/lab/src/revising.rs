@@ -14,17 +14,22 @@ pub(crate) async fn revise(dir: &Path, manifest: &Manifest, line: &LineClient) -
     let path = dir.join("lines").join(line.name()).join("line.toml");
     let (running, mut file) = (Running::of(line).await?, LineFile::load(&path)?);
     if running.is(&file) {
-        let unit = format!(
-            "[[unit]]\nname = 'REV'\ngateways = ['{}']\npoints = [{{ name = 'P', span = [0, 1], initial = 1 }}]\n\
-             calculations = [{{ name = 'Y', value = '2 * P', span = [0, 2] }}]\n\n[[unit]]",
-            file.line.gateways[0].name
-        );
         let path = path.with_file_name("revised.toml");
-        fs::write(&path, file.text.replacen("[[unit]]", &unit, 1))?;
+        fs::write(&path, with_unit(&file, "REV"))?;
         file = LineFile::load(&path)?;
     }
     await_nodes(line, running.revision.number(), |_| ()).await?;
     let proposal = running.propose(dir, manifest, &file, "lab").await?;
     proposal.apply(line, &plants_key(dir)?).await?;
     Ok(proposal.number())
+}
+
+/// The text of a file with one more unit, before the others.
+pub(crate) fn with_unit(file: &LineFile, name: &str) -> String {
+    let unit = format!(
+        "[[unit]]\nname = '{name}'\ngateways = ['{}']\npoints = [{{ name = 'P', span = [0, 1], initial = 1 }}]\n\
+         calculations = [{{ name = 'Y', value = '2 * P', span = [0, 2] }}]\n\n[[unit]]",
+        file.line.gateways[0].name
+    );
+    file.text.replacen("[[unit]]", &unit, 1)
 }

@@ -43,6 +43,7 @@ pub(super) struct Samples {
     pub recipes_in_flight: u64,
     pub holds: u64,
     pub back_to_redundant: Vec<f64>,
+    pub applies: Vec<f64>,
     pub switches: u64,
     pub watchdog_trips: u64,
     pub motor_stops: u64,
@@ -162,6 +163,7 @@ impl Samples {
         if let Some(leader) = leader {
             self.write_pauses.extend(write_pause(&self.writes, leader, *first));
         }
+        self.applies.extend(strike.applied_in.map(ms));
         self.back_to_redundant.extend(back_to_redundant.map(ms));
         self.gaps.extend(records.output_gap(*first, *last).map(|gap| GapSample {
             line: line.clone(),

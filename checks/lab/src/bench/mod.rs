@@ -7,6 +7,7 @@ mod loops;
 mod measure;
 mod options;
 mod report;
+mod rollout;
 mod stage;
 mod strikes;
 mod summary;

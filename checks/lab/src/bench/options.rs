@@ -131,6 +131,8 @@ pub enum Case {
     Drain,
     /// The line is given a revision that adds a unit, or takes it away
     Apply,
+    /// The same for every line, by one `baton apply`
+    ApplyPlant,
     /// The line is made up to five copies, and taken back to its own
     ChangeCopies,
     /// Each copy in turn gets SIGTERM, and is started again

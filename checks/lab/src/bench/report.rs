@@ -94,6 +94,8 @@ pub struct CaseReport {
     pub back_to_serving_ms: Option<Distribution>,
     /// From the end of a fault until a line with pairs was healthy.
     pub back_to_redundant_ms: Option<Distribution>,
+    /// From the plan of a revision until every node ran it: those of its line, or of the plant.
+    pub apply_ms: Option<Distribution>,
     /// How often a rack's writer changed, summed over racks.
     pub switches: u64,
     /// How often a rack's watchdog tripped.
@@ -248,6 +250,7 @@ impl CaseReport {
             setpoint_to_actuator_ms: pool(|line| &line.responses),
             back_to_serving_ms: pool(|line| &line.back_to_serving),
             back_to_redundant_ms: pool(|line| &line.back_to_redundant),
+            apply_ms: pool(|line| &line.applies),
             switches: sum(|line| line.switches),
             watchdog_trips: sum(|line| line.watchdog_trips),
             motor_stops: sum(|line| line.motor_stops),

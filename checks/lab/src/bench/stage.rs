@@ -193,6 +193,7 @@ impl<'a> Stage<'a> {
             Case::PeakSingle | Case::PeakBatch => {
                 self.meter(phase, || _ = press(peak, size, LONGEST_PRESSURE))
             }
+            Case::ApplyPlant => self.apply_to_the_plant(phase)?,
             Case::Overload => {
                 let capacity = press(peak, size, SOUNDING);
                 ensure!(capacity > 0.0, "the line saved no batch at all");

@@ -50,7 +50,24 @@ pub(super) struct Strike {
     /// For a line with pairs: from the end of the fault until it was healthy.
     pub back_to_redundant: Option<Duration>,
     /// When its machine got power again, if that is before the line's turn to start.
-    powered_at: Option<Time>,
+    pub powered_at: Option<Time>,
+    /// From the plan of a revision until every node ran it.
+    pub applied_in: Option<Duration>,
+}
+
+impl Strike {
+    pub(super) fn new(line: &str, holder: Name, now: Time) -> Self {
+        Self {
+            line: line.into(),
+            holder,
+            leader: None,
+            first: now,
+            last: now,
+            back_to_redundant: None,
+            powered_at: None,
+            applied_in: None,
+        }
+    }
 }
 
 impl Stage<'_> {
@@ -95,16 +112,7 @@ impl Stage<'_> {
             Ok(holder) => holder,
             Err(error) => return (None, Err(error)),
         };
-        let now = clock::now();
-        let mut strike = Strike {
-            line: line.into(),
-            holder,
-            leader: None,
-            first: now,
-            last: now,
-            back_to_redundant: None,
-            powered_at: None,
-        };
+        let mut strike = Strike::new(line, holder, clock::now());
         let ending = self.strike(case, round, &mut strike).and_then(|()| {
             if self.options.plant.paired {
                 let mended = strike.powered_at.unwrap_or_else(clock::now);
@@ -146,7 +154,10 @@ impl Stage<'_> {
         let fail = |span| self.inflict(&fault(), &self.victims(case, round, holder), span);
         match case {
             Case::Handover => self.hand_over(holder, next),
-            Case::Apply => self.load.block_on(self.apply(&line)),
+            Case::Apply => {
+                let applied = self.load.block_on(self.apply(&line));
+                applied.map(|()| strike.applied_in = Some(clock::now() - strike.first))
+            }
             Case::Drain => {
                 let victims = self.victims(case, round, holder);
                 self.drain(holder, &victims[0].machine())?;

@@ -32,6 +32,15 @@ impl fmt::Display for Report {
         for case in self.cases.iter().filter(|case| case.write_pause_ms.is_some()) {
             writeln!(f, "pause in writes, {}: {}", case.case, spread(case.write_pause_ms))?;
         }
+        for case in self.cases.iter().filter(|case| case.apply_ms.is_some()) {
+            writeln!(
+                f,
+                "{} took {}, and lost {} cycles",
+                case.case,
+                spread(case.apply_ms),
+                case.lost_cycles
+            )?;
+        }
         if let Some(Distribution { count, p50, p99, max, .. }) = self.failure_gap_ms {
             writeln!(
                 f,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use baton_admin::manifest::Process;
 
 use super::stage::Stage;
@@ -32,8 +32,7 @@ impl Stage<'_> {
             finish
                 .args(["upgrade", "finish", "--yes", "--line", line, "--plant"])
                 .arg(&self.rig.dir);
-            let ended = finish.output()?;
-            ensure!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
+            super::rollout::run(&mut finish)?;
         }
         strike.last = clock::now();
         Ok(())
