@@ -229,7 +229,7 @@ fn a_secret_is_in_one_private_file_and_in_no_log() {
         read(file).split_whitespace().find(|w| w.len() >= 64).unwrap()[..64].to_owned()
     });
     let secrets: Vec<_> = secrets.chain([plant.site.manifest().token]).collect();
-    assert_eq!(secrets.len(), 11);
+    assert_eq!(secrets.len(), 12);
     for secret in secrets {
         let holders: Vec<_> = files.iter().filter(|file| read(file).contains(&secret)).collect();
         assert_eq!(holders.len(), 1, "{holders:?}");
@@ -285,7 +285,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/forces/release" => json!({ "subject": "R01-FV101" }),
             "/v1/batches/{unit}/{number}" => json!({ "order": "abort" }),
             "/v1/arbiter/token" => token.clone(),
-            "/v1/revisions" => json!({ "signed": "00" }),
+            "/v1/revisions" | "/v1/tokens" => json!({ "signed": "00" }),
             "/v1/history" => continue,
             "/v1/history/feed" => json!({}),
             "/v1/history/mend" => json!({ "from": 0, "until": 1, "known": [] }),

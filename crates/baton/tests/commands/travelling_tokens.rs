@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use baton_admin::apply::plants_key;
 use baton_admin::client::{CopyClient, Error};
 use baton_api::SignedRevision;
-use baton_files::tokens::TokenList;
+use baton_files::tokens::{Grant, Role, TokenList};
 use nix::sys::signal::Signal;
 
 use crate::harness::{Plant, Remote, Site, block_on, eventually};
@@ -83,4 +84,20 @@ fn a_list_of_tokens_that_is_old_or_altered_or_another_lines_changes_nothing() {
         assert!(matches!(answer, Err(Error::Refused { status: 422, .. })), "{answer:?}");
     }
     assert_eq!(accepted(site, &ann), [false; 3]);
+}
+
+#[test]
+fn a_rotation_ends_a_list_that_the_old_key_has_numbered_beyond_reach() {
+    let plant = Plant::start("");
+    let site = &plant.site;
+    site.ok("token add ann --role viewer");
+    let mut list = TokenList::from_signed(signed_list(site, "line-01").signed().unwrap()).unwrap();
+    list.tokens.0.insert("eve".into(), Grant::new("eve", Role::Engineer, None));
+    let key = plants_key(&site.path("plant")).unwrap();
+    let text = TokenList::text(&list.tokens, u64::MAX, list.line.unwrap(), Some(&key));
+    let signed = TokenList::from_text(&text).unwrap().signed.unwrap();
+    block_on(plant.client("a").give_tokens(&(&signed).into())).unwrap();
+    eventually(|| (accepted(site, "eve") == [true; 3]).then_some(()).ok_or("her token".into()));
+    site.ok("rotate --after-theft");
+    assert_eq!(accepted(site, "eve"), [false; 3]);
 }
