@@ -30,4 +30,4 @@ A migrated plant has none, and trusts its arbiter's until the next `baton rotate
 - Revoking the command's own token is a trap: the list that admits the new one must be brought by the old. That is kept until every copy has confirmed.
 
 ## What is left
-A copy with an empty disk and an old share goes by that share until it hears another copy.
+A copy with an empty disk and an old share goes by that share until it hears another copy. A rotation falls back on the share too, which it has just had copied: whoever copies only the keys brings old tokens back.

@@ -101,3 +101,20 @@ fn a_rotation_ends_a_list_that_the_old_key_has_numbered_beyond_reach() {
     site.ok("rotate --after-theft");
     assert_eq!(accepted(site, "eve"), [false; 3]);
 }
+
+#[test]
+fn an_old_share_does_not_undo_a_revocation_that_came_in_a_share() {
+    let plant = Plant::start("");
+    let (site, copies) = (&plant.site, ["a", "b", "c"]);
+    let ann = site.ok("token add ann --role operator");
+    let file = site.path("plant/lines/line-01/api-tokens.toml");
+    let kept = || fs::read(plant.process("a").data.join("tokens")).ok();
+    plant.kill(&copies);
+    let (old, before) = (fs::read(&file).unwrap(), kept());
+    site.ok("token revoke ann");
+    plant.restart(&["a"]);
+    eventually(|| (kept() != before).then_some(()).ok_or("the list on its disk".into()));
+    fs::write(file, old).unwrap();
+    plant.restart(&copies);
+    eventually(|| (accepted(site, &ann) == [false; 3]).then_some(()).ok_or("refusals".into()));
+}

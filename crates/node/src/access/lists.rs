@@ -11,6 +11,7 @@ use arc_swap::ArcSwap;
 use baton_files::disk::{RevisionFile, read_text};
 use baton_files::tokens::{Digest, Grant, TokenList};
 use baton_model::{Identity, Signed};
+use baton_os::threads;
 use baton_wire::Keyring;
 use tokio::task::JoinHandle;
 
@@ -51,7 +52,10 @@ impl TokenLists {
         let (path, ours) = (node.line_dir.api_tokens(), lists.clone());
         node.housekeeping.watch(vec![path.clone()], move || {
             let own = read_text(&path, TokenList::from_text)?;
-            own.signed.iter().for_each(|it| _ = ours.take(it.clone()));
+            if own.signed.clone().and_then(|it| ours.take(it)).is_some() {
+                let ours = ours.clone();
+                _ = threads::spawn("tokens", move || ours.keep());
+            }
             ours.change(|known| known.own = Some(own));
             Ok(())
         })?;
