@@ -111,6 +111,10 @@ pub(super) fn line(run: &Run, records: &Records, report: &LineReport) -> Vec<Sam
         for strike in phase.strikes.iter().filter(|strike| strike.line == records.line) {
             samples.add_strike(strike, records, report);
         }
+        let gaps = samples.gaps.iter().map(|it| ms(it.gap.length()));
+        if samples.longest_interval == 0.0 {
+            samples.longest_interval = gaps.fold(0.0, f64::max);
+        }
         samples
     };
     run.phases.iter().map(measure).collect()
@@ -165,7 +169,10 @@ impl Samples {
         }
         self.applies.extend(strike.applied_in.map(ms));
         self.back_to_redundant.extend(back_to_redundant.map(ms));
-        self.gaps.extend(records.output_gap(*first, *last).map(|gap| GapSample {
+        let steps =
+            strike.cuts.array_windows().map(|&[from, until]| records.longest_gap(from, until));
+        let end = records.output_gap(*strike.cuts.last().unwrap_or(first), *last);
+        self.gaps.extend(steps.flatten().chain(end).map(|gap| GapSample {
             line: line.clone(),
             holder: holder.to_string(),
             fault: *first,

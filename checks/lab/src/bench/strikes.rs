@@ -53,6 +53,8 @@ pub(super) struct Strike {
     pub powered_at: Option<Time>,
     /// From the plan of a revision until every node ran it.
     pub applied_in: Option<Duration>,
+    /// Moments that cut it into samples. One in which both gateways of a pair were down would leave that pair out.
+    pub cuts: Vec<Time>,
 }
 
 impl Strike {
@@ -66,6 +68,7 @@ impl Strike {
             back_to_redundant: None,
             powered_at: None,
             applied_in: None,
+            cuts: Vec::new(),
         }
     }
 }

@@ -19,6 +19,7 @@ impl Stage<'_> {
         let next = self.options.next.as_deref().filter(|_| round.is_multiple_of(2));
         let nodes = manifest.nodes().filter(|node| node.line == line);
         for machine in BTreeSet::from_iter(nodes.clone().map(Process::machine)) {
+            strike.cuts.push(clock::now());
             let (holder, mut copies) = (self.holder(line)?, manifest.copies(line));
             self.drain(copies.find(|it| it.id == holder).context("no copy holds it")?, &machine)?;
             let its_nodes = Vec::from_iter(nodes.clone().filter(|it| it.machine() == machine));
