@@ -144,3 +144,12 @@ fn a_silent_peer_is_blocked_within_two_seconds_and_gets_only_one_long_datagram()
     assert_eq!(Vec::from_iter(table.blocked(at(2_000))), [A]);
     assert_eq!((full + beat(&mut table, 2_000..60_000, |_| false), table.narrow().count()), (1, 0));
 }
+
+#[test]
+fn answers_that_were_long_overtaken_show_no_queue() {
+    let mut links = LinkTable::<CopyId>::default();
+    for (now, sent) in [(5_001, 5_000), (5_100, 1_000), (5_200, 2_000)] {
+        links.link_mut(A).note_answer(at(now), at(sent));
+    }
+    assert_eq!(links.present_round_trip(at(4_500)), Some(ms(1)));
+}

@@ -170,8 +170,11 @@ impl PeerLink {
     pub fn note_answer(&mut self, now: LocalTime, sent: LocalTime) {
         self.note_message(now);
         self.measure(now - sent);
-        let before = self.latest.map_or(now - sent, |(_, took)| took[0]);
-        self.latest = Some((now, [now - sent, before]));
+        // A queue keeps the order, so a straggler shows none.
+        if self.answered.is_none_or(|newest| newest - sent < MOST_PATIENCE) {
+            let before = self.latest.map_or(now - sent, |(_, took)| took[0]);
+            self.latest = Some((now, [now - sent, before]));
+        }
         if self.answered >= Some(sent) {
             return;
         }
