@@ -35,6 +35,10 @@ const OWN_QUEUE: Duration = Duration::from_millis(25);
 /// Each arrival then takes so much off the window, which halves it in a round trip.
 const SHRINKAGE: f64 = 0.5;
 
+/// No round trip warns of another sender that begins at the same moment. So on a narrow link each has only so many
+/// full datagrams on their way, and one more for each so much of its distance.
+const NARROW_WINDOW: (usize, Duration) = (4, Duration::from_millis(4));
+
 /// No line takes a round trip as short as this for a queue.
 const QUICK: Duration = Duration::from_millis(150);
 
@@ -163,9 +167,12 @@ impl Pacer {
         self.paths.values().filter_map(|path| path.unloaded).min().unwrap_or_default()
     }
 
-    /// Whether one more datagram may join so many that are on their way to peers that answer.
+    /// Whether one more full datagram may join so many that are on their way to peers that answer.
     pub fn has_room(&self, in_flight: usize) -> bool {
-        self.rests_until.is_none() && in_flight < self.window()
+        let most = || NARROW_WINDOW.0 + self.distance().div_duration_f64(NARROW_WINDOW.1) as usize;
+        self.rests_until.is_none()
+            && in_flight < self.window()
+            && (!self.room.is_narrow || in_flight < most())
     }
 
     /// Call this at the [deadline](Self::deadline), and before the window is used.
