@@ -187,6 +187,18 @@ impl Peers {
         })
     }
 
+    /// Whether all that comes from it is old, though another copy's answers no longer are. It may be long dead, and
+    /// its messages still draining from a queue.
+    pub fn only_straggles(&self, now: LocalTime, copy: CopyId) -> bool {
+        let (link, detour) = (self.links.link(copy), self.peers[copy.index()].heard_through);
+        let is_overtaken = |asked: LocalTime| {
+            self.others().any(|it| self.links.link(it).answered() > Some(asked + TERM_OF_GRACE * 2))
+        };
+        link.latest_round_trip() > TERM_OF_GRACE
+            && detour.is_none_or(|it| now - it.1 > TERM_OF_GRACE)
+            && link.answered().is_some_and(is_overtaken)
+    }
+
     /// Sends something that needs no answer at once.
     pub fn send(&mut self, to: CopyId, body: Body) {
         self.letters.push(Letter {

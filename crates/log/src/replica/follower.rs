@@ -293,7 +293,9 @@ impl Chief {
     }
 
     fn is_trusted(&self, node: &Node) -> bool {
-        !node.timer.has_come(self.trusted_until) && !node.peers.is_lost(&node.timer, self.life.copy)
+        !node.timer.has_come(self.trusted_until)
+            && !node.peers.is_lost(&node.timer, self.life.copy)
+            && !node.peers.only_straggles(node.now(), self.life.copy)
     }
 
     fn advance(&mut self, node: &mut Node) {

@@ -77,3 +77,19 @@ fn stragglers_from_the_last_lives_of_restarted_copies_do_not_put_off_their_elect
     let dark = story.darkest(&[G1, G2, G3]);
     assert!(dark < ms(2_000), "{dark:?}");
 }
+
+#[test]
+fn a_dead_leader_of_the_log_is_replaced_while_its_messages_still_drain_from_a_queue() {
+    let mut story = Story::steady(Setup::default(), 0);
+    let links = Links { from: story.copies(), to: story.copies(), only: Some(Plane::Points) };
+    for delay in (50..4_000).step_by(50) {
+        let queue = story.inject(Fault::Delay(links.clone(), ms(delay)));
+        story.wait(150);
+        story.heal(queue);
+    }
+    let view = story.status(A).view;
+    story.kill(&[view.leader().into()]);
+    let follower = story.next_after(view.leader().into());
+    story.within(1_500, |story| story.status(follower).view > view);
+    story.end();
+}
