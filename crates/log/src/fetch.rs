@@ -114,7 +114,10 @@ impl Fetcher {
             let is_heard = !node.peers.is_lost(&node.timer, copy);
             let is_direct = !node.peers.is_suspect(node.now(), copy);
             let index = node.peers.news(copy).committed.index();
-            let has_begun = present.is_some_and(|it| it.has_begun);
+            // One that has only just been asked is about to begin, however its link looks.
+            let grace = (node.peers.timeout(copy) * 2).min(CYCLE * 2);
+            let has_begun = present
+                .is_some_and(|it| it.has_begun || !node.timer.has_come(it.advanced_at + grace));
             (
                 is_heard,
                 !is_stalled,

@@ -264,6 +264,23 @@ impl Subject {
         self.marks(other).is_some_and(|(ours, theirs)| ours == theirs)
     }
 
+    /// Whether a message `from` a copy shows that one on this subject, on its way `to` a copy, is no longer wanted.
+    pub fn is_settled_by(self, to: CopyId, from: CopyId, message: &Message) -> bool {
+        let is_recipient = match self.0 {
+            Route::Direct => to == from,
+            Route::For(copy) => copy == from,
+            Route::From(..) => false,
+        };
+        let has_it = match self.1 {
+            Topic::Request(serial) => {
+                matches!(message.body, Body::Holding(id) if id.serial == serial)
+            }
+            // If it lacks more, it asks anew from there.
+            Topic::Entries(after, _) => message.news.committed.index() > after.index(),
+        };
+        is_recipient && message.route == Route::Direct && has_it
+    }
+
     fn marks(self, other: Self) -> Option<(Mark, Mark)> {
         let (Topic::Entries(ours, _), Topic::Entries(theirs, _)) = (self.1, other.1) else {
             return None;

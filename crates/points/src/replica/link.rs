@@ -3,7 +3,7 @@
 //! Whatever does not fit in a datagram goes by [`ReliableTransport`].
 
 use baton_log::Subject;
-use baton_model::{BootId, CopyId, Line, LocalTime, NodeId};
+use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Roster};
 use baton_wire::{LinkTable, Outlook, Pacer, Packet, ReliableTransport};
 
 use super::peers::OUT_OF_REACH;
@@ -80,6 +80,13 @@ impl Link {
             self.reliable.cancel(to.into(), |&it| subject.replaces(it));
             self.reliable.expect(Outlook::of(pacer, now));
             self.reliable.send(now, to.into(), subject, encode);
+        }
+    }
+
+    /// Stops carrying what a copy says that it has had by another way.
+    pub fn drop_settled(&mut self, roster: Roster, from: CopyId, message: &baton_log::Message) {
+        for to in roster.copy_ids() {
+            self.reliable.cancel(to.into(), |it| it.is_settled_by(to, from, message));
         }
     }
 

@@ -95,6 +95,7 @@ impl Replica {
     /// The next input may be a write, which must not go by numbers that a snapshot has changed.
     fn take_log_message(&mut self, from: CopyId, message: baton_log::Message) {
         let cx = &mut self.cx;
+        cx.link.drop_settled(cx.roster(), from, &message);
         let has_snapshot = message.has_snapshot();
         if has_snapshot {
             self.salvage.note_values(cx);
