@@ -365,3 +365,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A restarted copy waits for one that is heard, but of no use](a-restarted-copy-waits-for-a-useless-one.md)
 - [Control passes a saved write under a token](control-passes-an-entry-under-a-token.md)
 - [A hidden gateway wipes its sensors](a-hidden-gateway-wipes-its-sensors.md)
+- [What six whole draws found](what-six-whole-draws-found.md)
