@@ -83,6 +83,10 @@ impl Connection {
         Arc::ptr_eq(&self.server, &old.server)
     }
 
+    pub fn timeout(&self) -> Duration {
+        self.device.timeout
+    }
+
     /// Connects ahead of the first request, unless its server is connected already.
     pub async fn open(&mut self) -> Result<()> {
         self.server.wire.lock().await.prepare(self.device.timeout, &mut self.timer).await
@@ -111,12 +115,18 @@ impl Connection {
             Table::Coil => Request::ReadCoils(first, count),
             Table::Discrete => Request::ReadDiscreteInputs(first, count),
         };
-        let may_leave = || {
+        let mut may_leave = || {
             on_leaving();
             true
         };
         let requests: Vec<_> = blocks.iter().map(request).collect();
-        let answers = self.call(&requests, None, may_leave).await;
+        let is_owed_an_answer = self.device.manners.bus.is_some() && self.unanswered > 0;
+        let mut answers = self.call(&requests, None, &mut may_leave).await;
+        // On a serial bus that may be the one which was owed, with this one's still to come.
+        if is_owed_an_answer && answers.is_ok() {
+            self.rests_until = deadline_in(self.device.timeout);
+            answers = self.call(&requests, None, may_leave).await;
+        }
         let answers = answers.with_context(|| format!("reading {}", blocks[0]))?;
         let words = |response, count: u16| match response {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) => words,

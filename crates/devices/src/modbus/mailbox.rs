@@ -259,10 +259,22 @@ impl Mailbox {
         if !self.has_waiting(&self.orders()) {
             return None;
         }
-        self.is_writing.store(true, SeqCst);
-        let writing = Writing(self.clone());
+        let writing = self.begin_writing();
         self.taken.store(self.orders().command.as_ref()?.number, SeqCst);
         Some(writing)
+    }
+
+    pub fn begin_writing(self: &Arc<Self>) -> Writing {
+        self.is_writing.store(true, SeqCst);
+        Writing(self.clone())
+    }
+
+    /// Waits for a command that it has yet to take.
+    pub async fn next_command(&self) {
+        while !self.has_waiting(&self.orders()) {
+            self.news.notified().await;
+        }
+        self.orders().command.iter().for_each(|it| self.taken.store(it.number, SeqCst));
     }
 
     fn has_waiting(&self, orders: &Orders) -> bool {

@@ -164,9 +164,22 @@ impl Modbus {
             links
                 .push((Link::new(config, actuators, &modulated, line.timing, mailbox), connection));
         }
-        let mailboxes = self.devices.iter().map(|it| &it.mailbox).chain(&self.former);
-        self.mailboxes.store(Arc::new(mailboxes.cloned().collect()));
+        self.list_mailboxes();
         Ok(links)
+    }
+
+    fn list_mailboxes(&self) {
+        let mailboxes = self.devices.iter().map(|it| &it.mailbox).chain(&self.former);
+        self.mailboxes.store(Arc::new(mailboxes.chain(self.retiring()).cloned().collect()));
+    }
+
+    fn retiring(&self) -> impl Iterator<Item = &Arc<Mailbox>> {
+        self.retirements.iter().filter_map(|it| it.permits.as_ref())
+    }
+
+    fn permit_retirements(&self, command: Option<Command>) {
+        let orders = Orders { command, pairing: self.pairing, ..Orders::default() };
+        self.retiring().for_each(|it| it.order(&orders));
     }
 
     /// Gives outputs that have left the map their safe values, and calls `on_end` once nothing more can be done.
@@ -182,8 +195,12 @@ impl Modbus {
         let device = stays.cloned().unwrap_or_else(|| Arc::new(left.device()));
         let _timers_are_its_own = self.runtime.enter();
         let mut connection = Connection::new(device.clone(), self.servers.of(&device))?;
-        let retirement = Arc::new(Retirement::new(left, stays.is_some(), self.timing));
+        let permits = self
+            .pairing
+            .map(|_| Mailbox::new(&left.device(), &[], self.drive_waker.clone()).into());
+        let retirement = Arc::new(Retirement::new(left, stays.is_some(), self.timing, permits));
         self.retirements.push(retirement.clone());
+        self.list_mailboxes();
         let former = self.former.clone();
         self.runtime.spawn(async move {
             // The last command of an earlier revision must not land on top of the safe value.
@@ -213,6 +230,8 @@ impl Modbus {
             orders.command = (read_back > 0 && takes_it).then_some(command);
             mailbox.order(orders);
         }
+        let command = Command { number, outputs, given_at: moment(), until, read_back: 0 };
+        self.permit_retirements(Some(command));
         self.waker.wake();
     }
 
@@ -225,6 +244,9 @@ impl Modbus {
             orders.command.take_if(|_| is_over);
             orders.pairing = self.pairing;
             mailbox.order(orders);
+        }
+        if is_over {
+            self.permit_retirements(None);
         }
     }
 
@@ -331,6 +353,9 @@ impl Io for Modbus {
     /// as for any write in flight, and a command that is torn off after its heartbeat would cost a cycle.
     fn permit(&mut self, until: Option<Deadline>) {
         self.permit = until;
+        if until.is_none() {
+            self.permit_retirements(None);
+        }
         let withdraws = until.is_none() && self.pairing.is_none();
         for device in self.devices.iter_mut().filter(|_| withdraws) {
             device.orders.command = None;
@@ -364,7 +389,8 @@ impl Io for Modbus {
         let others = self.devices[self.settled.get()..].iter();
         let more = others.take_while(|device| device.mailbox.is_settled(&device.orders)).count();
         self.settled.set(self.settled.get() + more);
-        self.settled.get() == self.devices.len() && !self.former.iter().any(|it| it.is_writing())
+        self.settled.get() == self.devices.len()
+            && !self.former.iter().chain(self.retiring()).any(|it| it.is_writing())
     }
 
     fn take_findings(&mut self) -> Vec<Finding> {

@@ -1,22 +1,27 @@
 //! Outputs that an earlier map had, and this one has not.
 //!
 //! Nothing would ever move them again, and the heartbeat keeps their device's watchdog quiet. So
-//! each is given its safe value once, which takes no lease.
+//! each is given its safe value once, which takes no lease. A paired gateway does need a command's permit:
+//! out of its turn, a revision that it has not heard of may have given the output back to its partner.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::Result;
 use arc_swap::ArcSwap;
 use baton_model::modbus::{Channel, Device, Format, Manners, Place, Table};
 use baton_model::{DeviceFault, GatewayId, Line, Timing, words};
-use baton_os::clock::{moment, since};
+use baton_os::clock::{left_until, moment, since};
 use serde::{Deserialize, Serialize};
 use tokio_modbus::ExceptionCode::{IllegalDataAddress, IllegalFunction};
 
 use super::channels::Block;
 use super::connection::Connection;
+use super::mailbox::Mailbox;
+use super::server::Answer;
 
 /// A device that has left the map gets no heartbeat, so its watchdog has tripped after this many times `hold_ms`.
 const TRY_FOR_HOLDS: u32 = 2;
@@ -80,13 +85,15 @@ impl DrivenDevice {
 
     /// Says what a person must do, where nobody may write without a permit.
     pub fn abandon(&self) {
-        for output in &self.outputs {
-            tracing::error!(
-                "{} has left the map, and a paired gateway writes only what it is told to; give it \
+        self.outputs.iter().for_each(|it| self.abandon_one(it));
+    }
+
+    fn abandon_one(&self, output: &DrivenOutput) {
+        tracing::error!(
+            "{} has left the map, and a paired gateway writes only what it is told to; give it \
                  its safe value at the device",
-                self.place_of(output)
-            );
-        }
+            self.place_of(output)
+        );
     }
 
     fn place_of(&self, DrivenOutput { actuator, table, address, .. }: &DrivenOutput) -> String {
@@ -129,16 +136,32 @@ pub struct Retirement {
     is_failing: AtomicBool,
     /// The addresses that a later revision has taken into the map again.
     spared: ArcSwap<BTreeSet<(Table, u16)>>,
+    /// Where a paired gateway leaves each command, for the sake of its permit.
+    pub permits: Option<Arc<Mailbox>>,
+}
+
+/// What came of one try.
+#[derive(Clone, Copy, PartialEq)]
+enum Try {
+    Over,
+    Failed,
+    Withheld,
 }
 
 impl Retirement {
-    pub fn new(left: DrivenDevice, is_in_the_map: bool, timing: Timing) -> Self {
+    pub fn new(
+        left: DrivenDevice,
+        is_in_the_map: bool,
+        timing: Timing,
+        permits: Option<Arc<Mailbox>>,
+    ) -> Self {
         Self {
             left,
             is_in_the_map,
             timing,
             is_failing: AtomicBool::new(false),
             spared: ArcSwap::default(),
+            permits,
         }
     }
 
@@ -153,46 +176,75 @@ impl Retirement {
 
     pub async fn run(&self, mut connection: Connection) {
         let (began, mut owed) = (moment(), Vec::from_iter(&self.left.outputs));
+        let patience = self.timing.hold * TRY_FOR_HOLDS;
         while !owed.is_empty() {
-            let is_last_try =
-                !self.is_in_the_map && since(began) > self.timing.hold * TRY_FOR_HOLDS;
+            // By then the partner has done this, or the watchdog has, unless the device refuses.
+            if !self.await_permit(&mut connection, patience).await {
+                return owed.into_iter().for_each(|it| self.left.abandon_one(it));
+            }
+            let is_last_try = !self.is_in_the_map && since(began) > patience;
+            let mut has_failed = false;
             for output in std::mem::take(&mut owed) {
-                let is_spared = self.spared.load().contains(&(output.table, output.address));
-                if !is_spared && !self.write(&mut connection, output, is_last_try).await {
-                    owed.push(output);
+                if !self.spared.load().contains(&(output.table, output.address)) {
+                    let outcome = self.write(&mut connection, output, is_last_try).await;
+                    has_failed |= outcome == Try::Failed;
+                    owed.extend((outcome != Try::Over).then_some(output));
                 }
             }
-            self.is_failing.store(!owed.is_empty(), Relaxed);
-            if !owed.is_empty() {
+            let is_late = !owed.is_empty() && since(began) > patience;
+            self.is_failing.store(has_failed || is_late, Relaxed);
+            if has_failed {
                 // These writes must not keep a watchdog from doing what they cannot.
-                connection
-                    .timer
-                    .sleep(since(began).clamp(self.timing.cycle, self.timing.hold * TRY_FOR_HOLDS))
-                    .await;
+                connection.timer.sleep(since(began).clamp(self.timing.cycle, patience)).await;
             }
         }
     }
 
-    /// Returns whether that is the end of it.
+    async fn await_permit(&self, connection: &mut Connection, patience: Duration) -> bool {
+        let Some(mailbox) = &self.permits else { return true };
+        tokio::select! {
+            () = mailbox.next_command() => true,
+            () = connection.timer.sleep(patience) => false,
+        }
+    }
+
+    async fn send(
+        &self,
+        connection: &mut Connection,
+        DrivenOutput { table, address, safe_words, .. }: &DrivenOutput,
+    ) -> Result<Option<Answer<()>>> {
+        let count = safe_words.len() as u16;
+        let block = Block::<()> { table: *table, first: *address, count, channels: &[] };
+        let Some(mailbox) = &self.permits else {
+            return connection.write(&block, safe_words, None, || true).await;
+        };
+        let permit = || mailbox.orders().command.as_ref().map(|it| it.until);
+        let Some(until) = permit() else { return Ok(None) };
+        let (timeout, mut writing) = (connection.timeout(), None);
+        let may_leave = || {
+            writing.get_or_insert_with(|| mailbox.begin_writing());
+            permit().is_some() && left_until(until) > timeout
+        };
+        connection.write(&block, safe_words, Some(until), may_leave).await
+    }
+
     async fn write(
         &self,
         connection: &mut Connection,
         output: &DrivenOutput,
         is_last_try: bool,
-    ) -> bool {
-        let DrivenOutput { table, address, safe_words, .. } = output;
-        let count = safe_words.len() as u16;
-        let block = Block::<()> { table: *table, first: *address, count, channels: &[] };
+    ) -> Try {
         let place = self.left.place_of(output);
-        let (why, is_hopeless) = match connection.write(&block, safe_words, None, || true).await {
+        let (why, is_hopeless) = match self.send(connection, output).await {
             Ok(Some(Ok(()))) => {
                 tracing::warn!("{place} has left the map, and has been given its safe value");
-                return true;
+                return Try::Over;
             }
             Ok(Some(Err(why))) => {
                 (why.to_string(), matches!(why, IllegalFunction | IllegalDataAddress))
             }
-            Ok(None) => unreachable!("nothing withholds it"),
+            Ok(None) if is_last_try => ("no permit leaves time for it".into(), false),
+            Ok(None) => return Try::Withheld,
             Err(error) => (error.root_cause().to_string(), false),
         };
         let is_over = is_hopeless || is_last_try;
@@ -202,6 +254,6 @@ impl Retirement {
                 "{place} has left the map, and does not take its safe value: {why}; {next}"
             );
         }
-        is_over
+        if is_over { Try::Over } else { Try::Failed }
     }
 }

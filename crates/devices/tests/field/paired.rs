@@ -415,3 +415,50 @@ fn a_called_spare_that_has_stood_still_does_not_tell_where_the_outputs_were_befo
     assert_eq!(spare.io.take_findings(), [Finding::Unread]);
     spare.idle_until(|it| it.io.is_fresh());
 }
+
+/// An output of the last revision's.
+const REMOVED: u16 = 50;
+
+fn retire(rack: &Rack, gateway: &mut Gateway) {
+    let device = format!(
+        "heartbeat = {HEARTBEAT}\n{}",
+        SKID.replace("address = 0", &format!("address = {REMOVED}"))
+    );
+    let last = Line::parse("line.toml", &text_of_line(rack, 1, &[&device])).unwrap();
+    let [driven] = baton_devices::driven_devices(&last, GatewayId(0)).try_into().unwrap();
+    rack.set(Holding, REMOVED, &[7000]);
+    gateway.io.retire(driven.without(&gateway.line.gateways[0].devices).unwrap(), || ()).unwrap();
+}
+
+#[test]
+fn a_writer_gives_a_removed_output_its_safe_value() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    retire(&rack, &mut writer);
+    let began = Instant::now();
+    while rack.moves(Holding, REMOVED) != [0] {
+        assert!(began.elapsed() < PATIENCE);
+        writer.command(RUNNING);
+    }
+}
+
+/// A later revision may have given that output back to the pair, unknown to it.
+#[test]
+fn a_writer_gives_a_removed_output_no_safe_value_once_its_turn_may_be_over() {
+    for is_told in [true, false] {
+        let (rack, [mut writer, _]) = pair("");
+        writer.call();
+        rack.reply(|it| if it.first == REMOVED { Reply::Refuse(4) } else { Reply::Serve });
+        retire(&rack, &mut writer);
+        writer.command_within(TIMEOUT * 2, RUNNING);
+        if is_told {
+            writer.stand_down()
+        } else {
+            sleep(TIMEOUT * 2)
+        }
+        writer.idle_until(|it| it.io.is_settled());
+        rack.reply(|_| Reply::Serve);
+        sleep(TIMEOUT * 4);
+        assert_eq!(rack.moves(Holding, REMOVED), [0_u16; 0], "{is_told}");
+    }
+}

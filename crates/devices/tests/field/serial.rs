@@ -46,6 +46,10 @@ fn a_late_answer_on_a_serial_bus_is_not_taken_for_the_next_requests() {
         delay.take_if(|_| request[3] == 22).into_iter().for_each(std::thread::sleep);
         Some(request)
     });
+    read_both_rightly(&mut gateway);
+}
+
+fn read_both_rightly(gateway: &mut Gateway) {
     gateway.until("both are read", |it| {
         let good = it.readings.iter().filter(|(_, value)| !value.is_nan());
         let right = |tag: &str| if tag == "T-S01" { 11.0 } else { 22.0 };
@@ -58,13 +62,19 @@ fn a_device_whose_serial_port_is_missing_is_silent() {
     Gateway::start(line("/nonexistent/tty")).until_faulty(DeviceFault::Silent);
 }
 
-// Limit: a-serial-answer-can-be-too-late
 #[test]
-fn a_serial_answer_that_waits_for_the_next_request_is_taken_for_that_ones() {
-    let mut withheld = None;
+fn a_serial_answer_that_waits_for_the_next_request_is_not_taken_for_that_ones() {
+    let (mut withheld, mut is_first) = (None, true);
     let mut gateway = start(move |request| match withheld.take() {
-        None if request[3] == 22 => withheld.replace(request),
+        None if request[3] == 22 && std::mem::take(&mut is_first) => withheld.replace(request),
         late => late.or(Some(request)),
     });
-    gateway.until_it_reads("T-S01", 22.0);
+    read_both_rightly(&mut gateway);
+}
+
+// Limit: a-serial-answer-can-be-too-late
+#[test]
+fn a_serial_device_that_stays_a_request_behind_has_each_answer_taken_for_the_next() {
+    let mut last = None;
+    start(move |request| last.replace(request)).until_it_reads("T-S01", 22.0);
 }
