@@ -187,6 +187,7 @@ pub(super) fn save(cx: &mut Context, survivor: &mut Survivor, reply: Reply) {
         checked.map_err(|error| cx.effects.report(Event::SaveRefused(error))).is_ok()
     });
     if cx.is_surviving() {
+        survivor.spend(keys);
         return values.chunks(MAX_BATCH).for_each(|values| survivor.reply(cx, values));
     }
     let chunk_of = |point| values.iter().position(|it| it.0 == point).unwrap_or(0) / MAX_BATCH;

@@ -2,10 +2,12 @@
 //!
 //! The log keeps and merges them. This lays them over the committed values, for readers and for control.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_log::Merge;
-use baton_model::{Issued, LogPosition, PointId, Renumbering, Serial, Setting, Writer, Writes};
+use baton_model::{
+    Issued, KeyId, LogPosition, PointId, Renumbering, Serial, Setting, Writer, Writes,
+};
 
 use super::context::Context;
 use crate::registers::Purpose;
@@ -38,6 +40,8 @@ struct Term {
     clients: BTreeMap<PointId, (Serial, Option<Issued>)>,
     /// And by control.
     replies: BTreeMap<PointId, Serial>,
+    /// The halts that control has carried out, and of which no log could be told.
+    spent: BTreeSet<(PointId, KeyId)>,
     /// What control has been told.
     told: Option<(LogPosition, BTreeMap<PointId, Setting>)>,
 }
@@ -56,8 +60,12 @@ impl Survivor {
     pub fn renumber(&mut self, cx: &mut Context, ids: &Renumbering) {
         self.uncommitted = Uncommitted::default();
         let Term { clients, replies, follows, .. } = std::mem::take(&mut self.term);
-        self.term =
-            Term { clients: ids.keys(clients), replies: ids.keys(replies), follows, told: None };
+        self.term = Term {
+            clients: ids.keys(clients),
+            replies: ids.keys(replies),
+            follows,
+            ..Term::default()
+        };
         self.refresh(cx);
     }
 
@@ -67,6 +75,25 @@ impl Survivor {
 
     pub fn points(&self) -> usize {
         self.overlay.len()
+    }
+
+    /// Control has carried out these halts.
+    pub fn spend(&mut self, keys: Vec<(PointId, KeyId)>) {
+        self.term.spent.extend(keys);
+    }
+
+    /// Refuses the repeat of such a halt over a later value, as the log would.
+    pub fn check_unspent(
+        &self,
+        cx: &Context,
+        key: KeyId,
+        values: &[(PointId, f64)],
+    ) -> Result<(), Error> {
+        let is_lifted = |&&(point, value): &&(PointId, f64)| {
+            (self.term.spent.contains(&(point, key)) || cx.spent(key, point).is_some())
+                && self.get(point).map_or(cx.cell(point).value, |it| it.value) != value
+        };
+        values.iter().find(is_lifted).map_or(Ok(()), |it| Err(Error::Spent(it.0)))
     }
 
     /// Takes a client's write.

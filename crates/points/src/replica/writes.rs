@@ -96,6 +96,9 @@ impl Writes {
         write: Write,
         heard: &Stamps,
     ) -> Result<Ticket, Error> {
+        if let Some(key) = write.key.as_ref().filter(|_| cx.is_surviving()) {
+            survivor.check_unspent(cx, key.id(), &write.values)?;
+        }
         let may_be_halts =
             write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
         let kept = may_be_halts.then(|| write.clone());

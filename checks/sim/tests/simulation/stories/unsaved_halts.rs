@@ -349,3 +349,17 @@ fn a_majority_that_has_not_heard_of_an_unsaved_stop_saves_its_repeat_and_the_mot
     story.wait(3_000);
     assert_eq!((runs(&mut story), story.value_at(A, STOP.0)), (false, Some(0.0)));
 }
+
+#[test]
+fn an_unsaved_stop_is_not_carried_out_again_once_its_copy_is_the_survivor() {
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    story.part(&[A], &[B, C]);
+    assert_eq!(under_one_key(&mut story, A, STOP), Answer::Failed(Error::HaltedUnsaved));
+    story.kill(&[B, C]);
+    story.survive(A, false);
+    story.wait(1_000);
+    answer_to(&mut story, A, &[START]);
+    story.within(1_000, runs);
+    assert!(runs_after_a_repeat(&mut story, A), "the motor was stopped again");
+}
