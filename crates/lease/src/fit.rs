@@ -63,6 +63,7 @@ impl Message {
             Self::PairedPromise { epoch, rival, leased, quotes, .. } => {
                 roster.could_draw(*epoch)
                     && rival.max(leased) <= epoch
+                    && roster.could_draw(quotes.token)
                     && quotes.known.iter().all(|it| has(roster, it.gateway))
             }
             Self::Vote { epoch, remainders, .. } => {

@@ -151,6 +151,8 @@ pub struct LastQuotes {
     /// It has forgotten any that it signed longer ago than this, on its own clock.
     #[serde(deserialize_with = "baton_model::bounded::optional_span")]
     pub remembers: Option<Duration>,
+    /// The newest token that it has heard of. No voter signs a token's leases.
+    pub token: Epoch,
 }
 
 /// The last lease that a voter has signed for a gateway.

@@ -92,9 +92,9 @@ impl Floors {
 }
 
 impl Elector {
-    /// The newest token that we have heard of.
+    /// The newest token that we have heard of, or on a paired line our voters have.
     pub fn newest_token(&self) -> Epoch {
-        self.floors.newest_token
+        self.floors.newest_token.max(self.quoted.newest_token())
     }
 
     /// The gateway has obeyed a command that we made at that time, in that epoch.

@@ -568,6 +568,7 @@ impl Elector {
     }
 
     fn answer_as_voter(&mut self, now: Now, from: CopyId, message: Message) {
+        let token = self.newest_token();
         let Some(Member { voter, .. }) = self.role.member_mut() else { return };
         let (stands_in, ceiling, out) = (!self.is_caught_up, &mut self.ceiling, &mut self.out);
         if let Message::Claim(epoch, ..) | Message::Renew { lease: Lease { epoch, .. }, .. } =
@@ -581,6 +582,7 @@ impl Elector {
                 voter.handle_pre_vote(now, from, pre_vote, stands_in, &self.detector, out);
             }
             Message::Claim(epoch, round_trip, _) => {
+                voter.quoted.token = token;
                 voter.handle_claim(now, epoch, round_trip, &self.detector, ceiling, out)
             }
             Message::Withdraw(epoch) => voter.handle_withdrawal(epoch),

@@ -24,11 +24,13 @@ pub enum QuotedSince {
 pub(super) struct Quoted {
     last: BTreeMap<GatewayId, (LeaseId, BootId)>,
     forgotten_until: Option<LocalTime>,
+    /// The newest that it has heard of.
+    pub token: Epoch,
 }
 
 impl Quoted {
     pub fn forgotten_until(then: LocalTime) -> Self {
-        Self { last: BTreeMap::new(), forgotten_until: Some(then) }
+        Self { forgotten_until: Some(then), ..Self::default() }
     }
 
     /// We have signed this lease.
@@ -56,6 +58,7 @@ impl Quoted {
                 let quotes = LastQuotes {
                     known: self.last.iter().map(told).collect(),
                     remembers: self.forgotten_until.map(|then| now - then),
+                    token: self.token,
                 };
                 Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes }
             }
@@ -91,6 +94,10 @@ impl Told {
         least.unwrap_or_else(most).max(of(&self.untracked))
     }
 
+    pub fn newest_token(&self) -> Epoch {
+        self.by_voter.values().map(|it| it.1.token).max().unwrap_or_default()
+    }
+
     /// Takes what a voter has added, and leaves the plain promise.
     pub fn take_from(
         &mut self,
@@ -112,6 +119,7 @@ impl Told {
         quotes.known.iter().for_each(|it| quoted.raise(it.gateway, (it.lease, it.life)));
         let forgotten_until =
             quotes.remembers.map(|span| now - timing.least_on_another_clock(span));
+        quoted.token = quoted.token.max(quotes.token);
         quoted.forgotten_until = quoted.forgotten_until.max(forgotten_until);
         message
     }

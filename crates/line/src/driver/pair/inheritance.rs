@@ -95,7 +95,8 @@ impl Pair {
             fenced.is_some_and(|it| it.pair.first_epoch.is_some_and(|it| it <= epoch));
         // A token left it out, and no other is known to have followed that but one of ours.
         let is_renewal = cx.epoch.is_token() && self.permits.earlier_epoch == epoch;
-        if has_told_all || last.is_alone && (is_renewal || cx.elector.last_driver() <= epoch) {
+        let last_driver = cx.elector.last_driver().max(cx.elector.newest_token());
+        if has_told_all || last.is_alone && (is_renewal || last_driver <= epoch) {
             return Duration::MAX;
         }
         let quoted = quoted_since(cx, gateway, Some(last));

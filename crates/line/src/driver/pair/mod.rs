@@ -52,6 +52,8 @@ pub(super) struct Pair {
     is_new: bool,
     /// The last lease under which we have told a writer that we will not switch.
     kept_lease: Option<LeaseId>,
+    /// The newest token that was known when the epoch began. It may be above that, if it left the writer out.
+    token: Epoch,
     permits: Permits,
     cache: Cache,
     outputs: Outputs,
@@ -167,6 +169,7 @@ impl Pair {
             put_off_until: LocalTime::default(),
             is_new: false,
             kept_lease: None,
+            token: Epoch::NONE,
             permits: Permits::default(),
             cache: Cache::default(),
             outputs: Outputs::default(),
@@ -213,7 +216,9 @@ impl Pair {
     /// Its lease shows that every permit of earlier epochs has ended.
     fn begin_epoch(&mut self, cx: &Context<'_>) {
         // Whoever else has had a lease meanwhile may have chosen the other gateway.
-        self.writer.take_if(|_| cx.elector.last_rival_driver() > self.turn.epoch);
+        let token = cx.elector.newest_token();
+        let has_new_token = std::mem::replace(&mut self.token, token).max(self.turn.epoch) < token;
+        self.writer.take_if(|_| has_new_token || cx.elector.last_rival_driver() > self.turn.epoch);
         // An approximate start that has not been made may no longer be needed, now that the other can obey us.
         let is_unmade = self.stage == Stage::Relieving
             && self.outdated == Some(StateId { epoch: self.turn.epoch, cycle: 0 });

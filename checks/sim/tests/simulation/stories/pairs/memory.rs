@@ -169,3 +169,24 @@ fn a_rivals_vain_claim_does_not_cost_the_holder_its_state() {
     assert_eq!((story.holder_at(G1), story.approximate_starts()), (Some(A), 0));
     story.end();
 }
+
+/// The token left the holder and its writer out, so only the survivor can tell them of it.
+#[test]
+fn a_holder_that_a_former_survivor_elects_does_not_go_on_from_before_the_token() {
+    for restarts in [false, true] {
+        let mut story = line(QUIET);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.kill(&[B]);
+        let cut = story.part(&[A, writer], &[C, spare]);
+        story.wait(2_000);
+        story.survive(C, false);
+        story.wait(2_000);
+        assert_eq!(story.writer(G1), spare);
+        story.forget();
+        let dead = story.kill(&[spare]);
+        story.part(&[C], &[writer, spare]);
+        story.heal(if restarts { [dead, cut].concat() } else { cut });
+        story.wait(9_000);
+        assert_eq!((story.holder_at(G1), story.approximate_starts()), (Some(A), 1), "{restarts}");
+    }
+}
