@@ -366,3 +366,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Control passes a saved write under a token](control-passes-an-entry-under-a-token.md)
 - [A hidden gateway wipes its sensors](a-hidden-gateway-wipes-its-sensors.md)
 - [What six whole draws found](what-six-whole-draws-found.md)
+- [A second reading of halts, pairs and their limits: four fixes, and two limits that were bugs](a-second-reading-of-halts-pairs-and-limits.md)

@@ -49,4 +49,4 @@ Only the last was built.
 
 ## What is left
 
-A writer that is replaced while it gives a removed output its safe value goes on trying, with no permit. If it stopped, that output might stay on for good. The promises now say so.
+A writer that is replaced while it gives a removed output its safe value went on trying, with no permit. [That could meet a successor's command, and now takes a permit too](../bugs/a-second-reading-of-halts-pairs-and-limits.md).

@@ -27,6 +27,6 @@ Three things that TCP gave had to be replaced.
 
 ## What remains
 
-An answer that comes over two timeouts late, with the next request's function and length, is taken for that one's. Nothing in an RTU frame tells them apart.
+Nothing in an RTU frame tells a late answer from the next one of its function and length. So [the first answer after a miss is thrown away](../bugs/a-second-reading-of-halts-pairs-and-limits.md). A device that is as late again is still misread.
 
 It was tested against `pymodbus` on a pair of pseudo-terminals, which have no speed, parity or collisions. It has not met a real adapter, and `serial.conf` has not run under a real systemd.

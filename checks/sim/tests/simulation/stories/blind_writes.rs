@@ -127,3 +127,16 @@ fn a_blind_write_that_failed_before_a_halt_does_not_lift_it_by_being_saved_after
     story.wait(1_000);
     assert_eq!(once_healed(story, cut), HALTED);
 }
+
+#[test]
+fn a_blind_write_lifts_an_earlier_halt_though_the_gateway_alone_has_been_paused_since() {
+    baton_known::still_fails("a-paused-gateway-takes-back-a-write", "taken back", || {
+        let (mut story, cut) = surviving();
+        halt(&mut story);
+        story.wait(2_000);
+        lift_at(&mut story, B);
+        pause(&mut story, &[G1], 2_500);
+        story.wait(500);
+        assert_eq!(once_healed(story, cut), LIFTED, "the later write was taken back");
+    });
+}

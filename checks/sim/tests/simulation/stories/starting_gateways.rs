@@ -519,15 +519,16 @@ fn a_whole_majority_whose_clocks_stood_still_cannot_vouch_for_a_gateway_that_has
 }
 
 #[test]
-fn a_majority_whose_clocks_stood_still_gives_an_old_state_to_a_gateway_that_went_back_with_no_reboot()
+fn a_majority_whose_clocks_stood_still_gives_no_old_state_to_a_gateway_that_went_back_with_no_reboot()
  {
     let (mut story, token) =
         after_a_token_that_took_no_time_for(&[A, B], Story::respawn_on_a_snapshot);
     story.reconnect();
     story.wait(5_000);
     assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-    // Limit: a-token-leaves-no-trace
-    assert!(!story.is_approximate(G1));
+    baton_known::still_fails("a-rolled-back-volume-hides-a-token", "passed for exact", || {
+        assert!(story.is_approximate(G1), "an old state passed for exact")
+    });
 }
 
 #[test]

@@ -136,6 +136,7 @@ fn a_writer_that_dies_after_its_very_first_command_is_followed_exactly() {
 }
 
 /// The holder hears the same of a writer that died before that start came, and of one that made it unheard.
+// Limit: an-unconfirmed-start-is-made-twice
 #[test]
 fn a_partner_announces_an_approximate_start_that_the_writer_may_never_have_made() {
     let after_a_blackout = || {
