@@ -284,3 +284,17 @@ fn without_a_holder_a_pair_leaves_the_safe_state_to_the_watchdog_and_the_pump_th
     assert_eq!(eventually(|| shown().ok_or("a trip".into())), Trip::SafeState);
     assert!(writes(&device, "pump")[before..].iter().all(|is_on| is_on == false));
 }
+
+#[test]
+fn a_pair_stops_a_pump_that_a_revision_removes() {
+    let (plant, device) = paired_tank();
+    wait_for_writes(&device, 5);
+    let file = fs::read_to_string(plant.site.path("tank.toml")).unwrap();
+    let file = file.replace(r#", { name = "PUMP", safe = 0 }"#, "");
+    let rest = Vec::from_iter(file.lines().filter(|it| !it.contains("PUMP")));
+    fs::write(plant.site.path("new.toml"), rest.join("\n")).unwrap();
+    plant.site.ok("apply plant new.toml --yes");
+    let has_stopped = || writes(&device, "pump").last() == Some(&false.into());
+    eventually(|| has_stopped().then_some(()).ok_or("the pump to stop".into()));
+    assert!(writes(&device, "watchdog").is_empty());
+}
