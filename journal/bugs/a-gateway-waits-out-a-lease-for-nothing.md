@@ -10,6 +10,6 @@ Its own clock may be fast, so it timed that by the holder's leases. The wait the
 A command carries a stamp of the gateway's that its holder has known for a lease. If that stamp is from after the gateway's last co-signature, or from this life if it has given none, the survivor has stopped.
 So the two waits run side by side. The rule replaces the gateway's count of leases, and the `handback` model holds with it.
 
-**Test.** `a_starting_gateway_that_regains_every_copy_at_once_waits_out_no_lease`, `nor_is_output_late_if_a_copy_is_dead_and_its_sibling_is_lost_just_then`, `a_stamp_is_aged_by_our_clock_whatever_the_gateways_says`.
+**Test.** `a_starting_gateway_that_regains_every_copy_at_once_waits_out_no_lease`, `a_starting_gateway_is_driven_in_time_if_a_copy_is_dead_and_its_sibling_is_lost_just_then`, `a_stamp_is_aged_by_our_clock_whatever_the_gateways_says`.
 
 **Cost.** Up to 50 ms more for a start that has a lease to wait out anyway. Each command is a byte longer, and one for a gateway with no open window about 15.

@@ -32,7 +32,7 @@ A second date, counted on from the last stamp, was not needed: it would trust th
 
 **Still open,** as `a-quick-restart-is-taken-back`, when the start's copy hears the other copies late, by about two cycles. No fix is possible. In one run all that C hears takes 600 ms, and it is given a start 50 ms after B's stop
 (`a_start_just_after_a_stop_stands_though_all_that_its_copy_hears_is_late`, which is expected to fail). In another all that C says takes 600 ms, and it was given the start 550 ms before the stop
-(`yet_it_looks_just_like_an_earlier_start_from_a_copy_whose_every_word_is_late`). Every node gets the same messages at the same readings of its own clock, and in the second the motor must stay off.
+(`a_start_just_after_a_stop_looks_like_an_earlier_one_from_a_copy_whose_every_word_is_late`). Every node gets the same messages at the same readings of its own clock, and in the second the motor must stay off.
 If only the copies are heard late, it cannot be told from an earlier start at a copy whose words are late, beside a majority that hears the gateway late.
 
 It can also still happen at a copy that has missed the gateway's scans, if it waits seconds for its majority. The date then loses up to a fifth of that wait, or of the time for which it had heard no stamp from anybody, since with clocks as far apart as they may be, the order would indeed have been that much earlier.

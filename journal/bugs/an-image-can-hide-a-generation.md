@@ -30,7 +30,7 @@ Within one boot it goes on, so a snapshot of its whole machine, with the memory 
 Likewise images of the survivor and the gateways together look like a blackout, after which every node is back and output is promised.
 
 A line's only gateway that was restored still takes the word of a copy whose own image was found old. Eras make that safe for every token but one that opened a generation, or whose era was only fenced (`a-token-is-forgotten-by-all`).
-To refuse it would keep a line dark, with every node up, whenever one machine with a copy and the gateway is restored from its backup. See `so_it_does_if_the_gateways_files_were_restored_with_the_copy`.
+To refuse it would keep a line dark, with every node up, whenever one machine with a copy and the gateway is restored from its backup. See `a_line_with_one_gateway_comes_back_unaided_if_the_gateways_files_were_restored_with_a_copy`.
 
 **Also tried.** Gateways that trust their disks take most gateways' word and open no era, so snapshots of most of their machines hide any token. We built a gateway that takes the word only of siblings at work, and otherwise asks a majority.
 That mended `nor_do_two_on_snapshots`, but kept sound gateways dark that reach only their holder, in `epochs_go_on_rising_after_a_blackout` and three more stories. And a snapshot of a gateway that is running makes no start at all, so no rule for starts can close the case.

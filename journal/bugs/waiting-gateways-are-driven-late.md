@@ -60,7 +60,7 @@ The likely reason is that a disk counts only once its points have caught up, and
 A pre-vote could say that its sender has heard no majority's ceilings, so that its backers keep to their own. That changes the protocol, and was not built.
 
 **Test.** `gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_return` is expected to fail, on the congested network and on one that loses nothing and always takes 50 ms.
-`nor_if_the_backer_and_the_only_other_copy_both_restart_meanwhile` is the story that refuted the attempt.
+`no_token_goes_to_a_forgotten_era_if_a_fences_backer_and_the_only_other_copy_both_restart` is the story that refuted the attempt.
 
 ## With floors
 

@@ -86,7 +86,7 @@ fn revisions_and_a_rollback_under_load_lose_no_cycle_and_no_write() {
 }
 
 #[test]
-fn nor_do_they_with_pairs_and_devices() {
+fn revisions_and_a_rollback_lose_no_cycle_and_no_write_with_pairs_and_devices() {
     assert_that_no_cycle_is_lost("--paired");
 }
 

@@ -342,7 +342,7 @@ fn a_start_just_after_a_stop_fails_visibly_if_all_that_its_copy_hears_is_late() 
 
 /// Each node gets the same messages as there, at the same times, but for the zero of C's clock.
 #[test]
-fn yet_it_looks_just_like_an_earlier_start_from_a_copy_whose_every_word_is_late() {
+fn a_start_just_after_a_stop_looks_like_an_earlier_one_from_a_copy_whose_every_word_is_late() {
     assert_eq!(after_a_start_over_slow_links(links(&[C], &[A, B, G1, G2]), 600), (true, false));
 }
 

@@ -243,7 +243,7 @@ fn a_fence_whose_backer_has_restarted_takes_no_token_to_a_forgotten_era() {
 /// A is away while the others' ceilings rise, so only the backer's covers the claim whose fence is held up.
 /// A is then the first copy back. If it voted on the gateways' word, it would ask the backer to do so too.
 #[test]
-fn nor_if_the_backer_and_the_only_other_copy_both_restart_meanwhile() {
+fn no_token_goes_to_a_forgotten_era_if_a_fences_backer_and_the_only_other_copy_both_restart() {
     let mut story = Story::driven(provisional(Setup { gateways: 1, ..Setup::default() }));
     story.back_up(G1);
     story.kill(&[A, B, C]);
@@ -414,7 +414,7 @@ fn an_epoch_does_not_fall_though_the_gateway_and_the_survivor_both_come_back_fro
 }
 
 #[test]
-fn nor_at_a_lone_gateway_when_the_survivors_image_is_found_out() {
+fn an_epoch_does_not_fall_at_a_lone_gateway_when_the_survivors_image_is_found_out() {
     let mut story = with_gateways(1);
     story.back_up(C);
     story.back_up(G1);
@@ -462,7 +462,7 @@ fn a_line_with_one_gateway_comes_back_unaided_from_a_blackout_in_which_a_copy_wa
 }
 
 #[test]
-fn so_it_does_if_the_gateways_files_were_restored_with_the_copy() {
+fn a_line_with_one_gateway_comes_back_unaided_if_the_gateways_files_were_restored_with_a_copy() {
     let mut story = with_gateways(1);
     story.back_up(B);
     story.back_up(G1);
@@ -776,7 +776,7 @@ fn a_starting_gateway_that_regains_every_copy_at_once_waits_out_no_lease() {
 }
 
 #[test]
-fn nor_is_output_late_if_a_copy_is_dead_and_its_sibling_is_lost_just_then() {
+fn a_starting_gateway_is_driven_in_time_if_a_copy_is_dead_and_its_sibling_is_lost_just_then() {
     let mut story = with_gateways(2);
     story.kill(&[C]);
     let (cut_off, down) = (story.part(&[G1], &[A, B, G2]), story.kill(&[G1]));
@@ -805,7 +805,7 @@ fn a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_
 }
 
 #[test]
-fn so_does_one_on_slow_clocks_that_is_set_to_wait() {
+fn a_late_provisional_majority_on_slow_clocks_that_is_set_to_wait_drives_within_two_seconds() {
     assert_eq!(late_on_slow_clocks(0), []);
 }
 
