@@ -1,100 +1,117 @@
 //! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
 
-mod after_a_token;
-mod alarm_floods;
-mod bad_networks;
-mod bare_majorities;
-mod batch_sizes;
-mod batches;
-mod behind_a_recipe;
-mod blind_writes;
-mod cannot_be_closed;
-mod catching_up;
+// What stories share, and those that try or measure many guarantees at once.
 mod clients;
-mod dated_writes;
-mod dead_machines;
-mod deep_queues;
-mod denials;
 mod dense_faults;
 mod detection_survey;
-mod devices;
-mod displays;
-mod distant_voters;
-mod dose_interlocks;
-mod doses;
-mod early_states;
+mod observing;
+mod state_survey;
+
+// G1 to G3: epochs never fall, and only one holder is obeyed, within its lease.
 mod early_votes;
 mod eras_and_tokens;
-mod exact_states;
-mod failed_writes;
 mod floors;
 mod floors_under_faults;
-mod forces;
 mod forgetting;
-mod freed_entries;
+mod outages;
+mod replacing_a_survivor;
+mod restarts;
+mod starting_gateways;
+mod stolen_keys;
+mod tokens;
+mod wrong_clocks;
+
+// G4: output resumes in time.
+mod alarm_floods;
+mod bad_networks;
+mod dead_machines;
+mod deep_queues;
+mod distant_voters;
 mod half_working_links;
 mod held_up_starts;
-mod holder_histories;
 mod holders;
-mod interrupted_reseeds;
 mod large_batches;
 mod large_commands;
 mod late_takeovers;
+mod on_time;
+mod restarting_standby;
+mod round_trips;
+mod standing_in;
+mod takeovers;
+mod timings;
+mod two_networks;
+
+// G8: a dose runs once at most, and its report is true.
+mod dose_interlocks;
+mod doses;
 mod ledger;
-mod lone_gateways;
-mod lost_disks;
-mod members;
-mod memory;
-mod observing;
 mod old_ids;
-mod old_images;
+mod pumps;
+
+// G9, G10: a takeover changes nothing, and no old reading is used.
+mod batches;
+mod early_states;
+mod exact_states;
+mod forces;
+mod lone_gateways;
+mod memory;
 mod old_inputs;
 mod old_readings;
-mod on_time;
+mod programs;
+mod settings;
+
+// Stops get through, and nothing starts out of order or unasked.
+mod behind_a_recipe;
+mod blind_writes;
+mod devices;
 mod orders;
-mod outages;
 mod overtaking;
+mod reseeded_orders;
+mod undelivered_orders;
+mod undone_halts;
+mod unsaved_halts;
+mod watchdogs;
+
+// G12, and changes to a running line.
+mod members;
 mod pairs;
+mod revisions;
+
+// Displays and the status are true.
+mod displays;
+mod holder_histories;
+mod quality;
+mod unused_parts;
+
+// G5 to G7, G11: saved writes are kept, and are shown in one order.
+mod after_a_token;
+mod bare_majorities;
+mod batch_sizes;
+mod cannot_be_closed;
+mod catching_up;
+mod dated_writes;
+mod denials;
+mod failed_writes;
+mod freed_entries;
+mod interrupted_reseeds;
+mod lost_disks;
+mod old_images;
 mod point_files;
 mod points;
 mod previews;
-mod programs;
 mod pulls;
-mod pumps;
 mod put_back;
-mod quality;
 mod recipes;
-mod replacing_a_survivor;
-mod reseeded_orders;
-mod restarting_standby;
-mod restarts;
 mod returning;
-mod revisions;
-mod round_trips;
-mod settings;
-mod standing_in;
-mod starting_gateways;
-mod state_survey;
-mod stolen_keys;
 mod survivors;
 mod survivors_last_entries;
 mod survivors_that_follow;
 mod survivors_versions;
-mod takeovers;
-mod timings;
-mod tokens;
 mod two_bad_disks;
-mod two_networks;
-mod undelivered_orders;
-mod undone_halts;
 mod unsaved;
-mod unsaved_halts;
-mod unused_parts;
-mod watchdogs;
 mod withdrawals;
 mod writes;
 mod writing_again;
-mod wrong_clocks;
 
 use std::time::Duration;
 
