@@ -184,9 +184,8 @@ impl AlarmBlock {
         Some(found.map_or(0.0, |at| alarms[at].1.into()))
     }
 
-    pub fn latch_to_log(&self, state: &State) -> Option<(u16, f32)> {
-        let taken = self.taken.value(state);
-        (taken != 0.0).then_some((self.number, taken as f32))
+    pub fn latch_to_log(&self) -> (u16, Slot) {
+        (self.number, self.taken)
     }
 
     /// Whether an operator has just acknowledged, shelved or unshelved it.

@@ -41,7 +41,7 @@ pub use carry::{Carry, Reset};
 pub use journal::Journal;
 pub use motor::{MotorState, Trip};
 pub use pid::{Pid, Stuck, Tuning};
-pub use section::{Section, Shown};
+pub use section::{Readout, Section, Shown};
 pub use settings::{Offer, Placed, Route, Settings};
 pub use state::{Patch, State};
 pub use step::{Aged, Latches, Readback, Sample, Step, Stepped};

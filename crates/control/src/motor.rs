@@ -313,9 +313,8 @@ impl MotorBlock {
         (state.get(self.waits_since) != 0).then_some(self.command_point)
     }
 
-    pub fn trip_to_log(&self, state: &State) -> Option<(u16, u8)> {
-        let trip = Trip::of(self.trip.point.value(state)).filter(|_| self.auto.is_some())?;
-        Some((self.actuator.0 as u16, trip.value() as u8))
+    pub fn trip_to_log(&self) -> Option<(u16, Slot)> {
+        self.auto.is_some().then_some((self.actuator.0 as u16, self.trip.point))
     }
 
     /// A trip that was lost with the state, or may have been. One that was saved has left its mark.

@@ -2,6 +2,7 @@
 
 mod forces;
 mod likeness;
+mod readout;
 mod relief;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use baton_model::{
     ROUNDING, Stamp, Timing, Writer,
 };
 
+pub use self::readout::Readout;
 use self::relief::Relief;
 use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
@@ -25,7 +27,7 @@ use crate::motor::MotorBlock;
 use crate::pins::Pins;
 use crate::scan::{Millis, Scan, Upset, Written};
 use crate::state::Cell;
-use crate::{AlarmState, Latches, Offer, Placed, Route, State, Step, Stepped};
+use crate::{AlarmState, Offer, Placed, Route, State, Step, Stepped};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
 const LONGEST_STEP_CYCLES: u32 = 5;
@@ -201,25 +203,6 @@ impl Section {
         let at = Some(at).filter(|&at| at != 0)?;
         let ago = Duration::from_millis(state.get(self.header.clock).saturating_sub(at));
         Some(Issued::after(self.scanned(state).later_by(self.timing.cycle / 2).earlier_by(ago)))
-    }
-
-    /// The positions of the actuators that an order has put where they are, and how old that is in `state`.
-    pub fn order_ages(&self, state: &State) -> impl Iterator<Item = (usize, Duration)> {
-        let now = state.get(self.header.clock);
-        let dates = self.orders.iter().map(|&cell| state.get(cell)).enumerate();
-        let age = move |(position, at)| (position, Duration::from_millis(now.saturating_sub(at)));
-        dates.filter(|&(_, at)| at != 0).map(age)
-    }
-
-    /// What its gateway is to log of `state`, for an approximate start.
-    pub fn latches(&self, state: &State) -> Latches {
-        let alarms = self.alarm_blocks().filter_map(|block| block.latch_to_log(state));
-        let mut alarms: Vec<_> = alarms.collect();
-        alarms.sort_by_key(|&(number, _)| number);
-        Latches {
-            trips: self.motors().filter_map(|block| block.trip_to_log(state)).collect(),
-            alarms: Some(alarms),
-        }
     }
 
     /// The lines of its batches' records that the log may lack. It is now this `time` since 1970.

@@ -84,7 +84,8 @@ const DEFLATED: [u8; 2] = [0, 0];
 const DEFLATE_LEVEL: u8 = 3;
 
 impl State {
-    pub(crate) fn blank(words: usize) -> Self {
+    /// The state before any step, of so many words.
+    pub fn blank(words: usize) -> Self {
         Self(vec![0; words])
     }
 

@@ -108,6 +108,21 @@ impl Catalog {
         catalog
     }
 
+    /// The same ids, of which those of any other kind are blanks.
+    pub(crate) fn with_only(&self, wanted: PointKind) -> Self {
+        let of_kind = |&(kind, _): &(PointKind, u32)| {
+            let ids = self.range_of(kind);
+            if kind != wanted {
+                let (name, steps) = ("?000000000", Steps::Any);
+                let blank = Point { name, kind, unit: "", min: 0.0, max: 0.0, steps, initial: 0.0 };
+                return vec![(blank, ids.len() as u32)];
+            }
+            let families = self.families.iter().filter(|it| ids.contains(&it.ids.start));
+            families.map(|it| (self.member(it, self.first_name(it)), it.ids.len() as u32)).collect()
+        };
+        Self::of_families(self.kinds.iter().flat_map(of_kind))
+    }
+
     /// How many points there are.
     pub fn len(&self) -> usize {
         self.families.last().map_or(0, |family| family.ids.end as usize)
@@ -135,8 +150,12 @@ impl Catalog {
     /// when the name is not needed, use [`Self::kind`], [`Self::span`] or [`Self::initial`].
     pub fn point(&self, id: PointId) -> Point<'_> {
         let family = self.family_of(id);
+        self.member(family, self.name_in(family, id))
+    }
+
+    fn member<'a>(&'a self, family: &Family, name: &'a str) -> Point<'a> {
         let &Traits { kind, ref unit, span: (min, max), steps, initial } = self.traits_of(family);
-        Point { name: self.name_in(family, id), kind, unit, min, max, steps, initial }
+        Point { name, kind, unit, min, max, steps, initial }
     }
 
     /// A point's name, for one who goes through many. Nothing stays in memory.

@@ -16,6 +16,7 @@ mod epoch;
 mod fingerprint;
 mod force;
 mod founding;
+mod gateway_part;
 mod graphic;
 mod halts;
 mod ids;

@@ -51,7 +51,7 @@ impl<T: Send + 'static> Reviser<T> {
         let (line, keys, keep) = (node.line.clone(), node.keys.clone(), keeper(data)?);
         let mut succession = match node.applied.as_ref().and_then(|it| it.deed()) {
             Some(deed) => Succession::starting_on(deed.revision, line.revision),
-            None => Succession::starting_on((*node.file).clone(), line.revision),
+            None => Succession::starting_on(node.file.clone(), line.revision),
         };
         // One that came from beside the line's file must outlast that directory.
         let kept = RevisionFile::new(data).load().map(Arc::new);

@@ -374,7 +374,7 @@ impl Rig {
         let next = section.step(&self.last[at].state, &step);
         self.patch_bytes[at] = next.state.since(&self.last[at].state).bytes();
         let Gateway { process, is_upset, is_safe, latches, .. } = &mut self.gateways[at];
-        *latches = Some(section.latches(&next.state));
+        *latches = Some(section.readout().latches(&next.state));
         process.write(&next.state.outputs(section.actuators()));
         (*is_upset, *is_safe) = (false, false);
         let shown = section.shown(&next.state).into_iter();

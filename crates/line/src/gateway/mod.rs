@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Latches, Sample, Section};
+use baton_control::{Latches, Readout, Sample, Section};
 use baton_lease::{
     self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report, Turn,
 };
@@ -116,7 +116,7 @@ pub struct Gateway {
     /// Whether it was blank, and a majority knew that it had never been driven, when it began to take commands.
     began_with_the_line: bool,
     is_settled: bool,
-    section: Section,
+    readout: Readout,
     states: States,
     upcoming: Upcoming,
     transfers: Transfers,
@@ -140,10 +140,23 @@ impl Gateway {
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
+        let readout = Section::new(&line, line.section_of(me)).readout();
+        Self::with_readout((line, readout), me, boot, fence, outputs, notary, now)
+    }
+
+    /// The same on a line of which only [our part](Line::keep_only_the_part_of) may be left.
+    pub fn with_readout(
+        (line, readout): (Arc<Line>, Readout),
+        me: GatewayId,
+        boot: BootId,
+        fence: Option<Epoch>,
+        outputs: &[f32],
+        notary: Box<dyn Notary>,
+        now: Now,
+    ) -> Self {
         let in_flight = line.timing.max_input_age.div_duration_f64(line.timing.cycle) as usize;
         let actuators = Actuators::new(&line, line.section_of(me), outputs, now.local);
         let moves = actuators.first_moves();
-        let section = Section::new(&line, line.section_of(me));
         let mut gateway = Self {
             me,
             gate: Gate::new(&line, me, boot, fence, notary, now),
@@ -157,9 +170,9 @@ impl Gateway {
             is_blank: fence == Some(Epoch::NONE),
             began_with_the_line: false,
             is_settled: true,
-            states: States::new(section.blank(), line.revision, in_flight),
+            states: States::new(readout.words(), line.revision, in_flight),
             upcoming: Upcoming::default(),
-            section,
+            readout,
             transfers: Transfers::new(boot),
             advance: None,
             actuators,
@@ -505,10 +518,10 @@ impl Gateway {
         let read_at = now - input_age - computed.input_lag;
         let moves =
             self.actuators.command(now, read_at, outputs, computed.interlocked, &computed.forced);
-        for (position, age) in self.section.order_ages(&state) {
+        for (position, age) in self.readout.order_ages(&state) {
             self.actuators.date_order(position, now - input_age - age);
         }
-        let latches = self.section.latches(&state);
+        let latches = self.readout.latches(&state);
         self.states.commit(id, state, computed.base);
         let values = self.actuators.outputs();
         let record = Record::Cycle { epoch, cycle, input_age, values, latches, is_approximate };

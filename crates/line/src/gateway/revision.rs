@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use baton_control::{Carry, Latches, Section};
+use baton_control::{Carry, Latches, Readout, Section};
 use baton_model::{GatewayId, LocalTime, Now, Renumbering, Transition};
 
 use super::Gateway;
@@ -20,7 +20,7 @@ const PATIENCE_CYCLES: u32 = 5;
 #[derive(Debug)]
 pub struct GatewayRevision {
     transition: Arc<Transition>,
-    section: Section,
+    readout: Readout,
     carry: Carry,
     /// By old position.
     positions: Vec<Option<usize>>,
@@ -49,8 +49,14 @@ impl GatewayRevision {
             |was: usize, now: usize| new[now].actions && new[now].rest == old[was].rest;
         let undosed =
             (0..old.len()).filter(|&was| !positions[was].is_some_and(|it| doses_alike(was, it)));
-        let (undosed, section) = (undosed.collect(), Section::new(&transition.new, ours));
-        Self { transition: transition.into(), section, carry, positions, undosed }
+        let (undosed, readout) = (undosed.collect(), Section::new(&transition.new, ours).readout());
+        Self { transition: transition.into(), readout, carry, positions, undosed }
+    }
+
+    /// See [`Line::keep_only_the_part_of`](baton_model::Line::keep_only_the_part_of). Call it before the transition is shared.
+    pub fn keep_only_the_part_of(&mut self, me: GatewayId) {
+        let Transition { old, new, .. } = Arc::get_mut(&mut self.transition).expect("it is new");
+        [old, new].into_iter().for_each(|line| Arc::make_mut(line).keep_only_the_part_of(me));
     }
 
     /// From what, and to what.
@@ -66,6 +72,11 @@ impl Gateway {
         self.refilling.take_if(|_| roster.voters != self.gate.roster().voters);
         self.gate.handle_roster(roster);
         self.upcoming.prepared.push_back(revision);
+    }
+
+    /// That of the revision which it runs, for its next life.
+    pub fn readout(&self) -> &Readout {
+        &self.readout
     }
 
     /// Gives back those that are waiting, for the gateway's next life.
@@ -88,13 +99,13 @@ impl Gateway {
             self.retreat(now, moves);
             return None;
         }
-        let GatewayRevision { transition, section, carry, positions, .. } =
+        let GatewayRevision { transition, readout, carry, positions, .. } =
             self.upcoming.prepared.pop_front()?;
         assert_eq!(transition.old.revision, self.line.revision, "transitions come in order");
-        (self.line, self.section, self.scanned) = (transition.new.clone(), section, None);
+        (self.line, self.readout, self.scanned) = (transition.new.clone(), readout, None);
         (self.upcoming.is_holder_ready, self.upcoming.ready_since) = (false, None);
         let (ours, is_driven) = (self.line.section_of(self.me), !self.states.may_begin_anew());
-        self.states.carry(&carry, self.line.revision);
+        self.states.carry(&carry, self.readout.words(), self.line.revision);
         self.actuators.revise((&self.line, ours), &positions, is_driven, now);
         self.actuators.latches.iter_mut().for_each(|it| renumber(it, &positions, &transition.ids));
         self.history_keeper.renumber(&transition.ids);

@@ -1,5 +1,7 @@
 //! Control's memory, which a gateway commits together with the outputs.
 
+use std::borrow::Cow;
+
 use baton_control::{Carry, State};
 use baton_model::{RevisionId, Stamp};
 
@@ -11,7 +13,7 @@ const MOST_CACHED: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct States {
-    blank: State,
+    words: usize,
     revision: RevisionId,
     /// The current state's digest, if it has been carried from an earlier revision.
     pub carried: Option<u64>,
@@ -30,9 +32,9 @@ pub(super) struct States {
 
 impl States {
     /// A holder has at most `in_flight` steps that it has not heard of.
-    pub fn new(blank: State, revision: RevisionId, in_flight: usize) -> Self {
+    pub fn new(words: usize, revision: RevisionId, in_flight: usize) -> Self {
         Self {
-            blank,
+            words,
             revision,
             carried: None,
             current: None,
@@ -66,7 +68,7 @@ impl States {
     }
 
     pub fn cache_patch(&mut self, CachePatch { id, base, patch }: CachePatch) {
-        let state = self.get(Some(base)).and_then(|base| base.patched(&patch));
+        let state = self.get(base).and_then(|base| base.patched(&patch));
         self.cached.retain(|&(kept, _)| kept >= base || state.is_none());
         self.cache(id, state);
     }
@@ -92,7 +94,11 @@ impl States {
     /// The state that a command brings, if that descends from the current one.
     pub fn next(&self, id: StateId, computed: &Computed) -> Option<State> {
         self.skipped(id, computed).filter(|_| computed.revision == self.revision)?;
-        self.get(computed.base)?.patched(&computed.patch)
+        let base = match computed.base {
+            Some(base) => Cow::Borrowed(self.get(base)?),
+            None => Cow::Owned(self.blank()),
+        };
+        base.patched(&computed.patch)
     }
 
     /// No later command needs a state from before this one's base, unless that is a snapshot.
@@ -111,24 +117,28 @@ impl States {
 
     /// A state that we keep, for a holder that has none.
     pub fn snapshot(&self, id: StateId) -> Option<impl FnOnce() -> Snapshot> {
-        let state = self.get(Some(id))?;
-        Some(move || Snapshot { id, revision: self.revision, patch: state.since(&self.blank) })
+        let state = self.get(id)?;
+        Some(move || Snapshot { id, revision: self.revision, patch: state.since(&self.blank()) })
     }
 
     /// Keeps only the current state, as the next revision has it.
-    pub fn carry(&mut self, carry: &Carry, revision: RevisionId) {
-        let current = self.current.and_then(|id| Some((id, carry.apply(self.get(Some(id))?))));
+    pub fn carry(&mut self, carry: &Carry, words: usize, revision: RevisionId) {
+        let current = self.current.and_then(|id| Some((id, carry.apply(self.get(id)?))));
         self.carried = current.as_ref().map(|(_, state)| state.digest());
         (self.kept, self.staged, self.cached) = (Vec::from_iter(current), None, Vec::new());
-        (self.blank, self.revision) = (carry.blank(), revision);
+        (self.words, self.revision) = (words, revision);
     }
 
     fn unpack(&self, snapshot: &Snapshot) -> Option<State> {
-        self.blank.patched(&snapshot.patch).filter(|_| snapshot.revision == self.revision)
+        self.blank().patched(&snapshot.patch).filter(|_| snapshot.revision == self.revision)
     }
 
-    fn get(&self, id: Option<StateId>) -> Option<&State> {
+    fn blank(&self) -> State {
+        State::blank(self.words)
+    }
+
+    fn get(&self, id: StateId) -> Option<&State> {
         let mut all = self.kept.iter().chain(&self.staged).chain(&self.cached);
-        id.map_or(Some(&self.blank), |id| Some(&all.find(|(kept, _)| *kept == id)?.1))
+        Some(&all.find(|(kept, _)| *kept == id)?.1)
     }
 }

@@ -2,12 +2,14 @@
 //!
 //! A line's file is only its first revision. Once the plant's key has signed another, no file counts.
 
+use std::sync::Arc;
+
 use crate::{ConfigError, Deed, Line, Release, Revision, RevisionId, Transition};
 
 /// What a node runs.
 #[derive(Debug)]
 pub struct Succession {
-    running: Revision,
+    running: Arc<Revision>,
     id: RevisionId,
 }
 
@@ -33,8 +35,8 @@ pub enum Declined {
 
 impl Succession {
     /// That of a node that starts on these files, under this id.
-    pub fn starting_on(running: Revision, id: RevisionId) -> Self {
-        Self { running, id }
+    pub fn starting_on(running: impl Into<Arc<Revision>>, id: RevisionId) -> Self {
+        Self { running: running.into(), id }
     }
 
     /// Goes on to a revision. `any` is the line of any that the node has run.
@@ -46,7 +48,7 @@ impl Succession {
         // It is read again, since a node keeps only a part of it.
         let old =
             Line { revision: self.id, ..self.running.line().expect("it has been read before") };
-        (self.running, self.id) = (deed.revision, new.revision);
+        (self.running, self.id) = (deed.revision.into(), new.revision);
         Ok(Transition::between(old, new))
     }
 }

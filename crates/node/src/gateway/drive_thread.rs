@@ -7,6 +7,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
+use baton_control::Readout;
 use baton_files::disk::{DataDir, EpochSaver};
 use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Message, Reach, Record, Rescans};
 use baton_model::{BootId, Epoch, GatewayId, Move, Now, PointId};
@@ -32,6 +33,8 @@ use crate::transport::{Telemetry, Transport};
 pub struct DriveThread {
     pub node: Node,
     pub me: GatewayId,
+    /// For the next life.
+    pub readout: Readout,
     pub io: Devices,
     pub revising: Revising,
     pub transport: Transport,
@@ -65,6 +68,7 @@ impl DriveThread {
             let Err(error) = self.begin_life(is_failing).and_then(|mut life| {
                 is_failing = false;
                 let end = self.live(&mut life, &mut inputs);
+                self.readout = life.gateway.readout().clone();
                 self.revising.waiting = life.gateway.into_revisions();
                 end
             });
@@ -104,7 +108,8 @@ impl DriveThread {
         let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot, &actions)?;
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
-        let mut gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
+        let (ours, outputs) = ((line, self.readout.clone()), self.io.outputs());
+        let mut gateway = Gateway::with_readout(ours, self.me, boot, fence, outputs, notary, now);
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }

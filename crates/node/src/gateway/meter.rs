@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_line::Record;
-use baton_model::{Gateways, Line, LocalTime};
+use baton_model::{Gateways, LocalTime};
 use baton_wire::{Editions, Plane};
 
 use crate::queue::Merge;
@@ -20,9 +20,9 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn new(traffic: &TrafficMetrics, line: &Line) -> Self {
+    pub fn new(traffic: &TrafficMetrics, file_digest: Running) -> Self {
         Self {
-            telemetry: Telemetry { file_digest: Running::of(line)[1], ..Telemetry::default() },
+            telemetry: Telemetry { file_digest, ..Telemetry::default() },
             planes: [Plane::Lease, Plane::Points].map(|plane| traffic.of(plane)),
             last_command: None,
             report_due: LocalTime::default(),

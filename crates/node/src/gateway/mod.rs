@@ -33,11 +33,11 @@ use self::point_thread::PointThread;
 use self::siblings::Siblings;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{TrafficMetrics, Transport};
+use crate::transport::{Running, TrafficMetrics, Transport};
 
 /// Starts the drive thread, and gives what the calling thread is to run, and the way to stop.
-pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)> {
-    let NodeId::Gateway(me) = node.id else {
+pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)> {
+    let (NodeId::Gateway(me), Some(readout)) = (node.id, node.readout.take()) else {
         bail!("{} is a copy; start it with `baton copy`", node.name());
     };
     load::check_devices(&node.line_dir, &node.line, me)?;
@@ -75,6 +75,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)
     let drive_thread = DriveThread {
         leaving: leaving.clone(),
         me,
+        readout,
         io,
         revising: Revising::start(&node, me, &data.path, mapper, doubt, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &traffic)?,
@@ -83,7 +84,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<(PointThread, Leaving)
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
         scans: scans_in,
-        meter: Meter::new(&traffic, &node.line),
+        meter: Meter::new(&traffic, Running::with(node.digests, node.line.revision)[1]),
         telemetry: telemetry_in,
         data,
         log_dir,

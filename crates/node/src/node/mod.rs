@@ -10,12 +10,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use baton_control::{Readout, Section};
 use baton_files::disk::DataDir;
 use baton_files::layout::{LineDir, NodeDir};
 use baton_files::load;
 use baton_lease::Notary;
 use baton_line::Courier;
-use baton_model::{Fate, Line, NodeId, Revision, Signed, read_text};
+use baton_model::{Digests, Fate, Line, NodeId, Revision, Signed, read_text};
 use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 use tokio::sync::watch;
@@ -30,8 +31,12 @@ pub use self::options::{Diagnostics, NodeOptions};
 pub struct Node {
     /// Which of the line's nodes it is.
     pub id: NodeId,
-    /// The revision of the line that it starts with.
+    /// The revision of the line that it starts with. A gateway has only [its part](Line::keep_only_the_part_of).
     pub line: Arc<Line>,
+    /// These three were made from the whole of it. Only a gateway has the last.
+    pub(crate) fingerprint: u64,
+    pub(crate) digests: Digests,
+    pub(crate) readout: Option<Readout>,
     /// What its file says.
     pub file: Arc<Revision>,
     /// The applied revision that it starts with instead, if any.
@@ -83,6 +88,11 @@ impl Node {
             line.revision.number
         );
         line.keep_only_the_inputs_of(id);
+        let (fingerprint, digests, mut readout) = (line.fingerprint(), line.digests(), None);
+        if let NodeId::Gateway(me) = id {
+            readout = Some(Section::new(&line, line.section_of(me)).readout());
+            line.keep_only_the_part_of(me);
+        }
         let line = Arc::new(line);
         let key_watch = keys::KeyWatch::start(&housekeeping, &line_dir, line.clone(), id)?;
         let fate = watch::Sender::new(Fate::Stays);
@@ -95,6 +105,9 @@ impl Node {
         Ok(Self {
             id,
             line,
+            fingerprint,
+            digests,
+            readout,
             file,
             applied,
             keys: key_watch.live.clone(),

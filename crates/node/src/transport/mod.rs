@@ -79,7 +79,7 @@ impl Transport {
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
         let flood_filter =
             FloodFilter::new(quiet.iter().chain(&sockets), nodes.flat_map(Sockets::all))?;
-        let fingerprint = node.applied.is_none().then(|| node.line.fingerprint());
+        let fingerprint = node.applied.is_none().then_some(node.fingerprint);
         let (protocol, frame) = (node.line.protocol, node.line.frame());
         let likeness = Likeness { release: Release::THIS, protocol, fingerprint, frame };
         let endpoint = Endpoint::new(&keys, plane, likeness, boot);

@@ -36,8 +36,13 @@ pub struct Running {
 impl Running {
     /// That of a copy, and that of a gateway.
     pub fn of(line: &Line) -> [Self; 2] {
-        let (Digests { of_copy, of_gateway }, RevisionId { number, digest }) =
-            (line.digests(), line.revision);
+        Self::with(line.digests(), line.revision)
+    }
+
+    pub fn with(
+        Digests { of_copy, of_gateway }: Digests,
+        RevisionId { number, digest }: RevisionId,
+    ) -> [Self; 2] {
         [of_copy, of_gateway].map(|it| Self { revision: number, digest: it ^ u64::from(digest) })
     }
 }

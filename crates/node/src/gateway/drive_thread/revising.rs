@@ -50,7 +50,8 @@ impl Revising {
                 remap: mapper.revise(&transition),
                 running: Running::of(&transition.new)[1],
             };
-            let revision = GatewayRevision::prepare(transition, me);
+            let mut revision = GatewayRevision::prepare(transition, me);
+            revision.keep_only_the_part_of(me);
             let line = revision.transition().new.clone();
             ((revision, extras), line)
         })?;

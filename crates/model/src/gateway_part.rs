@@ -1,0 +1,44 @@
+//! What a running gateway keeps of its line. It runs no block and names no point.
+
+use crate::{GatewayId, Line, PointKind, Target};
+
+impl Line {
+    /// Keeps the nodes, the actuators, the alarms, and what this gateway's devices or simulated process are made from:
+    /// its sensors, their responses, and the loops that stroke its actuators.
+    ///
+    /// What is left can make no section, digest or transition. Those need the whole line.
+    pub fn keep_only_the_part_of(&mut self, gateway: GatewayId) {
+        let ours = self.behind(gateway);
+        let (sensors, actuators) = (ours.sensors.clone(), ours.actuators.clone());
+        self.catalog = self.catalog.with_only(PointKind::Measured(self.section_of(gateway)));
+        self.loops.retain(|it| {
+            matches!(&it.target, Target::Legs(legs) if legs.iter().any(|leg| actuators.contains(&leg.actuator.0)))
+        });
+        self.loops.shrink_to_fit();
+        self.simulation.responses.retain(|it| sensors.contains(&it.sensor.0));
+        self.simulation.responses.shrink_to_fit();
+        (self.motors, self.calculations, self.programs, self.batch_units) = Default::default();
+        (self.sources, self.graphics) = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_keeps_every_id_and_its_own_sensors_and_forgets_the_other_points() {
+        let whole = crate::example(3);
+        for gateway in whole.roster().gateway_ids() {
+            let mut part = whole.clone();
+            part.keep_only_the_part_of(gateway);
+            assert_eq!(part.catalog.len(), whole.catalog.len());
+            for id in whole.catalog.ids() {
+                let point = whole.catalog.point(id);
+                let is_ours = point.kind == PointKind::Measured(gateway);
+                assert_eq!(part.catalog.kind(id), point.kind);
+                assert_eq!(part.catalog.point(id) == point, is_ours, "{}", point.name);
+            }
+        }
+    }
+}
