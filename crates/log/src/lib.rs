@@ -44,6 +44,7 @@ mod state;
 mod store;
 mod survey;
 mod timer;
+mod versions;
 mod writes;
 
 pub use effect::{Effect, Error, Event, Ticket};
@@ -59,4 +60,5 @@ pub use state::{
     State, Terms, UsedIds, Verdict,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
+pub use versions::Versions;
 pub use writes::{LONGEST_KEY, LONGEST_WAIT};

@@ -272,7 +272,7 @@ impl Line {
         let (status, state) = (replica.status(), replica.state());
         let values = REGISTERS
             .iter()
-            .filter_map(|name| Some(format!(" {name}={}", state[state.register(name)?].value)));
+            .filter_map(|name| Some(format!(" {name}={}", state.at(state.register(name)?).value)));
         self.output.push(format!(
             "{} {} leader={} joined={} tip={} committed={} in_sync={}{}",
             name(copy),

@@ -29,7 +29,6 @@ mod replica;
 mod status;
 mod store;
 mod stream;
-mod versions;
 
 pub use answer::{
     Acted, Error, Heard, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Write, Written,

@@ -189,7 +189,7 @@ impl Judge {
             self.saved.push((now, index));
         }
         if let Operation::Confirm(registers) = call.request.operation.clone() {
-            self.calls[number].shown = registers.iter().map(|&it| state[it]).collect();
+            self.calls[number].shown = registers.iter().map(|&it| state.at(it)).collect();
             for register in registers {
                 self.touch(register, index, self.calls[number].begun);
                 for change in &self.changes[index as usize..] {
@@ -262,7 +262,7 @@ impl Judge {
             }
         }
         let is_right =
-            cells.iter().zip(0..).all(|(&cell, register)| state[Register(register)] == cell);
+            cells.iter().zip(0..).all(|(&cell, register)| state.at(Register(register)) == cell);
         self.require(is_right, "a state is what its entries add up to");
     }
 

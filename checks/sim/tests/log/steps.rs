@@ -39,7 +39,7 @@ pub fn status(plant: &Plant, copy: CopyId) -> Status {
 }
 
 pub fn value(plant: &Plant, copy: CopyId, register: u32) -> f64 {
-    replica(plant, copy).state()[Register(register)].value
+    replica(plant, copy).state().at(Register(register)).value
 }
 
 /// Nothing that it sends arrives.

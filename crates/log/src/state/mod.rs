@@ -3,6 +3,7 @@
 
 mod annex;
 mod books;
+mod cells;
 mod gap;
 mod keys;
 mod lost_merges;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use self::annex::Annex;
 pub use self::books::{ALL_BOOKS_BYTES, BOOK_BYTES, Book};
+use self::cells::Cells;
 use self::gap::Gap;
 pub use self::gap::UsedIds;
 use self::keys::Keys;
@@ -63,7 +65,7 @@ pub struct State {
     branches: VecDeque<(u64, Position)>,
     in_sync: InSync,
     names: Arc<Names>,
-    cells: Vec<Cell>,
+    cells: Cells,
     /// The last merge that was saved for each register that has had one, and the entry that saved its present value,
     /// if a survivor wrote that.
     merges: BTreeMap<Register, ((u32, u64), Option<Version>)>,
@@ -178,7 +180,7 @@ impl State {
             in_sync: InSync::of(roster.voters),
             ceiling: Epoch::NONE,
             names: Arc::default(),
-            cells: Vec::new(),
+            cells: Cells::default(),
             merges: BTreeMap::new(),
             orders: Orders::default(),
             keys: Keys::default(),
@@ -243,7 +245,12 @@ impl State {
 
     /// A register's value, if it has been declared.
     pub fn cell(&self, register: Register) -> Option<Cell> {
-        self.cells.get(register.0 as usize).copied()
+        self.cells.get(register)
+    }
+
+    /// The same for one that must have been declared.
+    pub fn at(&self, register: Register) -> Cell {
+        self.cells.get(register).expect("the register has been declared")
     }
 
     /// The action of this id, and what its gateway has said of it.
@@ -459,7 +466,7 @@ impl State {
                 names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
             }
             &Operation::Raise(register, era) => {
-                if era.to_bits() > self[register].value.to_bits() {
+                if era.to_bits() > self.at(register).value.to_bits() {
                     self.write(register, era, change);
                 }
             }
@@ -478,7 +485,7 @@ impl State {
     }
 
     fn check(&self, conditions: &[(Register, Version)]) -> Result<(), Refusal> {
-        let failed = conditions.iter().find(|&&(register, seen)| self[register].version != seen);
+        let failed = conditions.iter().find(|&&(register, seen)| self.at(register).version != seen);
         failed.map_or(Ok(()), |&(register, _)| Err(Refusal::Condition(register)))
     }
 
@@ -492,7 +499,7 @@ impl State {
     }
 
     fn write(&mut self, register: Register, value: f64, change: &mut Change) {
-        self.cells[register.0 as usize] = Cell { version: Version::of(change.position), value };
+        self.cells.set(register, Cell { version: Version::of(change.position), value });
         self.orders.note_written(register);
         self.merges.entry(register).and_modify(|it| it.1 = None);
         change.values.push((register, value));
@@ -507,23 +514,23 @@ impl State {
             }
             if !self.beats(register, replaced) {
                 let (present, own) =
-                    (self[register].version, Version::of_survivor(replaced, merge.serial));
+                    (self.at(register).version, Version::of_survivor(replaced, merge.serial));
                 self.write(register, value, change);
                 // Its client has been told that version. But readers may have seen later ones that a reseed has given up.
                 let reseed = own.position().unwrap_or_default().view.reseed();
                 if present < own
-                    && own < self[register].version
+                    && own < self.at(register).version
                     && reseed == change.position.view.reseed()
                 {
-                    self.cells[register.0 as usize].version = own;
+                    self.cells.set(register, Cell { version: own, value });
                     change.own_versions.insert(register, own);
                 }
                 self.merges.insert(register, (merge.serial, Some(Version::of(change.position))));
-            } else if self[register].value == value {
+            } else if self.at(register).value == value {
                 // It has what it asked for, so no earlier survivor may change that.
                 self.merges.insert(register, (merge.serial, None));
             } else {
-                self.annex.lost_merges.note(register, merge.serial, self[register].version);
+                self.annex.lost_merges.note(register, merge.serial, self.at(register).version);
                 change.lost.push((register, value));
             }
         }
@@ -531,7 +538,7 @@ impl State {
 
     /// Whether a write that no survivor took has come since this version.
     fn beats(&self, register: Register, replaced: Version) -> bool {
-        self[register].version > replaced && self.merged(register).is_none()
+        self.at(register).version > replaced && self.merged(register).is_none()
     }
 
     /// If a survivor wrote a register's value: its serial, and the version of the entry that saved it.
@@ -541,7 +548,7 @@ impl State {
 
     /// The version of the entry that last wrote a register.
     fn written_at(&self, register: Register) -> Version {
-        self.merged(register).map_or(self[register].version, |it| it.1)
+        self.merged(register).map_or(self.at(register).version, |it| it.1)
     }
 
     /// The register of one of a merge's values, if that value would now lose.
@@ -566,13 +573,5 @@ impl State {
                 Ok(true)
             }
         }
-    }
-}
-
-/// Panics unless the register has been declared.
-impl std::ops::Index<Register> for State {
-    type Output = Cell;
-    fn index(&self, register: Register) -> &Cell {
-        &self.cells[register.0 as usize]
     }
 }

@@ -192,7 +192,7 @@ impl State {
         for &Replied { register, value, serial, ref voids } in &reply.values {
             let follows = matches!(self.orders.origins.get(&register), Some(&Origin::Reply(last)) if last < reply.number);
             let is_replied = matches!(self.orders.origins.get(&register), Some(Origin::Reply(_)));
-            if self[register].value == value && is_replied
+            if self.at(register).value == value && is_replied
                 || self.written_at(register) > Version::of(reply.seen) && !follows
             {
                 continue;

@@ -48,7 +48,7 @@ impl State {
         let key = request.key.as_ref().filter(|_| self.annex.spent.len() > 0).map(|it| it.id());
         let Some((key, values)) = key.zip(request.operation.written()) else { return Ok(()) };
         let is_lifted = |&&(register, value): &&(Register, f64)| {
-            self.spent(key, register).is_some() && self[register].value != value
+            self.spent(key, register).is_some() && self.at(register).value != value
         };
         values.iter().find(is_lifted).map_or(Ok(()), |it| Err(Refusal::Spent(it.0)))
     }

@@ -43,7 +43,7 @@ impl Log {
 
     fn merge(&mut self, serial: (u32, u64), value: f64, replaced: Version) -> f64 {
         self.apply(Operation::Merge(Merge { serial, values: vec![("x".into(), value, replaced)] }));
-        self.state()[X].value
+        self.state().at(X).value
     }
 }
 
@@ -67,12 +67,12 @@ fn dose(id: &str, value: f32, boot: u64) -> Operation {
 fn one_stale_condition_or_undeclared_register_refuses_the_whole_batch() {
     let mut log = Log::new();
     let seen = Version::of(log.apply(write(&[(X, 1.0)], &[])).0.position);
-    let before = [log.state()[X], log.state()[Y]];
+    let before = [log.state().at(X), log.state().at(Y)];
     let stale = log.apply(write(&[(X, 2.0), (Y, 2.0)], &[(X, seen), (Y, seen)])).0;
     let unknown = log.apply(write(&[(X, 2.0), (Register(2), 2.0)], &[])).0;
     assert_eq!(stale.refusal, Some(Refusal::Condition(Y)));
     assert_eq!(unknown.refusal, Some(Refusal::Undeclared(Register(2))));
-    assert_eq!([log.state()[X], log.state()[Y]], before);
+    assert_eq!([log.state().at(X), log.state().at(Y)], before);
     assert_eq!(log.apply(write(&[(Y, 3.0)], &[(X, seen)])).1.values, [(Y, 3.0)]);
 }
 
@@ -82,7 +82,7 @@ fn a_name_keeps_its_register_and_its_value_when_it_is_declared_again() {
     log.apply(write(&[(Y, 1.0)], &[]));
     log.apply(Operation::Declare(vec!["z".into(), "y".into()]));
     assert_eq!(["y", "z"].map(|name| log.state().register(name)), [Some(Y), Some(Register(2))]);
-    assert_eq!(log.state()[Y].value, 1.0);
+    assert_eq!(log.state().at(Y).value, 1.0);
 }
 
 #[test]
@@ -162,7 +162,7 @@ fn an_era_only_rises() {
     let mut log = Log::new();
     let changes =
         [5.0, 4.0, 5.0, 6.0].map(|era| log.apply(Operation::Raise(X, era)).1.values.len());
-    assert_eq!((changes, log.state()[X].value), ([1, 0, 0, 1], 6.0));
+    assert_eq!((changes, log.state().at(X).value), ([1, 0, 0, 1], 6.0));
 }
 
 #[test]
@@ -225,7 +225,7 @@ fn a_dated_write_gives_way_only_to_a_later_one_through_another_copy_and_leaves_i
     let rival = log.apply_through(CopyId(1), write(&[(X, 3.0)], &[])).0.position.index;
     log.apply(write(&[(X, 4.0)], &[]));
     assert_eq!(log.apply(dated("second", rival - 1)).0.refusal, Some(Refusal::Overtaken));
-    assert_eq!(log.state()[X].value, 4.0);
+    assert_eq!(log.state().at(X).value, 4.0);
     assert_eq!(log.apply(dated("second", rival)).0.refusal, None);
 }
 

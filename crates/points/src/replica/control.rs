@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use baton_log::{Effect, LONGEST_WAIT, Operation, Register, Replied};
+use baton_log::{Effect, LONGEST_WAIT, Operation, Register, Replied, Versions};
 use baton_model::{
     Copies, Epoch, KeyId, LocalTime, LogPosition, PointId, Reply, Serial, Setting, Writer, Writes,
 };
@@ -13,7 +13,6 @@ use super::forces::ForceTable;
 use super::survivor::Survivor;
 use super::writes;
 use crate::registers::Purpose;
-use crate::versions::Versions;
 use crate::{Event, MAX_BATCH, Notice, Position, SavedKeys};
 
 #[derive(Clone, Debug)]
@@ -58,7 +57,9 @@ impl Control {
         self.books.follow(cx, effects);
         let is_replaced = effects.iter().any(|it| matches!(it, Effect::Replaced));
         let settings = if is_replaced { self.changed(cx) } else { applied(cx, effects) };
-        settings.iter().for_each(|&(point, _)| self.told.set(point, cx.cell(point).version));
+        settings
+            .iter()
+            .for_each(|&(point, _)| self.told.set(point.index(), cx.cell(point).version));
         // Entries of earlier views that an open one lacks have been given up. A section may have taken some.
         let log = cx.log.status();
         let has_all = log.joined == log.open && log.tip == log.committed;
@@ -115,13 +116,16 @@ impl Control {
     pub fn revise(&mut self, cx: &mut Context) {
         self.told = Versions::initial(cx.written_points().len());
         let settings = self.changed(cx);
-        settings.iter().for_each(|&(point, _)| self.told.set(point, cx.cell(point).version));
+        settings
+            .iter()
+            .for_each(|&(point, _)| self.told.set(point.index(), cx.cell(point).version));
         cx.effects.notify(Notice::Revised(self.writes(cx, settings)));
         self.tell_spent(cx, true);
     }
 
     fn changed(&self, cx: &Context) -> Vec<(PointId, Setting)> {
-        let changed = cx.written_points().filter(|it| self.told.get(*it) != cx.cell(*it).version);
+        let changed =
+            cx.written_points().filter(|it| self.told.get(it.index()) != cx.cell(*it).version);
         let mut settings = Vec::from_iter(changed.map(|point| (point, cx.setting(point))));
         settings.sort_by_key(|it| it.1.position);
         settings

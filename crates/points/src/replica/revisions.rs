@@ -142,9 +142,13 @@ impl Replica {
         let is_dormant = |&(name, it): &(&str, _)| {
             registers.purpose(it).is_none()
                 && !name.contains(' ')
-                && state[it].version != Version::INITIAL
+                && state.at(it).version != Version::INITIAL
         };
-        state.names().filter(is_dormant).map(|(name, it)| (name.into(), state[it].value)).collect()
+        state
+            .names()
+            .filter(is_dormant)
+            .map(|(name, it)| (name.into(), state.at(it).value))
+            .collect()
     }
 }
 
@@ -163,7 +167,7 @@ fn entry_for(
         else {
             continue;
         };
-        let cell = state[register];
+        let cell = state.at(register);
         if cell.version != Version::INITIAL
             && let Some(ours) = cx.registers.point(register)
             && cx.line.catalog.as_used(ours, cell.value) != from

@@ -6,12 +6,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_log::{Cell, Version};
+use baton_log::{Cell, Version, Versions};
 use baton_model::{LocalTime, PointId, Transition};
 
 use super::context::Context;
 use super::disk::{OwnDisk, SaveNumber};
-use crate::versions::Versions;
 
 /// One for the save in flight, and one for the next. A third means that the first one's has failed.
 const MOST_GROUPS: usize = 2;
@@ -63,19 +62,22 @@ impl Shown {
         self.versions = cells.iter().map(|it| it.version).collect();
         for group in &mut self.groups {
             group.cells = transition.ids.keys(std::mem::take(&mut group.cells));
-            group
-                .cells
-                .retain(|point, it| it.version.max(self.versions.get(*point)) > Version::INITIAL);
+            group.cells.retain(|point, it| {
+                it.version.max(self.versions.get(point.index())) > Version::INITIAL
+            });
         }
     }
 
     pub fn get(&self, point: PointId) -> Option<Cell> {
-        Some(Cell { value: *self.values.get(point.index())?, version: self.versions.get(point) })
+        Some(Cell {
+            value: *self.values.get(point.index())?,
+            version: self.versions.get(point.index()),
+        })
     }
 
     fn set(&mut self, point: PointId, Cell { version, value }: Cell) {
         self.values[point.index()] = value;
-        self.versions.set(point, version);
+        self.versions.set(point.index(), version);
     }
 
     /// Shows a value once the disk has synced `save`.

@@ -32,7 +32,7 @@ fn an_order_from_before_a_stop_is_refused_unless_it_overlaps_or_names_that() {
         let mut log = Log { time: Duration::from_secs(1), ..Log::new() };
         let stop = (X, Version::of(log.apply(command(false, 1_000, &[])).0.position));
         let (verdict, _) = log.apply(command(true, given_ms, names_it.then_some(stop).as_slice()));
-        assert_eq!((verdict.refusal, log.state()[X].value), (refusal, refusal.is_none().into()));
+        assert_eq!((verdict.refusal, log.state().at(X).value), (refusal, refusal.is_none().into()));
     }
 }
 
@@ -65,7 +65,7 @@ fn a_reply_replaces_an_earlier_reply_but_no_later_one_and_no_unseen_write() {
     ];
     let values = steps.map(|step| {
         log.apply(step);
-        log.state()[X].value
+        log.state().at(X).value
     });
     assert_eq!(values, [2.0, 3.0, 3.0, 5.0, 5.0]);
 }

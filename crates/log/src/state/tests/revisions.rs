@@ -31,7 +31,7 @@ fn a_value_that_was_written_after_the_plan_and_does_not_fit_refuses_the_revision
     for planned in [None, Some(old)] {
         assert_eq!(log.apply(revise(2, planned)).0.refusal, Some(Refusal::Condition(X)));
     }
-    assert_eq!((log.state().revision(), log.state()[X].value), (None, 80.0));
+    assert_eq!((log.state().revision(), log.state().at(X).value), (None, 80.0));
     assert_eq!(log.apply(revise(2, Some(new))).0.refusal, None);
-    assert_eq!(log.state()[X].value, 50.0);
+    assert_eq!(log.state().at(X).value, 50.0);
 }

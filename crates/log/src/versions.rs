@@ -1,14 +1,13 @@
-//! A version for each written point, in a quarter of the room. Most differ only in the low bits of their index.
+//! A version for each register or written point, in a quarter of the room. Most differ only in the low bits of their index.
 
 use std::collections::BTreeMap;
 
-use baton_model::PointId;
-
 use crate::Version;
 
+/// A row of versions.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Versions {
-    /// By point: the place of its stem, and those bits.
+pub struct Versions {
+    /// For each: the place of its stem, and those bits.
     packed: Vec<(u32, u32)>,
     /// Versions without them.
     stems: Vec<Version>,
@@ -16,25 +15,37 @@ pub(crate) struct Versions {
 }
 
 impl Versions {
-    pub fn initial(points: usize) -> Self {
-        std::iter::repeat_n(Version::INITIAL, points).collect()
+    /// So many that have never been written.
+    pub fn initial(count: usize) -> Self {
+        std::iter::repeat_n(Version::INITIAL, count).collect()
     }
 
-    pub fn get(&self, point: PointId) -> Version {
-        self.unpack(self.packed[point.index()])
+    /// The one at this place, which must exist.
+    pub fn get(&self, at: usize) -> Version {
+        self.unpack(self.packed[at])
     }
 
-    pub fn set(&mut self, point: PointId, version: Version) {
+    /// Adds one at the end.
+    pub fn push(&mut self, version: Version) {
+        let packed = self.pack(version);
+        self.packed.push(packed);
+    }
+
+    /// Replaces the one at this place.
+    pub fn set(&mut self, at: usize, version: Version) {
         // At least half of them are then out of use.
         if self.stems.len() > 2 * self.packed.len() {
             *self = self.packed.iter().map(|&it| self.unpack(it)).collect();
         }
-        self.packed[point.index()] = self.pack(version);
+        self.packed[at] = self.pack(version);
     }
 
     fn pack(&mut self, mut stem: Version) -> (u32, u32) {
         let low = stem.2 as u32;
         stem.2 -= u64::from(low);
+        if self.stems.last() == Some(&stem) {
+            return (self.stems.len() as u32 - 1, low);
+        }
         let place = self.places.entry(stem).or_insert_with(|| {
             self.stems.push(stem);
             self.stems.len() as u32 - 1
@@ -66,9 +77,9 @@ mod tests {
         let (mut packed, mut plain) = (Versions::initial(3), [Version::INITIAL; 3]);
         for step in 0..100_u64 {
             let version = Version(step / 7, step as u8, step.wrapping_mul(u64::MAX / 9), step % 2);
-            packed.set(PointId(step as u32 % 2), version);
+            packed.set(step as usize % 2, version);
             plain[step as usize % 2] = version;
-            assert_eq!([0, 1, 2].map(|it| packed.get(PointId(it))), plain);
+            assert_eq!([0, 1, 2].map(|it| packed.get(it)), plain);
             assert!(packed.stems.len() <= 7);
         }
     }
