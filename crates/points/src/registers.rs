@@ -36,9 +36,8 @@ pub(crate) enum Purpose {
 
 /// Every register that the line needs, in the order of their purposes.
 fn named(line: &Line) -> impl Iterator<Item = (Purpose, String)> {
-    let name = |id| line.catalog.point(id).name;
     let points = line.catalog.range_of(PointKind::Written).map(PointId);
-    let points = points.map(move |id| (Purpose::Point(id), name(id).to_owned()));
+    let points = points.map(move |id| (Purpose::Point(id), line.catalog.name(id)));
     let eras = |first: u8, name: fn(&str) -> String| {
         line.roster()
             .gateway_ids()
@@ -54,47 +53,76 @@ fn named(line: &Line) -> impl Iterator<Item = (Purpose, String)> {
 /// The line's registers, as far as the log has declared them.
 #[derive(Clone, Debug)]
 pub(crate) struct Registers {
-    /// In order.
-    numbers: Vec<(Purpose, Register)>,
-    /// By register. Those of an earlier configuration have none.
-    purposes: Vec<Option<Purpose>>,
+    /// In the order of their purposes.
+    numbers: Vec<Run>,
+    /// The same in that of their registers. Those of an earlier configuration are in none.
+    purposes: Vec<Run>,
+    /// How many the state had.
+    declared: usize,
     orders: Vec<(PointId, GatewayId)>,
     pub undeclared: Vec<String>,
 }
 
+/// Points that follow each other, and whose registers do. Until a revision adds any, a line's are one run.
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    first: Purpose,
+    register: u32,
+    count: u32,
+}
+
+impl Run {
+    fn purpose_at(self, offset: u32) -> Purpose {
+        match self.first {
+            Purpose::Point(first) => Purpose::Point(PointId(first.0 + offset)),
+            alone => alone,
+        }
+    }
+}
+
+/// It is nearly always the first, which takes no search.
+fn last_that(runs: &[Run], has_begun: impl Fn(&Run) -> bool) -> Option<&Run> {
+    match runs {
+        [first, second, ..] if !has_begun(second) => has_begun(first).then_some(first),
+        _ => runs[..runs.partition_point(has_begun)].last(),
+    }
+}
+
 impl Registers {
     pub fn new(line: &Line, state: &State) -> Self {
-        let (mut numbers, mut undeclared) = (Vec::with_capacity(state.registers()), Vec::new());
-        let mut purposes = vec![None; state.registers()];
-        for (purpose, name) in named(line) {
-            match state.register(&name) {
-                Some(register) => {
-                    numbers.push((purpose, register));
-                    purposes[register.0 as usize] = Some(purpose);
+        let (mut numbers, mut undeclared) = (Vec::<Run>::new(), Vec::new());
+        for (first, name) in named(line) {
+            match (state.register(&name), numbers.last_mut()) {
+                (Some(Register(it)), Some(run))
+                    if it == run.register + run.count && first == run.purpose_at(run.count) =>
+                {
+                    run.count += 1
                 }
-                None => undeclared.push(name),
+                (Some(Register(register)), _) => numbers.push(Run { first, register, count: 1 }),
+                (None, _) => undeclared.push(name),
             }
         }
-        Self { numbers, purposes, orders: line.orders(), undeclared }
+        let mut purposes = numbers.clone();
+        purposes.sort_by_key(|run| run.register);
+        Self { numbers, purposes, declared: state.registers(), orders: line.orders(), undeclared }
     }
 
     pub fn are_all_of(&self, state: &State) -> bool {
-        self.purposes.len() == state.registers()
+        self.declared == state.registers()
     }
 
     pub fn of(&self, purpose: Purpose) -> Option<Register> {
-        // A point's id is its place, unless an earlier one is undeclared.
-        if let Purpose::Point(point) = purpose
-            && let Some(&(_, register)) =
-                self.numbers.get(point.index()).filter(|it| it.0 == purpose)
-        {
-            return Some(register);
-        }
-        Some(self.numbers[self.numbers.binary_search_by_key(&purpose, |it| it.0).ok()?].1)
+        let run = last_that(&self.numbers, |it| it.first <= purpose)?;
+        let offset = match (run.first, purpose) {
+            (Purpose::Point(first), Purpose::Point(point)) => point.0 - first.0,
+            _ => (run.first == purpose).then_some(0)?,
+        };
+        (offset < run.count).then(|| Register(run.register + offset))
     }
 
-    pub fn purpose(&self, register: Register) -> Option<Purpose> {
-        *self.purposes.get(register.0 as usize)?
+    pub fn purpose(&self, Register(register): Register) -> Option<Purpose> {
+        let run = last_that(&self.purposes, |it| it.register <= register)?;
+        (register - run.register < run.count).then(|| run.purpose_at(register - run.register))
     }
 
     pub fn point(&self, register: Register) -> Option<PointId> {
@@ -104,5 +132,29 @@ impl Registers {
     /// If a point's writes are dated, the gateway on whose clock they are.
     pub fn dated_by(&self, point: PointId) -> Option<GatewayId> {
         Some(self.orders[self.orders.binary_search_by_key(&point, |it| it.0).ok()?].1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn registers_are_found_both_ways_though_some_are_missing_strange_or_out_of_order() {
+        let line = baton_model::example(3);
+        let mut names = Vec::from_iter(named(&line).map(|it| it.1));
+        let missing = names.remove(5);
+        names.insert(2, "of an earlier file".into());
+        names.rotate_left(1);
+        let state = State::first(line.roster(), names.into_iter().map(|it| (it, Cell::default())));
+        let registers = Registers::new(&line, &state);
+        assert_eq!(registers.undeclared, [missing]);
+        for (purpose, name) in named(&line) {
+            assert_eq!(registers.of(purpose), state.register(&name), "{name}");
+        }
+        for register in (0..=state.registers() as u32).map(Register) {
+            let its = named(&line).find(|it| state.register(&it.1) == Some(register));
+            assert_eq!(registers.purpose(register), its.map(|it| it.0));
+        }
     }
 }

@@ -34,8 +34,8 @@ pub(super) struct Arrival {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sequencer {
     number: u64,
-    /// By register.
-    numbers: Vec<Taken>,
+    /// By register. Most are not written in a view.
+    numbers: Vec<Option<Box<Taken>>>,
     /// The requests that are appended and not yet applied, and their order.
     appended: BTreeSet<RequestId>,
     order: VecDeque<RequestId>,
@@ -106,7 +106,7 @@ impl Sequencer {
     }
 
     pub fn admit(&mut self, node: &Node, arrival: Arrival) -> Admission {
-        self.numbers.resize(node.history.state().registers(), Taken::default());
+        self.numbers.resize(node.history.state().registers(), None);
         let (id, seen, registers) =
             (arrival.id, arrival.seen, registers_of(node, &arrival.request));
         let registers = registers.iter().copied();
@@ -116,7 +116,7 @@ impl Sequencer {
         let rivals = self.turns.range(..number).filter(|it| it.1.is_for_any(registers.clone()));
         let has_rival = rivals.clone().next().is_some();
         let last_rival = rivals.filter(|it| !arrival.knows_of(it.1.id)).map(|it| *it.0).next_back();
-        let taken = registers.clone().filter_map(|it| self.numbers.get(it.0 as usize));
+        let taken = registers.clone().filter_map(|it| self.numbers.get(it.0 as usize)?.as_deref());
         let taken = taken.map(|it| it.against(&arrival)).max();
         // A confirmed read replaces nothing, and a merge goes by versions, so those may be as late as they like.
         let is_write = arrival.request.operation.written().is_some();
@@ -161,7 +161,7 @@ impl Sequencer {
     fn land(&mut self, node: &Node, number: u64, arrival: Arrival) -> Arrival {
         for register in registers_of(node, &arrival.request) {
             if let Some(taken) = self.numbers.get_mut(register.0 as usize) {
-                taken.take(number, arrival.id);
+                taken.get_or_insert_default().take(number, arrival.id);
             }
         }
         self.appended.insert(arrival.id);

@@ -20,24 +20,33 @@ const MOST_HELD: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Dated {
-    /// By point, the latest time at which a write of it may have been sent.
-    newest: Vec<LocalTime>,
+    /// By point, the latest time at which a write of it may have been sent, in [`nanos`].
+    newest: Vec<u64>,
     open: BTreeMap<Ticket, (LocalTime, Vec<PointId>)>,
     /// Those that have yet to go to the log, with their deadlines.
     held: BTreeMap<Ticket, (Request, LocalTime)>,
 }
 
+/// A time in half the room.
+fn nanos(time: LocalTime) -> u64 {
+    (time - LocalTime::default()).as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
 impl Dated {
     pub fn note(&mut self, point: PointId, sent: LocalTime) {
+        self.raise(point, nanos(sent));
+    }
+
+    fn raise(&mut self, point: PointId, sent: u64) {
         if point.index() >= self.newest.len() {
-            self.newest.resize(point.index() + 1, LocalTime::default());
+            self.newest.resize(point.index() + 1, 0);
         }
         self.newest[point.index()] = sent.max(self.newest[point.index()]);
     }
 
     pub fn renumber(&mut self, ids: &Renumbering) {
         let noted: Vec<_> = ids.keys((0..).map(PointId).zip(std::mem::take(&mut self.newest)));
-        noted.into_iter().for_each(|(point, sent)| self.note(point, sent));
+        noted.into_iter().for_each(|(point, sent)| self.raise(point, sent));
         for (_, points) in self.open.values_mut() {
             *points = points.iter().filter_map(|&it| ids.point(it)).collect();
             points.sort_unstable();
@@ -45,7 +54,7 @@ impl Dated {
     }
 
     pub fn is_overtaken(&self, sent: LocalTime, points: &[PointId]) -> bool {
-        points.iter().any(|it| self.newest.get(it.index()) > Some(&(sent + LEAST_WAIT)))
+        points.iter().any(|it| self.newest.get(it.index()) > Some(&nanos(sent + LEAST_WAIT)))
     }
 
     pub fn open(&mut self, ticket: Ticket, sent: LocalTime, points: Vec<PointId>) {
