@@ -131,6 +131,19 @@ fn an_idle_line_names_a_points_port_that_takes_nothing() {
 }
 
 #[test]
+fn a_quiet_port_that_takes_nothing_is_named_though_traffic_goes_the_other_way() {
+    let plant = Plant::start("");
+    let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    for (node, address) in [("g1", line.gateways[0].quiet), ("c", line.copies[2].quiet)] {
+        let socket = socket_of(&plant, node, address.first());
+        drop_if(&socket, (LOAD_LENGTH, 0), (IS_ABOVE, 0));
+        wait_for_reason(&plant, &format!("quiet port of {node}"));
+        SockRef::from(&socket).detach_filter().unwrap();
+        plant.site.wait_for_health("healthy");
+    }
+}
+
+#[test]
 fn a_line_is_degraded_while_a_gateway_gets_only_short_datagrams() {
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();

@@ -80,7 +80,9 @@ impl PointThread {
         let (now, payloads) = self.receive();
         for (from, payload) in payloads {
             match payload {
-                Payload::Points(message) => self.replica.handle_message(now, from, message),
+                Payload::Points(message) | Payload::Heard(message) => {
+                    self.replica.handle_message(now, from, message)
+                }
                 Payload::Telemetry(telemetry) => {
                     self.files.hear(from, telemetry.file_digest);
                     self.metrics.gateways.hear(from, *telemetry);
@@ -128,6 +130,7 @@ impl PointThread {
     }
 
     fn send_pings(&mut self, now: LocalTime) {
+        self.transport.proofs.take().for_each(|(port, at)| self.links.link_mut(port).note_use(at));
         for ((node, port), heartbeat) in self.links.poll_heartbeats(now, self.boot) {
             self.transport.send_to(now, node, port, &Payload::Ping(port, heartbeat));
         }
@@ -159,7 +162,7 @@ impl PointThread {
     /// lay in the sockets is thrown away, or it would pass for new. Any message may be lost.
     fn receive(&mut self) -> (Now, Vec<(NodeId, Payload)>) {
         let began = self.clock.now().local;
-        let mut payloads = self.transport.drain(began);
+        let mut payloads = self.transport.drain_points(began);
         let now = self.clock.now();
         if now.local - std::mem::replace(&mut self.read_at, began) >= LONGEST_IN_SOCKET {
             payloads.clear();

@@ -57,9 +57,11 @@ impl PointThread {
         let mut waiter = AsyncWaiter::new(self.waker.clone(), self.transport.as_fd())?;
         let mut clock = SystemClock::start();
         loop {
-            for (from, payload) in self.transport.drain(clock.now().local) {
+            for (from, payload) in self.transport.drain_points(clock.now().local) {
                 match payload {
-                    Payload::Points(it) => self.publisher.handle_message(clock.now(), from, it),
+                    Payload::Points(it) | Payload::Heard(it) => {
+                        self.publisher.handle_message(clock.now(), from, it)
+                    }
                     Payload::Ping(port, heartbeat) => {
                         self.publisher.handle_sign_of_life(clock.now(), from);
                         let pong = Payload::Pong(port, heartbeat);

@@ -7,6 +7,7 @@ mod outlets;
 pub mod outputs;
 mod payload;
 mod precedence;
+mod proofs;
 mod senders;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ use self::farewells::Farewells;
 use self::flood_filter::FloodFilter;
 use self::outlets::{Outlets, Route};
 pub use self::payload::{Buckets, Payload, Port, Running, Telemetry};
+use self::proofs::Proofs;
 use crate::node::{Live, Node};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
@@ -62,6 +64,7 @@ pub struct Transport {
     flood_filter: FloodFilter,
     farewells: Farewells,
     heard: BTreeMap<NodeId, LocalTime>,
+    pub proofs: Proofs,
     is_drained: bool,
 }
 
@@ -97,6 +100,7 @@ impl Transport {
             flood_filter,
             farewells: Farewells::new(node.departure.clone()),
             heard: BTreeMap::new(),
+            proofs: Proofs::default(),
             is_drained: true,
         })
     }
@@ -143,7 +147,9 @@ impl Transport {
     /// Sends or posts a message of the point plane, as it asks.
     pub fn send_points(&mut self, now: LocalTime, to: NodeId, message: baton_points::Message) {
         let port = if message.is_quiet() { Port::Quiet } else { Port::Points };
-        self.send_to(now, to, port, &Payload::Points(message));
+        let wrap =
+            if self.proofs.has_heard(now, (to, port)) { Payload::Heard } else { Payload::Points };
+        self.send_to(now, to, port, &wrap(message));
     }
 
     pub fn send_to(&mut self, now: LocalTime, to: NodeId, port: Port, payload: &Payload) {
@@ -178,11 +184,30 @@ impl Transport {
 
     /// The messages that have arrived. It also keeps the sessions up, so call it at every wake-up.
     pub fn drain<M: DeserializeOwned>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
+        self.read_ports(now).0
+    }
+
+    /// The same on the point plane, where they may prove a port.
+    pub fn drain_points(&mut self, now: LocalTime) -> Vec<(NodeId, Payload)> {
+        let (payloads, quiet) = self.read_ports(now);
+        for (nth, (from, payload)) in payloads.iter().enumerate() {
+            let port = if nth < quiet { Port::Quiet } else { Port::Points };
+            self.proofs.hear((*from, port), matches!(payload, Payload::Heard(_)));
+        }
+        if self.is_drained {
+            self.proofs.emptied_at = now;
+        }
+        payloads
+    }
+
+    /// Also says how many of the first came to the quiet port.
+    fn read_ports<M: DeserializeOwned>(&mut self, now: LocalTime) -> (Vec<(NodeId, M)>, usize) {
         self.take_up_keys();
-        let mut messages = Vec::new();
+        let (mut messages, mut quiet) = (Vec::new(), 0);
         self.is_drained = true;
         // The quiet socket goes first, since what lies in it is the older.
         for port in [self.quiet.clone(), self.sockets.clone()] {
+            quiet = messages.len();
             for (network, socket) in Network::BOTH.into_iter().zip(&*port) {
                 self.is_drained &= self.read_until_empty(now, network, socket, &mut messages);
             }
@@ -191,7 +216,7 @@ impl Transport {
         self.endpoint.handle_timeout(now);
         self.flood_filter.handle_timeout(now);
         self.flush();
-        messages
+        (messages, quiet)
     }
 
     /// Throws away whatever lies in the sockets.

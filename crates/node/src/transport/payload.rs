@@ -24,6 +24,8 @@ pub enum Payload {
     /// From a copy to a gateway: where do its actuators stand?
     AskOutputs(super::outputs::Question),
     Outputs(super::outputs::Answer),
+    /// As `Points`, from a node that has [lately heard](super::proofs) us at the same port.
+    Heard(baton_points::Message),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.
