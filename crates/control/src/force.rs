@@ -76,7 +76,7 @@ impl Forces {
     pub fn new(layout: &mut Layout<'_>) -> Self {
         let (line, gateway) = (layout.line, layout.gateway);
         let config = &line.gateways[gateway.index()];
-        let sensor = |&id| ForceKey::of_sensor(line.catalog.point(id).name);
+        let sensor = |&id| ForceKey::of_sensor(&line.catalog.name(id));
         let actuators = line.actuators_of(gateway).iter();
         Self {
             gateway,

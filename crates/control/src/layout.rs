@@ -41,7 +41,7 @@ pub struct Signal {
     pub is_sound: Option<Cell<bool>>,
 }
 
-/// A written point in the state. A line has thousands, and each is kept three times.
+/// A written point in the state. A line has thousands, and each is kept twice.
 #[derive(Clone, Copy, Debug)]
 pub struct Slot {
     /// Its position among the section's settings.
@@ -80,6 +80,12 @@ pub struct Mirror {
 }
 
 impl Signal {
+    /// Its slot, if that is all there is to it.
+    pub fn setting(self) -> Option<Slot> {
+        let Self { source: Source::Setting(slot), is_sound: None } = self else { return None };
+        Some(slot)
+    }
+
     /// Its value to compare with, if that is good.
     pub fn read(self, state: &State, inputs: &[f32]) -> Option<f64> {
         let value = self.raw(state, inputs)?;

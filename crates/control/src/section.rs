@@ -57,8 +57,10 @@ pub struct Section {
     ordinary_patch: usize,
     rests: Vec<f32>,
     header: Header,
-    /// By point.
+    /// By point, apart from the settings.
     signals: Box<[(PointId, Signal)]>,
+    /// By point, the position of each setting.
+    indices: Box<[(PointId, u32)]>,
     pub(crate) settings: Box<[(PointId, Slot)]>,
     cutoffs: BTreeMap<PointId, Cell<Millis>>,
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
@@ -137,7 +139,11 @@ impl Section {
             forces: Forces::new(layout),
             words: layout.words as usize,
             ordinary_patch: layout.busy_words() * BUSY_WORD_BYTES + line.program_bytes(gateway),
-            signals: layout.signals().collect(),
+            signals: layout.signals().filter(|it| it.1.setting().is_none()).collect(),
+            indices: layout
+                .signals()
+                .filter_map(|it| Some((it.0, it.1.setting()?.index)))
+                .collect(),
             settings: std::mem::take(&mut layout.settings).into(),
             cutoffs: std::mem::take(&mut layout.cutoffs),
             mirrors: std::mem::take(&mut layout.mirrors),
@@ -330,8 +336,7 @@ impl Section {
     }
 
     pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
-        let Source::Setting(slot) = self.signal_of(point)?.source else { return None };
-        Some(slot.index)
+        Some(self.indices[self.indices.binary_search_by_key(&point, |it| it.0).ok()?].1)
     }
 
     fn alarm_blocks(&self) -> impl Iterator<Item = &AlarmBlock> {
@@ -343,6 +348,10 @@ impl Section {
     }
 
     fn signal_of(&self, point: PointId) -> Option<Signal> {
+        if let Some(index) = self.index_of(point) {
+            let source = Source::Setting(self.settings[index as usize].1);
+            return Some(Signal { source, is_sound: None });
+        }
         let at = self.signals.binary_search_by_key(&point, |&(point, _)| point).ok()?;
         Some(self.signals[at].1)
     }

@@ -18,7 +18,10 @@ impl Section {
         for (word, &output) in (0..).zip(outputs) {
             state.set(Cell(word, PhantomData), output);
         }
-        for &(point, Signal { source, is_sound }) in &self.signals {
+        let points = self.indices.iter().map(|it| it.0).chain(self.signals.iter().map(|it| it.0));
+        for (point, Signal { source, is_sound }) in
+            points.filter_map(|it| Some((it, self.signal_of(it)?)))
+        {
             let Some(value) = value(point) else { continue };
             is_sound.into_iter().for_each(|cell| _ = state.set(cell, true));
             match source {
