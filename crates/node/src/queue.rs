@@ -8,6 +8,8 @@ use baton_model::PointId;
 use baton_os::threads::Waker;
 
 const RING: usize = 256;
+/// Every slot is used in its turn, so one for large items has fewer.
+const RING_BYTES: usize = 16 << 10;
 
 /// A burst may be as large as its sender's state, and waits until it is taken. But a receiver that takes
 /// nothing while the backlog grows in so many of the sender's turns is stuck. Dropping an item would
@@ -64,7 +66,7 @@ impl<T> Receiver<T> {
 
 /// A queue to the thread that `waker` wakes.
 pub fn to<T>(waker: &Waker) -> (Sender<T>, Receiver<T>) {
-    let (ring, receiver) = rtrb::RingBuffer::new(RING);
+    let (ring, receiver) = rtrb::RingBuffer::new(RING.min(RING_BYTES / size_of::<T>()));
     let waker = waker.clone();
     let (backlog, left_over, turns_stuck) = Default::default();
     (Sender { ring, backlog, waker, is_urgent: false, left_over, turns_stuck }, Receiver(receiver))
