@@ -17,7 +17,6 @@ use baton_files::load;
 use baton_lease::Notary;
 use baton_line::Courier;
 use baton_model::{Digests, Fate, Line, NodeId, Revision, Signed, read_text};
-use baton_os::memory;
 use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 use tokio::sync::watch;
@@ -94,7 +93,6 @@ impl Node {
             readout = Some(Section::new(&line, line.section_of(me)).readout());
             line.keep_only_the_part_of(me);
         }
-        let (line, readout) = memory::compacted((line, readout))?;
         let line = Arc::new(line);
         let key_watch = keys::KeyWatch::start(&housekeeping, &line_dir, line.clone(), id)?;
         let fate = watch::Sender::new(Fate::Stays);
