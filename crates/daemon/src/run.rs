@@ -19,9 +19,6 @@ use crate::http;
 /// Clients open more connections whenever answers are slow, so a pause to make room for them brings yet more.
 const FILES_IN_A_RUSH: u16 = 4_096;
 
-/// What `baton check` has had to read the same files.
-const USUAL_FIRST_STACK: usize = 8 << 20;
-
 /// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
 /// must then exit, which ends its threads.
 pub fn run_copy(options: NodeOptions) -> Result<()> {
@@ -29,7 +26,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
     let mut started = None;
     let result = on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;
-        let (node, manager) = (load(&options)?, Manager::find()?);
+        let (node, manager) = (Node::load(&options)?, Manager::find()?);
         let stop = either(stop, removal(&node));
         let NodeId::Copy(me) = node.id else {
             bail!("{} is a gateway; start it with `baton gateway`", node.name());
@@ -60,7 +57,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
 pub fn run_gateway(options: NodeOptions) -> Result<()> {
     on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;
-        let (node, manager) = (load(&options)?, Manager::find()?);
+        let (node, manager) = (Node::load(&options)?, Manager::find()?);
         let heartbeat = node.heartbeat.clone();
         let (stop, mut fate) = (either(stop, removal(&node)), node.fate.subscribe());
         let (point_thread, leaving) = gateway::start(node, &options)?;
@@ -70,18 +67,6 @@ pub fn run_gateway(options: NodeOptions) -> Result<()> {
             Err(error) = manager.keep_told(&heartbeat, || "running".into()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping(); leaving.leave().await } => Ok(()),
         }
-    })
-}
-
-/// It takes a thread that then ends. The allocator keeps each thread's last freed blocks of every size, and the
-/// parser's would pin its pages for good.
-fn load(options: &NodeOptions) -> Result<Node> {
-    std::thread::scope(|scope| {
-        let loading = std::thread::Builder::new().stack_size(USUAL_FIRST_STACK);
-        loading
-            .spawn_scoped(scope, || Node::load(options))?
-            .join()
-            .expect("a panic ends the process")
     })
 }
 

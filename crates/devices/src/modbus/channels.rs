@@ -40,22 +40,6 @@ pub fn writes<'a, T>(
     }
 }
 
-/// Gives `take` each position at which two rows have other `bits`. There are few, so it compares many at a time.
-pub fn for_each_change<T: Copy, B: Eq>(
-    old: &[T],
-    new: &[T],
-    bits: impl Fn(T) -> B,
-    mut take: impl FnMut(usize),
-) {
-    const AT_A_TIME: usize = 32;
-    for (nth, (old, new)) in old.chunks(AT_A_TIME).zip(new.chunks(AT_A_TIME)).enumerate() {
-        let differ = old.iter().zip(new).map(|(&old, &new)| bits(old) != bits(new));
-        if differ.clone().fold(false, |any, it| any | it) {
-            differ.enumerate().filter(|it| it.1).for_each(|(at, _)| take(nth * AT_A_TIME + at));
-        }
-    }
-}
-
 /// The readings of sensors whose `words` begin at address `first`, with NaN for one that cannot be true.
 ///
 /// Most do not change in a cycle, so it takes the words and the readings of the answer `before`, if there was one.
@@ -75,7 +59,8 @@ pub fn readings(
         };
         match before {
             Some((old, _)) => {
-                for_each_change(&old[offset..], words, |it| it, |at| take(at / width))
+                let pairs = words.iter().zip(&old[offset..]).enumerate();
+                pairs.filter(|(_, (new, old))| new != old).for_each(|(at, _)| take(at / width));
             }
             None => (0..points.len()).for_each(take),
         }

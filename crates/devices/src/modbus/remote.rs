@@ -7,7 +7,6 @@ use baton_model::modbus::{Device, Sensors};
 use baton_model::{Deadline, DeviceFault, Finding, Found, PointId, Renumbering};
 use baton_os::clock::{deadline_in, moment, since};
 
-use super::channels::for_each_change;
 use super::mailbox::{Mailbox, Orders, Output, Report};
 use super::revision::{Heir, Places};
 
@@ -173,12 +172,13 @@ fn tell_changes(
 ) {
     let mut done = 0;
     for run in sensors.runs() {
-        let span = done..done + run.points.len();
-        let (told, readings) = (&mut told[span.clone()], &readings[span]);
-        for_each_change(told, readings, f32::to_bits, |at| {
-            changed.push((PointId(run.points.start + at as u32), readings[at]));
-        });
-        told.copy_from_slice(readings);
+        let pairs = told[done..].iter_mut().zip(&readings[done..]);
+        for (point, (last, &reading)) in run.points.clone().zip(pairs) {
+            if last.to_bits() != reading.to_bits() {
+                *last = reading;
+                changed.push((PointId(point), reading));
+            }
+        }
         done += run.points.len();
     }
 }
