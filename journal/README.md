@@ -143,7 +143,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Modbus RTU under the same link](decisions/modbus-rtu.md): only the wire differs, and a unit that has missed an answer rests for a timeout. *Current.*
 - [A quicker first build](decisions/a-quicker-first-build.md): `release` does without link-time optimisation, and the package has the profile `dist`. *Partly replaced by [what an idle line costs](decisions/what-an-idle-line-costs.md): doing without link-time optimisation.*
 - [What sixty lines cost](decisions/what-sixty-lines-cost.md): calls between crates skip the table, blocks are smaller, and the relay has a worker for every two cores. *Current.*
-- [What an idle line costs](decisions/what-an-idle-line-costs.md): `release` has thin link-time optimisation, the package is trained on running plants, and a device's sensors are kept as runs. Pings and signatures stay. *Current.*
+- [What an idle line costs](decisions/what-an-idle-line-costs.md): `release` has thin link-time optimisation, the package is trained on running plants, and a device's sensors are kept as runs. Pings and signatures stay. *Partly replaced by [what a node keeps](decisions/what-a-node-keeps.md): pings at ports that are in use.*
+- [What a node keeps](decisions/what-a-node-keeps.md): a gateway keeps only its part of the line, a copy's tables are narrower, and ordinary traffic stands in for pings. *Current.*
 
 ## What operators see
 
