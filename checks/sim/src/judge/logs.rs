@@ -15,7 +15,8 @@ impl Judge {
         if let (Some(_), &Record::Cycle { epoch, is_approximate, .. }) =
             (self.line.partner(gateway), &record)
         {
-            let next = Written { t, epoch, by: gateway, is_approximate };
+            let is_a_start = is_approximate || !self.written.contains_key(&section);
+            let next = Written { t, epoch, by: gateway, is_a_start };
             let last = self.written.insert(section, next);
             if is_approximate && last.is_none_or(|last| self.pair_may_forget(last, next)) {
                 self.forget_state(section);

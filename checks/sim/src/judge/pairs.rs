@@ -13,14 +13,15 @@ pub(super) struct Written {
     pub t: Time,
     pub epoch: Epoch,
     pub by: GatewayId,
-    pub is_approximate: bool,
+    /// Whether it came from the blank state, as a new line's first does too.
+    pub is_a_start: bool,
 }
 
 impl Judge {
     pub(super) fn pair_may_forget(&self, last: Written, next: Written) -> bool {
         let (writer, spare) = (last.by, self.line.partner(last.by).expect("it is of a pair"));
         // The holder cannot tell this from a start that never arrived, which the partner must make and announce.
-        let is_untold = last.is_approximate && self.unheard_since(writer, last.t, last.t).is_some();
+        let is_untold = last.is_a_start && self.unheard_since(writer, last.t, last.t).is_some();
         if is_untold && next.by == spare {
             return true;
         }

@@ -165,6 +165,18 @@ fn a_partner_announces_an_approximate_start_that_the_writer_may_never_have_made(
 }
 
 #[test]
+fn a_partner_starts_anew_after_a_new_lines_first_step_that_the_writer_has_not_confirmed() {
+    let mut story = Story::seeded(Setup { gateways: 1, ..paired() }, 0);
+    story.inject(Fault::Network(Conditions { latency: ms(30), ..QUIET }));
+    story.within(9_000, |story| story.count(|it| matches!(it, Record::Cycle { .. })) > 0);
+    let queue = story.cut(&[G1], &story.all_but(&[G1]));
+    story.wait(4_000);
+    story.heal(queue);
+    assert_eq!((story.spare(G1), story.approximate_starts()), (G1, 1));
+    story.end();
+}
+
+#[test]
 fn a_handover_just_after_a_standbys_restart_is_exact_beside_a_spare_that_has_long_been_dead() {
     for to in [B, C] {
         let mut story = Story::of_pairs(Setup { is_paired: true, ..Setup::default() }, QUIET, 0);
