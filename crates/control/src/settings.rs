@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_model::{
     Alarm, Catalog, Halts, Issued, KeyId, LogPosition, PointId, Serial, Setting, Writer, Writes,
 };
+use fixedbitset::FixedBitSet;
 
 use crate::layout::{Author, Slot};
 use crate::scan::Turn;
@@ -63,6 +64,8 @@ pub enum Route {
 #[derive(Clone, Debug)]
 pub struct Settings {
     through: LogPosition,
+    /// By id. Every section is shown every write, and most are of points that it does not use.
+    is_used: FixedBitSet,
     /// The last write of each of [`Section::written_points`]. Most have had none.
     saved: Vec<Option<Box<Setting>>>,
     /// For the orders that only repeat those before them, the turns of these.
@@ -100,6 +103,7 @@ impl Settings {
     pub fn new(section: &Section) -> Self {
         Self {
             through: LogPosition::default(),
+            is_used: section.settings.iter().map(|it| it.0.index()).collect(),
             saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
             reckoned: BTreeMap::new(),
@@ -113,7 +117,7 @@ impl Settings {
     /// Takes the next committed entries.
     pub fn update(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
         self.through = writes.through;
-        for (index, setting) in used_by(section, catalog, writes) {
+        for (index, setting) in self.used(section, catalog, writes) {
             self.note_repeat(index, setting);
             self.saved[index as usize] = Some(setting.into());
             let point = section.settings[index as usize].0;
@@ -130,7 +134,7 @@ impl Settings {
 
     /// Takes what a survivor runs on though it is not committed. A setting that is committed ends that.
     pub fn update_alone(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
-        for (index, setting) in used_by(section, catalog, writes) {
+        for (index, setting) in self.used(section, catalog, writes) {
             self.note_repeat(index, setting);
             let (_, alone) = self.alone.get_or_insert_default();
             _ = if setting.position <= self.through {
@@ -140,6 +144,16 @@ impl Settings {
             };
         }
         self.alone.get_or_insert_default().0 = writes.through;
+    }
+
+    /// A value that was saved under wider limits is brought within the present ones, and so is whatever else a peer or
+    /// a disk has given, even if it is no number.
+    fn used(&self, section: &Section, catalog: &Catalog, writes: &Writes) -> Vec<(u32, Setting)> {
+        let used = writes.settings.iter().filter(|it| self.is_used.contains(it.0.index()));
+        Vec::from_iter(used.filter_map(|&(point, setting)| {
+            let index = section.index_of(point)?;
+            Some((index, Setting { value: catalog.as_used(point, setting.value), ..setting }))
+        }))
     }
 
     /// Forgets all of that, since the token has ended.
@@ -344,17 +358,4 @@ impl Settings {
             None => _ = self.repeated.remove(&index),
         }
     }
-}
-
-/// A value that was saved under wider limits is brought within the present ones, and so is whatever else a peer or
-/// a disk has given, even if it is no number.
-fn used_by(
-    section: &Section,
-    catalog: &Catalog,
-    writes: &Writes,
-) -> impl Iterator<Item = (u32, Setting)> {
-    writes.settings.iter().filter_map(|&(point, setting)| {
-        let index = section.index_of(point)?;
-        Some((index, Setting { value: catalog.as_used(point, setting.value), ..setting }))
-    })
 }

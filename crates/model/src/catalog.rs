@@ -208,11 +208,15 @@ impl Catalog {
 
     /// The id of the point with this name.
     pub fn find(&self, name: &str) -> Option<PointId> {
-        let (hash, key) = (hash_of_stem(name), sort_key(name));
-        let after = self.by_name.partition_point(|&(its_hash, at)| {
-            its_hash.cmp(&hash).then_with(|| self.sort_key_at(at).cmp(&key)).is_le()
-        });
-        let (_, at) = self.by_name[after.checked_sub(1)?];
+        let hash = hash_of_stem(name);
+        // A search by the hash alone takes no branch, and most stems have one family.
+        let later = &self.by_name[self.by_name.partition_point(|it| it.0 < hash)..];
+        let alike = match later.get(1).is_some_and(|it| it.0 == hash) {
+            true => &later[1..later.partition_point(|it| it.0 == hash)],
+            false => &[],
+        };
+        let &(_, at) =
+            later.get(alike.partition_point(|it| self.sort_key_at(it.1) <= sort_key(name)))?;
         self.find_in(&self.families[at as usize], name)
     }
 

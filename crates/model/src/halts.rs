@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fixedbitset::FixedBitSet;
+
 use crate::{BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, Test};
 
 /// What a write of each of a line's points means to the blocks that use it.
@@ -12,7 +14,7 @@ pub struct Halts {
     /// Each mode, and each setting that can halt, with every gateway whose blocks use it.
     readers: BTreeSet<(PointId, GatewayId)>,
     /// A bit for each point that is among any of those, or takes orders.
-    special: Vec<u64>,
+    special: FixedBitSet,
 }
 
 /// What a point is to its own block.
@@ -63,20 +65,19 @@ impl Halts {
             [it.hold, it.stop, it.abort].map(|point| (point, Role::Batch { restart: it.restart }))
         });
         let roles = motors.chain(loops).chain(programs).chain(batches).chain(alarms).collect();
-        let special = Vec::new();
+        let special = FixedBitSet::new();
         let mut halts = Self { roles, uses: BTreeMap::new(), readers: BTreeSet::new(), special };
         note_uses(line, &mut halts);
         let orders = line.orders().into_iter().chain(halts.readers.iter().copied()).map(|it| it.0);
         for point in halts.roles.keys().chain(halts.uses.keys()).copied().chain(orders) {
-            halts.special.resize(halts.special.len().max(point.index() / 64 + 1), 0);
-            halts.special[point.index() / 64] |= 1 << (point.0 % 64);
+            halts.special.grow_and_insert(point.index());
         }
         halts
     }
 
     /// Whether no write of this point is a halt or an order, or needs a date or a mark. It is far quicker to ask.
     pub fn is_plain(&self, point: PointId) -> bool {
-        self.special.get(point.index() / 64).is_none_or(|word| word >> (point.0 % 64) & 1 == 0)
+        !self.special.contains(point.index())
     }
 
     /// Forgets the other points.

@@ -14,6 +14,8 @@ pub(super) struct Links {
     pub blocks: Vec<Block>,
     /// Each point with each block that takes a write of it, in order.
     takers: Vec<(PointId, u32)>,
+    /// Those points by id, so that any other needs no search.
+    is_taken: fixedbitset::FixedBitSet,
     /// By their `.CMD`, the motors that one step need not bring all the news.
     pub motors: BTreeMap<PointId, usize>,
     pub dosers: BTreeMap<ActuatorId, usize>,
@@ -36,6 +38,7 @@ impl Links {
         for (at, (block, lags)) in schedule.blocks.iter().zip(schedule.after_lags()).enumerate() {
             for point in block.points.iter().copied().chain(settings_read(line, &schedule, at)) {
                 all.takers.push((point, at as u32));
+                all.is_taken.grow_and_insert(point.index());
             }
             match block.id {
                 BlockId::Station(id) => _ = all.dosers.insert(id, at),
@@ -56,7 +59,8 @@ impl Links {
     }
 
     pub fn takers(&self, point: PointId) -> impl Iterator<Item = usize> {
-        let later = &self.takers[self.takers.partition_point(|it| it.0 < point)..];
+        let takers = if self.is_taken.contains(point.index()) { &self.takers[..] } else { &[] };
+        let later = &takers[takers.partition_point(|it| it.0 < point)..];
         later.iter().take_while(move |it| it.0 == point).map(|it| it.1 as usize)
     }
 }

@@ -173,6 +173,7 @@ fn applied(cx: &Context, effects: &[Effect]) -> Vec<(PointId, Setting)> {
     let mut settings = Vec::new();
     for effect in effects {
         let Effect::Applied(change) = effect else { continue };
+        settings.reserve(change.values.len());
         settings.extend(change.values.iter().filter_map(|&(register, value)| {
             let (point, position) = (cx.registers.point(register)?, change.position.into());
             let last = Some(cx.setting(point)).filter(|last| last.value == value);
