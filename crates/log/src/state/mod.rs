@@ -439,6 +439,7 @@ impl State {
         match operation {
             Operation::Write { values, conditions } => {
                 self.check(conditions)?;
+                change.values.reserve(values.len());
                 values.iter().for_each(|&(register, value)| self.write(register, value, change));
             }
             Operation::Order { values, conditions, terms } => {
@@ -501,7 +502,9 @@ impl State {
     fn write(&mut self, register: Register, value: f64, change: &mut Change) {
         self.cells.set(register, Cell { version: Version::of(change.position), value });
         self.orders.note_written(register);
-        self.merges.entry(register).and_modify(|it| it.1 = None);
+        if let Some((_, saved_by)) = self.merges.get_mut(&register) {
+            *saved_by = None;
+        }
         change.values.push((register, value));
     }
 

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::{Change, Refusal, State};
 use crate::{Operation, Register, Version};
 
+/// Room for the line of any program's write, so that none is moved as it grows.
+const USUAL_LINE: usize = 256;
+
 /// The books that the line's records fill. Disks hold these by number, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Ledger {
@@ -89,10 +92,11 @@ impl State {
         let Some(&Note { ledger, unix_ms, ref body, ref signatures }) = note else {
             return self.perform(operation, change);
         };
-        let mut body = body.clone();
+        let mut line = Vec::with_capacity(USUAL_LINE);
+        line.extend(body);
         if let Some(values) = operation.written() {
             let replacement = self.replacement(values, Version::of(change.position), ledger);
-            body = postcard::to_extend(&replacement, body).expect("our types encode");
+            line = postcard::to_extend(&replacement, line).expect("our types encode");
         }
         self.perform(operation, change)?;
         // Its author went by a line so old that the book no longer has the next one to compare.
@@ -112,7 +116,7 @@ impl State {
                 keep_from: None,
             });
         }
-        self.annex.books.enter(ledger, BookLine { number: 0, unix_ms, body: body.into() });
+        self.annex.books.enter(ledger, BookLine { number: 0, unix_ms, body: line[..].into() });
         Ok(())
     }
 

@@ -170,10 +170,10 @@ impl Control {
 
 /// The log keeps the writer only of a point's last write. An earlier one matters only if that repeats it.
 fn applied(cx: &Context, effects: &[Effect]) -> Vec<(PointId, Setting)> {
-    let mut settings = Vec::new();
-    for effect in effects {
-        let Effect::Applied(change) = effect else { continue };
-        settings.reserve(change.values.len());
+    let changes =
+        effects.iter().filter_map(|it| if let Effect::Applied(it) = it { Some(it) } else { None });
+    let mut settings = Vec::with_capacity(changes.clone().map(|it| it.values.len()).sum());
+    for change in changes {
         settings.extend(change.values.iter().filter_map(|&(register, value)| {
             let (point, position) = (cx.registers.point(register)?, change.position.into());
             let last = Some(cx.setting(point)).filter(|last| last.value == value);

@@ -51,8 +51,10 @@ impl Service {
 
     /// A request's values by id, and the role that they need.
     fn batch_of(&self, request: &WriteRequest) -> Result<(Vec<(PointId, f64)>, Role), Refusal> {
-        let batch = request.points.iter().map(|(name, value)| Ok((self.find(name)?, value)));
-        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
+        let mut batch = Vec::with_capacity(request.points.iter().len());
+        for (name, value) in request.points.iter() {
+            batch.push((self.find(name)?, value));
+        }
         let roles = batch.iter().map(|&(point, _)| self.role_to_write(point));
         let needs = roles.fold(Role::Operator, Role::max);
         Ok((batch, needs))
