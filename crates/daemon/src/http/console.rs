@@ -1,7 +1,5 @@
 //! What a browser needs: the console's files, and leave to call one copy from another's page.
 
-use std::convert::Infallible;
-
 use axum::Router;
 use axum::extract::Request;
 use axum::http::header::{
@@ -12,8 +10,6 @@ use axum::http::header::{
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use hyper::body::Incoming;
-use tower_service::Service as _;
 
 macro_rules! embedded {
     ($($name:literal)*) => {
@@ -56,13 +52,13 @@ pub fn files() -> Router {
 }
 
 /// Lets any page call the API. No cookie is ever accepted, so a page gains nothing without a token.
-pub async fn allow_other_origins(
-    request: Request<Incoming>,
-    mut router: Router,
-) -> Result<Response, Infallible> {
+pub async fn allow_other_origins<F: Future<Output = Response>>(
+    request: Request,
+    answer: impl FnOnce(Request) -> F,
+) -> Response {
     let headers = request.headers();
     if !headers.contains_key(ORIGIN) {
-        return router.call(request).await;
+        return answer(request).await;
     }
     let asks_leave =
         request.method() == Method::OPTIONS && headers.contains_key(ACCESS_CONTROL_REQUEST_METHOD);
@@ -76,12 +72,12 @@ pub async fn allow_other_origins(
     ];
     let mut response = match asks_leave {
         true => (StatusCode::NO_CONTENT, leave).into_response(),
-        false => router.call(request).await?,
+        false => answer(request).await,
     };
     for name in [ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS] {
         response.headers_mut().insert(name, HeaderValue::from_static("*"));
     }
-    Ok(response)
+    response
 }
 
 fn content_type(name: &str) -> &'static str {

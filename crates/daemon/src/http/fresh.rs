@@ -46,6 +46,16 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
         let connection = request.extensions().get::<Arc<Connection>>().cloned();
         let connection = connection.expect("the listener tracks every connection");
+        Self::read(request, service, &connection).await
+    }
+}
+
+impl<T: DeserializeOwned> FreshBody<T> {
+    pub async fn read(
+        request: Request,
+        service: &Service,
+        connection: &Connection,
+    ) -> Result<Self, Problem> {
         let patience = number_in(&request, PATIENCE_HEADER).map(Duration::from_millis);
         let patience = patience.map(|patience| patience.min(STALE_AFTER));
         let mut terms = super::terms::read(request.headers())?;

@@ -1,5 +1,6 @@
 //! What a request must pass before its body is read: a token, and that token's limits.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -34,6 +35,21 @@ pub async fn authorize(
     request: Request,
     next: Next,
 ) -> Response {
+    let answer = |caller: Caller, mut request: Request| {
+        request.extensions_mut().insert(caller);
+        DefaultBodyLimit::max(MAX_BODY).apply(&mut request);
+        next.run(request)
+    };
+    admit(&service, &connection, request, answer).await
+}
+
+/// Has a request answered for its [`Caller`], or refuses it.
+pub async fn admit<F: Future<Output = Response>>(
+    service: &Service,
+    connection: &Connection,
+    request: Request,
+    answer: impl FnOnce(Caller, Request) -> F,
+) -> Response {
     let relayed = request.headers().get(RELAYED_HEADER).and_then(|value| value.to_str().ok());
     let from =
         relayed.and_then(|it| service.relayed_for(it, connection.from)).unwrap_or(connection.from);
@@ -46,7 +62,7 @@ pub async fn authorize(
         Some(caller) if !connection.authenticate(&caller) => {
             (TurnedAway::Connections, too_many("this token has too many connections; close some"))
         }
-        Some(caller) => match serve(caller, request, next).await {
+        Some(caller) => match serve(caller, request, answer).await {
             Ok(response) => return response,
             Err(detail) => (TurnedAway::Rate, too_many(detail)),
         },
@@ -57,7 +73,11 @@ pub async fn authorize(
 }
 
 /// Takes the request's memory and time out of its token's shares, and only then reads it.
-async fn serve(caller: Caller, mut request: Request, next: Next) -> Result<Response, &'static str> {
+async fn serve<F: Future<Output = Response>>(
+    caller: Caller,
+    request: Request,
+    answer: impl FnOnce(Caller, Request) -> F,
+) -> Result<Response, &'static str> {
     let length = request.body().size_hint();
     let [least, most] = [length.lower(), length.upper().unwrap_or(u64::MAX)]
         .map(|bytes| bytes.min(MAX_BODY as u64) as usize);
@@ -70,14 +90,13 @@ async fn serve(caller: Caller, mut request: Request, next: Next) -> Result<Respo
     if !caller.admit(least) {
         return Err("this token is over its rate; slow down, or ask for more");
     }
-    request.extensions_mut().insert(caller.clone());
-    DefaultBodyLimit::max(MAX_BODY).apply(&mut request);
+    let answer = pin!(answer(caller.clone(), request));
     let response = if caller.has_rate() {
-        let (response, took) = metered::timed(next.run(request)).await;
+        let (response, took) = metered::timed(answer).await;
         caller.settle(least, took);
         response
     } else {
-        next.run(request).await
+        answer.await
     };
     Ok(match room {
         Some(room) => metered::holding(room, response),

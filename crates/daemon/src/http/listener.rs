@@ -1,5 +1,6 @@
 //! The listener: it takes connections up to a limit, and insists on TLS off loopback.
 
+use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
@@ -9,8 +10,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
+use axum::response::Response;
 use baton_api::binding::REALM_HEADER;
 use baton_api::{CLOCK_HEADER, Problem};
 use baton_files::disk::read_secret;
@@ -20,19 +24,22 @@ use baton_node::copy::{Service, TurnedAway};
 use baton_node::{Live, Node};
 use baton_os::ports::Listeners;
 use baton_os::threads::Timer;
-use futures_util::{StreamExt, TryFutureExt};
+use futures_util::{FutureExt, StreamExt};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
+use tower_service::Service as _;
 
 use super::connections::{Connection, Connections, SWEEP_EVERY, TrackedStream};
 use super::console::allow_other_origins;
 use super::patience::Patience;
 use super::problem::PROBLEM_JSON;
 use super::turns::Turns;
+use super::writes;
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Clients get at most this share of the files that we may open, so the disk never goes without.
@@ -169,9 +176,9 @@ async fn converse(
     router: Router,
     service: Service,
 ) {
-    let answer = hyper::service::service_fn(|mut request| {
-        request.extensions_mut().insert(connection.clone());
-        allow_other_origins(request, router.clone()).map_ok(|mut response| {
+    let answer = hyper::service::service_fn(|request: Request<Incoming>| {
+        let route = |request| route(request, &connection, &router, &service);
+        allow_other_origins(request.map(Body::new), route).map(|mut response| {
             response.headers_mut().insert(REALM_HEADER, service.access().newest_realm().into());
             response
                 .headers_mut()
@@ -180,12 +187,27 @@ async fn converse(
             if is_late {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            response
+            Ok::<_, Infallible>(response)
         })
     });
     let mut http = http1::Builder::new();
     // Whatever goes wrong is the client's doing, and hyper has told it so if it could.
     drop(http.max_buf_size(MAX_BUFFER).serve_connection(TokioIo::new(stream), answer).await);
+}
+
+async fn route(
+    mut request: Request,
+    connection: &Arc<Connection>,
+    router: &Router,
+    service: &Service,
+) -> Response {
+    if writes::is_small_write(&request) {
+        // Boxed, or every idle connection would keep the room for it.
+        return Box::pin(writes::answer(service, connection, request)).await;
+    }
+    request.extensions_mut().insert(connection.clone());
+    let Ok(response) = router.clone().call(request).await;
+    response
 }
 
 async fn refuse_plain_text(mut stream: TcpStream) -> io::Result<()> {

@@ -21,6 +21,7 @@ mod routes;
 mod sign_in;
 mod terms;
 mod turns;
+mod writes;
 
 use axum::http::{Extensions, HeaderMap, Method, StatusCode, Uri};
 use axum::{Router, middleware};

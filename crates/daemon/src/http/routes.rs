@@ -2,14 +2,13 @@
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use baton_api::{
     ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog, DrainRequest,
     HandoverRequest, Identity, Problem, ReadRequest, Readings, Status, SwitchRequest,
-    TokenDelivery, TokenRequest, TokensInForce, WriteAnswer, WriteRequest, Written,
+    TokenDelivery, TokenRequest, TokensInForce, WriteRequest, Written,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -155,9 +154,8 @@ async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     FreshBody(request, terms): FreshBody<WriteRequest>,
-) -> Result<(StatusCode, Json<WriteAnswer>), Problem> {
-    let written = service.write(&caller, request, terms).await?;
-    Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
+) -> Result<Response, Problem> {
+    Ok(super::writes::response(service.write(&caller, request, terms).await?))
 }
 
 /// Runs a one-shot action at most once. Repeat the call, at any copy, to learn how it went.
