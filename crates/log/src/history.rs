@@ -156,6 +156,11 @@ impl History {
         self.entries.back().expect("it has just been pushed")
     }
 
+    /// The request of the last entry has not gone ahead, whatever its size.
+    pub fn send_last_whole(&mut self) {
+        self.entries.back_mut().expect("one has just been appended").is_large = false;
+    }
+
     fn push(&mut self, chained: Chained) {
         self.bytes += chained.size;
         self.entries.push_back(chained);

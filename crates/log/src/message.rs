@@ -6,15 +6,28 @@ use std::sync::Arc;
 use baton_model::{BootId, Copies, CopyId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Entry, RequestId};
+use crate::entry::{Entry, RequestId, size_of};
 use crate::quorum::Standing;
 use crate::{InSync, Mark, Position, Request, State, View};
 
 /// The bytes of entries or requests that fit in one datagram, beside all else in their message.
 pub(crate) const ROOM: usize = 1_060;
 
-/// A request of more bytes than this travels ahead of its entry.
+/// A request of more bytes than this may travel ahead of its entry.
 pub(crate) const LARGE: usize = ROOM - 76;
+
+/// Where nothing is being lost or queued, a message may have so many, in three datagrams.
+pub(crate) const WIDE_ROOM: usize = 3 * ROOM + 180;
+
+/// There a request of up to so many bytes goes in its entry, like a small one. Any two share such a message.
+pub(crate) const LARGEST_WHOLE: usize = WIDE_ROOM / 2 - 76;
+
+/// How many entries or requests of these sizes go in the next message. It is wide only if the first one needs that.
+pub(crate) fn count_fitting(sizes: impl Iterator<Item = usize>) -> usize {
+    let mut sizes = sizes.peekable();
+    let room = if sizes.peek() > Some(&ROOM) { WIDE_ROOM } else { ROOM };
+    sizes.scan(room, |room, size| room.checked_sub(size).map(|left| *room = left)).count()
+}
 
 /// What one copy says to another, on one hop of its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +49,16 @@ impl Message {
     /// Whether it may lie unread until its recipient next wakes, or is read from.
     pub fn is_quiet(&self) -> bool {
         self.is_quiet
+    }
+
+    /// How many datagrams it may take, unless it is [carried](crate::Effect::Carry). Only a batch needs more than one.
+    pub fn most_datagrams(&self) -> usize {
+        let first = match &self.body {
+            Body::Append(it) => it.entries.first().map(size_of),
+            Body::Forward { proposals, .. } => proposals.first().map(|it| size_of(&it.request)),
+            _ => None,
+        };
+        if first > Some(LARGE) { WIDE_ROOM / ROOM } else { 1 }
     }
 
     /// If a later message says all that this one does: what the two share. Entries that are only

@@ -53,14 +53,18 @@ impl Wires {
         agenda: &mut Agenda<(At, Input)>,
     ) {
         assert_ne!(from.copy, to, "a copy sent a message to itself");
-        let mut sizes = datagram_sizes(bytes.len(), false);
-        assert_eq!(sizes.len(), 1, "a message of {} bytes was said to fit a datagram", bytes.len());
-        let (size, link) = (sizes.next().unwrap_or_default(), link(from, to));
+        let (sizes, link) = (datagram_sizes(bytes.len(), false), link(from, to));
+        let most = || postcard::from_bytes::<baton_log::Message>(&bytes).unwrap().most_datagrams();
+        assert!(sizes.len() == 1 || sizes.len() <= most(), "{} bytes are too many", bytes.len());
         let line = &mut self.lines[from.line];
-        let Some(queued) = self.shared.departure(now, link, size, rng) else { return };
-        let Some(left) = line.departure(now, link, size, rng) else { return };
+        let departures = Vec::from_iter(sizes.map(|size| {
+            let queued = self.shared.departure(now, link, size, rng)?;
+            Some(line.departure(now, link, size, rng)? + (queued - now))
+        }));
+        // It is lost with any of its datagrams, and comes with the last.
+        let Some(departures) = Option::<Vec<_>>::from_iter(departures) else { return };
         for bytes in std::iter::repeat_n(bytes, 1 + usize::from(line.duplicates(rng))) {
-            let arrival = left + (queued - now) + line.delay(rng);
+            let arrival = departures.iter().map(|&it| it + line.delay(rng)).fold(now, Time::max);
             agenda.push(arrival, (At { copy: to, ..from }, Input::Datagram(from.copy, bytes)));
         }
     }

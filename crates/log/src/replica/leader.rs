@@ -8,7 +8,9 @@ use super::candidate::Mandate;
 use super::progress::{Progress, Urgency};
 use super::sequencer::{Admission, Arrival, Sequencer};
 use crate::entry::{Content, Entry, size_of};
-use crate::message::{Ack, Body, Ending, Invitation, LARGE, Membership, Proposal, Serials};
+use crate::message::{
+    Ack, Body, Ending, Invitation, LARGE, Membership, Proposal, Serials, WIDE_ROOM,
+};
 use crate::node::{CYCLE, Node, TERM_OF_GRACE};
 use crate::peers::Life;
 use crate::writes::{LONG, Moment};
@@ -151,7 +153,8 @@ impl Leader {
             node.history.uncommitted().map(|it| it.size).sum::<usize>() >= MOST_UNCOMMITTED;
         let mut numbers = Vec::new();
         for Proposal { id, request, seen, deadline } in proposals {
-            if request.as_ref().is_some_and(|it| size_of(it) > LONG) {
+            let size = request.as_ref().map(size_of);
+            if size > Some(LONG) {
                 node.large.note_long_datagram();
             }
             let is_known = node.history.state().is_over(id) || self.sequencer.has_appended(id);
@@ -161,7 +164,7 @@ impl Leader {
                 continue;
             }
             let is_full = is_full
-                || request.is_none()
+                || size.is_none_or(|it| it > LARGE)
                     && self.followers.iter().any(|it| it.lags(node, self.time(node)));
             let Some(request) =
                 node.large.fill(id, &request).filter(|_| id.copy == from && !is_full)
@@ -187,7 +190,9 @@ impl Leader {
         if let Some(origin) = self.follower(id.copy) {
             origin.awaits = node.history.tip().index();
         }
-        if size > LARGE {
+        if (LARGE..WIDE_ROOM).contains(&size) && node.large.fill(id, &None).is_none() {
+            node.history.send_last_whole();
+        } else if size > LARGE {
             // Only its copy knows who has it.
             self.spreads_until = node.now() + TERM_OF_GRACE;
         }

@@ -4,7 +4,7 @@ use baton_model::{BootId, Copies, CopyId, LocalTime, Stamp};
 use baton_wire::HEARTBEAT;
 
 use crate::history::Chained;
-use crate::message::{Append, Body, Invitation, Membership, ROOM};
+use crate::message::{Append, Body, Invitation, Membership, ROOM, count_fitting};
 use crate::node::{CYCLE, Node};
 use crate::timer::Repeat;
 use crate::writes::{LONGEST_WAIT, Moment};
@@ -263,13 +263,10 @@ impl Progress {
                 node.peers.news(self.copy).committed.index().min(history.committed().index());
             self.sent = self.held;
         }
-        let reach = |from: u64| {
-            let sums = history.after(from).scan(0, |sum, it| {
-                *sum += size_as_sent(it);
-                Some(*sum)
-            });
-            from + sums.take_while(|&sum| sum <= ROOM).count() as u64
-        };
+        let sizes = |from| history.after(from).map(size_as_sent);
+        let reach = |from| from + count_fitting(sizes(from)) as u64;
+        // How far one datagram reaches from what it is known to have.
+        let near = self.held + count_fitting(sizes(self.held).take_while(|&it| it <= ROOM)) as u64;
         let is_lazy = urgency == Urgency::OnceCommitted && !is_question && !self.needs_reminder;
         // Where nothing is lost, a repeat only asks. If entries are missing after all, the answer names the gap.
         let is_sparing = node.peers.only_delays();
@@ -278,8 +275,7 @@ impl Progress {
             _ if is_lazy => urgency.last_due(node),
             _ => history.tip().index(),
         };
-        let from =
-            if !is_lazy && !is_sparing && reach(self.held) == last { self.held } else { self.sent };
+        let from = if !is_lazy && !is_sparing && near == last { self.held } else { self.sent };
         // One that is further behind than we keep entries, or that cannot join, fetches what it needs.
         let (after, end) = match history.mark_at(from).filter(|_| self.takes_entries(node)) {
             Some(after) => (after, reach(from).min(last).max(from)),
@@ -308,8 +304,7 @@ impl Progress {
         };
         let has_action = history.after(after.index()).take(append.entries.len()).any(is_of_action);
         // One that sleeps through a burst would fill its window.
-        let is_quiet =
-            is_lazy && !has_action && node.holder != Some(self.copy) && reach(self.held) >= end;
+        let is_quiet = is_lazy && !has_action && node.holder != Some(self.copy) && near >= end;
         if !self.is_barred
             && !is_lazy
             && (!append.entries.is_empty() || is_question || self.synced.is_none())

@@ -1,4 +1,4 @@
-//! A request that does not fit a datagram travels first, and gets its entry once the leader and a quorum have it.
+//! A large request travels first, and gets its entry once the leader and a quorum have it.
 //! So a stop seldom waits in the log behind a recipe.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +11,7 @@ use baton_wire::{HEARTBEAT, Health};
 use super::{LONGEST_WAIT, MOST_BYTES};
 use crate::entry::{Entry, RequestId, size_of};
 use crate::history::Run;
-use crate::message::Body;
+use crate::message::{Body, LARGE, LARGEST_WHOLE};
 use crate::node::{CYCLE, Node, TERM_OF_GRACE};
 use crate::timer::Sending;
 use crate::{Mark, Request, State};
@@ -98,6 +98,15 @@ impl Large {
     pub fn fill(&self, id: RequestId, sent: &Option<Arc<Request>>) -> Option<Arc<Request>> {
         sent.as_ref().or_else(|| self.kept.iter().rfind(|it| it.0 == id).map(|it| &it.1)).cloned()
     }
+}
+
+/// Whether a request of this size must go ahead. A batch of a few datagrams need not, unless one of them may well be
+/// lost, or keep a stop waiting.
+pub(super) fn must_go_ahead(node: &Node, size: usize) -> bool {
+    let Node { peers, timer, .. } = node;
+    let is_poor =
+        |copy| peers.links().link(copy).is_lossy(node.now()) && !peers.is_lost(timer, copy);
+    size > LARGEST_WHOLE || size > LARGE && (peers.only_delays() || peers.others().any(is_poor))
 }
 
 /// Sends a request of ours to as few copies as make a quorum with the leader, or to all if it does not reach

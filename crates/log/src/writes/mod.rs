@@ -12,7 +12,7 @@ use baton_model::{Copies, CopyId, LocalTime, Stamp};
 pub(crate) use self::large::Large;
 pub(crate) use self::unsaved::Unsaved;
 use crate::entry::{RequestId, size_of};
-use crate::message::{Body, LARGE, Proposal, ROOM, Serials};
+use crate::message::{Body, LARGE, Proposal, ROOM, Serials, count_fitting};
 use crate::node::Node;
 use crate::timer::Repeat;
 use crate::{Effect, Error, LogTime, Operation, Request, Ticket, Verdict, View};
@@ -87,6 +87,8 @@ struct Open {
     id: RequestId,
     request: Arc<Request>,
     size: usize,
+    /// Whether it travels [ahead](large) of its entry.
+    goes_ahead: bool,
     begun: LocalTime,
     deadline: LocalTime,
     /// The branch on which it began. A later one may give up its entry.
@@ -162,6 +164,7 @@ impl Requests {
             id: RequestId { copy: node.me.copy, life, serial: ticket.0 },
             request: Arc::new(request),
             size,
+            goes_ahead: large::must_go_ahead(node, size),
             begun: node.now(),
             deadline: if known.is_some() { longest } else { deadline.min(longest) },
             branch: node.open.branch(),
@@ -239,13 +242,9 @@ impl Requests {
         if leader == node.me.copy {
             return (serials, due.into_iter().map(|it| it.0).collect());
         }
-        let mut due = due.into_iter().peekable();
-        while due.peek().is_some() {
-            let (mut proposals, mut bytes) = (Vec::new(), 0);
-            while let Some((proposal, size)) = due.next_if(|it| bytes + it.1 <= ROOM) {
-                proposals.push(proposal);
-                bytes += size;
-            }
+        let mut due = due.into_iter();
+        while let count @ 1.. = count_fitting(due.as_slice().iter().map(|it| it.1)) {
+            let proposals = due.by_ref().take(count).map(|it| it.0).collect();
             node.peers.ask(leader, Body::Forward { view, serials, proposals });
         }
         Default::default()
@@ -328,7 +327,7 @@ impl Open {
     }
 
     fn size_as_sent(&self) -> usize {
-        PROPOSAL_BYTES + if self.size > LARGE { 0 } else { self.size }
+        PROPOSAL_BYTES + if self.goes_ahead { 0 } else { self.size }
     }
 
     fn answer(&mut self, node: &mut Node, doubters: &mut Copies) -> Option<Result<Verdict, Error>> {
@@ -375,7 +374,12 @@ impl Open {
         } else {
             node.peers.timeout(leader)
         };
-        let is_large = self.size > LARGE;
+        // That way finds a detour, and sends only the lost pieces again.
+        self.goes_ahead |= self.size > LARGE
+            && attempt.flight == Flight::OnItsWay
+            && !attempt.is_in_our_log
+            && large::is_overdue(node, attempt.begun);
+        let is_large = self.goes_ahead;
         let sending = match attempt.is_in_our_log {
             true => self.repeat.poll_patiently(&node.timer, timeout + node.saver.allowance())?,
             false if is_large && attempt.flight == Flight::Waiting => {
