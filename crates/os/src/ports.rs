@@ -15,8 +15,9 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::retry;
 
-/// The connections that wait to be accepted, as many as the standard library allows.
-const BACKLOG: i32 = 128;
+/// The connections that wait to be accepted, as many as Linux allows by default. Clients open more whenever answers
+/// are slow, and one that finds the queue full tries again only after a second.
+const BACKLOG: i32 = 4_096;
 
 /// Non-blocking UDP sockets, in the order of the networks.
 pub fn bind_udp(addresses: Sockets) -> Result<Vec<UdpSocket>> {
