@@ -79,6 +79,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A replica in parts](decisions/a-replica-in-parts.md): `Replica` only routes between parts that own their data, at the price of a quarter more lines. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): most of its parts.*
 - [What a write costs](decisions/what-a-write-costs.md): a write wakes just a majority, other news goes to a quiet port, and an overload is refused unparsed. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): the messages of a write.*
 - [What the log costs](decisions/what-the-log-costs.md): entries are freed once every copy has them, a sync skips the inode, and a flood of batches is refused by how many are under way. *Current.*
+- [One line's peak](decisions/one-lines-peak.md): a batch of up to 150 points goes in its entry, one answer may stand for several questions, and small writes go round the router. *Current.*
 - [The slowest writes](decisions/the-slowest-writes.md): a gateway overwrites its fence in place, since replacing the file held up every write's sync. *Current.*
 - [Failures in a burst, and the peak that fell](decisions/failures-in-a-burst.md): drive threads go first for a core, and a busy copy asks all its peers to store a write. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): whom a busy copy asks.*
 
