@@ -36,8 +36,7 @@ pub struct Message {
     pub(crate) sent: Stamp,
     /// Whether the recipient owes an answer at once, which is how links are timed.
     pub(crate) is_question: bool,
-    /// The question that it answers.
-    pub(crate) echo: Option<Stamp>,
+    pub(crate) echo: Option<Echo>,
     pub(crate) route: Route,
     pub(crate) news: News,
     pub(crate) body: Body,
@@ -88,6 +87,14 @@ impl Message {
     pub fn has_snapshot(&self) -> bool {
         matches!(&self.body, Body::Entries(it) if it.snapshot.is_some())
     }
+}
+
+/// The questions that a message answers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub last: Stamp,
+    /// How many have come since the last answer. A copy that was busy for a moment must not pass for a lossy link.
+    pub count: u8,
 }
 
 /// A copy passes messages on between two others, in case the link between those has failed.

@@ -11,7 +11,7 @@ use baton_model::{BootId, Copies, CopyId, LocalTime, Roster, Stamp};
 use baton_wire::{HEARTBEAT, Health, LinkTable, MOST_PATIENCE};
 
 use crate::entry::size_of;
-use crate::message::{Body, Message, News, ROOM, Route, Topic};
+use crate::message::{Body, Echo, Message, News, ROOM, Route, Topic};
 use crate::node::{CYCLE, TERM_OF_GRACE};
 use crate::pace::Pace;
 use crate::timer::{Repeat, Timer};
@@ -44,7 +44,7 @@ struct Peer {
     probe: Option<Repeat>,
     probes: usize,
     /// Its question, if that came straight from it and is still to be answered.
-    echo: Option<Stamp>,
+    echo: Option<Echo>,
     /// The copies through which a question of its own came that is still to be answered.
     asked_through: Copies,
     /// The last copy that passed on anything of its own, and when.
@@ -168,7 +168,8 @@ impl Peers {
 
     pub fn is_suspect(&self, now: LocalTime, copy: CopyId) -> bool {
         // Every turn asks this several times, and a verdict takes far longer than to see that none is needed.
-        !self.links.lateness(copy).is_zero()
+        self.links.link(copy).late_since().is_some()
+            && !self.links.lateness(copy).is_zero()
             && self.links.health(now, copy) >= Health::Suspect
             && (!self.only_delays() || self.links.lateness(copy) >= MOST_PATIENCE / 2)
     }
@@ -279,9 +280,9 @@ impl Peers {
         }
         self.hear(now, hop);
         let link = self.links.link_mut(from);
-        match message.echo.and_then(|echo| echo.age(self.me.boot, now)) {
-            Some(age) => {
-                link.note_answer(now, now - age);
+        match message.echo.and_then(|echo| Some((echo.last.age(self.me.boot, now)?, echo.count))) {
+            Some((age, count)) => {
+                link.note_answers(now, now - age, count.into());
                 self.pace.note_answer(now, from, age);
                 let known = &mut self.peers[from.index()].answered_by;
                 *known = known.filter(|it| it.1 > now - age).or(Some((hop.boot, now - age)));
@@ -289,7 +290,10 @@ impl Peers {
             None => link.note_message(now),
         }
         if message.is_question {
-            self.peers[from.index()].echo = Some(message.sent);
+            let echo =
+                self.peers[from.index()].echo.get_or_insert(Echo { last: message.sent, count: 1 });
+            let is_another = std::mem::replace(&mut echo.last, message.sent) != message.sent;
+            echo.count = echo.count.saturating_add(is_another.into());
         }
         let author = match message.route {
             Route::Direct => hop,
@@ -485,5 +489,41 @@ fn subject(body: &Body) -> Option<Topic> {
                 .then_some(Topic::Entries(theirs, it.for_view))
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a link seems lossy once it has been asked two questions, and has answered those that arrived.
+    fn seems_lossy(arrivals: [bool; 2]) -> bool {
+        let (a, b, mut effects) = (CopyId(0), CopyId(1), VecDeque::new());
+        let [mut ours, mut theirs] =
+            [a, b].map(|copy| Peers::new(Life { copy, boot: BootId(1) }, Roster::of(3, 1)));
+        let mut say = |peers: &mut Peers, now, to, is_question| {
+            let message =
+                Message { is_question, ..peers.message(now, News::default(), Body::Ping) };
+            peers.emit(now, to, message, &mut effects);
+            let Some(Effect::Send(_, message)) = effects.pop_back() else { unreachable!() };
+            message
+        };
+        let mut now = LocalTime::default();
+        ours.receive(now, b, say(&mut theirs, now, a, false));
+        for arrives in arrivals {
+            now = now + Duration::from_millis(1);
+            let question = say(&mut ours, now, b, true);
+            if arrives {
+                theirs.receive(now, a, question);
+            }
+        }
+        ours.receive(now, b, say(&mut theirs, now, a, false));
+        ours.links().link(b).is_lossy(now)
+    }
+
+    #[test]
+    fn questions_that_are_read_together_and_get_one_answer_are_not_taken_for_lost() {
+        assert!(!seems_lossy([true, true]));
+        assert!(seems_lossy([false, true]));
     }
 }

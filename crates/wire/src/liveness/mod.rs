@@ -168,6 +168,11 @@ impl PeerLink {
 
     /// The peer has answered the sending of that time. A stamp rounds it down to the microsecond.
     pub fn note_answer(&mut self, now: LocalTime, sent: LocalTime) {
+        self.note_answers(now, sent, 1);
+    }
+
+    /// The same from a peer that has `read` so many sendings at once, and names only the last. Those were not lost.
+    pub fn note_answers(&mut self, now: LocalTime, sent: LocalTime, read: usize) {
         self.note_message(now);
         self.measure(now - sent);
         // A queue keeps the order, so a straggler shows none.
@@ -184,7 +189,7 @@ impl PeerLink {
         // A link that was cut, or a peer that was dead, says nothing of how this network behaves.
         if sent - oldest < MOST_PATIENCE {
             self.latenesses.note(now, now - oldest);
-            self.lost_at = self.lost_at.max((covered > 1).then_some(now));
+            self.lost_at = self.lost_at.max((covered > read).then_some(now));
         }
     }
 
