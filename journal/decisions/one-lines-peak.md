@@ -44,7 +44,7 @@ Points are drawn by Zipf's law. The host took processor time away during the thi
 ## A busy link passed for a lossy one
 
 The first build gained almost nothing, and its profile still showed batches going ahead. A copy that reads two questions in one turn answers only the last, and the asker took the other for lost, for ten seconds.
-An answer now says whether it stands for several, in the byte that said whether there was one. A real loss among questions that are read together goes unseen, but most are read alone.
+An answer now says how many it stands for. The timed builds said only whether that was more than one, which took no extra byte, but hid a real loss among questions that are read together.
 
 ## An overload
 
@@ -54,10 +54,13 @@ An answer now says whether it stands for several, in the byte that said whether 
 | Before, `baton bench` | 92, 68, 73 | 18, 39, 23 |
 | With the higher peak, the light client | 4, 5, 6 | 2,095; 2,013; 2,046 |
 | With the higher peak, `baton bench` | 55, 73, 50 | 200; 131; 1,055 |
+| **And the longer queue,** the light client, on a loaded machine | 76, 68, 75, 60, 81, 79 | 117; 86; 72; 452; 113; 165 |
 
-So the collapses that had been seen on loaded machines were mostly the benchmark's own clients starving. But a higher peak makes a larger overload, and that met a limit of ours:
-only 128 connections could wait to be accepted, and a client that finds the queue full tries again after a second. The light client connects on its one thread, so it stood still, with the copies idle. The queue now holds 4,096.
-OVERLOAD
+On a loaded machine the first row's client saw a p99 of 13 ms where the benchmark saw 2 to 3 s, so the collapses that had been seen there probably began in the benchmark's own clients. But a higher peak makes a larger overload, and that met a limit of ours:
+only 128 connections could wait to be accepted, and a client that finds the queue full tries again after a second. The light client connects on its one thread, and its copies stood idle, which fits that; the kernel's count of drops was not read. The queue now holds 4,096.
+
+**The aim of four fifths within 50 ms has not been seen met at the higher peak.** The last row has not been run on a quiet machine: its client shared its cores, and no point thread was over 88% busy.
+The share falls by arithmetic too, since a batch has become cheaper and a refusal hardly has. At 15,000 offered a second, an earlier build saved 83% of its peak with a p99 of 8 ms.
 
 ## What was not built
 
