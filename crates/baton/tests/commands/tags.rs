@@ -19,7 +19,9 @@ fn descriptions_from_a_spreadsheet_are_applied_and_shown_beside_named_states() {
 
     fs::write(site.path("tags.csv"), sheet.replace("0,150", "150,0")).unwrap();
     site.fails(&import, "tags.csv:5: ");
-    let sheet = sheet.replace("TEMP,", "TEMP,=Resin").replace("AGITATOR,", "AGITATOR,Main stirrer");
+    let sheet = sheet
+        .replace("TEMP,Kettle temperature", "TEMP,=Resin")
+        .replace("AGITATOR,Stirrer", "AGITATOR,Main stirrer");
     fs::write(site.path("tags.csv"), sheet).unwrap();
     assert!(site.ok(&format!("{import} --dry-run")).contains("change K1: sensor TEMP"));
     assert_eq!(file(), before);
