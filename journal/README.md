@@ -78,6 +78,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [When everybody returns at once](decisions/when-everybody-returns-at-once.md): compress large answers, sign with P-256, and mark the lease plane's datagrams for priority. *Current.*
 - [A replica in parts](decisions/a-replica-in-parts.md): `Replica` only routes between parts that own their data, at the price of a quarter more lines. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): most of its parts.*
 - [What a write costs](decisions/what-a-write-costs.md): a write wakes just a majority, other news goes to a quiet port, and an overload is refused unparsed. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): the messages of a write.*
+- [Who wakes for a write](decisions/who-wakes-for-a-write.md): a bare quorum, on a busy host too; the other copies sync once a cycle. *Current.*
 - [What the log costs](decisions/what-the-log-costs.md): entries are freed once every copy has them, a sync skips the inode, and a flood of batches is refused by how many are under way. *Current.*
 - [One line's peak](decisions/one-lines-peak.md): a batch of up to 150 points goes in its entry, one answer may stand for several questions, and small writes go round the router. *Current.*
 - [The slowest writes](decisions/the-slowest-writes.md): a gateway overwrites its fence in place, since replacing the file held up every write's sync. *Current.*

@@ -32,6 +32,8 @@ pub(crate) enum Input {
     Revision(News),
     EpochSaved(Epoch),
     PointsSaved(io::Result<()>),
+    /// A client is about to read.
+    Reader,
     HandOver(Option<CopyId>),
     Leave,
     AskToYield(GatewayId),
@@ -272,6 +274,7 @@ fn feed_replica(
     match input {
         Input::Points(from, message) => replica.handle_message(now, from, message),
         Input::Request(request) => replica.handle_request(now, request),
+        Input::Reader => replica.expect_reader(now),
         Input::Drain => replica.set_drained(now, true),
         Input::PointsSaved(result) => replica.handle_saved(now, result),
         Input::Write(call, write, stamps) => {

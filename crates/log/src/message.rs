@@ -83,6 +83,11 @@ impl Message {
         Some((body, route))
     }
 
+    /// Whether it is the question of a [survey](crate::Replica::survey), straight from its author.
+    pub fn is_survey(&self) -> bool {
+        matches!((&self.body, self.route), (Body::Ask(_), Route::Direct))
+    }
+
     /// Whether it may replace its recipient's state, and so the numbers of its registers.
     pub fn has_snapshot(&self) -> bool {
         matches!(&self.body, Body::Entries(it) if it.snapshot.is_some())

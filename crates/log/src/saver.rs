@@ -8,6 +8,8 @@ use baton_wire::LEAST_TIMEOUT;
 
 use crate::entry::size_of;
 use crate::history::History;
+use crate::message::ROOM;
+use crate::node::CYCLE;
 use crate::store::Label;
 use crate::timer::Timer;
 use crate::{Event, Mark, Merge, Save, View};
@@ -21,6 +23,8 @@ const FRAME_BYTES: usize = 50;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A disk that takes longer is not waited for: the others are asked too.
 const LONGEST_USUAL_SYNC: Duration = Duration::from_millis(25);
+/// So many bytes of entries are not put off, since a leader wakes a follower that owes it a datagram's worth.
+const MOST_PUT_OFF: usize = ROOM / 2;
 
 /// What a save leaves on the disk.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +45,10 @@ pub(crate) struct Saver {
     failed_at: Option<LocalTime>,
     usual_sync: Duration,
     pub wants_probe: bool,
+    /// Whether the next save is not to be put off.
+    pub is_hurried: bool,
+    /// Since when one has been.
+    put_off_at: Option<LocalTime>,
     /// Whether the result of the save in flight may come late, and so says nothing of the disk.
     pub is_unawaited: bool,
     /// Whether the file is to be kept when it is next replaced, and whether the save in flight does that.
@@ -89,14 +97,20 @@ impl Saver {
         (label, open): (Label, View),
         history: &mut History,
         (changes, unsaved): (u64, &[Merge]),
+        is_lazy: bool,
     ) -> Option<Save> {
         let contents = Contents { label, tip: history.tip(), unsaved: changes };
         let is_resting = || self.failed_at.is_some_and(|at| !timer.has_come(at + RETRY_AFTER));
         let is_done =
             self.synced == Some(contents) && self.failed_at.is_none() && !self.wants_probe;
-        if self.in_flight.is_some() || is_done || is_resting() {
+        if self.in_flight.is_some() || is_resting() {
             return None;
         }
+        let may_wait = !std::mem::take(&mut self.is_hurried) && is_lazy;
+        if is_done || may_wait && self.puts_off(timer, contents, history) {
+            return None;
+        }
+        self.put_off_at = None;
         (self.in_flight, self.wants_probe) = (Some((contents, timer.now.local)), false);
         let most = history.state().weight().max(LEAST_WEIGHT) * GROWTH;
         let appended = self.appended.filter(|&bytes| bytes < most);
@@ -120,6 +134,20 @@ impl Saver {
             open,
             unsaved,
         })
+    }
+
+    /// A few committed entries wait for a cycle at most, to share a sync with those that follow.
+    fn puts_off(&mut self, timer: &Timer, contents: Contents, history: &History) -> bool {
+        let is_routine = |it: &Contents| {
+            contents == Contents { tip: contents.tip, ..*it }
+                && history.mark_at(it.tip.index()) == Some(it.tip)
+        };
+        let Some(synced) = self.synced.filter(is_routine) else { return false };
+        self.appended.is_some()
+            && !self.wants_probe
+            && contents.tip == history.committed()
+            && history.after(synced.tip.index()).map(|it| it.size).sum::<usize>() < MOST_PUT_OFF
+            && !timer.has_come(*self.put_off_at.get_or_insert(timer.now.local) + CYCLE)
     }
 
     pub fn finish(&mut self, now: LocalTime, result: io::Result<()>) -> Option<Event> {

@@ -39,6 +39,7 @@ impl World {
             replica.is_some_and(|((replica, _), save)| replica.is_saving(save))
         };
         while self.now < limit && is_saving(self) {
+            self.deliver(at, Plane::Points, Input::Reader);
             self.run_for(self.setup.sync_time / 10);
         }
     }

@@ -137,6 +137,11 @@ impl Follower {
         self.following().is_none_or(|(_, it)| !it.is_lazy && it.delegated != Some(tip))
     }
 
+    /// Whether our leader has last said that nobody waits for our disk.
+    pub fn is_lazy(&self) -> bool {
+        self.following().is_some_and(|it| it.1.is_lazy)
+    }
+
     /// Drops a chief that has restarted, or been superseded.
     pub fn note_message(&mut self, node: &Node, from: CopyId) {
         self.chief.take_if(|it| node.peers.has_ended(it.life, it.since));

@@ -1,10 +1,9 @@
 //! The copy that appends entries, and alone counts their acknowledgements.
 
-use std::cmp::Reverse;
-
 use baton_model::{Copies, CopyId, LocalTime, PatientTime, Stamp};
 
 use super::candidate::Mandate;
+use super::fanout::Fanout;
 use super::progress::{Progress, Urgency};
 use super::sequencer::{Admission, Arrival, Sequencer};
 use crate::entry::{Content, Entry, size_of};
@@ -36,10 +35,7 @@ pub(super) struct Leader {
     has_tried_the_rest: bool,
     /// While the voters change, an index that is not before the entry which began that.
     change_committed_by: Option<u64>,
-    /// The last commit, and since when later entries have waited.
-    waiting: Option<(u64, LocalTime)>,
-    /// Until then every follower gets entries at once, because a commit was late.
-    spreads_until: LocalTime,
+    fanout: Fanout,
     /// The lives that cannot join this view and want another, with what they have promised.
     petitions: Vec<(Life, View)>,
 }
@@ -74,8 +70,7 @@ impl Leader {
             sequencer: Sequencer::default(),
             has_tried_the_rest: false,
             change_committed_by: None,
-            waiting: None,
-            spreads_until: node.now(),
+            fanout: Fanout::default(),
             petitions: Vec::new(),
         }
     }
@@ -194,7 +189,7 @@ impl Leader {
             node.history.send_last_whole();
         } else if size > LARGE {
             // Only its copy knows who has it.
-            self.spreads_until = node.now() + TERM_OF_GRACE;
+            self.fanout.spread(node);
         }
     }
 
@@ -271,10 +266,7 @@ impl Leader {
         if let Some(in_sync) = self.next_in_sync(node) {
             self.append(node, Content::InSync(in_sync));
         }
-        if self.is_commit_late(node) {
-            self.spreads_until = node.now() + TERM_OF_GRACE;
-        }
-        let (eager, moment) = (self.eager(node), self.moment(node));
+        let (eager, moment) = (self.fanout.choose(node, &self.followers), self.moment(node));
         for follower in &mut self.followers {
             let urgency = match eager.contains(follower.copy) {
                 true => Urgency::AtOnce,
@@ -284,41 +276,6 @@ impl Leader {
             follower.advance(node, self.view, moment, urgency);
         }
         None
-    }
-
-    /// Whether a datagram seems lost, or a disk slow. That may be our own.
-    fn is_commit_late(&mut self, node: &Node) -> bool {
-        let committed = node.history.committed().index();
-        self.waiting.take_if(|it| it.0 < committed);
-        committed < node.history.tip().index() && {
-            let (_, since) = *self.waiting.get_or_insert((committed, node.now()));
-            node.timer.has_come(since + node.peers.least_timeout() + node.saver.allowance())
-        }
-    }
-
-    /// Who gets entries at once: those whose clients or control wait for them, and enough more for a quorum.
-    fn eager(&self, node: &Node) -> Copies {
-        let heard = self.followers.iter().filter(|it| !node.peers.is_lost(&node.timer, it.copy));
-        if node.now() < self.spreads_until {
-            return heard.map(|it| it.copy).collect();
-        }
-        let is_waiting = |it: &&Progress| {
-            it.is_waiting() || node.holder == Some(it.copy) && !it.may_be_lazy(node)
-        };
-        let mut eager: Copies = heard.clone().filter(is_waiting).map(|it| it.copy).collect();
-        eager.insert(node.me.copy);
-        let in_sync = node.in_sync();
-        while !in_sync.is_quorum(node.roster(), eager) {
-            let rest =
-                heard.clone().filter(|it| !eager.contains(it.copy) && in_sync.contains(it.copy));
-            let Some(best) =
-                rest.min_by_key(|it| Reverse((it.rank(), node.holder == Some(it.copy))))
-            else {
-                break;
-            };
-            eager.insert(best.copy);
-        }
-        eager
     }
 
     /// The next step toward a set with every one of the newest voters that has caught up, and none that has long been silent.

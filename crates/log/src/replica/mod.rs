@@ -10,6 +10,7 @@
 //! ```
 
 mod candidate;
+mod fanout;
 mod follower;
 mod leader;
 mod progress;
@@ -363,6 +364,17 @@ impl Replica {
         self.node.saver.wants_probe = true;
     }
 
+    /// Has the next poll save all that we hold. Entries that were committed without us may otherwise wait for a cycle.
+    pub fn hurry_save(&mut self, now: Now) {
+        self.handle_timeout(now);
+        self.node.saver.is_hurried = true;
+    }
+
+    /// Whether the link to that copy is so quick and sound that a datagram costs less than a wake-up.
+    pub fn is_near(&self, copy: CopyId) -> bool {
+        self.node.peers.is_near(self.node.now(), copy)
+    }
+
     /// Whether there has been an input since the last poll.
     pub fn has_input(&self) -> bool {
         self.has_input
@@ -436,6 +448,12 @@ impl Replica {
     /// Names the other copies that are known to run. A [relaxed](Self::relax) election waits for their logs.
     pub fn set_present(&mut self, copies: Copies) {
         self.node.present = copies;
+    }
+
+    /// Whether such an election is allowed, or under way.
+    pub fn is_relaxed(&self) -> bool {
+        self.node.trust != Trust::Strict
+            || matches!(&self.role, Role::Candidate(it) if it.trust != Trust::Strict)
     }
 
     /// Another node remembers that our disk once held more. That matters only until we have joined a view.
@@ -619,7 +637,7 @@ impl Replica {
         self.fetcher.advance(&mut self.node, need, is_urgent);
         self.surveys.advance(&mut self.node);
 
-        let Self { node, unsaved, was_serving, .. } = self;
+        let Self { node, role, unsaved, was_serving, .. } = self;
         if !mem::replace(was_serving, node.is_serving()) && *was_serving {
             node.report(Event::Serving);
         }
@@ -630,6 +648,7 @@ impl Replica {
             (node.label, node.open),
             &mut node.history,
             unsaved.contents(),
+            matches!(role, Role::Follower(it) if it.is_lazy()),
         );
         if let Some(save) = save {
             node.effects.push_back(Effect::Save(save));

@@ -58,6 +58,8 @@ pub(super) struct Progress {
     heard_at: LocalTime,
     /// While it owes an answer.
     repeat: Option<Repeat>,
+    /// Whether it was last told that nobody waits for its answer.
+    is_lazy: bool,
     /// Until it knows that the view is open.
     opening: Repeat,
     needs_reminder: bool,
@@ -79,6 +81,7 @@ impl Progress {
             sent_at: node.now(),
             heard_at: node.now(),
             repeat: None,
+            is_lazy: false,
             opening: Repeat::begun(&node.timer),
             needs_reminder: true,
         }
@@ -157,7 +160,7 @@ impl Progress {
         // An acknowledgement counts for good, even if its copy has since lost its disk.
         let synced = synced.filter(|&it| node.history.contains(it)).map(|it| it.index());
         self.synced = self.synced.max(synced.filter(|&it| it >= self.invitation.start));
-        if self.synced >= Some(self.sent) {
+        if self.synced >= Some(self.sent) || self.is_lazy {
             self.repeat = None;
         } else if before != (self.member, self.held, self.synced) {
             self.repeat = Some(Repeat::begun(&node.timer));
@@ -314,6 +317,8 @@ impl Progress {
         if !append.entries.is_empty() {
             self.sent = self.sent.max(end);
         }
+        self.is_lazy = is_lazy && self.sent <= history.committed().index();
+        self.repeat.take_if(|_| self.is_lazy);
         (self.told, self.sent_at, self.needs_reminder) =
             (history.committed().index(), node.now(), false);
         node.peers.pace.take_turn(self.sent_at, self.copy);

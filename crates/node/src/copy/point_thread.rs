@@ -104,8 +104,6 @@ impl PointThread {
                 }
             }
         }
-        self.send_pings(now.local);
-        self.send_presence(now.local);
         self.tokens.run(now.local, &mut self.transport);
         self.ask_for_outputs(now.local);
         if let Some(result) = self.log.take_result() {
@@ -114,6 +112,9 @@ impl PointThread {
         let now = self.hear_drive_thread();
         if self.replica.deadline() <= now.local {
             self.replica.handle_timeout(now);
+            // That is at least once a tick. A write's turns need not even look at these.
+            self.send_pings(now.local);
+            self.send_presence(now.local);
         }
         if self.start != Start::Over || self.last_look != LastLook::Done {
             self.advance_start(now);
@@ -127,6 +128,12 @@ impl PointThread {
         }
         self.to_drive
             .limit(self.transport.patience(self.clock.now().local, self.replica.deadline()))
+    }
+
+    /// The same for a reader, who is shown only what our disk has.
+    pub fn turn_for_reader(&mut self) -> Duration {
+        self.replica.expect_reader(self.clock.now());
+        self.turn()
     }
 
     fn send_pings(&mut self, now: LocalTime) {

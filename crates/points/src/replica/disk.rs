@@ -115,6 +115,7 @@ impl OwnDisk {
     }
 
     pub fn tick(&self, cx: &mut Context) {
+        cx.log.hurry_save(cx.now);
         if !self.is_saving && cx.now.local - self.begun.1 >= PROBE_AFTER {
             cx.log.probe_disk(cx.now);
         }

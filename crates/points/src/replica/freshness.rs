@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::LocalTime;
+use baton_model::{CopyId, LocalTime};
 
 use super::context::Context;
 use super::peers::OUT_OF_REACH;
@@ -42,6 +42,15 @@ impl Freshness {
             >= SURVEY_EVERY * cx.log.thrift() + cx.link.congestion().queue() / 2;
         if is_due && cx.is_caught_up() {
             self.survey(cx);
+        }
+    }
+
+    /// Another copy's survey has woken all, so ours costs less now than later. That copy then stays ahead of our tick.
+    pub fn join_survey(&mut self, cx: &mut Context, of: CopyId) {
+        let is_soon_due = cx.now.local - self.surveyed_at >= SURVEY_EVERY / 2;
+        if is_soon_due && cx.is_caught_up() && cx.log.is_near(of) && !cx.log.is_sparing() {
+            self.survey(cx);
+            self.surveyed_at = cx.now.local + super::TICK * 3 / 5;
         }
     }
 

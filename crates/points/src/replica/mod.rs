@@ -325,6 +325,12 @@ impl Replica {
             && !self.cx.roster().voters.is_majority(serving.collect())
     }
 
+    /// Somebody is about to read, so what this copy holds goes to its disk at the next poll, and not at the next tick.
+    pub fn expect_reader(&mut self, now: Now) {
+        self.take_input(now);
+        self.cx.log.hurry_save(now);
+    }
+
     /// The save after which readers get all that this copy now knows to be saved, if they lack any of it.
     pub fn save_to_show(&self) -> Option<SaveNumber> {
         self.shown.last_save()

@@ -100,6 +100,9 @@ impl Replica {
         if has_snapshot {
             self.salvage.note_values(cx);
         }
+        if message.is_survey() {
+            self.freshness.join_survey(cx, from);
+        }
         cx.log.handle_message(cx.now, from, message);
         if has_snapshot {
             self.renumber();
@@ -221,10 +224,17 @@ impl Replica {
         if !self.start.has_begun() {
             self.advance_start(&self.cx.log.status());
         }
+        // The rest of a start waits for our disk.
+        let is_starting = self.condition.public_standing < Standing::Serving;
+        if is_starting && self.cx.log.has_input() && self.cx.log.status().is_serving {
+            self.cx.log.hurry_save(self.cx.now);
+        }
         while self.start.has_begun() {
             let cx = &mut self.cx;
             cx.chores.submit(cx.now, &mut cx.log);
-            cx.log.set_present(self.start.present(cx));
+            if cx.log.is_relaxed() {
+                cx.log.set_present(self.start.present(cx));
+            }
             cx.log.set_holder(self.control.is_refreshing().then_some(cx.me).or(self.eras.holder()));
             cx.link.prefer(cx.log.fetching_holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));

@@ -110,6 +110,7 @@ mod survivors_versions;
 mod two_bad_disks;
 mod unsaved;
 mod withdrawals;
+mod write_costs;
 mod writes;
 mod writing_again;
 

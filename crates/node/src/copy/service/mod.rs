@@ -144,7 +144,7 @@ impl Service {
                 let mut thread = self.lock();
                 thread.take_up_revisions();
                 self.publish_edition(&thread.line);
-                thread.turn()
+                if self.0.watchers.are_any() { thread.turn_for_reader() } else { thread.turn() }
             };
             tokio::select! {
                 biased;
@@ -203,7 +203,7 @@ impl Service {
     /// Takes a turn first, so that whoever looks sees what has come quietly.
     fn look<T>(&self, look: impl FnOnce(&PointThread, Now) -> T) -> T {
         let mut thread = self.lock();
-        thread.turn();
+        thread.turn_for_reader();
         self.0.has_input.notify_one();
         let now = thread.hear_drive_thread();
         look(&thread, now)

@@ -65,6 +65,10 @@ impl Watchers {
         let budget = Arc::new(Semaphore::new(BUDGET));
         Self { beat: watch::Sender::new(0), arrival: Notify::new(), budget }
     }
+
+    pub fn are_any(&self) -> bool {
+        !self.beat.is_closed()
+    }
 }
 
 impl Service {
