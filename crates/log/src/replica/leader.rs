@@ -267,7 +267,6 @@ impl Leader {
             self.append(node, Content::InSync(in_sync));
         }
         let (eager, moment) = (self.fanout.choose(node, &self.followers), self.moment(node));
-        self.leave_commit_to_a_third(node, eager);
         for follower in &mut self.followers {
             let urgency = match eager.contains(follower.copy) {
                 true => Urgency::AtOnce,
@@ -277,25 +276,6 @@ impl Leader {
             follower.advance(node, self.view, moment, urgency);
         }
         None
-    }
-
-    /// Where three are a majority, a client's copy must hear of its commit from a third copy. That says that we know
-    /// of it too, so we need not wake it ourselves. If it hears nothing, it repeats its request.
-    fn leave_commit_to_a_third(&mut self, node: &Node, eager: Copies) {
-        let mut ready = self
-            .followers
-            .iter_mut()
-            .filter(|it| eager.contains(it.copy) && it.lacks_only_the_commit(node));
-        let (Some(one), Some(other)) = (ready.next(), ready.next()) else { return };
-        let (origin, third) = if one.is_waiting() { (one, other) } else { (other, one) };
-        let copies = [node.me.copy, origin.copy, third.copy].into_iter();
-        if node.holder != Some(origin.copy)
-            && !third.is_waiting()
-            && third.waiting(node).contains(origin.copy)
-            && node.is_majority(copies)
-        {
-            origin.take_as_told(node);
-        }
     }
 
     /// The next step toward a set with every one of the newest voters that has caught up, and none that has long been silent.

@@ -108,19 +108,6 @@ impl Progress {
         self.told < self.awaits
     }
 
-    /// Whether it is near, and has synced our whole log, but has yet to hear that all of that is committed.
-    pub fn lacks_only_the_commit(&self, node: &Node) -> bool {
-        let committed = node.history.committed();
-        self.told < committed.index()
-            && self.synced == Some(committed.index())
-            && committed == node.history.tip()
-            && self.may_be_lazy(node)
-    }
-
-    pub fn take_as_told(&mut self, node: &Node) {
-        self.told = node.history.committed().index();
-    }
-
     /// The best follower to complete a quorum is the one that has come furthest.
     pub fn rank(&self) -> (bool, Option<u64>) {
         (self.member.is_some(), self.synced)
@@ -344,7 +331,7 @@ impl Progress {
 
     /// The copies whose clients wait to hear that this follower knows of the commits that are news to it.
     /// Where two are a majority, a follower's client needs only its own copy and the leader.
-    pub fn waiting(&self, node: &Node) -> Copies {
+    fn waiting(&self, node: &Node) -> Copies {
         let committed = node.history.committed().index();
         let news = node.history.after(self.told).take_while(|it| it.mark.index() <= committed);
         let voters = node.roster().voters;

@@ -342,12 +342,8 @@ impl Open {
         }
         let is_ours = |copy| node.peers.news(copy).open.branch() == self.branch;
         if let (Stage::Committed(verdict), false) = (&self.stage, is_given_up) {
-            // No earlier view can have committed it, and no later one has, so that leader did.
-            let committer = (node.open == verdict.position.view).then(|| node.open.leader());
             let knows = |copy| {
-                committer == Some(copy)
-                    || is_ours(copy)
-                        && node.peers.news(copy).committed.index() >= verdict.position.index
+                is_ours(copy) && node.peers.news(copy).committed.index() >= verdict.position.index
             };
             let unaware = node.peers.others().filter(|&copy| !knows(copy));
             if node.is_majority(node.peers.others().filter(|&it| knows(it)).chain([node.me.copy])) {
