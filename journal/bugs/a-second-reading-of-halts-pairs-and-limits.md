@@ -39,7 +39,7 @@ A request of an unused function would mark the end of the late answers for certa
 | `a-paused-majoritys-write-passes-for-later` | Yes. To keep the halt there would take back later writes while every clock keeps its margin |
 | `a-blind-majoritys-write-yields-to-a-halt` | Not if the gateway alone was paused, which its holder saw. That is now the known issue `a-paused-gateway-takes-back-a-write` |
 | `a-token-leaves-no-trace` | Not if a volume went back under a running kernel, whose memory could keep a note. That is now the known issue `a-rolled-back-volume-hides-a-token` |
-| `an-unconfirmed-start-is-made-twice` | Yes. It stood only in G9, and is paired seed 12873. The judge now allows for it after a new line's first step too, but still only after a cut or on a severe network |
+| `an-unconfirmed-start-is-made-twice` | Yes. It stood only in G9, and is paired seed 12873. The judge now allows for it after a new line's first step too, and [wherever the writer's word was lost](two-false-alarms-on-paired-lines.md) |
 
 ## Read, and not run
 

@@ -67,6 +67,6 @@ Of seeds 10,000 to 13,499, five failed. The first three were also run without th
 |--:|---|
 | 10776 | The judge of G10 charged a spare that was dismissed and called again with the age of its partner's steps. It now measures from the command's own scan |
 | 11039 | A reseed's token was below an era that every disk had lost, which is the limit `a-token-can-be-below-a-forgotten-era` |
-| 12873 | As seed 351: the holder gave up a writer that had not confirmed the line's approximate start, and the partner made another 38 ms later. Here it was a congested network that hid the writer. The judge allows for that only on a severe one, and was not changed, so it still accuses this storm |
+| 12873 | As seed 351: the holder gave up a writer that had not confirmed the line's approximate start, and the partner made another 38 ms later. Here it was a congested network that hid the writer. The judge allowed for that only on a severe one, and [was mended later](two-false-alarms-on-paired-lines.md) |
 | 13380 | The holder alone had the state, and dropped it because a voter had promised a rival's epoch, which never had a lease. Only a lease now counts, as it does for a bequest. The story is `a_rivals_vain_claim_does_not_cost_the_holder_its_state` |
 | 13447 | Two copies showed a sensor with no version after one with a version, when both gateways of its pair had each restarted twice in under 2 s. It was not traced |

@@ -148,6 +148,9 @@ impl Judge {
 
     pub fn stepped(&mut self, t: Time, trace: Trace) {
         let (gateway, id) = (trace.gateway, trace.id);
+        if trace.parent.is_none() {
+            self.stepped_from_blank(gateway, id.epoch);
+        }
         let owes_every_write = trace.is_refreshed || trace.parent.is_none();
         match self.control.references[gateway.index()].stepped(trace) {
             Ok(state) if owes_every_write => {

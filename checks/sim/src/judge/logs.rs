@@ -5,18 +5,18 @@ use baton_line::Record;
 use baton_model::{Action, BootId, Epoch, GatewayId};
 
 use super::Judge;
-use super::pairs::Written;
+use super::pairs::{Word, Written};
 use crate::field::Devices;
 
 impl Judge {
     /// `devices` are as they stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
         let section = self.line.section_of(gateway);
-        if let (Some(_), &Record::Cycle { epoch, is_approximate, .. }) =
+        if let (Some(_), &Record::Cycle { epoch, cycle, is_approximate, .. }) =
             (self.line.partner(gateway), &record)
         {
             let is_a_start = is_approximate || !self.written.contains_key(&section);
-            let next = Written { t, epoch, by: gateway, is_a_start };
+            let next = Written { t, epoch, by: gateway, is_a_start, cycle, word: Word::Awaited };
             let last = self.written.insert(section, next);
             if is_approximate && last.is_none_or(|last| self.pair_may_forget(last, next)) {
                 self.forget_state(section);

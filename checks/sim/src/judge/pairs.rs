@@ -1,9 +1,11 @@
-//! When a pair may start approximately, as the promises' row for G9 says. It goes by the faults alone.
+//! When a pair may start approximately, as the promises' row for G9 says. It goes by the faults,
+//! and by whether a writer's word of a start has reached the holder.
 
 use std::time::Duration;
 
 use baton_audit::{Fault, FaultKind, State, Time};
-use baton_model::{Epoch, GatewayId, NodeId};
+use baton_line::{Message, Scan, StateId};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 
 use super::Judge;
 
@@ -15,14 +17,51 @@ pub(super) struct Written {
     pub by: GatewayId,
     /// Whether it came from the blank state, as a new line's first does too.
     pub is_a_start: bool,
+    pub cycle: u64,
+    pub word: Word,
+}
+
+/// What the holder has learned of a command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Word {
+    Awaited,
+    Confirmed,
+    /// It began again from the blank state before it was told.
+    GivenUp,
 }
 
 impl Judge {
+    /// A copy is about to read this message.
+    pub fn heard(&mut self, copy: CopyId, message: &Message) {
+        let (Message::Scan(Scan { report, .. })
+        | Message::Beacon(report, _)
+        | Message::Receipt(_, report)) = message
+        else {
+            return;
+        };
+        let Some(obeyed) = report.pair.and_then(|it| it.obeyed) else { return };
+        if let Some(last) = self.written.get_mut(&self.line.section_of(report.quote.gateway))
+            && obeyed.state == (StateId { epoch: last.epoch, cycle: last.cycle })
+            && (last.epoch.owner(), last.word) == (copy, Word::Awaited)
+        {
+            last.word = Word::Confirmed;
+        }
+    }
+
+    pub(super) fn stepped_from_blank(&mut self, section: GatewayId, epoch: Epoch) {
+        if let Some(last) = self.written.get_mut(&section)
+            && (last.epoch, last.word) == (epoch, Word::Awaited)
+        {
+            last.word = Word::GivenUp;
+        }
+    }
+
     pub(super) fn pair_may_forget(&self, last: Written, next: Written) -> bool {
         let (writer, spare) = (last.by, self.line.partner(last.by).expect("it is of a pair"));
         // The holder cannot tell this from a start that never arrived, which the partner must make and announce.
-        let is_untold = last.is_a_start && self.unheard_since(writer, last.t, last.t).is_some();
-        if is_untold && next.by == spare {
+        let is_untold =
+            last.word == Word::GivenUp || self.unheard_since(writer, last.t, last.t).is_some();
+        if last.is_a_start && is_untold && next.by == spare {
             return true;
         }
         let timing = &self.line.timing;

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use baton_audit::{State, Time};
+use baton_lease::Terms;
 use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind, Restart};
 use baton_points::{Quality, Reading, Waiting};
 
@@ -184,13 +185,24 @@ fn serves(world: &mut World, copies: &[CopyId]) -> Progress {
     })
 }
 
-fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
+fn reseed_terms(world: &mut World, copies: &[CopyId]) -> Option<Terms> {
     let statuses: Vec<_> = copies.iter().filter_map(|&c| Some((c, world.status(c)?))).collect();
     let is_asked = statuses.iter().any(|(_, s)| matches!(s.waiting, Some(Waiting::Reseed(_))));
     let best = statuses.iter().max_by_key(|(_, status)| (status.standing, status.loss.is_none()));
     let terms =
         best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));
-    let Some(terms) = terms.filter(|terms| terms.stamps.len() == world.line.gateways.len()) else {
+    terms.filter(|terms| terms.stamps.len() == world.line.gateways.len())
+}
+
+/// Whether only a token below a forgotten era would restart the line. The guarantees end there, and so does the run.
+pub(super) fn awaits_a_token_below_an_era(world: &mut World) -> bool {
+    let copies = Vec::from_iter(world.roster().copy_ids());
+    world.judge.is_beyond_assumptions()
+        && reseed_terms(world, &copies).is_some_and(|terms| world.forgets_an_era(&terms))
+}
+
+fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
+    let Some(terms) = reseed_terms(world, copies).filter(|it| !world.forgets_an_era(it)) else {
         return false;
     };
     let token = world.grant(terms);

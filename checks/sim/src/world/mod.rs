@@ -264,8 +264,10 @@ impl World {
         }
         if let NodeId::Copy(copy) = node {
             for input in &thread.inbox {
-                if let Input::Request(request) = input {
-                    self.judge.scrutinise_request(copy, request);
+                match input {
+                    Input::Request(request) => self.judge.scrutinise_request(copy, request),
+                    Input::Lease(_, message) => self.judge.heard(copy, message),
+                    _ => {}
                 }
             }
         }

@@ -190,3 +190,16 @@ fn a_holder_that_a_former_survivor_elects_does_not_go_on_from_before_the_token()
         assert_eq!((story.holder_at(G1), story.approximate_starts()), (Some(A), 1), "{restarts}");
     }
 }
+
+/// The network is mild, and nothing is wrong yet when the writer obeys.
+#[test]
+fn a_partner_starts_anew_if_the_writer_falls_silent_between_its_start_and_its_word_of_it() {
+    let mut story = Story::seeded(Setup { gateways: 1, ..paired() }, 0);
+    story.inject(Fault::Network(Conditions { latency: ms(5), ..QUIET }));
+    story.within(9_000, |story| story.count(|it| matches!(it, Record::Cycle { .. })) > 0);
+    let cut = story.cut(&[G1], &story.all_but(&[G1]));
+    story.wait(4_000);
+    story.heal(cut);
+    assert_eq!((story.spare(G1), story.approximate_starts()), (G1, 1));
+    story.end();
+}
