@@ -279,3 +279,18 @@ fn a_line_without_history_says_so_and_gains_one_by_a_revision() {
 fn a_trend_opens_with_the_past_drawn_and_zooms_and_exports_it() {
     crate::console::in_a_browser("trends.py", "past", "--history");
 }
+
+#[test]
+fn every_copy_shows_the_alarm_of_a_history_that_is_down() {
+    let plant = Plant::start("--history");
+    let shows = |copy| {
+        let overview: Value = block_on(plant.client(copy).get("/v1/overview")).unwrap();
+        overview["system_alarms"].to_string().contains("SYS-ADAPTER-a.history")
+    };
+    plant.kill(&["a.history"]);
+    eventually(|| shows("a").then_some(()).ok_or("the alarm".into()));
+    after(5);
+    baton_known::still_fails("an-adapters-alarm-stays-at-its-copy", "b lacks it", || {
+        assert!(shows("b"), "b lacks it")
+    });
+}
