@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_audit::Time;
 use baton_lease::Event;
 use baton_line::Record;
-use baton_model::{Epoch, GatewayId};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 use baton_sim::{Conditions, Detail, Fault, Path, Plane, Queue, Setup, World, ms};
 use clap::{Parser, ValueEnum};
 
@@ -16,6 +16,7 @@ const GATEWAYS: u8 = 4;
 /// The holder that loses its power, and the pause in which that copy returns.
 const DOWN: Duration = ms(2_000);
 const RETURN: Duration = ms(3_000);
+const SURGE: Duration = ms(300);
 
 /// Each is timed from the fault. The fence is that of the last gateway to show it.
 const STAGES: [(&str, Path); 4] = [
@@ -33,11 +34,26 @@ struct Options {
     /// How long each runs without a fault.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
-    /// How often its holder then loses power.
+    /// How often something then fails.
     #[arg(long, default_value_t = 10)]
     failures: usize,
+    /// What fails.
+    #[arg(long, value_enum, default_value = "holder")]
+    victim: Victim,
+    /// Threads wake up to so many microseconds late, as on a machine that runs many lines.
+    #[arg(long, default_value_t = 0)]
+    lag_us: u64,
     #[arg(required = true)]
     networks: Vec<Network>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Victim {
+    Holder,
+    /// The writer of one pair.
+    Writer,
+    /// The same, but it is asked to stop.
+    StoppedWriter,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -56,16 +72,32 @@ struct Run {
     intervals: Vec<Duration>,
     needless: usize,
     datagrams: usize,
+    /// Those of the first moments of all failures.
+    surge: usize,
     /// For each failure: the stages, the first command at the last gateway, and the gap.
     failures: Vec<Vec<Duration>>,
 }
 
-fn line(network: Network, seed: u64) -> World {
+fn line(options: &Options, network: Network, seed: u64) -> World {
     // Fewer displayed sensors than a full line has, but as many changes, and so as much traffic.
     let sizes = Setup { displayed_sensors: 500, recipe_points: 3, ..Setup::full_line() };
     let blocks = Setup { more_loops: 71, has_more_meters: true, has_logic: true, ..sizes };
     let setup = Setup { copies: 3 + (seed % 3) as u8, noise_percent: 0.25, flow: 60.0, ..blocks };
-    let mut world = World::new(setup, seed, Detail::Nothing);
+    let setup = match options.victim {
+        Victim::Holder => setup,
+        _ => Setup { is_paired: true, copies: 3, ..setup },
+    };
+    let nodes = (0..setup.copies).map(|it| NodeId::from(CopyId(it)));
+    let gateways = GATEWAYS << u8::from(setup.is_paired);
+    let nodes = nodes.chain((0..gateways).map(|it| GatewayId(it).into()));
+    let mut world = World::new(
+        setup,
+        seed,
+        if std::env::var("TRACE").is_ok() { Detail::Messages } else { Detail::Nothing },
+    );
+    for node in nodes.filter(|_| options.lag_us > 0) {
+        world.inject(Fault::Lag(node, None, Duration::from_micros(options.lag_us)));
+    }
     let [_, sent] = [ms(3_000), ms(1_000)].map(|span| {
         world.run_for(span);
         (world.take_traffic(Plane::Lease) + world.take_traffic(Plane::Points)).rate(span)
@@ -84,10 +116,11 @@ fn line(network: Network, seed: u64) -> World {
     world
 }
 
-fn commands(world: &World, at: u8) -> Vec<(Time, Epoch)> {
-    let log = world.history().log.iter().filter(|(_, logger, _)| *logger == GatewayId(at));
-    log.filter_map(|(t, _, record)| match record {
-        Record::Cycle { epoch, .. } => Some((*t, *epoch)),
+/// Those of a gateway and its partner.
+fn commands(world: &World, at: u8) -> Vec<(Time, Epoch, GatewayId)> {
+    let log = world.history().log.iter().filter(|(_, logger, _)| logger.0 % GATEWAYS == at);
+    log.filter_map(|(t, writer, record)| match record {
+        Record::Cycle { epoch, .. } => Some((*t, *epoch, *writer)),
         _ => None,
     })
     .collect()
@@ -102,47 +135,62 @@ fn intervals(world: &World, since: Time) -> Vec<Duration> {
     (0..GATEWAYS).flat_map(of).collect()
 }
 
-fn fail(world: &mut World) -> Vec<Duration> {
-    let (struck, (_, old)) = (world.now(), commands(world, 0).pop().expect("it is driven"));
-    let fault = world.inject(Fault::PowerCut(old.owner().into()));
+/// Returns the parts, and adds to the `surge`.
+fn fail(world: &mut World, victim: Victim, surge: &mut usize) -> Vec<Duration> {
+    let (struck, (_, old, writer)) = (world.now(), commands(world, 0).pop().expect("it is driven"));
+    let fault = world.inject(match victim {
+        Victim::Holder => Fault::PowerCut(old.owner().into()),
+        Victim::Writer => Fault::PowerCut(writer.into()),
+        Victim::StoppedWriter => Fault::Relieve(writer),
+    });
     let mut parts = vec![Duration::ZERO; STAGES.len()];
-    while let Some(moment) = world.run_to(struck + DOWN, &STAGES.map(|(_, path)| path)) {
-        let stage = STAGES.iter().position(|&(_, path)| path == moment.path);
-        parts[stage.expect("only those stop it")] = world.now() - struck;
-    }
+    let [_, sent, _] = [Duration::ZERO, SURGE, DOWN].map(|span| {
+        while let Some(moment) = world.run_to(struck + span, &STAGES.map(|(_, path)| path)) {
+            let stage = STAGES.iter().position(|&(_, path)| path == moment.path);
+            parts[stage.expect("only those stop it")] = world.now() - struck;
+        }
+        world.take_traffic(Plane::Lease).datagrams
+    });
+    *surge += sent;
     world.heal(fault);
     world.run_for(RETURN);
-    let driven = |at| commands(world, at).into_iter().find(|&(_, epoch)| epoch > old);
-    let driven = (0..GATEWAYS).map(|at| driven(at).expect("a successor drives").0 - struck);
+    let is_new = |&(t, epoch, by): &(Time, Epoch, GatewayId)| match victim {
+        Victim::Holder => epoch > old,
+        _ => t > struck && by != writer,
+    };
+    let driven = |at| commands(world, at).into_iter().find(is_new).expect("a successor drives").0;
+    let driven = (0..GATEWAYS).map(|at| driven(at) - struck);
     parts.extend(driven.max().into_iter().chain(intervals(world, struck).into_iter().max()));
+    if let Ok(t) = std::env::var("TRACE") {
+        assert!(parts[5] < ms(t.parse().unwrap()), "{struck:?} {parts:?}");
+    }
     parts
 }
 
 fn run(options: &Options, network: Network, seed: u64) -> Run {
-    let mut world = line(network, seed);
+    let mut world = line(options, network, seed);
     let began = world.now();
     world.take_traffic(Plane::Lease);
     world.run_for(Duration::from_secs(options.seconds));
     let events = world.history().lease_events.iter();
     let mut phases = fastrand::Rng::with_seed(seed);
-    Run {
-        needless: events
-            .filter(|(t, _, it)| *t > began && matches!(it, Event::Elected(..)))
-            .count(),
-        intervals: intervals(&world, began),
-        datagrams: world.take_traffic(Plane::Lease).datagrams,
-        failures: Vec::from_iter((0..options.failures).map(|_| {
-            world.run_for(Duration::from_micros(phases.u64(..100_000)));
-            fail(&mut world)
-        })),
-    }
+    let switches = world.history().log.iter();
+    let needless = events.filter(|it| it.0 > began && matches!(it.2, Event::Elected(..))).count()
+        + switches.filter(|it| it.0 > began && matches!(it.2, Record::StoodDown { .. })).count();
+    let (intervals, mut surge) = (intervals(&world, began), 0);
+    let datagrams = world.take_traffic(Plane::Lease).datagrams;
+    let failures = Vec::from_iter((0..options.failures).map(|_| {
+        world.run_for(Duration::from_micros(phases.u64(..100_000)));
+        fail(&mut world, options.victim, &mut surge)
+    }));
+    Run { intervals, needless, datagrams, surge, failures }
 }
 
 fn report(options: &Options, network: Network, runs: &[Run]) {
     let intervals = Vec::from_iter(runs.iter().flat_map(|run| &run.intervals));
     let on_time = intervals.iter().filter(|it| it.abs_diff(ms(100)) <= ms(20)).count();
     println!(
-        "{network:?}: {:.2}% on time, {} cycles lost, {} needless takeovers, {} datagrams a second",
+        "{network:?}: {:.2}% on time, {} cycles lost, {} needless moves, {} datagrams a second",
         100.0 * on_time as f64 / intervals.len() as f64,
         intervals.iter().filter(|&&&it| it >= ms(200)).count(),
         runs.iter().map(|run| run.needless).sum::<usize>(),
@@ -157,6 +205,9 @@ fn report(options: &Options, network: Network, runs: &[Run]) {
         format!("{name} {median}/{p99}")
     });
     println!("  median/p99, ms: {}", Vec::from_iter(parts).join(", "));
+    let surge = runs.iter().map(|run| run.surge).sum::<usize>();
+    let surge = surge / (runs.len() * options.failures).max(1);
+    println!("  {surge} datagrams in a failure's first {SURGE:?}");
 }
 
 fn main() {

@@ -67,16 +67,27 @@ struct Outage {
 
 impl Outage {
     /// The outage after this report, which follows the `last` of its life.
-    fn after(last: Option<Heard>, report: &Report, timeout: Duration) -> Option<Self> {
+    fn after(
+        last: Option<Heard>,
+        report: &Report,
+        timeout: Duration,
+        forgives: bool,
+    ) -> Option<Self> {
+        let stands_for = |sent: u32| if forgives && sent == 2 { 2 } else { 1 };
         let (complaint, stamp) = (report.complaint?, report.quote.stamp);
         let earlier = last.and_then(|last| last.report.complaint.zip(last.outage));
         Some(match earlier {
             Some((same, outage)) if same == complaint => outage,
             Some((earlier, outage)) if earlier.outage == complaint.outage => {
-                let waited = stamp.since(outage.last).unwrap_or_default().min(timeout);
+                let most = timeout * stands_for(complaint.number.wrapping_sub(earlier.number));
+                let waited = stamp.since(outage.last).unwrap_or_default().min(most);
                 Self { last: stamp, lateness: outage.lateness + waited, ..outage }
             }
-            _ => Self { first: stamp, last: stamp, lateness: report.response_timeout },
+            _ => Self {
+                first: stamp,
+                last: stamp,
+                lateness: report.response_timeout * stands_for(complaint.number),
+            },
         })
     }
 }
@@ -142,6 +153,8 @@ impl Detector {
     /// Returns whether the report is news, rather than a repeat or a straggler.
     pub fn hear(&mut self, Now { local: now, patient }: Now, report: Report) -> bool {
         let timeout = self.slowest_timeout(now).max(report.response_timeout);
+        let forgives =
+            self.is_lossy(now) && (self.is_quiet(now) && crate::knob(2) || crate::knob(13));
         let slot = &mut self.gateways[report.quote.gateway.index()];
         let stamp = report.quote.stamp;
         let last = slot.filter(|last| last.report.quote.stamp.boot() == stamp.boot());
@@ -188,7 +201,7 @@ impl Detector {
             patiently_at: patient,
             heard_us_at,
             is_just_restarted,
-            outage: Outage::after(last, &report, timeout),
+            outage: Outage::after(last, &report, timeout, forgives),
             uncommanded_for,
         });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
@@ -403,7 +416,10 @@ impl Detector {
 
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
-        if self.is_quiet(now) && self.is_lossy(now) && self.may_yet_save_the_cycle(now) {
+        if self.is_quiet(now)
+            && self.is_lossy(now)
+            && (crate::knob(6) || self.may_yet_save_the_cycle(now))
+        {
             let cautious = figures::cautious_timeout(self.timing.cycle);
             return (self.round_trip * 2)
                 .max(self.unanswered * 2)
@@ -437,7 +453,13 @@ impl Detector {
         let (gateways, cycle) = (reach.len() as u32, self.timing.cycle);
         let patience =
             figures::holders_patience(self.slowest_timeout(now), self.round_trip, gateways, cycle);
-        let patience = if is_early { patience * 2 / 3 } else { patience };
+        let patience = if is_early && self.is_lossy(now) && crate::knob(5) {
+            patience * 2 / 5
+        } else if is_early {
+            patience * 2 / 3
+        } else {
+            patience
+        };
         let lateness = |heard: &Heard, span: Duration| match self.is_covered(now, heard) {
             true => Duration::ZERO,
             false => heard.lateness_after(span.max(self.queued)),

@@ -41,6 +41,15 @@ impl Gate {
         }
     }
 
+    /// Repeats the look, if that is what is owed an answer. Says whether it did.
+    pub(super) fn look_again(&mut self) -> bool {
+        let is_owed = self.look == Look::Unanswered;
+        if is_owed {
+            self.out.send(self.fence.owner(), Message::Look);
+        }
+        is_owed
+    }
+
     pub(super) fn handle_present(&mut self, from: NodeId) {
         if self.look == Look::Unanswered && from == self.fence.owner().into() {
             self.look = Look::None;

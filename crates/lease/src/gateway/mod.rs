@@ -262,13 +262,15 @@ impl Gate {
         let repeats = self.pulse.repeats(now.local);
         let is_ours =
             self.unanswered.is_some() && self.window.is_some() || self.look == Look::Unanswered;
-        if repeats && is_ours && self.pulse.is_surprised() {
+        // No scan has yet told the siblings, and a network that loses may have lost our last word.
+        let is_only_witness = self.look == Look::Unanswered && self.pulse.is_quick_and_lossy();
+        if repeats && is_ours && (is_only_witness || self.pulse.is_surprised()) {
             for sibling in self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me) {
                 self.out.send(sibling, Message::Doubt(self.fence));
             }
         }
         let news = std::mem::take(&mut self.owes_news);
-        let nudges = self.pulse.nudges(now.local);
+        let nudges = self.pulse.nudges(now.local) && !self.look_again();
         self.schedule(now);
         if repeats || news { Some(Audience::Everyone) } else { nudges.then_some(Audience::Holder) }
     }
@@ -296,6 +298,11 @@ impl Gate {
     /// Whether the link to the holder answers at once, unless it loses the question or the answer, as it lately has.
     pub fn link_is_quick_and_lossy(&self) -> bool {
         self.pulse.is_quick_and_lossy()
+    }
+
+    /// How long an answer takes on such a link, if the holder is not held up.
+    pub fn quick_timeout(&self) -> std::time::Duration {
+        self.pulse.quick_timeout()
     }
 
     /// Whether the latest scan still waits for its command.

@@ -60,6 +60,11 @@ impl Pulse {
         self.timeout
     }
 
+    /// The same with no allowance for the holder's scheduler.
+    pub fn quick_timeout(&self) -> Duration {
+        (self.link.latest_round_trip() * 2).max(figures::QUICKEST)
+    }
+
     fn is_quiet(&self) -> bool {
         figures::is_quiet(self.timeout, self.cycle)
     }
@@ -69,14 +74,25 @@ impl Pulse {
         self.is_quiet() && self.is_lossy
     }
 
-    /// Whether nothing is awaited, on a network where any silence would be a surprise.
+    /// Whether nothing is awaited, on a network that answers at once.
     pub fn is_calm(&self) -> bool {
-        self.is_quiet() && !self.is_lossy && !self.complaining && self.next_repeat.is_none()
+        self.is_quiet()
+            && (!self.is_lossy || crate::knob(1))
+            && !self.complaining
+            && self.next_repeat.is_none()
     }
 
     /// Another gateway may be more cautious, and the copies go by that one. So the repeats slow down, but
     /// never so much that the last of its four timeouts would pass unnoticed.
     fn until_next_repeat(&self) -> Duration {
+        if crate::knob(12)
+            && self.is_lossy
+            && figures::is_slow(self.timeout, self.cycle)
+            && self.complaining
+            && (1..5).contains(&self.asked)
+        {
+            return self.timeout / 3;
+        }
         let slowed = self.repeated_for / figures::QUIET_TIMEOUTS;
         self.timeout.max(slowed.min(figures::cautious_timeout(self.cycle)))
     }
@@ -122,11 +138,11 @@ impl Pulse {
     /// When to send the scan to the holder again, without counting that against it.
     pub fn next_nudge(&self) -> Option<LocalTime> {
         if self.is_quick_and_lossy() {
-            let wait = (self.link.latest_round_trip() * 2).max(figures::QUICKEST);
+            let wait = self.quick_timeout();
             return self.next_repeat.and((self.quick_nudges_left > 0).then(|| self.sent_at + wait));
         }
         let is_due = self.complaining
-            && self.asked >= figures::NUDGE_AFTER_TRIES
+            && self.asked >= figures::NUDGE_AFTER_TRIES - u32::from(crate::knob(11))
             && self.repeats < figures::MOST_REPEATS
             && figures::is_slow(self.response_timeout(), self.cycle);
         is_due.then(|| self.sent_at + self.cycle / figures::NUDGES_PER_CYCLE)
@@ -157,6 +173,7 @@ impl Pulse {
     /// The holder has been asked something other than a scan. If no answer [relieves](Self::relieve) us, we complain.
     pub fn expect_answer(&mut self, now: LocalTime) {
         self.next_repeat.get_or_insert(now + self.timeout);
+        self.sent_at = now;
     }
 
     /// A sibling's command is late. If ours came, the holder may have died just after sending it,
@@ -214,6 +231,9 @@ impl Pulse {
         self.link.forget_questions();
         (self.repeats, self.asked, self.has_had_second_chance) = (0, 0, false);
         self.restore_repeats();
+        if crate::knob(4) {
+            self.quick_nudges_left *= 3;
+        }
     }
 
     /// What is asked next gets all its repeats, however many have been spent.

@@ -524,7 +524,10 @@ impl Task {
         let most_holds = if self.lineage.is_none() { MOST_HOLDS_FOR_A_STATE } else { MOST_HOLDS };
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= most_holds)?;
         // The state is about to come. A hold would end the gateway's repeats, which the command after it may need.
-        if self.lineage.is_none() && last.holds == 1 {
+        if self.lineage.is_none()
+            && last.holds <= 1 + u32::from(baton_lease::knob(3))
+            && last.holds > 0
+        {
             return None;
         }
         self.is_answered = true;

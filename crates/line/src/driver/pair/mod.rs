@@ -233,7 +233,11 @@ impl Pair {
     fn take_note(&mut self, cx: &Context<'_>, writer: usize) {
         for (place, partner) in self.partners.iter_mut().enumerate() {
             let Some(Heard { report, pair, .. }) = cx.fenced(partner.id) else { continue };
-            partner.watch.hear_report(&report, cx.timing);
+            partner.watch.hear_report(
+                &report,
+                cx.timing,
+                cx.elector.network_is_lossy(cx.now.local),
+            );
             self.permits.hear(report.quote.stamp.boot(), pair.turn);
             partner.called_since =
                 partner.called_since.or(Some(cx.now.local)).filter(|_| pair.duty == Duty::Called);
