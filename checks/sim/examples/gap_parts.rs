@@ -90,11 +90,7 @@ fn line(options: &Options, network: Network, seed: u64) -> World {
     let nodes = (0..setup.copies).map(|it| NodeId::from(CopyId(it)));
     let gateways = GATEWAYS << u8::from(setup.is_paired);
     let nodes = nodes.chain((0..gateways).map(|it| GatewayId(it).into()));
-    let mut world = World::new(
-        setup,
-        seed,
-        if std::env::var("TRACE").is_ok() { Detail::Messages } else { Detail::Nothing },
-    );
+    let mut world = World::new(setup, seed, Detail::Nothing);
     for node in nodes.filter(|_| options.lag_us > 0) {
         world.inject(Fault::Lag(node, None, Duration::from_micros(options.lag_us)));
     }
@@ -161,9 +157,6 @@ fn fail(world: &mut World, victim: Victim, surge: &mut usize) -> Vec<Duration> {
     let driven = |at| commands(world, at).into_iter().find(is_new).expect("a successor drives").0;
     let driven = (0..GATEWAYS).map(|at| driven(at) - struck);
     parts.extend(driven.max().into_iter().chain(intervals(world, struck).into_iter().max()));
-    if let Ok(t) = std::env::var("TRACE") {
-        assert!(parts[5] < ms(t.parse().unwrap()), "{struck:?} {parts:?}");
-    }
     parts
 }
 

@@ -41,13 +41,6 @@ pub use copy::{Cause, Elector, GatewayView, HandoverError, QuotedSince, Readines
 pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;
-/// TEMP
-pub fn knob(n: u32) -> bool {
-    static K: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
-        std::env::var("K").unwrap_or_default().split(',').filter_map(|it| it.parse().ok()).collect()
-    });
-    K.contains(&n)
-}
 pub use message::{Complaint, Message, Report, Start};
 pub use pair::{Obeyed, PairReport, StateId, Turn};
 pub use token::{Petition, Tally, Terms, Token, TokenError};

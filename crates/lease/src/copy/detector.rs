@@ -1,6 +1,6 @@
 //! What a copy hears from the gateways, and when that is reason to take the line.
 //!
-//! Only complaints that were *received* count. Silence says as much about the listener as about
+//! Complaints count only as they are *received*. Silence says as much about the listener as about
 //! the holder, so a deaf copy suspects nobody, and neither does anyone after a blackout of the whole
 //! network: the holder hears the first complaint when the others do, and answers it.
 
@@ -71,23 +71,23 @@ impl Outage {
         last: Option<Heard>,
         report: &Report,
         timeout: Duration,
-        forgives: bool,
+        is_lossy: bool,
     ) -> Option<Self> {
-        let stands_for = |sent: u32| if forgives && sent == 2 { 2 } else { 1 };
+        // Complaints are numbered. One that is missing by itself was only lost, but more may be a blackout.
+        let counts_for = |sent: u32| if is_lossy && sent == 2 { 2 } else { 1 };
         let (complaint, stamp) = (report.complaint?, report.quote.stamp);
         let earlier = last.and_then(|last| last.report.complaint.zip(last.outage));
         Some(match earlier {
             Some((same, outage)) if same == complaint => outage,
             Some((earlier, outage)) if earlier.outage == complaint.outage => {
-                let most = timeout * stands_for(complaint.number.wrapping_sub(earlier.number));
+                let most = timeout * counts_for(complaint.number.wrapping_sub(earlier.number));
                 let waited = stamp.since(outage.last).unwrap_or_default().min(most);
                 Self { last: stamp, lateness: outage.lateness + waited, ..outage }
             }
-            _ => Self {
-                first: stamp,
-                last: stamp,
-                lateness: report.response_timeout * stands_for(complaint.number),
-            },
+            _ => {
+                let lateness = report.response_timeout * counts_for(complaint.number);
+                Self { first: stamp, last: stamp, lateness }
+            }
         })
     }
 }
@@ -153,8 +153,7 @@ impl Detector {
     /// Returns whether the report is news, rather than a repeat or a straggler.
     pub fn hear(&mut self, Now { local: now, patient }: Now, report: Report) -> bool {
         let timeout = self.slowest_timeout(now).max(report.response_timeout);
-        let forgives =
-            self.is_lossy(now) && (self.is_quiet(now) && crate::knob(2) || crate::knob(13));
+        let is_lossy = self.is_lossy(now);
         let slot = &mut self.gateways[report.quote.gateway.index()];
         let stamp = report.quote.stamp;
         let last = slot.filter(|last| last.report.quote.stamp.boot() == stamp.boot());
@@ -201,7 +200,7 @@ impl Detector {
             patiently_at: patient,
             heard_us_at,
             is_just_restarted,
-            outage: Outage::after(last, &report, timeout, forgives),
+            outage: Outage::after(last, &report, timeout, is_lossy),
             uncommanded_for,
         });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
@@ -416,10 +415,7 @@ impl Detector {
 
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
-        if self.is_quiet(now)
-            && self.is_lossy(now)
-            && (crate::knob(6) || self.may_yet_save_the_cycle(now))
-        {
+        if self.is_quiet(now) && self.is_lossy(now) && self.may_yet_save_the_cycle(now) {
             let cautious = figures::cautious_timeout(self.timing.cycle);
             return (self.round_trip * 2)
                 .max(self.unanswered * 2)
@@ -453,13 +449,7 @@ impl Detector {
         let (gateways, cycle) = (reach.len() as u32, self.timing.cycle);
         let patience =
             figures::holders_patience(self.slowest_timeout(now), self.round_trip, gateways, cycle);
-        let patience = if is_early && self.is_lossy(now) && crate::knob(5) {
-            patience * 2 / 5
-        } else if is_early {
-            patience * 2 / 3
-        } else {
-            patience
-        };
+        let patience = if is_early { patience * 2 / 3 } else { patience };
         let lateness = |heard: &Heard, span: Duration| match self.is_covered(now, heard) {
             true => Duration::ZERO,
             false => heard.lateness_after(span.max(self.queued)),
@@ -501,5 +491,45 @@ impl Detector {
 
     fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {
         self.ready(now).filter(|heard| test(heard)).map(|h| h.report.quote.gateway).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Complaint, Start};
+
+    /// For how many timeouts these of a gateway's complaints count.
+    fn timeouts_after(numbers: &[u32], is_lossy: bool) -> u128 {
+        let (gateway, timeout) = (GatewayId(0), Duration::from_millis(10));
+        let mut detector = Detector::new(&baton_model::example(3), CopyId(0));
+        detector.missed_report_at = is_lossy.then(LocalTime::default);
+        for &number in numbers {
+            let now = Now::default() + timeout * number;
+            let report = Report {
+                quote: Quote { gateway, stamp: Stamp::new(BootId(1), now.local), fence: Epoch(9) },
+                ready: true,
+                start: Start::Driven,
+                knows_its_actions: true,
+                is_controlled: true,
+                floor: Some(Epoch::NONE),
+                idle: Some(timeout * number),
+                reminded: None,
+                complaint: Some(Complaint { outage: 0, number }),
+                response_timeout: timeout,
+                pair: None,
+                voters: 0,
+            };
+            detector.hear(now, report);
+        }
+        let lateness = detector.last_heard(gateway).unwrap().lateness_after(Duration::ZERO);
+        lateness.as_millis() / timeout.as_millis()
+    }
+
+    #[test]
+    fn a_complaint_that_a_lossy_network_has_lost_still_counts_but_a_blackout_does_not() {
+        let heard: [&[u32]; 4] = [&[1, 2, 3], &[1, 3], &[2, 3], &[1, 4]];
+        assert_eq!(heard.map(|it| timeouts_after(it, true)), [3, 3, 3, 2]);
+        assert_eq!(heard.map(|it| timeouts_after(it, false)), [3, 2, 2, 2]);
     }
 }

@@ -50,8 +50,8 @@ impl Links {
         let wanted = match detector.is_lossy(now) {
             _ if needed_for >= patience => 0,
             _ if detector.queued >= timing.cycle * figures::QUEUED_CYCLES => 0,
-            true if !crate::knob(14) => usize::MAX,
-            _ => usize::from(self.proven.is_empty()),
+            true => usize::MAX,
+            false => usize::from(self.proven.is_empty()),
         };
         let mut unproven: Vec<_> = detector.reach(now).without(self.proven).iter().collect();
         unproven.sort_by_key(|&gateway| !detector.listening(self.began).contains(gateway));

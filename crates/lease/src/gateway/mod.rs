@@ -300,11 +300,6 @@ impl Gate {
         self.pulse.is_quick_and_lossy()
     }
 
-    /// How long an answer takes on such a link, if the holder is not held up.
-    pub fn quick_timeout(&self) -> std::time::Duration {
-        self.pulse.quick_timeout()
-    }
-
     /// Whether the latest scan still waits for its command.
     pub fn awaits_command(&self) -> bool {
         self.unanswered.is_some()

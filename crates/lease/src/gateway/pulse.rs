@@ -60,11 +60,6 @@ impl Pulse {
         self.timeout
     }
 
-    /// The same with no allowance for the holder's scheduler.
-    pub fn quick_timeout(&self) -> Duration {
-        (self.link.latest_round_trip() * 2).max(figures::QUICKEST)
-    }
-
     fn is_quiet(&self) -> bool {
         figures::is_quiet(self.timeout, self.cycle)
     }
@@ -76,23 +71,12 @@ impl Pulse {
 
     /// Whether nothing is awaited, on a network that answers at once.
     pub fn is_calm(&self) -> bool {
-        self.is_quiet()
-            && (!self.is_lossy || crate::knob(1))
-            && !self.complaining
-            && self.next_repeat.is_none()
+        self.is_quiet() && !self.complaining && self.next_repeat.is_none()
     }
 
     /// Another gateway may be more cautious, and the copies go by that one. So the repeats slow down, but
     /// never so much that the last of its four timeouts would pass unnoticed.
     fn until_next_repeat(&self) -> Duration {
-        if crate::knob(12)
-            && self.is_lossy
-            && figures::is_slow(self.timeout, self.cycle)
-            && self.complaining
-            && (1..5).contains(&self.asked)
-        {
-            return self.timeout / 3;
-        }
         let slowed = self.repeated_for / figures::QUIET_TIMEOUTS;
         self.timeout.max(slowed.min(figures::cautious_timeout(self.cycle)))
     }
@@ -135,20 +119,20 @@ impl Pulse {
         due
     }
 
-    /// When to send the scan to the holder again, without counting that against it.
+    /// When to ask the holder again, without counting that against it.
     pub fn next_nudge(&self) -> Option<LocalTime> {
         if self.is_quick_and_lossy() {
-            let wait = self.quick_timeout();
+            let wait = (self.link.latest_round_trip() * 2).max(figures::QUICKEST);
             return self.next_repeat.and((self.quick_nudges_left > 0).then(|| self.sent_at + wait));
         }
         let is_due = self.complaining
-            && self.asked >= figures::NUDGE_AFTER_TRIES - u32::from(crate::knob(11))
+            && self.asked >= figures::NUDGE_AFTER_TRIES
             && self.repeats < figures::MOST_REPEATS
             && figures::is_slow(self.response_timeout(), self.cycle);
         is_due.then(|| self.sent_at + self.cycle / figures::NUDGES_PER_CYCLE)
     }
 
-    /// Whether to send the scan to the holder alone now.
+    /// Whether to ask the holder alone now.
     pub fn nudges(&mut self, now: LocalTime) -> bool {
         let due = self.next_nudge().is_some_and(|at| now >= at);
         if due {
@@ -231,9 +215,6 @@ impl Pulse {
         self.link.forget_questions();
         (self.repeats, self.asked, self.has_had_second_chance) = (0, 0, false);
         self.restore_repeats();
-        if crate::knob(4) {
-            self.quick_nudges_left *= 3;
-        }
     }
 
     /// What is asked next gets all its repeats, however many have been spent.

@@ -28,6 +28,8 @@ use crate::{Command, Computed, Scan, StateId, Trace};
 const MOST_HOLDS: u32 = 15;
 /// Or for so many, if what it lacks is a state. That was sent before the first of them, so its link may not carry it.
 const MOST_HOLDS_FOR_A_STATE: u32 = 3;
+/// A state is awaited in silence until the next scan. That may come at once, so it has at least this long.
+const FOR_A_STATE: Duration = Duration::from_millis(50);
 
 /// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky. They
 /// outlast the first steps' scans, since one burst of loss can make all of those steps too old.
@@ -66,6 +68,8 @@ pub(super) struct Task {
     /// The first of its sendings that came since our last answer. To name that shows our own delay, and no loss.
     first_sending: Option<Stamp>,
     reminded_at: LocalTime,
+    /// When the first of the latest holds was made.
+    held_since: LocalTime,
     /// The last command that was sent, and when.
     sent: Option<(StateId, LocalTime)>,
     /// Whether our last lease quoted the gateway under a token's fence.
@@ -156,6 +160,7 @@ impl Task {
             is_answered: true,
             first_sending: None,
             reminded_at: LocalTime::default(),
+            held_since: LocalTime::default(),
             sent: None,
             lease_shows_token: false,
             in_flight_for: None,
@@ -417,7 +422,7 @@ impl Task {
             (context.epoch, context.moment, self.scan.as_ref()?.0.sample.taken);
         let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
         let Some((step, stepped)) = self.take_step(now, timing, context, transfers) else {
-            self.hold(epoch, scan);
+            self.hold(now, epoch, scan);
             return None;
         };
         // Silence lets another copy try, or else takes the gateway to its safe state.
@@ -524,10 +529,8 @@ impl Task {
         let most_holds = if self.lineage.is_none() { MOST_HOLDS_FOR_A_STATE } else { MOST_HOLDS };
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= most_holds)?;
         // The state is about to come. A hold would end the gateway's repeats, which the command after it may need.
-        if self.lineage.is_none()
-            && last.holds <= 1 + u32::from(baton_lease::knob(3))
-            && last.holds > 0
-        {
+        let is_early = last.holds == 1 || last.holds == 2 && now - self.held_since < FOR_A_STATE;
+        if self.lineage.is_none() && is_early {
             return None;
         }
         self.is_answered = true;
@@ -651,11 +654,12 @@ impl Task {
     }
 
     /// Shows the gateway that we are at work, so that it does not have us replaced.
-    fn hold(&mut self, epoch: Epoch, scan: Stamp) {
+    fn hold(&mut self, now: LocalTime, epoch: Epoch, scan: Stamp) {
         let last = self.last_in(epoch).map(|last| (last.scan, last.holds));
         if last.is_none_or(|(last, _)| last != scan) {
             let (id, holds) = (self.next_id(epoch), last.map_or(0, |(_, holds)| holds) + 1);
             self.last = Some(Answer { id, scan, computed: None, holds });
+            self.held_since = if holds == 1 { now } else { self.held_since };
         }
     }
 

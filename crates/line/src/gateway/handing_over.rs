@@ -47,15 +47,7 @@ impl Gateway {
     fn send_state(&mut self, now: LocalTime, to: CopyId, fence: Epoch, id: StateId) {
         let is_lossy = self.round_trip.in_flight_for().is_zero();
         let is_far = self.round_trip.last_two().0 >= self.line.timing.cycle;
-        let outlook = transfer::outlook(
-            if baton_lease::knob(7) && self.gate.link_is_quick_and_lossy() {
-                self.gate.quick_timeout()
-            } else {
-                self.gate.report(now).response_timeout
-            },
-            is_lossy,
-            is_far,
-        );
+        let outlook = transfer::outlook(self.gate.report(now).response_timeout, is_lossy, is_far);
         if let Some(snapshot) = self.states.snapshot(id) {
             self.transfers.send(now, (to.into(), fence), id, outlook, snapshot);
         }

@@ -118,3 +118,33 @@ fn a_holder_that_dies_with_its_answer_to_the_lookout_on_the_way_is_still_replace
         story.end();
     });
 }
+
+#[test]
+fn a_holder_that_dies_early_in_a_cycle_is_missed_before_the_next_scan_on_a_lossy_network_too() {
+    let were_on_time = over_seeds(24, |seed| {
+        let mut story = young_line(Lossy, seed);
+        story.until(Path::CommandReady);
+        story.wait(40);
+        story.inject(Fault::PowerCut(story.owner()));
+        story.forget();
+        story.until(Path::Claimed);
+        let is_on_time = story.world.now() - story.since < ON_TIME - ms(40);
+        story.wait(1_000);
+        story.end();
+        is_on_time
+    });
+    assert!(were_on_time.iter().filter(|&&it| it).count() > 12, "{were_on_time:?}");
+}
+
+#[test]
+fn a_scan_that_comes_while_the_state_is_on_its_way_draws_no_hold() {
+    over_seeds(60, |seed| {
+        let mut story = young_line(Lossy, seed);
+        story.until(Path::CommandReady);
+        story.wait(40);
+        story.inject(Fault::PowerCut(story.owner()));
+        story.wait(1_000);
+        assert_eq!(story.count(|it| matches!(it, Record::Hold { .. })), 0, "seed {seed}");
+        story.end();
+    });
+}

@@ -24,11 +24,11 @@ const GIVEN_UP_AFTER: Duration = MOST_PATIENCE.saturating_mul(3);
 /// A new holder has yet to time its links, but the gateways have timed the network. Where that is not quiet,
 /// the link's timeout and its patience are at least so many of theirs.
 const TIMEOUTS: (u32, u32) = (2, 8);
-/// A quiet network that loses nothing leaves only schedulers to be outwaited. A gateway has timed those, and is given
-/// as many of its timeouts as it gives the holder...
+/// A quiet network that loses nothing leaves only schedulers to be outwaited. A writer has timed those, and is given
+/// as many of its timeouts as it gives the holder, or so many times its own lateness...
 const QUIET_TIMEOUTS: u32 = 4;
-/// ...but at least this, half of which is the spare's time to read its devices.
-const LEAST_PATIENCE: Duration = ms(16);
+/// ...but at least time for three questions. Half of that is the spare's, to read its devices.
+const LEAST_PATIENCE: Duration = ms(24);
 
 #[derive(Debug, Default)]
 pub(super) struct Watch {
@@ -38,8 +38,8 @@ pub(super) struct Watch {
     asked_afresh_at: LocalTime,
     /// The gateway's own timeout, unless its network is quiet.
     slowness: Duration,
-    /// All the patience that it is owed, if a mistake is unlikely and would cut no dose.
-    short_patience: Option<Duration>,
+    /// The same, if it is a writer that may be replaced in haste: a mistake is unlikely, and would cut no dose.
+    quick_timeout: Option<Duration>,
     /// The stamp of its newest receipt, and when we sent what that answered.
     last_receipt: Option<(Stamp, LocalTime)>,
     /// What that took.
@@ -66,12 +66,8 @@ impl Watch {
     pub fn hear_report(&mut self, report: &Report, timing: &Timing, is_lossy: bool) {
         let is_quiet = report.is_quiet(timing.cycle);
         self.slowness = if is_quiet { Duration::ZERO } else { report.response_timeout };
-        let may_hurry = baton_lease::knob(20)
-            && is_quiet
-            && !(is_lossy || self.link.is_lossy(self.asked_at) && baton_lease::knob(21))
-            && report.pair.is_some_and(|it| it.duty == Duty::Writer && !it.is_dosing);
-        self.short_patience =
-            may_hurry.then(|| (report.response_timeout * QUIET_TIMEOUTS).max(LEAST_PATIENCE));
+        let is_free = report.pair.is_some_and(|it| it.duty == Duty::Writer && !it.is_dosing);
+        self.quick_timeout = (is_quiet && !is_lossy && is_free).then_some(report.response_timeout);
     }
 
     pub fn hear_receipt(&mut self, now: LocalTime, sent: LocalTime, stamp: Stamp) {
@@ -80,7 +76,7 @@ impl Watch {
         }
         // A gateway that wakes answers all that has waited in its socket, which would pass for a slow network.
         // If the next answers are late too, it is one.
-        let was_down = self.health(now) == Health::Down
+        let was_down = self.lateness(now) >= self.full_patience(now)
             && self.slowness.is_zero()
             && self.has_answered_since(self.back_at);
         if sent >= self.back_at && !was_down {
@@ -111,14 +107,18 @@ impl Watch {
     }
 
     pub fn patience(&self, now: LocalTime) -> Duration {
-        let most = self.short_patience.unwrap_or(MOST_PATIENCE);
-        self.link.patience(now).max(self.slowness * TIMEOUTS.1).min(most)
+        let Some(timeout) = self.quick_timeout else { return self.full_patience(now) };
+        let late = timeout.max(self.link.latenesses().usual_worst(now));
+        (late * QUIET_TIMEOUTS).clamp(LEAST_PATIENCE, self.full_patience(now))
+    }
+
+    fn full_patience(&self, now: LocalTime) -> Duration {
+        self.link.patience(now).max(self.slowness * TIMEOUTS.1).min(MOST_PATIENCE)
     }
 
     /// For how long a gateway may answer short questions, though its scans or its commands are lost.
     pub fn longest_in_vain(&self, now: LocalTime, timing: &Timing) -> Duration {
-        (timing.max_input_age + self.patience(now).max(self.link.patience(now)) * 2)
-            .min(timing.lease)
+        (timing.max_input_age + self.full_patience(now) * 2).min(timing.lease)
     }
 
     pub fn health(&self, now: LocalTime) -> Health {
@@ -161,8 +161,7 @@ impl Watch {
     }
 
     pub fn repeats_at(&self, is_lossy: bool) -> LocalTime {
-        let is_lossy =
-            is_lossy || self.link.is_lossy(self.asked_at) || self.short_patience.is_some();
+        let is_lossy = is_lossy || self.link.is_lossy(self.asked_at);
         let (least, most) =
             if is_lossy { (LEAST_TIMEOUT, REPEATS.1) } else { (REPEATS.0, MOST_PATIENCE) };
         self.asked_at + self.timeout().clamp(least, most)

@@ -290,3 +290,24 @@ fn a_paired_line_of_full_size_outlives_each_blow_within_two_seconds_on_a_congest
         }
     }
 }
+
+#[test]
+fn a_writer_that_has_always_been_prompt_is_replaced_in_haste_unless_that_would_cut_a_dose() {
+    let switches = [false, true].map(|is_dosing| {
+        let mut story = Story::of_pairs(Setup { gateways: 1, ..paired() }, Conditions::HEALTHY, 0);
+        if is_dosing {
+            story.world.dose_for(copy(A), gateway(G1), 1, ms(8_000));
+        }
+        story.wait(6_000);
+        story.until(Path::CommandReady);
+        story.wait(95);
+        story.deal(Blow::WriterFrozen);
+        story.wait(50);
+        story.reconnect();
+        story.wait(4_000);
+        let switches = story.switches();
+        story.end_undisturbed(is_dosing);
+        switches
+    });
+    assert_eq!(switches, [1, 0]);
+}
