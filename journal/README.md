@@ -30,7 +30,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A gateway with an old disk](decisions/a-gateway-with-an-old-disk.md): a starting gateway obeyed nobody until its siblings or every copy had told it of any token. *Replaced by [floors](decisions/floors.md).*
 - [Weighing failure detection](decisions/weighing-failure-detection.md): of forty rules that were removed in turn, all but three were kept. *Partly replaced by [the table of links](decisions/one-table-of-links.md): the detector that it weighed.*
 - [One table of links](decisions/one-table-of-links.md): one table holds what is known of each peer, the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters. *Partly replaced by [a takeover before the scan](decisions/a-takeover-before-the-scan.md): how a gateway learns its timeout.*
-- [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Current.*
+- [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Partly replaced by [the gaps that were left](decisions/the-gaps-that-were-left.md): lossy networks, and a writer's patience.*
+- [The gaps that were left](decisions/the-gaps-that-were-left.md): the lookout also asks where datagrams are lost, a lost complaint still counts, and a writer with no dose is replaced as soon as its usual lateness allows. *Current.*
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Current.*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
 - [Evidence for an exact state](decisions/evidence-for-an-exact-state.md): only a node that ran throughout can rule out a token, and no disk can. It replaces rule 10 of floors. *Current.*
