@@ -66,6 +66,16 @@ In a line-hour each, needless takeovers went from 0 to 0 on the lossy network, f
 
 The code of every trial is in the commit "Try eleven ways to shorten the gap, each behind a switch".
 
+## On three real lines
+
+These are single runs of 18 failures on a crowded machine, with clean audits. The first is of a somewhat earlier build, under another load. **Sixty lines were not measured.**
+
+| | Median / worst gap, ms | Needless |
+|---|---|---|
+| Lossy, before | 150 / 177 | none |
+| Lossy, after | 124 / 151 | none |
+| A writer is killed or frozen, after | 145 / 163 | no switch, and one takeover while the machine was up to 34 ms late |
+
 ## Wrong guesses
 
 - **That a kill is slower than a power cut in Baton.** On three real lines with 10% loss they took 150 and 149 ms, nine times each. The difference takes sixty lines on one computer.
