@@ -169,7 +169,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Performance before 0.2.0](decisions/performance-before-0-2.md): the guide's old tables, of five versions side by side. *Replaced by [measuring 0.2.0](decisions/measuring-0-2.md).*
 - [Measuring 0.2.0](decisions/measuring-0-2.md): the guide shows one comparison, whose healthy runs wait out the detector's first minute. A rare lost cycle is traced, and not mended. *Partly replaced by [measuring quick takeovers](decisions/measuring-quick-takeovers.md): its figures.*
 - [Measuring the log and pairs](decisions/measuring-the-log-and-pairs.md): the pause at a leader's death is the longest wait of a write, and pairs are shown on 18 lines beside 60, which miss their aims. *Partly replaced by [measuring quick takeovers](decisions/measuring-quick-takeovers.md) and [sixty paired lines](decisions/sixty-paired-lines.md): its figures.*
-- [Measuring quick takeovers](decisions/measuring-quick-takeovers.md): publish all three turns, the starved one too, and compare cost by the quiet one. *Current.*
+- [Measuring quick takeovers](decisions/measuring-quick-takeovers.md): publish all three turns, the starved one too, and compare cost by the quiet one. *Partly replaced by [measuring the whole plant](decisions/measuring-the-whole-plant.md): its figures.*
+- [Measuring the whole plant](decisions/measuring-the-whole-plant.md): publish two turns and many single runs, each with its commit, and list the runs that gave no figure. *Current.*
 - [Sixty paired lines on one computer](decisions/sixty-paired-lines.md): a machine without power is sent nothing, and boots on its own share of the cores, since the benchmark's own faults had starved the plant. *Current.*
 - [Measured on several machines](decisions/measured-on-several-machines.md): every early run across hosts, up to 600 lines. *Partly replaced by [the gap, counted again](decisions/commands-that-computed-nothing.md): its gaps, which are too short.*
 - [Injecting faults from outside](decisions/injecting-faults-from-outside.md): routing rules, a relay and a preloaded library make the faults, and the product has no switch for them. *Current.*

@@ -4,7 +4,7 @@
 
 The detector, pacing, memory and the build had all changed since [the last comparison](measuring-the-log-and-pairs.md). So 2c8f49f7 took three turns with 0.1.0 on a fresh 32-core virtual machine, with release builds.
 There was half an hour, builds included. The healthy calm was cut from 65 s to 20, and peaks from 5 s to 3 on a plant of their own, so that an overload could not lose the gaps.
-Later fixes, to pairs and halts, were not measured. Only summaries were kept: [the runs](../../results/runs.csv), [the peaks](../../results/peaks.csv) and [the pairs' last line](../../results/pairs.csv).
+Later fixes, to pairs and halts, were not measured. Only summaries were kept: [the runs](../../results/quick-takeovers.csv), [the peaks](../../results/quick-takeovers-peaks.csv) and [the pairs' last line](../../results/pairs.csv).
 
 ## The turns
 
