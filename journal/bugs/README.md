@@ -369,3 +369,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A second reading of halts, pairs and their limits: four fixes, and two limits that were bugs](a-second-reading-of-halts-pairs-and-limits.md)
 - [Two false alarms on paired lines](two-false-alarms-on-paired-lines.md)
 - [Recipes can delay a start](recipes-can-delay-a-start.md)
+- [Fourteen storms of fifty thousand](fourteen-storms-of-fifty-thousand.md)

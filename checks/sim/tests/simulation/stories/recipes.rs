@@ -356,6 +356,7 @@ fn no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway() {
 
 #[test]
 fn a_restarted_gateway_is_driven_in_time_while_recipes_wait_to_be_saved() {
+    assert!(under_recipes_at(&[A, C, D, E], LATE_SEED).0 < ms(2_200));
     baton_known::still_fails("recipes-can-delay-a-start", "it is late", || {
         assert_in_time_under_recipes(LATE_SEED)
     });
