@@ -4,7 +4,7 @@
 
 [The last comparison](measuring-quick-takeovers.md) left most aims for pairs, changes and size unmeasured. There were two stretches of about 22 minutes on a fresh 32-core virtual machine, each with a four-minute release build.
 The first went to single runs of 72b087d8. In the second, 667eb619, which has the work on memory, peaks and bad networks, took turns with 0.1.0.
-[Quicker detection](the-gaps-that-were-left.md) came after both, and **is in none of these figures**.
+[Quicker detection](the-gaps-that-were-left.md) is not shipped, and **is in none of these figures**.
 
 ## The turns
 
