@@ -64,7 +64,8 @@ pub type Signers = (PublicKey, Option<PublicKey>);
 /// replace a key: a line that has run must never be made to look new.
 pub fn line(dir: &LineDir, line: &Line, (arbiter, plant): Signers, api_token: &str) -> Result<()> {
     let identity = Identity(random::number());
-    let founding = Founding { name: line.name.clone(), identity, members: line.members() };
+    let (name, protocol) = (line.name.clone(), Some(line.protocol));
+    let founding = Founding { name, identity, protocol, members: line.members() };
     let line = &Line { identity: Some(identity), ..line.clone() };
     let mut nodes = BTreeMap::new();
     for node in line.roster().node_ids() {

@@ -15,6 +15,9 @@ pub struct Founding {
     pub name: String,
     /// What tells its disks from those of any other line.
     pub identity: Identity,
+    /// The [protocol](crate::Release) of the release that made it. Release 0.2.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol: Option<u8>,
     /// Its copies and then its gateways, in the order that numbers them.
     pub members: Vec<Member>,
 }

@@ -1,6 +1,6 @@
 //! Releases, and the protocol in which two of them run side by side.
 //!
-//! One number covers every format that nodes send or store. A line uses its old [number](crate::Line::protocol) until a
+//! One number covers every format that nodes send or store. A line uses the [number](crate::Line::protocol) of the release that made it until a
 //! revision raises it, so until then any node can be put back. The number limits what a node sends and stores, and never
 //! what it accepts, since nodes take up a revision at different moments.
 
@@ -28,7 +28,7 @@ impl Release {
             number(env!("CARGO_PKG_VERSION_PATCH")),
         ],
         oldest: 14,
-        newest: 14,
+        newest: 15,
     };
 
     /// Whether it can be on a line that uses this protocol.

@@ -6,7 +6,7 @@ mod edits;
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use baton_model::{GatewayId, Line, NodeId, Signed, has_device_at};
+use baton_model::{Declined, GatewayId, Line, NodeId, Release, Signed, has_device_at};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 
 pub use self::edits::check_applied;
@@ -26,7 +26,10 @@ pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
     let keys = public_keys(dir)?;
 
     let (identity, predates_identities) = (Some(keys.line_identity()), keys.founding.is_none());
-    let line = Line { identity, predates_identities, ..line };
+    let founded_on = keys.founding.as_ref().and_then(|it| it.protocol);
+    let protocol = founded_on.unwrap_or_default().max(Release::THIS.oldest);
+    ensure!(Release::THIS.speaks(protocol), Declined::Protocol(protocol));
+    let line = Line { identity, predates_identities, protocol, ..line };
     let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_plant_key(text, by));
     let deed = RevisionFile::new(dir.path()).load().filter(is_signed).and_then(|it| it.deed());
     match deed.filter(|it| it.revision.lists_its_nodes()) {

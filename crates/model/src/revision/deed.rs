@@ -119,7 +119,7 @@ impl Deed {
     pub fn line_at_a_start(&self, file: &Line) -> Result<Line, Declined> {
         let &Line { identity, predates_identities, .. } = file;
         (self.identity == identity).then_some(()).ok_or(Declined::Foreign)?;
-        let protocol = self.protocol.max(Release::THIS.oldest);
+        let protocol = self.protocol.max(file.protocol);
         Release::THIS.speaks(protocol).then_some(()).ok_or(Declined::Protocol(protocol))?;
         Ok(Line {
             identity,
