@@ -1,6 +1,6 @@
 //! The bodies that list and apply a line's revisions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{Applied, Identity, Release, Revision, Signed};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,27 @@ pub struct Revisions {
     pub protocol: u8,
     /// The release of each node that is heard.
     pub releases: BTreeMap<String, NodeRelease>,
+    /// The last word of each gateway, even if it has since fallen silent. That of a pair's writer is under the name of its first.
+    #[serde(default)]
+    pub leftovers: BTreeMap<String, Leftovers>,
+}
+
+/// The devices with outputs that have left a gateway's map, and are not known to be safe.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Leftovers {
+    /// The revision whose map the gateway has.
+    pub revision: u64,
+    /// Those to which it is still trying to write the safe values.
+    pub owed: BTreeSet<String>,
+    /// Those that it has given up on since it took up that revision.
+    pub abandoned: BTreeSet<String>,
+    /// Whether that revision tells the gateway to stop.
+    pub dismissed: bool,
+}
+
+impl Leftovers {
+    /// The gateways of a line that uses an earlier protocol tell of none.
+    pub const SINCE_PROTOCOL: u8 = 15;
 }
 
 /// The program that a node runs.

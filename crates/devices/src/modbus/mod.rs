@@ -182,13 +182,14 @@ impl Modbus {
         self.retiring().for_each(|it| it.order(&orders));
     }
 
-    /// Gives outputs that have left the map their safe values, and calls `on_end` once nothing more can be done.
+    /// Gives outputs that have left the map their safe values, and calls `on_end` once nothing more can be done,
+    /// with whether the device has taken them all.
     ///
     /// That is called on the `modbus` thread, so it must not block.
     pub fn retire(
         &mut self,
         left: DrivenDevice,
-        on_end: impl FnOnce() + Send + 'static,
+        on_end: impl FnOnce(bool) + Send + 'static,
     ) -> Result<()> {
         let mut devices = self.devices.iter().map(|device| &device.config);
         let stays = devices.find(|it| (&it.address, it.unit_id) == (&left.address, left.unit_id));
@@ -207,8 +208,7 @@ impl Modbus {
             while former.iter().any(|it| it.is_writing()) {
                 connection.timer.sleep(Duration::from_millis(1)).await;
             }
-            retirement.run(connection).await;
-            on_end();
+            on_end(retirement.run(connection).await);
         });
         Ok(())
     }

@@ -69,6 +69,11 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
 }
 
 impl DrivenDevice {
+    /// What the line's file called it.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     /// Those of its addresses that none of these devices writes, if there are any.
     pub fn without(mut self, devices: &[Device]) -> Option<Self> {
         let written = self.written_by(devices);
@@ -143,7 +148,9 @@ pub struct Retirement {
 /// What came of one try.
 #[derive(Clone, Copy, PartialEq)]
 enum Try {
-    Over,
+    /// The device has taken it, or has no such address.
+    Done,
+    GivenUp,
     Failed,
     Withheld,
 }
@@ -174,13 +181,15 @@ impl Retirement {
         self.is_failing.load(Relaxed).then(|| (self.left.name.clone(), DeviceFault::RefusesWrites))
     }
 
-    pub async fn run(&self, mut connection: Connection) {
+    /// Returns whether none had to be given up.
+    pub async fn run(&self, mut connection: Connection) -> bool {
         let (began, mut owed) = (moment(), Vec::from_iter(&self.left.outputs));
-        let patience = self.timing.hold * TRY_FOR_HOLDS;
+        let (patience, mut are_all_safe) = (self.timing.hold * TRY_FOR_HOLDS, true);
         while !owed.is_empty() {
             // By then the partner has done this, or the watchdog has, unless the device refuses.
             if !self.await_permit(&mut connection, patience).await {
-                return owed.into_iter().for_each(|it| self.left.abandon_one(it));
+                owed.into_iter().for_each(|it| self.left.abandon_one(it));
+                return false;
             }
             let is_last_try = !self.is_in_the_map && since(began) > patience;
             let mut has_failed = false;
@@ -188,7 +197,8 @@ impl Retirement {
                 if !self.spared.load().contains(&(output.table, output.address)) {
                     let outcome = self.write(&mut connection, output, is_last_try).await;
                     has_failed |= outcome == Try::Failed;
-                    owed.extend((outcome != Try::Over).then_some(output));
+                    are_all_safe &= outcome != Try::GivenUp;
+                    owed.extend(matches!(outcome, Try::Failed | Try::Withheld).then_some(output));
                 }
             }
             let is_late = !owed.is_empty() && since(began) > patience;
@@ -198,6 +208,7 @@ impl Retirement {
                 connection.timer.sleep(since(began).clamp(self.timing.cycle, patience)).await;
             }
         }
+        are_all_safe
     }
 
     async fn await_permit(&self, connection: &mut Connection, patience: Duration) -> bool {
@@ -238,7 +249,7 @@ impl Retirement {
         let (why, is_hopeless) = match self.send(connection, output).await {
             Ok(Some(Ok(()))) => {
                 tracing::warn!("{place} has left the map, and has been given its safe value");
-                return Try::Over;
+                return Try::Done;
             }
             Ok(Some(Err(why))) => {
                 (why.to_string(), matches!(why, IllegalFunction | IllegalDataAddress))
@@ -254,6 +265,10 @@ impl Retirement {
                 "{place} has left the map, and does not take its safe value: {why}; {next}"
             );
         }
-        if is_over { Try::Over } else { Try::Failed }
+        match (is_hopeless, is_last_try) {
+            (true, _) => Try::Done,
+            (false, true) => Try::GivenUp,
+            (false, false) => Try::Failed,
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! A gateway's note of the outputs that it may have left on, for a life that has another map.
 
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::checked;
+use super::{checked, sync_entry};
 
 /// The file `outputs` in a gateway's data directory.
 pub struct OutputsFile(PathBuf);
@@ -20,6 +20,24 @@ impl OutputsFile {
     /// What it lists, which is nothing if it is missing or damaged.
     pub fn load<T: DeserializeOwned>(&self) -> Vec<T> {
         checked::read(&self.0).and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default()
+    }
+
+    /// Whether the gateway saw all of them in their safe state, after the last command that it obeyed.
+    pub fn are_safe(&self) -> bool {
+        self.mark().exists()
+    }
+
+    /// Notes that, or that it is no longer so.
+    pub fn mark_as_safe(&self, are_safe: bool) -> io::Result<()> {
+        match (self.are_safe(), are_safe) {
+            (false, true) => fs::write(self.mark(), ""),
+            (true, false) => fs::remove_file(self.mark()).and_then(|()| sync_entry(&self.0)),
+            _ => Ok(()),
+        }
+    }
+
+    fn mark(&self) -> PathBuf {
+        self.0.with_extension("safe")
     }
 
     /// Waits for the disk only if that is a change.

@@ -94,6 +94,7 @@ impl PointThread {
                 Payload::Outputs(it) => {
                     self.outputs.hear(&self.line, self.boot, now.local, from, it)
                 }
+                Payload::Leftovers(it) => self.files.hear_leftovers(&self.line, from, it),
                 Payload::AskOutputs(_) => {}
                 Payload::Tokens(parcel) => self.tokens.courier.handle_parcel(from, parcel),
                 Payload::Ping(port, heartbeat) => {

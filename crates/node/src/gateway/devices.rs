@@ -7,16 +7,21 @@ use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::Result;
+use baton_api::Leftovers;
 use baton_devices::{DrivenDevice, Modbus, driven_devices};
 use baton_files::disk::OutputsFile;
 use baton_files::layout::LineDir;
 use baton_files::load;
-use baton_model::{Deadline, Duty, GatewayId, Io, Line, Transition};
+use baton_model::{Deadline, Duty, GatewayId, Io, Line, LocalTime, Transition};
 use baton_os::clock::{deadline_in, left_until, moment};
 use baton_os::threads::{self, Waker};
 
+use super::leftovers::Retirements;
 use super::simulated::Simulated;
 use crate::node::Node;
+
+/// In percent. A device rounds what it is given.
+const NEAR_ENOUGH: f32 = 1.0;
 
 /// Outputs that have left the map, each with the number by which the gateway's disk lists them.
 type Left = Vec<(usize, DrivenDevice)>;
@@ -33,6 +38,10 @@ pub struct Devices {
     /// What a spare leaves safe if it becomes the writer by that time. Its partner may have died without doing so.
     partners: (Left, Deadline),
     numbered: usize,
+    retirements: Retirements,
+    /// Whether the safe state has been ordered since the last command, and what the disk was last told of that.
+    pub is_retreating: bool,
+    is_marked_safe: Option<bool>,
     /// Present until the map is trusted.
     doubted: Option<Remap>,
 }
@@ -57,6 +66,7 @@ enum Note {
     Mapped(Vec<DrivenDevice>, Left),
     /// An address that has been left safe may be put to another use, and must not be written again.
     Ended(usize),
+    AreSafe(bool),
 }
 
 pub fn start(
@@ -79,6 +89,9 @@ pub fn start(
         writes: node.line.partner(me).is_none(),
         partners: (Vec::new(), moment()),
         numbered: 0,
+        retirements: Retirements::default(),
+        is_retreating: false,
+        is_marked_safe: None,
         doubted: Some(remap),
     };
     devices.open(node, Vec::new())?;
@@ -86,7 +99,7 @@ pub fn start(
 }
 
 fn keep_list(file: OutputsFile, noted: mpsc::Receiver<Note>) -> Result<()> {
-    let (mut driven, mut left) = (Vec::new(), BTreeMap::new());
+    let (mut driven, mut left, mut are_safe) = (Vec::new(), BTreeMap::new(), false);
     let take = move |note| {
         match note {
             Note::Mapped(now, more) => {
@@ -94,8 +107,11 @@ fn keep_list(file: OutputsFile, noted: mpsc::Receiver<Note>) -> Result<()> {
                 left.extend(more);
             }
             Note::Ended(number) => _ = left.remove(&number),
+            Note::AreSafe(now) => are_safe = now,
         }
-        if let Err(error) = file.save(&Vec::from_iter(driven.iter().chain(left.values()))) {
+        let listed = Vec::from_iter(driven.iter().chain(left.values()));
+        let marked = file.mark_as_safe(are_safe && left.is_empty());
+        if let Err(error) = marked.and(file.save(&listed)) {
             tracing::warn!(
                 "cannot note the outputs, so one that leaves the map may stay on: {error}"
             );
@@ -115,20 +131,20 @@ impl Mapper {
     }
 
     fn map(&self, before: Vec<DrivenDevice>, line: &Line) -> Remap {
-        let [of_last_revision, of_earlier_lives] = [before, self.listed.clone()].map(|all| {
+        let me = line.section_of(self.me);
+        let with_only = |left: &DrivenDevice| {
+            let mut line = line.clone();
+            line.gateways[me.index()].devices = vec![left.device()];
+            line
+        };
+        let [of_last_revision, mut of_earlier_lives] = [before, self.listed.clone()].map(|all| {
             let left = all.into_iter().filter_map(|it| it.without(&line.behind(self.me).devices));
-            left.filter(|it| !self.is_anothers(line, it)).collect()
+            Vec::from_iter(left.filter(|it| line.device_shared_with(me, &it.device()).is_none()))
         });
-        let driven = driven_devices(line, line.section_of(self.me));
-        Remap { driven, of_last_revision, of_earlier_lives }
-    }
-
-    /// Whether the device has passed to another gateway, of this line or of one that this host has files of.
-    fn is_anothers(&self, line: &Line, left: &DrivenDevice) -> bool {
-        let (me, mut line, device) = (line.section_of(self.me), line.clone(), left.device());
-        line.gateways[me.index()].devices = vec![device.clone()];
-        line.device_shared_with(me, &device).is_some()
-            || load::check_devices(&self.line_dir, &line, me).is_err()
+        // Another line gets a device only once we have let go of it, unless we were switched off.
+        of_earlier_lives
+            .retain(|it| load::check_devices(&self.line_dir, &with_only(it), me).is_ok());
+        Remap { driven: driven_devices(line, me), of_last_revision, of_earlier_lives }
     }
 }
 
@@ -138,7 +154,10 @@ impl Devices {
         let remap = self.doubted.take().expect("it is trusted once");
         let mut left = self.note(remap.driven, remap.of_earlier_lives);
         if node.line.partner(self.me).is_some() {
-            left.iter().for_each(|(_, device)| device.abandon());
+            for (_, device) in &left {
+                device.abandon();
+                _ = self.retirements.begin(device.name()).set(false);
+            }
             self.forget(std::mem::take(&mut left));
         }
         self.open(node, left)
@@ -157,6 +176,7 @@ impl Devices {
             *doubted = remap;
             return self.open(node, Vec::new());
         }
+        self.retirements.forget_the_ended();
         let mut left = self.note(remap.driven, remap.of_last_revision);
         if !self.writes {
             let partners = (std::mem::take(&mut left), deadline_in(node.line.timing.hold));
@@ -181,6 +201,25 @@ impl Devices {
         Ok(())
     }
 
+    /// What the copies are to be told of the outputs that have left the map. Of a pair, only the writer knows.
+    pub fn leftovers(&mut self, line: &Line, now: LocalTime) -> Option<Leftovers> {
+        let waiting = self.doubted.iter().flat_map(|it| &it.of_earlier_lives).map(|it| it.name());
+        self.writes.then(|| self.retirements.report((line, self.me), now, waiting))?
+    }
+
+    /// Has the disk say whether the devices have taken the safe state, since there may be no copy left to tell.
+    pub fn note_safe_state(&mut self, line: &Line, is_any_lost: bool) {
+        let is_safe = |(position, safe): (usize, f32)| {
+            self.last_move(position).is_some_and(|it| (it.value - safe).abs() < NEAR_ENOUGH)
+        };
+        let are_safe = self.is_retreating
+            && !is_any_lost
+            && line.safe_state(line.section_of(self.me)).into_iter().all(is_safe);
+        if self.doubted.is_none() && self.is_marked_safe.replace(are_safe) != Some(are_safe) {
+            _ = self.notes.send(Note::AreSafe(are_safe));
+        }
+    }
+
     fn open(&mut self, node: &Node, left: Left) -> Result<()> {
         let modbus = match &mut self.modbus {
             Some(modbus) => modbus,
@@ -191,8 +230,11 @@ impl Devices {
             modbus.connect(node.priority)?;
         }
         left.into_iter().try_for_each(|(number, device)| {
-            let notes = self.notes.clone();
-            modbus.retire(device, move || _ = notes.send(Note::Ended(number)))
+            let (notes, outcome) = (self.notes.clone(), self.retirements.begin(device.name()));
+            modbus.retire(device, move |is_safe| {
+                _ = outcome.set(is_safe);
+                _ = notes.send(Note::Ended(number));
+            })
         })
     }
 

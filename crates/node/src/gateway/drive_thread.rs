@@ -190,7 +190,10 @@ impl DriveThread {
                     self.meter.count(now.local, &record);
                     match record {
                         Record::Cycle { .. } => life.note.end(),
-                        Record::SafeState => self.explain_any_doubt(),
+                        Record::SafeState => {
+                            self.io.is_retreating = true;
+                            self.explain_any_doubt();
+                        }
                         _ => {}
                     }
                 }
@@ -199,6 +202,7 @@ impl DriveThread {
                 }
                 GatewayEffect::Move(outputs, None) => {
                     self.trust_the_map();
+                    self.io.is_retreating = false;
                     self.io.write(&outputs);
                 }
                 GatewayEffect::Move(outputs, Some(only)) => self.io.write_one(&outputs, only),
@@ -241,8 +245,13 @@ impl DriveThread {
             }));
             self.telemetry.flush();
         }
+        if let Some(leftovers) = self.io.leftovers(&self.node.line, now) {
+            self.scans.send(News::Leftovers(leftovers));
+        }
         let outputs = self.io.outputs().iter().zip(are_lost);
-        let percent = outputs.map(|(&it, is_lost)| if is_lost { f32::NAN } else { it }).collect();
+        let percent =
+            Vec::from_iter(outputs.map(|(&it, is_lost)| if is_lost { f32::NAN } else { it }));
+        self.io.note_safe_state(&self.node.line, percent.iter().any(|it| it.is_nan()));
         let outputs = Outputs { revision: self.node.line.revision, at: now, percent };
         self.scans.send(News::Scan(scanned, outputs));
         self.scans.flush();

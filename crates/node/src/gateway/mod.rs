@@ -3,6 +3,7 @@
 mod devices;
 mod drive_thread;
 mod leaving;
+mod leftovers;
 mod log;
 mod logged_actions;
 mod logged_latches;
@@ -40,7 +41,10 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     let (NodeId::Gateway(me), Some(readout)) = (node.id, node.readout.take()) else {
         bail!("{} is a copy; start it with `baton copy`", node.name());
     };
-    load::check_devices(&node.line_dir, &node.line, me)?;
+    // `baton apply` has asked the other lines, which know better than this host's files of them.
+    if node.applied.is_none() {
+        load::check_devices(&node.line_dir, &node.line, me)?;
+    }
     let data = node.open_data(options)?;
     let log_dir = options.log.clone().unwrap_or_else(|| node.dir.log());
     check_log_owner(&log_dir, &node.line, me)?;

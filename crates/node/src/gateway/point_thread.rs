@@ -20,6 +20,7 @@ pub enum News {
     Scan(Scanned, Outputs),
     /// The scans that follow are of a later revision.
     Revised(Arc<Transition>),
+    Leftovers(baton_api::Leftovers),
 }
 
 impl queue::Merge for News {
@@ -74,18 +75,21 @@ impl PointThread {
                         }
                     }
                     Payload::Outputs(_)
+                    | Payload::Leftovers(_)
                     | Payload::Telemetry(_)
                     | Payload::Presence(..)
                     | Payload::Tokens(_)
                     | Payload::Pong(..) => {}
                 }
             }
+            let mut leftovers = None;
             for news in self.scans.drain() {
                 match news {
                     News::Scan(scan, outputs) => {
                         self.publisher.handle_scan(clock.now(), &scan);
                         self.outputs.take(&scan, outputs);
                     }
+                    News::Leftovers(it) => leftovers = Some(Payload::Leftovers(it)),
                     News::Revised(transition) => {
                         self.publisher.handle_revision(&transition);
                         self.transport.handle_revised(transition.new.clone());
@@ -100,6 +104,7 @@ impl PointThread {
             if let Some(positions) = self.publisher.poll_positions(clock.now()) {
                 self.positions.save(positions);
             }
+            leftovers.iter().for_each(|it| self.tell_copies(now, it));
             self.send_telemetry(now);
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
         }
@@ -114,8 +119,11 @@ impl PointThread {
         telemetry.is_disk_failing = is_disk_failing;
         let mut with_ours = telemetry.clone();
         with_ours.silences.extend(self.transport.silences(now));
-        let payload = Payload::Telemetry(with_ours);
-        self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &payload));
+        self.tell_copies(now, &Payload::Telemetry(with_ours));
         self.told = Some(telemetry);
+    }
+
+    fn tell_copies(&mut self, now: LocalTime, payload: &Payload) {
+        self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), payload));
     }
 }

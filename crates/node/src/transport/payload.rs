@@ -26,6 +26,8 @@ pub enum Payload {
     Outputs(super::outputs::Answer),
     /// As `Points`, from a node that has [lately heard](super::proofs) us at the same port.
     Heard(baton_points::Message),
+    /// From a gateway that writes, since protocol 15.
+    Leftovers(baton_api::Leftovers),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.

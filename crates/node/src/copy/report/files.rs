@@ -1,8 +1,9 @@
-//! Which nodes run another file or revision than this copy, though they talk to it.
+//! Which nodes run another file or revision than this copy, though they talk to it, and what gateways have left of earlier ones.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_api::Leftovers;
 use baton_model::{Line, LocalTime, NodeId};
 
 use crate::transport::Running;
@@ -14,12 +15,15 @@ pub struct Files {
     /// As a copy, and as a gateway.
     ours: [Running; 2],
     theirs: BTreeMap<NodeId, Running>,
+    /// By the name of the section.
+    pub leftovers: BTreeMap<String, Leftovers>,
     tell_at: LocalTime,
 }
 
 impl Files {
     pub fn new(line: &Line) -> Self {
-        Self { ours: Running::of(line), theirs: BTreeMap::new(), tell_at: LocalTime::default() }
+        let (theirs, leftovers, tell_at) = Default::default();
+        Self { ours: Running::of(line), theirs, leftovers, tell_at }
     }
 
     /// Our digest, if it is time to tell the other copies.
@@ -32,6 +36,15 @@ impl Files {
 
     pub fn hear(&mut self, from: NodeId, digest: Running) {
         self.theirs.insert(from, digest);
+    }
+
+    pub fn hear_leftovers(&mut self, line: &Line, from: NodeId, leftovers: Leftovers) {
+        if let NodeId::Gateway(gateway) = from
+            && line.roster().has(gateway)
+        {
+            self.leftovers.retain(|name, _| line.node_named(name).is_some());
+            self.leftovers.insert(line.name_of(line.section_of(gateway)).into(), leftovers);
+        }
     }
 
     pub fn revise(&mut self, ours: [Running; 2]) {

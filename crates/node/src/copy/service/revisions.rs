@@ -78,6 +78,7 @@ impl Service {
             protocol: line.protocol,
             releases,
             nodes,
+            leftovers: self.lock().files.leftovers.clone(),
             applied: history.into_iter().rev().map(AppliedRevision::from).collect(),
         }
     }
