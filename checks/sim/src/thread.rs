@@ -293,11 +293,11 @@ fn feed_replica(
                 unix_ms: 0,
                 body: Vec::new(),
             };
-            return Some((CallId::UNHEEDED, replica.handle_forces(now, &table, note)));
+            return Some((CallId::UNHEEDED, replica.handle_forces(now, &table, note, None)));
         }
         Input::Act(call, Dose { id, pump, value, duration }, heard) => {
             let command = baton_points::Command { actuator: pump, value, duration };
-            return Some((call, replica.handle_action(now, id, command, heard, None)));
+            return Some((call, replica.handle_action(now, id, command, heard, None, None)));
         }
         input => unreachable!("{input:?} is not for a replica"),
     }

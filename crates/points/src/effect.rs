@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use baton_model::{NodeId, PointId, Signed};
+use baton_model::{BookLine, NodeId, PointId, Signed};
 
-use crate::{Acted, Error, Loss, Message, Notice, Save, Ticket, View, Written};
+use crate::{Acted, Error, Ledger, Loss, Message, Notice, Save, Ticket, View, Written};
 
 /// Something to do, in the order given.
 #[derive(Clone, Debug)]
@@ -41,6 +41,19 @@ pub enum Effect {
     Acted(Ticket, Result<Acted, Error>),
     /// Log or count this.
     Event(Event),
+    /// Keep this. The log has room only for the latest records.
+    Recorded(Recorded),
+}
+
+/// What a committed entry has added to the line's records.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Recorded {
+    /// A line of a ledger that is [kept](Ledger::KEPT).
+    Line(Ledger, BookLine),
+    /// Whole [slots](baton_model::Journal::slot) of the alarm journal.
+    Journal(Vec<[f64; 4]>),
+    /// The log's state has come from a disk or a snapshot, so any record in it may be new.
+    Unknown,
 }
 
 /// Something that an operator may want to know.

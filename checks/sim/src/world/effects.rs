@@ -301,6 +301,7 @@ impl World {
                 }
             }
             Effect::Revision { signed, .. } => self.prepare_revision(at, &signed),
+            Effect::Recorded(_) => {}
             Effect::Written(..) | Effect::Acted(..) => {
                 unreachable!("answers have their own output")
             }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use baton_model::{Append, BookLine};
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Refusal, State};
+use super::{Change, Ledger, Refusal, State};
 
 /// One book may weigh so many bytes. Beyond that, its oldest lines go.
 pub const BOOK_BYTES: usize = 256 << 10;
@@ -54,11 +54,14 @@ impl Book {
         at.is_ok_and(|at| self.lines[at].body != line.body)
     }
 
-    fn add(&mut self, line: BookLine, most_bytes: usize) {
+    /// Returns the line with its number.
+    fn add(&mut self, line: BookLine, most_bytes: usize) -> BookLine {
         self.last = if line.number == 0 { self.last + 1 } else { line.number };
         self.weight += line.body.len() + LINE_BYTES;
-        self.lines.push_back(BookLine { number: self.last, ..line });
+        let line = BookLine { number: self.last, ..line };
+        self.lines.push_back(line.clone());
         while self.weight > most_bytes && self.lines.len() > 1 && self.drop_oldest() {}
+        line
     }
 
     fn has_spare_lines(&self) -> bool {
@@ -81,30 +84,30 @@ impl Books {
         self.0.values().map(|it| it.weight).fold(0, usize::saturating_add)
     }
 
-    /// Returns whether the book has grown.
-    pub fn append(&mut self, append: &Append) -> Result<bool, Refusal> {
+    /// Returns the lines that are new.
+    pub fn append(&mut self, append: &Append) -> Result<Vec<BookLine>, Refusal> {
         let book = Arc::make_mut(self.0.entry(append.book.clone()).or_default());
         if append.lines.iter().any(|line| book.contradicts(line)) {
             return Err(Refusal::Contradicted);
         }
-        let last = book.last;
+        let (mut added, most_bytes) =
+            (Vec::new(), Ledger::named(&append.book).map_or(BOOK_BYTES, Ledger::bytes));
         for line in &append.lines {
             if line.number == 0 || line.number > book.last {
-                book.add(line.clone(), Ledger::bytes_of(&append.book).unwrap_or(BOOK_BYTES));
+                added.push(book.add(line.clone(), most_bytes));
             }
         }
-        let has_grown = book.last > last;
-        if has_grown {
+        if !added.is_empty() {
             book.keep_from = append.keep_from;
             self.make_room();
         }
-        Ok(has_grown)
+        Ok(added)
     }
 
     /// The same for one line of a ledger, which every write has.
-    pub fn enter(&mut self, ledger: Ledger, line: BookLine) {
+    pub fn enter(&mut self, ledger: Ledger, line: BookLine, change: &mut Change) {
         let book = Arc::make_mut(self.0.entry(ledger.name().into()).or_default());
-        book.add(line, Ledger::bytes_of(ledger.name()).unwrap_or(BOOK_BYTES));
+        change.entered.push((ledger, book.add(line, ledger.bytes())));
         book.keep_from = None;
         self.make_room();
     }

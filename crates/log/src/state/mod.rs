@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, CopyId, Epoch, Outcome, Roster};
+use baton_model::{ActionId, BookLine, CopyId, Epoch, Outcome, Roster};
 use serde::{Deserialize, Serialize};
 
 use self::annex::Annex;
@@ -160,6 +160,10 @@ pub struct Change {
     pub action: Option<ActionId>,
     /// The book that it added to.
     pub book: Option<String>,
+    /// The lines that it added to ledgers. Later entries may push them out before anybody looks.
+    pub entered: Vec<(Ledger, BookLine)>,
+    /// Those of control's values that their registers already had.
+    pub unchanged: Vec<(Register, f64)>,
 }
 
 /// What one life of a copy may still ask about. No clock decides when a request is forgotten, so none lands twice.
@@ -353,6 +357,8 @@ impl State {
             lost: Vec::new(),
             action: None,
             book: None,
+            entered: Vec::new(),
+            unchanged: Vec::new(),
         };
         match &entry.content {
             Content::InSync(in_sync) => self.in_sync = *in_sync,
@@ -448,7 +454,11 @@ impl State {
             }
             Operation::Revise(revise) => self.revise(revise, change)?,
             Operation::Append(append) => {
-                change.book = self.annex.books.append(append)?.then(|| append.book.clone());
+                let added = self.annex.books.append(append)?;
+                change.book = (!added.is_empty()).then(|| append.book.clone());
+                if let Some(ledger) = Ledger::named(&append.book) {
+                    change.entered.extend(added.into_iter().map(|line| (ledger, line)));
+                }
             }
             Operation::Confirm(_) => {}
             // The first epoch of a round is one that any line can have.

@@ -53,6 +53,8 @@ pub struct Replacement {
 }
 
 impl Ledger {
+    /// Those whose lines outlast their time in the log.
+    pub const KEPT: [Self; 4] = [Self::Changes, Self::Alarms, Self::Takeovers, Self::Revisions];
     const ALL: [Self; 6] =
         [Self::Changes, Self::Bulk, Self::Alarms, Self::Takeovers, Self::Revisions, Self::Forces];
 
@@ -68,13 +70,18 @@ impl Ledger {
         }
     }
 
-    /// What the book of this name may weigh, if it is one of these. Every copy of every line holds them in memory.
-    pub(super) fn bytes_of(name: &str) -> Option<usize> {
-        Some(match Self::ALL.into_iter().find(|it| it.name() == name)? {
+    /// The one whose book has this name.
+    pub(super) fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|it| it.name() == name)
+    }
+
+    /// What its book may weigh. Every copy of every line holds them in memory.
+    pub(super) fn bytes(self) -> usize {
+        match self {
             Self::Changes | Self::Alarms => 48 << 10,
             Self::Bulk => 16 << 10,
             Self::Takeovers | Self::Revisions | Self::Forces => 4 << 10,
-        })
+        }
     }
 
     fn most_values(self) -> usize {
@@ -103,6 +110,9 @@ impl State {
         if matches!(operation, Operation::Append(_)) && change.book.is_none() {
             return Err(Refusal::Contradicted);
         }
+        if matches!(operation, Operation::Act(..)) && change.action.is_none() {
+            return Ok(());
+        }
         for (book, name) in signatures {
             let line = BookLine {
                 number: change.position.index,
@@ -116,7 +126,11 @@ impl State {
                 keep_from: None,
             });
         }
-        self.annex.books.enter(ledger, BookLine { number: 0, unix_ms, body: line[..].into() });
+        self.annex.books.enter(
+            ledger,
+            BookLine { number: 0, unix_ms, body: line[..].into() },
+            change,
+        );
         Ok(())
     }
 

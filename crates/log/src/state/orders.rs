@@ -192,9 +192,11 @@ impl State {
         for &Replied { register, value, serial, ref voids } in &reply.values {
             let follows = matches!(self.orders.origins.get(&register), Some(&Origin::Reply(last)) if last < reply.number);
             let is_replied = matches!(self.orders.origins.get(&register), Some(Origin::Reply(_)));
-            if self.at(register).value == value && is_replied
-                || self.written_at(register) > Version::of(reply.seen) && !follows
-            {
+            if self.at(register).value == value && is_replied {
+                change.unchanged.push((register, value));
+                continue;
+            }
+            if self.written_at(register) > Version::of(reply.seen) && !follows {
                 continue;
             }
             self.write(register, value, change);

@@ -249,6 +249,7 @@ impl PointThread {
                 }
                 Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
                 Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),
+                Effect::Recorded(_) => {}
                 Effect::Event(event) => events::report_points(&event, &self.line, &self.metrics),
             }
         }

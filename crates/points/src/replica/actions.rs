@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_log::{Dose, LONGEST_WAIT, Operation, Verdict};
+use baton_log::{Dose, LONGEST_WAIT, Note, Operation, Request, Verdict};
 use baton_model::{Action, ActionId, ActuatorId, LocalTime, Outcome, Renumbering};
 
 use super::context::Context;
@@ -61,6 +61,7 @@ impl Actions {
         command: Command,
         heard: Option<Heard>,
         deadline: Option<LocalTime>,
+        note: Option<Box<Note>>,
     ) -> Result<Ticket, Error> {
         let Command { actuator, value, duration } = command;
         let is_allowed = (1..=MAX_ACTION_ID).contains(&id.0.len())
@@ -71,7 +72,7 @@ impl Actions {
         }
         let is_repeat = cx.log.state().action(&id).is_some();
         let (saving, refusal) =
-            match (!is_repeat).then(|| submit(cx, &id, command, heard, deadline)) {
+            match (!is_repeat).then(|| submit(cx, &id, command, heard, deadline, note)) {
                 None => (None, Error::Conflict),
                 // It may be a repeat of one that we have missed, which needs no gateway.
                 Some(Err(error @ (Error::GatewayUnheard | Error::Untraceable))) => {
@@ -172,7 +173,7 @@ impl Actions {
     }
 
     pub fn take_outcome(&mut self, cx: &mut Context, id: ActionId, outcome: Outcome) {
-        if record(cx, &id).is_some_and(|(_, known)| known.map(Outcome::rank) < Some(outcome.rank()))
+        if known(cx, &id).is_some_and(|(_, known)| known.map(Outcome::rank) < Some(outcome.rank()))
         {
             // Every copy hears the gateway, and the leader's report is usually enough.
             let wait = if cx.log.status().leader == Some(cx.me) {
@@ -207,6 +208,7 @@ fn submit(
     command: Command,
     heard: Option<Heard>,
     deadline: Option<LocalTime>,
+    note: Option<Box<Note>>,
 ) -> Result<baton_log::Ticket, Error> {
     let Command { actuator, value, duration } = command;
     if cx.is_surviving() {
@@ -223,17 +225,43 @@ fn submit(
     }
     let actuator = cx.registers.of(Purpose::Actuator(actuator)).ok_or(Error::CatchingUp)?;
     let act = Operation::Act(id.clone(), Dose { actuator, value, duration, stamp });
-    Ok(cx.log.submit(cx.now, act.into(), deadline.unwrap_or(cx.now.local + LONGEST_WAIT))?)
+    Ok(cx.log.submit(
+        cx.now,
+        Request { note, ..act.into() },
+        deadline.unwrap_or(cx.now.local + LONGEST_WAIT),
+    )?)
 }
 
-/// The action of this id, unless its actuator is gone. A gateway's word counts before it is logged.
+/// The action of this id, unless its actuator is gone.
 pub(super) fn record(cx: &Context, id: &ActionId) -> Option<(Action, Option<Outcome>)> {
-    let (Dose { actuator, value, duration, stamp }, logged) = cx.log.state().action(id)?;
+    let (Dose { actuator, value, duration, stamp }, outcome) = known(cx, id)?;
     let Purpose::Actuator(actuator) = cx.registers.purpose(actuator)? else { return None };
+    Some((Action { id: id.clone(), actuator, value, duration, stamp }, outcome))
+}
+
+/// A gateway's word counts before it is logged.
+fn known(cx: &Context, id: &ActionId) -> Option<(Dose, Option<Outcome>)> {
+    let (dose, logged) = cx.log.state().action(id)?;
     let heard = cx.chores.operations().filter_map(|it| match it {
         Operation::Report(of, outcome) if of == id => Some(*outcome),
         _ => None,
     });
-    let outcome = heard.chain(logged).max_by_key(|it| it.rank());
-    Some((Action { id: id.clone(), actuator, value, duration, stamp }, outcome))
+    Some((dose, heard.chain(logged).max_by_key(|it| it.rank())))
+}
+
+impl super::Replica {
+    /// The answer to a repeat of a saved action whose actuator takes actions no more. Nobody pursues that.
+    pub fn orphaned_action(
+        &self,
+        id: &ActionId,
+        actuator: &str,
+        (value, duration): (f32, Duration),
+    ) -> Option<Result<Acted, Error>> {
+        let (dose, outcome) = known(&self.cx, id).filter(|_| record(&self.cx, id).is_none())?;
+        let register = self.cx.log.state().register(&crate::registers::actuator(actuator));
+        let is_same =
+            (register, value, duration) == (Some(dose.actuator), dose.value, dose.duration);
+        let outcome = outcome.filter(|it| it.is_final()).or(Some(Outcome::Unknown));
+        Some(is_same.then_some(Acted { outcome, is_repeat: true }).ok_or(Error::Conflict))
+    }
 }

@@ -1,19 +1,54 @@
 //! The way to the log's [books](baton_log::Book), and back.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_log::{Book, Effect, LONGEST_WAIT, Operation, Register, Version};
-use baton_model::{Append, Now, OpenBooks, PointId};
+use baton_log::{
+    Book, Change, Effect, Key, LONGEST_WAIT, Ledger, Note, Operation, Register, Request, Version,
+};
+use baton_model::{Append, LocalTime, Now, OpenBooks, PointId};
 
-use super::Replica;
 use super::context::Context;
-use crate::{Error, Notice};
+use super::{Replica, writes};
+use crate::registers::Purpose;
+use crate::{Error, Notice, Recorded, Written};
 
 impl Replica {
-    /// Begins to save some lines. No answer comes: their author repeats them until it finds them in the book.
-    pub fn handle_append(&mut self, now: Now, lines: Append) {
+    /// Begins to save some lines, which no leader takes after the `deadline`. No answer comes: their author repeats
+    /// them until it finds them in the book.
+    pub fn handle_append(&mut self, now: Now, lines: Append, deadline: LocalTime) {
         self.take_input(now);
-        append(&mut self.cx, lines);
+        _ = self.cx.log.submit(now, Operation::Append(lines).into(), deadline);
+    }
+
+    /// Begins to save the note of something that had no entry. Its author repeats it until the key has a
+    /// [first answer](Self::first_answer).
+    pub fn handle_note(&mut self, now: Now, key: Key, note: Note) {
+        self.take_input(now);
+        let nothing = Operation::Confirm(Vec::new()).into();
+        let request = Request { key: Some(key), note: Some(note.into()), ..nothing };
+        _ = self.cx.log.submit(now, request, now.local + LONGEST_WAIT);
+    }
+
+    /// What became of the first committed request under this key.
+    pub fn first_answer(&self, key: &Key) -> Option<Result<Written, Error>> {
+        let first = writes::accepted(&self.cx, Ok(self.cx.log.state().verdict_under(key)?));
+        Some(first.map(|it| Written {
+            version: Version::of(it.position),
+            saved: true,
+            is_repeat: true,
+        }))
+    }
+
+    /// The register by which a line of a book names a written point.
+    pub fn register_of(&self, point: PointId) -> Option<Register> {
+        self.cx.registers.of(Purpose::Point(point))
+    }
+
+    /// The name of a register's point, even if a revision has removed that.
+    pub fn name_in(&self, register: Register) -> Option<String> {
+        let present = self.point_in(register).map(|it| self.cx.line.catalog.name(it));
+        present.or_else(|| Some(self.cx.log.state().names().find(|it| it.1 == register)?.0.into()))
     }
 
     /// The point that a line of a book names by its register, unless a revision has removed it.
@@ -26,6 +61,24 @@ impl Replica {
         self.cx.cell(point).version
     }
 
+    /// That value.
+    pub fn saved_value(&self, point: PointId) -> f64 {
+        self.cx.cell(point).value
+    }
+
+    /// All the records that the log still has. They are committed, however far behind this copy is.
+    pub fn latest_records(&self) -> Vec<Recorded> {
+        let books = Ledger::KEPT
+            .into_iter()
+            .filter_map(|it| Some((it, self.cx.log.state().book(it.name())?)));
+        let lines = books.flat_map(|(ledger, book)| {
+            book.lines().map(move |it| Recorded::Line(ledger, it.clone()))
+        });
+        let slots = self.cx.line.journal.iter().flat_map(|ring| ring.slots());
+        let slots = slots.map(|slot| slot.map(|it| self.saved_value(it)));
+        lines.chain([Recorded::Journal(slots.collect())]).collect()
+    }
+
     /// The committed lines of a book. It has none if it has not been begun.
     pub fn book(&self, name: &str) -> Result<Arc<Book>, Error> {
         self.opening.check_answering(&self.cx)?;
@@ -35,6 +88,26 @@ impl Replica {
 
 pub(super) fn append(cx: &mut Context, lines: Append) {
     _ = cx.log.submit(cx.now, Operation::Append(lines).into(), cx.now.local + LONGEST_WAIT);
+}
+
+/// The state may be many entries further on, so this goes by what the entry itself says.
+pub(super) fn announce_records(cx: &mut Context, change: &Change) {
+    for (ledger, line) in change.entered.iter().filter(|it| Ledger::KEPT.contains(&it.0)) {
+        cx.effects.push(crate::Effect::Recorded(Recorded::Line(*ledger, line.clone())));
+    }
+    let Some(ring) = cx.line.journal else { return };
+    let in_ring = |&(register, value): &(Register, f64)| {
+        Some((cx.registers.point(register).filter(|&it| ring.has(it))?, value))
+    };
+    let mut values = BTreeMap::from_iter(change.values.iter().filter_map(in_ring));
+    if values.is_empty() {
+        return;
+    }
+    let filled = Vec::from_iter(ring.slots().filter(|slot| values.contains_key(&slot[0])));
+    values.extend(change.unchanged.iter().filter_map(in_ring));
+    let value = |point| values.get(&point).copied().unwrap_or_else(|| cx.cell(point).value);
+    let slots = filled.into_iter().map(|slot| slot.map(value)).collect();
+    cx.effects.push(crate::Effect::Recorded(Recorded::Journal(slots)));
 }
 
 /// What control has been told of the books.

@@ -1,7 +1,7 @@
 //! The table of forces. It is the last line of a book, so a change that went by an older one is refused.
 
 use baton_log::{Ledger, Note, Operation, Request};
-use baton_model::{Append, BookLine, Force, ForcePhase, Forces, Now};
+use baton_model::{Append, BookLine, Force, ForcePhase, Forces, LocalTime, Now};
 
 use super::context::Context;
 use super::{Replica, books};
@@ -60,9 +60,15 @@ impl Replica {
         self.control.forces.next_number() as u32
     }
 
-    /// Begins to save the table that follows [ours](Self::forces). The answer is an
+    /// Begins to save the table that follows [ours](Self::forces). No leader takes it after the `deadline`. The answer is an
     /// [`Effect::Written`](crate::Effect::Written), which is [`Error::Overtaken`] if another has come first.
-    pub fn handle_forces(&mut self, now: Now, next: &[Force], note: Note) -> Result<Ticket, Error> {
+    pub fn handle_forces(
+        &mut self,
+        now: Now,
+        next: &[Force],
+        note: Note,
+        deadline: Option<LocalTime>,
+    ) -> Result<Ticket, Error> {
         self.take_input(now);
         self.opening.check_answering(&self.cx)?;
         if self.cx.is_surviving() {
@@ -70,6 +76,6 @@ impl Replica {
         }
         let operation = Operation::Append(self.control.forces.followed_by(next));
         let request = Request { note: Some(note.into()), ..operation.into() };
-        self.writes.submit(&mut self.cx, request, None)
+        self.writes.submit(&mut self.cx, request, deadline)
     }
 }

@@ -51,6 +51,13 @@ fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
     values.into_iter().collect()
 }
 
+impl super::Replica {
+    /// The part of a write that goes straight to the holder, should the log fail it.
+    pub fn halts_among(&self, values: &[(PointId, f64)]) -> Vec<(PointId, f64)> {
+        among(&self.cx, &values.to_vec().into())
+    }
+}
+
 impl Halts {
     /// The halt in a write, if it has one. That write needs a key, by which the holder will know its entry.
     pub fn find(&mut self, cx: &Context, write: &mut Write) -> Option<Halt> {
@@ -107,10 +114,12 @@ impl Halts {
         }
     }
 
-    /// The log refuses a repeat whole if one of its halts is spent. Any other has yet to get through.
+    /// The log refuses a write whole if one of its halts is spent, or if it has no room for the key. Any other halt
+    /// has yet to get through.
     fn keep_unspent(&mut self, cx: &mut Context) {
         let answers = cx.effects.answers().filter_map(|it| Some((it.0, it.1.err()?)));
-        for (ticket, error) in Vec::from_iter(answers.filter(|it| matches!(it.1, Error::Spent(_))))
+        for (ticket, error) in
+            Vec::from_iter(answers.filter(|it| matches!(it.1, Error::Spent(_) | Error::Busy)))
         {
             let Some(Open { halt, due, refusal: refusal @ None, .. }) = self.open.get_mut(&ticket)
             else {

@@ -210,6 +210,7 @@ impl Replica {
 
     /// Saves an action under its id, or finds the one that is saved. `heard` is from the
     /// actuator's gateway. No leader takes it after the `deadline`. The answer is an [`Effect::Acted`].
+    /// The `note` is entered if the action is new.
     pub fn handle_action(
         &mut self,
         now: Now,
@@ -217,10 +218,11 @@ impl Replica {
         command: Command,
         heard: Option<Heard>,
         deadline: Option<LocalTime>,
+        note: Option<Box<crate::Note>>,
     ) -> Result<Ticket, Error> {
         self.take_input(now);
         self.opening.check_answering(&self.cx)?;
-        self.actions.begin(&mut self.cx, id, command, heard, deadline)
+        self.actions.begin(&mut self.cx, id, command, heard, deadline, note)
     }
 
     /// Takes a message from another node of the line.

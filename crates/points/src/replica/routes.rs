@@ -332,6 +332,7 @@ impl Replica {
 
     fn apply(&mut self, change: Change) {
         self.ages.note(&self.cx, &change);
+        super::books::announce_records(&mut self.cx, &change);
         let Change { position, through, values, own_versions, is_merge, lost, action, .. } = change;
         let current_at = self.freshness.current_at(&self.cx);
         let current_at =
@@ -382,6 +383,7 @@ impl Replica {
             self.writes.note_rival(cx, point);
         }
         self.actions.follow_all(cx);
+        cx.effects.push(Effect::Recorded(crate::Recorded::Unknown));
     }
 
     pub(super) fn renumber(&mut self) {

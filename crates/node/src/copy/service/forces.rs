@@ -93,7 +93,8 @@ impl Service {
                 }
                 let mut table = thread.replica.forces().to_vec();
                 let note = edit(thread, now, &mut table)?.note(Ledger::Changes);
-                let ticket = thread.replica.handle_forces(now, &table, note);
+                let deadline = terms.last_moment(&thread.clock, now.local);
+                let ticket = thread.replica.handle_forces(now, &table, note, Some(deadline));
                 Ok(ticket.map(|ticket| enlist(ticket, &mut thread.writes)))
             })?;
             match wait_for(answer).await {

@@ -141,7 +141,7 @@ impl Service {
             });
             let deadline = terms.deadline.map(|deadline| thread.clock.time_of(deadline));
             let command = Command { actuator, value, duration };
-            let ticket = thread.replica.handle_action(now, id, command, heard, deadline)?;
+            let ticket = thread.replica.handle_action(now, id, command, heard, deadline, None)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
         action_answer(wait_for(answer).await.map_err(|error| self.refusal(error))?)

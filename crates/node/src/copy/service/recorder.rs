@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{Overview, RecordKind, Tenure};
 use baton_model::{Append, Force, ForcePhase, Line};
-use baton_points::{Ledger, Note, Version};
+use baton_points::{LONGEST_WAIT, Ledger, Note, Version};
 use tokio::sync::Notify;
 
 use super::records::KEPT;
@@ -136,7 +136,9 @@ impl Service {
 
     fn append(&self, lines: Append) {
         if !lines.lines.is_empty() {
-            self.change(|thread, now| thread.replica.handle_append(now, lines));
+            self.change(|thread, now| {
+                thread.replica.handle_append(now, lines, now.local + LONGEST_WAIT)
+            });
         }
     }
 

@@ -1,10 +1,10 @@
 //! Reading the records, and acknowledging the system's alarms.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use baton_api::{Record, RecordKind, RecordQuery, Records};
 use baton_model::{Append, PointId};
-use baton_points::{LONGEST_WAIT, Ledger};
+use baton_points::Ledger;
 
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
@@ -108,7 +108,7 @@ impl Service {
     ) -> Result<(), Refusal> {
         let work = async {
             terms.check_deadline()?;
-            self.enter_in_alarms(|| self.latest().acknowledgements(caller, names)).await
+            self.enter_in_alarms(terms, || self.latest().acknowledgements(caller, names)).await
         };
         let change = Change::Acknowledgement { alarms: names.len() };
         self.on_behalf_of(caller, Role::Operator, change, work, |()| Outcome::Done).await
@@ -117,14 +117,15 @@ impl Service {
     /// Offers the log the lines that it is `owed`, until there are none.
     pub(super) async fn enter_in_alarms(
         &self,
+        terms: &Terms,
         owed: impl Fn() -> Result<Option<Append>, Refusal>,
     ) -> Result<(), Refusal> {
-        let began = Instant::now();
+        let deadline = self.look(|thread, now| terms.last_moment(&thread.clock, now.local));
         while let Some(lines) = owed()? {
-            if began.elapsed() >= LONGEST_WAIT {
+            if self.lock().clock.now().local >= deadline {
                 return Err(self.refusal(baton_points::Error::NoMajority));
             }
-            self.change(|thread, now| thread.replica.handle_append(now, lines));
+            self.change(|thread, now| thread.replica.handle_append(now, lines, deadline));
             tokio::time::sleep(REPEAT_EVERY).await;
         }
         Ok(())

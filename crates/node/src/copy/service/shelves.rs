@@ -24,7 +24,7 @@ impl Service {
         let work = async {
             terms.check_deadline()?;
             let (raising, shelving) = self.latest().shelving(caller, request)?;
-            self.enter_in_alarms(|| {
+            self.enter_in_alarms(terms, || {
                 let book = self.lock().replica.book(Ledger::Alarms.name());
                 let (book, alarms) =
                     (book.map_err(|error| self.refusal(error))?, &mut self.recorder().alarms);

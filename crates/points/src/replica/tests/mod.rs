@@ -1,6 +1,7 @@
 //! Three replicas on a perfect network, for what the simulator cannot place or see: single messages, saves and notices.
 
 mod reading;
+mod recording;
 mod starting;
 mod streams;
 mod surviving;

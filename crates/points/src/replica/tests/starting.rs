@@ -35,6 +35,7 @@ impl Trio {
             command,
             Some(heard),
             None,
+            None,
         )
     }
 
