@@ -17,6 +17,9 @@ pub struct Program {
     pub(crate) variables: Vec<Variable>,
     pub(crate) externals: Vec<External>,
     pub(crate) assigned_globals: Vec<Box<str>>,
+    /// By the offset of each output: the word that says whether the scan has assigned it.
+    pub(crate) marks: HashMap<u32, Address>,
+    pub(crate) keeps_time: bool,
     /// Each source's name, and how many lines it has.
     pub(crate) files: Vec<(String, u32)>,
 }
@@ -73,6 +76,11 @@ impl Program {
     /// Whether any statement in its sources assigns to this `VAR_GLOBAL`.
     pub fn assigns(&self, global: &str) -> bool {
         self.assigned_globals.iter().any(|it| it.eq_ignore_ascii_case(global))
+    }
+
+    /// Whether it reads its clock, by itself or through a timer.
+    pub fn keeps_time(&self) -> bool {
+        self.keeps_time
     }
 
     /// How many words it remembers.
@@ -155,6 +163,11 @@ impl Run<'_> {
     pub fn assigned(&self, external: &External) -> Option<f64> {
         let word = |offset: Address| self.memory[(external.address + offset) as usize];
         (word(External::ASSIGNED) != 0).then(|| external.scalar.number(word(0)))
+    }
+
+    /// Whether the scan has assigned to this `VAR_OUTPUT`.
+    pub fn has_assigned(&self, output: &Variable) -> bool {
+        self.program.marks.get(&output.offset).is_some_and(|&at| self.memory[at as usize] != 0)
     }
 
     /// Runs the program once, for at most `budget` instructions. Gives how many it took.

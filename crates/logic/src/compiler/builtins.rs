@@ -157,6 +157,7 @@ impl<'a> Compiler<'a> {
         let first = values.first().and_then(|it| scalar_of(&self.settled(it)));
         match (builtin, values) {
             (Builtin::Word(at, scalar), _) => {
+                self.timekeepers.extend((scalar == Time).then_some(self.body.number));
                 Some(Value { ty: Type::Scalar(scalar), at, nature: Nature::Variable })
             }
             (Builtin::Move, [value]) => Some(value.clone()),

@@ -59,6 +59,10 @@ impl<'a> Compiler<'a> {
         }
         for Passing { parameter, value, .. } in passings.iter().rev() {
             value.iter().try_for_each(|value| self.store(parameter, value))?;
+            if let Some(&mark) = self.marks.get(&parameter.at) {
+                let no = self.constant(Scalar::Bool, 0);
+                self.copy(mark, no.at, 1);
+            }
         }
         self.emit(Op::Call(unit.entry()));
         if let Some(calls) = self.calls.get_mut(self.body.number) {
@@ -72,8 +76,14 @@ impl<'a> Compiler<'a> {
         }
         for Passing { at, parameter, target, .. } in &passings {
             let Some(target) = target else { continue };
+            // To hand back what was passed is no assignment, and must not keep a valve open.
+            let ty = Type::Scalar(Scalar::Bool);
+            let mark = self.marks.get(&parameter.at);
+            let mark = mark.map(|&at| Value { ty, at, nature: Nature::Variable });
+            let unassigned = mark.map(|mark| self.jump_if(&mark, false));
             let value = self.load(parameter).and_then(|it| self.convert(*at, &it, &target.ty))?;
             self.store(target, &value)?;
+            self.land(unassigned);
         }
         unit.fields
             .iter()

@@ -222,6 +222,7 @@ impl<'a> Compiler<'a> {
         let At { file, line, column } = name.at;
         let file = self.sources.get(file).map_or("", |it| it.name).into();
         let address = self.allocate(name.at, &[0; External::ASSIGNED as usize + 1])?;
+        self.marks.insert(address, address + External::ASSIGNED);
         self.externals.push(External {
             name: name.text.into(),
             tag: tag.map(String::from),

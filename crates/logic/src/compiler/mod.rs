@@ -54,6 +54,10 @@ struct Compiler<'a> {
     kept_globals: Vec<(&'a str, Place)>,
     /// What any statement assigns to, apart from externals.
     targets: HashSet<Address>,
+    /// For each external, output of the program and plain `VAR_IN_OUT`: the word that an assignment to it sets.
+    marks: HashMap<Address, Address>,
+    /// The units that read the clock, by number.
+    timekeepers: HashSet<usize>,
 
     image: Vec<u64>,
     constants: HashMap<u64, Address>,
@@ -114,14 +118,25 @@ fn compile_tree(
         image: vec![0; machine::RESERVED],
         ..Compiler::default()
     };
-    let table = compiler.everything(name, tree).and_then(|main| compiler.table(&main));
+    let main = compiler.everything(name, tree);
+    let keeps_time = main.as_ref().is_ok_and(|it| compiler.keeps_time(it));
+    compiler.refuse_recursion();
+    let table = main.and_then(|main| compiler.table(&main));
     let Compiler { mistakes, code, image, externals, kept_globals, targets, .. } = compiler;
     let assigned = kept_globals.iter().filter(|(_, place)| targets.contains(&place.at));
     let assigned_globals = assigned.map(|&(name, _)| name.into()).collect();
     match table {
-        Ok(table::Table { kept, variables }) if mistakes.is_empty() => {
-            Ok(Program { code, image, kept, variables, externals, assigned_globals, files })
-        }
+        Ok(table::Table { kept, variables, marks }) if mistakes.is_empty() => Ok(Program {
+            code,
+            image,
+            kept,
+            variables,
+            externals,
+            assigned_globals,
+            marks,
+            keeps_time,
+            files,
+        }),
         _ => Err(mistakes.located(sources)),
     }
 }
@@ -147,7 +162,6 @@ impl<'a> Compiler<'a> {
             self.unit_body(&unit, written);
         }
         self.code.entries.extend(starts);
-        self.refuse_recursion();
         if let Ok(main) = &main {
             self.code.entries[0] = self.code.entries[main.entry() as usize];
         }

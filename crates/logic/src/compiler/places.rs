@@ -188,9 +188,9 @@ impl<'a> Compiler<'a> {
             }),
             None => self.put(place.at, value),
         }
-        if let Access::External(_) = place.access {
+        if let Some(&mark) = self.marks.get(&place.at) {
             let yes = self.constant(Scalar::Bool, 1);
-            self.copy(place.at + External::ASSIGNED, yes.at, 1);
+            self.copy(mark, yes.at, 1);
         }
         Ok(())
     }

@@ -10,6 +10,8 @@ use crate::{Kind, Role, Variable};
 pub struct Table {
     pub kept: Vec<Range<usize>>,
     pub variables: Vec<Variable>,
+    /// Those of the outputs, by their offsets.
+    pub marks: HashMap<u32, Address>,
 }
 
 impl Compiler<'_> {
@@ -32,6 +34,8 @@ impl Compiler<'_> {
                 self.mistakes.add(at, problem + "; move it to VAR");
             }
             table.list(&field.name, ty, field.offset, role);
+            let mark = self.marks.get(&(main.frame + field.offset));
+            table.marks.extend(mark.map(|&mark| (field.offset, mark)));
         }
         for (name, place) in &self.kept_globals {
             let offset = table.keep(place.at, &place.ty);

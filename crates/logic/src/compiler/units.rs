@@ -84,6 +84,13 @@ impl<'a> Compiler<'a> {
         for (_, Field { name, class, ty, offset, .. }) in &fields {
             let is_given = written.kind == UnitKind::Program && *class == Class::Input;
             let access = if is_given { Access::Given } else { Access::Free };
+            let is_a_point = written.kind == UnitKind::Program && *class == Class::Output;
+            if (*class == Class::InOut || is_a_point && !self.is_lone)
+                && ty.as_ref().and_then(operators::scalar_of).is_some()
+            {
+                let mark = self.allocate(written.name.at, &[0])?;
+                self.marks.insert(frame + offset, mark);
+            }
             let place = ty.clone().map(|ty| Place::new(ty, frame + offset, access));
             self.scope.insert(name.to_ascii_uppercase(), place.ok_or(Noted));
         }
@@ -109,6 +116,17 @@ impl<'a> Compiler<'a> {
         self.copy(unit.frame + fresh.start, unit.default_of(fresh.start), fresh.len() as u32);
         self.statements(&written.body);
         self.emit(Op::Return);
+    }
+
+    /// Whether it, or anything that it calls, reads the clock.
+    pub fn keeps_time(&self, unit: &Unit) -> bool {
+        let (mut reached, mut left) = (HashSet::new(), vec![unit.number]);
+        while let Some(caller) = left.pop() {
+            if reached.insert(caller) {
+                left.extend(self.calls[caller].iter().map(|it| it.0));
+            }
+        }
+        !reached.is_disjoint(&self.timekeepers)
     }
 
     /// A search in depth, on a stack of its own, since a chain of calls may be long.

@@ -1,5 +1,6 @@
 //! The language, from source text to values. Each test is a table of what is written and what it must give.
 
+mod assignments;
 mod blocks;
 mod faults;
 mod memory;
